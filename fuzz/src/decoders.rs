@@ -170,6 +170,7 @@ pub fn text(bytes: &[u8]) {
     let Ok(text) = str::from_utf8(bytes) else {
         return;
     };
+
     reads_back::<Address>(text);
     reads_back::<Digest>(text);
     reads_back::<Reference>(text);

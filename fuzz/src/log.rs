@@ -68,6 +68,7 @@ fn reopen(store: &Store, first: usize, synced: &[Vec<u8>]) -> Result<Log, Error>
     if log.reader().held().start > first as u64 {
         return Err(Error::damaged(Path::new("log"), "its start is gone"));
     }
+
     assert_eq!(
         log.reader().read(first as u64..log.end())?,
         synced[first..],
@@ -87,7 +88,8 @@ pub fn log(bytes: &[u8]) {
     let folder = TempDir::new_in("/dev/shm")
         .or_else(|_| TempDir::new())
         .unwrap();
-    let (store, genesis_state) = (folder.path().join("store"), folder.path().join("state"));
+    let store = folder.path().join("store");
+    let genesis_state = folder.path().join("state");
     let path = store.join("log");
     let setup = Setup {
         folder: store,
@@ -97,7 +99,9 @@ pub fn log(bytes: &[u8]) {
     };
     let store = Store::create(setup).unwrap();
     let mut log = store.open_log().unwrap();
-    let (mut records, mut first, mut is_damaged) = (Vec::new(), 0, false);
+    let mut records = Vec::new();
+    let mut first = 0;
+    let mut is_damaged = false;
     for step in script(bytes).chain([Step::Tear(0, 0)]) {
         match step {
             Step::Append(length) => {
@@ -131,6 +135,7 @@ pub fn log(bytes: &[u8]) {
                 is_damaged = true;
             }
         }
+
         records.truncate(log.reader().held().end as usize);
         drop(log);
         log = match reopen(&store, first, &records) {

@@ -20,7 +20,8 @@ pub static GENESIS_STATE: LazyLock<(State, BTreeMap<Digest, Vec<u8>>)> = LazyLoc
         .map(|number| wallet(number).address())
         .collect();
     addresses.sort();
-    let (mut writer, mut blobs) = (ChunkWriter::new(3), BTreeMap::new());
+    let mut writer = ChunkWriter::new(3);
+    let mut blobs = BTreeMap::new();
     let put = &mut |name, bytes: &[u8]| _ = blobs.insert(name, bytes.to_vec());
     for address in addresses {
         writer.push(
@@ -179,16 +180,15 @@ const START: Position = Position {
 };
 
 pub fn requests() -> Vec<Request> {
-    let (read, slot) = (
-        Read {
-            queries: vec![query()],
-        },
-        receipt().transfer().slot(),
-    );
+    let read = Read {
+        queries: vec![query()],
+    };
+    let slot = receipt().transfer().slot();
     let payload = encode(&RelayPayload::Request(RequestFrame {
         id: 2,
         request: Request::Fetch(vec![entries()[0].id(&NETWORK)]),
     }));
+
     let barriers = (1..4).map(|signer| {
         signed(
             signer,
@@ -277,6 +277,7 @@ pub fn answers() -> Vec<Vec<u8>> {
             accepted: 0,
         }],
     );
+
     let held = vec![ReportedLock {
         signed: proof().first,
         conflicting: Some(proof().second),
@@ -363,6 +364,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         ),
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
+
     replies
         .map(|reply| encode(&ReplyFrame { id: 1, reply }))
         .into()
@@ -396,6 +398,7 @@ pub fn records() -> Vec<Vec<u8>> {
         Record::Recovery(Default::default()),
         Record::Founded,
     ];
+
     let records = records.into_iter().chain(
         entries()
             .into_iter()
@@ -438,7 +441,9 @@ pub fn json() -> Vec<Vec<u8>> {
             signature,
         }
     };
-    let (address, pending) = (query().account, [proof().first]);
+
+    let address = query().account;
+    let pending = [proof().first];
     let bodies = [
         json!(NETWORK.genesis()),
         json!(proof().first),
@@ -487,7 +492,8 @@ pub fn links() -> Vec<Vec<u8>> {
         recipient: query().account,
         ..PaymentLink::default()
     };
-    let (reference, label) = (Some(Reference([3; 16])), Some("Café & co".into()));
+    let reference = Some(Reference([3; 16]));
+    let label = Some("Café & co".into());
     let full = PaymentLink {
         amount: Some(1250),
         reference,

@@ -194,6 +194,7 @@ impl Run {
             }
             _ => return Vec::new(),
         };
+
         match audience {
             Audience::One(peer) if peer != LIAR => answer(peer, id, honest).into_iter().collect(),
             _ => {
@@ -308,7 +309,8 @@ pub fn validator(bytes: &[u8]) {
         wall: 1000,
         steady: 1,
     };
-    let (batches, signed) = (BTreeMap::new(), BTreeMap::new());
+    let batches = BTreeMap::new();
+    let signed = BTreeMap::new();
     let mut run = Run {
         validator: start(&disk, now),
         disk,
@@ -323,6 +325,7 @@ pub fn validator(bytes: &[u8]) {
         let input = run.take(step);
         run.handle(input);
     }
+
     let ledger = |validator: &Validator| {
         validator
             .accounts()
@@ -353,6 +356,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ];
         Step::Report(Position::default(), locks, false)
     };
+
     let pay = || {
         [
             Step::Vote(vec![[0, 0, 4, 9], [0, 1, 2, 9], [4, 0, 1, 3]]),
@@ -382,6 +386,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             .chain(pay())
             .collect(),
     ];
+
     let asks = || {
         samples::requests()
             .into_iter()

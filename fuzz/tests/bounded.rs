@@ -28,7 +28,8 @@ fn mutate(bytes: &mut Vec<u8>, other: &[u8], random: &mut StdRng) {
 }
 
 fn survive(Target { name, run, seeds }: &Target) {
-    let (seeds, mut random) = (seeds(), StdRng::seed_from_u64(0));
+    let seeds = seeds();
+    let mut random = StdRng::seed_from_u64(0);
     let mutations = (0..MUTATIONS).map(|_| {
         let [mut bytes, other] =
             [(); 2].map(|()| seeds[random.random_range(0..seeds.len())].clone());

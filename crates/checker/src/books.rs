@@ -11,7 +11,7 @@ use crate::{
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-/// Half an address, which is plenty to tell test accounts apart.
+/// The first half of an address. That is plenty to tell test accounts apart, and saves memory.
 type Key = [u8; 16];
 
 #[derive(Clone, Copy, Default)]
@@ -98,6 +98,7 @@ impl Books {
         if self.find(&transfer).is_some() || self.closed.contains(&prefix(&transfer.id)) {
             return false;
         }
+
         let sender = self.senders.entry(prefix(&transfer.sender)).or_default();
         let late = transfer.sequence < sender.next;
         let rivals = self
@@ -112,6 +113,7 @@ impl Books {
                 format!("an honest sender equivocated with {transfer}"),
             );
         }
+
         if !late {
             let signed = Signed {
                 transfer,
@@ -144,6 +146,7 @@ impl Books {
             let how = format!("{transfer} is certified, but its sender never signed it");
             return summary.verdict.violate(Promise::Confirmed, how);
         }
+
         let honest = !self.equivocated(&transfer.sender);
         let mut newly = Vec::new();
         for (_, open) in self.open.range_mut((transfer.sender, 0)..=transfer.slot()) {
@@ -155,6 +158,7 @@ impl Books {
                 newly.push((signed.transfer, signed.act));
             }
         }
+
         for (transfer, act) in newly {
             self.credit(&transfer, |credits| &mut credits.certified);
             if honest {
@@ -167,7 +171,10 @@ impl Books {
                 );
             }
         }
-        // An equivocator's certificate may stay in a pocket for ever. Anyone else's locks get finished.
+
+        // An honest sender's certified transfer must settle, since validators finish its locks even
+        // if the certificate is never shown to them. An equivocator's need not: its slot may be
+        // contested, and it can withhold the certificate for ever.
         if honest {
             self.owe(transfer.slot(), Promise::Durable, summary);
         }
@@ -183,6 +190,7 @@ impl Books {
                 promise
             });
         }
+
         let Some(sender) = self.senders.get_mut(&prefix(&slot.0)) else {
             return;
         };
@@ -230,7 +238,8 @@ impl Books {
     }
 
     pub fn bounds(&self, account: &Address) -> Bounds {
-        let (sender, credits) = (self.sender(account), self.credits(account));
+        let sender = self.sender(account);
+        let credits = self.credits(account);
         let sum = |credited, counts: &dyn Fn(&Signed) -> bool| {
             let slots = self.open.range((*account, 0)..=(*account, u64::MAX));
             let amounts = slots.filter_map(|(_, open)| {
@@ -247,6 +256,7 @@ impl Books {
                 },
             )
         };
+
         let certified = sum(credits.certified, &|signed| signed.certified);
         let mut bounds = Bounds {
             firm: if sender.equivocated {
@@ -278,12 +288,14 @@ impl Books {
                 equivocated,
                 ..
             } = self.sender(&address);
+
             let mut doubt = Doubt::default();
             while let Some(((_, sequence), open)) = slots.next_if(|(slot, _)| slot.0 == address) {
                 let candidates = open.candidates();
                 if sequence != next || candidates.is_empty() {
                     continue;
                 }
+
                 next += 1;
                 let sure = doubt.slots.is_empty();
                 let abandoned = sure && !equivocated && open.signed[0].act == Act::Abandon;
@@ -301,6 +313,7 @@ impl Books {
                     }
                 }
             }
+
             if !doubt.slots.is_empty() {
                 summary.doubts.push(doubt);
             }

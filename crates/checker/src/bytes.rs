@@ -111,7 +111,7 @@ impl fmt::Display for Transfer {
     }
 }
 
-/// The time of issue, the number of leaves, the root and the seal, as they are signed.
+/// The time of issue, the number of leaves, the root and the signatures' hash, as they are signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Header(pub [u8; 76]);
 
@@ -155,22 +155,22 @@ impl Placed {
 
 /// Reads a batch, unless it does not match its header.
 pub fn read_batch(reader: &mut Reader) -> Option<(Header, Vec<Placed>)> {
-    let (header, transfers) = (Header::read(reader)?, reader.list(Transfer::read)?);
-    let (mut placed, mut leaves) = (Vec::new(), Vec::new());
+    let header = Header::read(reader)?;
+    let transfers = reader.list(Transfer::read)?;
+    let mut placed = Vec::new();
+    let mut leaves = Vec::new();
     for (transfers, run) in transfers
         .chunk_by(|a, b| a.sender == b.sender)
         .zip(0..u16::MAX)
     {
         let mut running = [0; 32];
         for (&transfer, offset) in transfers.iter().zip(0..u16::MAX) {
-            let (place, leaf) = (
-                Placed {
-                    transfer,
-                    run,
-                    offset,
-                },
-                &mut [0; 32],
-            );
+            let place = Placed {
+                transfer,
+                run,
+                offset,
+            };
+            let leaf = &mut [0; 32];
             (running, *leaf) = place.hashes(&running);
             placed.push(place);
             leaves.push(*leaf);
@@ -179,7 +179,8 @@ pub fn read_batch(reader: &mut Reader) -> Option<(Header, Vec<Placed>)> {
     (root(&leaves)? == header.root()).then_some((header, placed))
 }
 
-// RFC 6962 as it is written, top down, where the system builds its trees bottom up.
+// This follows RFC 6962's recursion, from the top down. The system builds its trees from the bottom
+// up, so the two are unlikely to share a bug.
 fn root(leaves: &[Hash]) -> Option<Hash> {
     if leaves.len() < 2 {
         return leaves.first().copied();
@@ -320,7 +321,8 @@ pub struct Vote<'a> {
 
 impl<'a> Vote<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let (voter, count) = (reader.u16()?, reader.u32()?);
+        let voter = reader.u16()?;
+        let count = reader.u32()?;
         Some(Self {
             voter,
             shortfalls: reader.take(4 * count as usize)?,
@@ -354,14 +356,16 @@ pub struct Witness {
 
 impl Witness {
     pub fn read(reader: &mut Reader, query: &[u8]) -> Option<Self> {
-        let (signer, said) = (reader.u16()?, reader.take(41)?);
+        let signer = reader.u16()?;
+        let said = reader.take(41)?;
         let (counters, undecided) = parse(said, |said| {
             Some((
                 [said.u64()?.into(), said.u128()?, said.u128()?],
                 said.array()? != [0],
             ))
         })?;
-        let (leaf, path) = (hash(&[&[0], query, said]), reader.list(Reader::array)?);
+        let leaf = hash(&[&[0], query, said]);
+        let path = reader.list(Reader::array)?;
         Some(Self {
             signer,
             counters,

@@ -106,7 +106,8 @@ impl Checker {
             }
             Event::Fault(validator, fault) => self.summary.faults.push((*validator, *fault, at)),
             Event::Outage => {
-                // Whatever is overdue already was not made so by the outage.
+                // An outage excuses the payments that are waiting, but not those that were late
+                // before it began.
                 let waiting = std::mem::take(&mut self.waiting).into_iter();
                 self.waiting = waiting
                     .filter(|(_, (transfer, sent))| self.in_time(at, transfer, *sent))
@@ -115,6 +116,7 @@ impl Checker {
             }
             Event::Healed => self.healed = self.healed.or(Some(at)),
         }
+
         event
             .query()
             .map(|query| self.books.bounds(&prefix(&query[16..])))
@@ -151,6 +153,7 @@ impl Checker {
                 .verdict
                 .violate(Promise::Live, format!("{transfer} was never confirmed"));
         }
+
         summary.watch.tick(Micros::MAX, &books);
         pool.finish(&mut books, &mut summary);
         books.finish(&mut summary);
@@ -197,6 +200,7 @@ impl Checker {
             }
             return;
         };
+
         let votes = self.committee.genuine(&header, votes);
         let mut certified = Vec::new();
         let share = self.share;
@@ -227,6 +231,7 @@ impl Checker {
                 self.summary.verdict.violate(Promise::Confirmed, how);
             }
         }
+
         self.count(at, &header, &votes);
         // A receipt proves its whole run, but a client waits for each transfer's own.
         for transfer in predecessors {

@@ -35,12 +35,16 @@ impl Committee {
     pub fn new(genesis: &[u8]) -> Option<Self> {
         let text = |reader: &mut Reader| reader.list(Reader::array::<1>);
         parse(genesis, |reader| {
-            let (_version, _name, _test_and_decimals) =
-                (reader.u16()?, text(reader)?, reader.take(2)?);
+            let _version = reader.u16()?;
+            let _name = text(reader)?;
+            let _test_and_decimals = reader.take(2)?;
             let epoch = reader.u64()?;
             let keys =
                 reader.list(|member| text(member).and(member.array::<32>())?.try_into().ok())?;
-            let (_parameters, supply, _state) = (reader.take(44)?, reader.u64()?, reader.take(48)?);
+            let _parameters = reader.take(44)?;
+            let supply = reader.u64()?;
+            let _state = reader.take(48)?;
+
             // The rest is the asset's name.
             while reader.take(1).is_some() {}
             Some(Self {
@@ -105,6 +109,7 @@ impl Committee {
         if self.good.len() > REMEMBERED {
             self.good.clear();
         }
+
         let ids: Vec<_> = claims.iter().map(Claim::id).collect();
         let new = claims
             .iter()
@@ -129,6 +134,7 @@ impl Committee {
                 self.good.insert(*id);
             }
         }
+
         let mut signers = HashSet::new();
         let holds =
             |(claim, id): (&Claim, _)| self.good.contains(id) && signers.insert(claim.signer);

@@ -35,6 +35,7 @@ pub fn resolve(doubts: &[Doubt], expected: &Ledger, actual: &Ledger) -> Option<V
     if doubts.is_empty() {
         return Some(Vec::new());
     }
+
     let excess = actual.less(expected);
     let lengths = doubts.iter().map(|doubt| {
         let [(cell, one), ..] = expected.terms(&doubt.slots[0][0]);
@@ -95,11 +96,13 @@ fn solve(
             }
         }
     }
+
     let cells: Vec<_> = cells.into_values().collect();
     let mut live: Live = unknowns
         .iter()
         .map(|options| (0..options.len()).collect())
         .collect();
+
     // If nothing fits, the cells that do still narrow the choice, so the report blames the right account.
     // The first options may all fit, as when no doubtful transfer settled. That takes no room to see.
     if narrow(&cells, &mut live)
@@ -118,6 +121,7 @@ fn search(cells: &[Cell], live: &Live, guesses: &mut usize, room: usize) -> Opti
     let Some(unknown) = live.iter().position(|options| options.len() > 1) else {
         return Some(Some(live.clone()));
     };
+
     let room = room.checked_sub(live.len())?;
     for &option in &live[unknown] {
         let mut guess = live.clone();
@@ -154,6 +158,7 @@ impl Cell {
         if combinations > COMBINATIONS {
             return true;
         }
+
         let mut fits = vec![Vec::new(); self.unknowns.len()];
         for combination in 0..combinations {
             let choices = self
@@ -175,6 +180,7 @@ impl Cell {
                     .for_each(|(fit, (option, _))| fit.push(option));
             }
         }
+
         if fits[0].is_empty() {
             return false;
         }

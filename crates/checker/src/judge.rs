@@ -41,6 +41,7 @@ impl Summary {
             {
                 continue;
             }
+
             let chosen = resolve(&self.doubts, &expected, &ledger);
             let is_possible = match &chosen {
                 Some(chosen) => {
@@ -55,6 +56,7 @@ impl Summary {
             if !is_possible {
                 continue;
             }
+
             match &sound {
                 None => {
                     if let Some(chosen) = chosen {
@@ -90,11 +92,9 @@ impl Summary {
         let plus = |more: fn(&Doubt) -> usize| {
             expected.transfers + self.doubts.iter().map(more).sum::<usize>() as u128
         };
-        let (has, least, most) = (
-            actual.transfers,
-            plus(|doubt| doubt.owed),
-            plus(|doubt| doubt.slots.len()),
-        );
+        let has = actual.transfers;
+        let least = plus(|doubt| doubt.owed);
+        let most = plus(|doubt| doubt.slots.len());
         let promise = match has {
             _ if has < least => Promise::Durable,
             _ if has > most => Promise::Confirmed,
@@ -125,6 +125,7 @@ impl Summary {
             .filter(|(_, by)| by[NEXT] != 0)
             .map(|pair| pair.0)
             .collect();
+
         let mut miscount = |whose: &str, has: u128, should: u128, blame: Option<Promise>| {
             let promise = if has > should {
                 Promise::Confirmed
@@ -145,7 +146,8 @@ impl Summary {
                 .filter(|_| !miscounted.is_empty())
                 .collect();
             for account in &miscounted {
-                let (has, should) = (actual.get(account)[NEXT], expected.get(account)[NEXT]);
+                let has = actual.get(account)[NEXT];
+                let should = expected.get(account)[NEXT];
                 miscount(
                     &format!("of {}", name(account)),
                     has,
@@ -160,9 +162,11 @@ impl Summary {
             );
             miscount(&whose, actual.transfers, expected.transfers, None);
         }
+
         // A missing transfer spoils the sums too, and has been reported already.
         for cell in differences.keys().filter(|_| miscounted.is_empty()) {
-            let (has, should) = (actual.get(cell), expected.get(cell));
+            let has = actual.get(cell);
+            let should = expected.get(cell);
             let how = format!(
                 "validator {validator} has {} at {has:?}, not {should:?}",
                 name(cell)
@@ -191,6 +195,7 @@ impl Summary {
                 format!("{transfer} settled, but no order of events funds it"),
             );
         }
+
         for (account, shown) in &self.detail.shown {
             if shown
                 .iter()
@@ -210,6 +215,7 @@ impl Summary {
         let Some(most) = heights.iter().map(|(_, height)| *height).max() else {
             return;
         };
+
         verdict.saw(Promise::Durable, self.expected.transfers as u64);
         for &(validator, height) in heights {
             let suffered = |fault| self.suffered(validator, fault, 0..=Micros::MAX);
@@ -261,11 +267,13 @@ fn unfunded<'a>(
             .entry(transfer.sender)
             .or_default()
             .push_back(transfer);
+
         let mut woken = vec![transfer.sender];
         while let Some(sender) = woken.pop() {
             let Some(queue) = parked.get_mut(&sender) else {
                 continue;
             };
+
             let balance = balances
                 .entry(sender)
                 .or_insert_with(|| opening.get(&sender)[CREDITED]);
@@ -280,6 +288,7 @@ fn unfunded<'a>(
             woken.extend([sender, next.recipient]);
         }
     }
+
     parked
         .values()
         .filter_map(|queue| queue.front().copied())

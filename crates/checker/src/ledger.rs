@@ -62,10 +62,8 @@ impl Ledger {
 
     /// What `transfer` adds: to the sender's sequence, to its debits, and to the recipient's credits.
     pub(crate) fn terms(&self, transfer: &Transfer) -> [Term; 3] {
-        let ((from, out), (to, into)) = (
-            self.locate(&transfer.sender),
-            self.locate(&transfer.recipient),
-        );
+        let (from, out) = self.locate(&transfer.sender);
+        let (to, into) = self.locate(&transfer.recipient);
         let amount = u128::from(transfer.amount);
         [
             ((from, NEXT), out),
@@ -108,7 +106,8 @@ impl Ledger {
             "one run has one comparison"
         );
         let difference = |cell: &Address| {
-            let (ours, theirs) = (self.get(cell), other.get(cell));
+            let ours = self.get(cell);
+            let theirs = other.get(cell);
             (ours != theirs).then(|| (*cell, [0, 1, 2].map(|at| ours[at].wrapping_sub(theirs[at]))))
         };
         self.cells
@@ -132,7 +131,8 @@ impl Ledger {
         let Comparison::Fingerprint(salt) = &self.comparison else {
             return (*address, 1);
         };
-        let (random, mut cell) = (hash(&[salt, address]), [0; 32]);
+        let random = hash(&[salt, address]);
+        let mut cell = [0; 32];
         (cell[0], cell[1]) = (random[16], random[17] % 8);
         (cell, u128::from_le_bytes(prefix(&random)) | 1)
     }

@@ -10,6 +10,8 @@
 //!                      accounts of each validator ──▶ Ledger
 //! ```
 //!
+//! A *liar* is a validator that the run made Byzantine.
+//!
 //! A [`Checker`] streams, and forgets all but eight bytes of a confirmed transfer. A large run has one
 //! for each load machine, and only their small summaries and the ledgers' fingerprints travel. A
 //! [`Verdict`] says how much evidence each promise met, so that "held" differs from "not exercised".

@@ -1,7 +1,8 @@
 //! Reads, held between what was certified before they began and what can have been by their end.
 //!
-//! The liars of a quorum can pull its median onto any honest witness. So every honest witness is held to
-//! the bounds, and a stale one is caught even when no liar took the chance.
+//! Byzantine validators can choose their answers so that a quorum's median is any one honest
+//! answer. So every honest answer is held to the bounds, and a stale one is caught even if nobody
+//! exploited it.
 
 use crate::{
     Address, Fault, Micros, Promise, Setup, Summary, ValidatorId,
@@ -32,7 +33,8 @@ pub struct Reads {
 
 impl Reads {
     pub fn new(setup: &Setup) -> Self {
-        let (liars, sees_every_vote) = (setup.liars.clone(), setup.sees_every_vote);
+        let liars = setup.liars.clone();
+        let sees_every_vote = setup.sees_every_vote;
         Self {
             liars,
             sees_every_vote,
@@ -72,6 +74,7 @@ impl Reads {
                 format!("a read of {} never began", name(&account)),
             );
         };
+
         let undecided = witnesses.iter().any(|witness| witness.undecided);
         let mut least = if undecided {
             begun.bounds.firm
@@ -88,6 +91,7 @@ impl Reads {
         if !undecided {
             least = highest(least, begun.shown);
         }
+
         let outside = |who: &str, said: Counters| {
             (0..3).any(|at| !(least[at]..=most[at]).contains(&said[at])).then(|| {
                 let account = name(&account);
@@ -102,6 +106,7 @@ impl Reads {
         if let Some(how) = outside("a read", answer) {
             return summary.verdict.violate(Promise::Fresh, how);
         }
+
         for witness in witnesses
             .iter()
             .filter(|witness| !self.liars.contains(&witness.signer))
@@ -119,6 +124,7 @@ impl Reads {
                 );
             }
         }
+
         let shown = self.shown.entry(account).or_default();
         *shown = highest(*shown, answer);
         let credited = answer[CREDITED] - begun.opening;

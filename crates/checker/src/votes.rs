@@ -1,7 +1,8 @@
 //! Every vote seen, pooled.
 //!
-//! A liar may have signed anything, seen or not. So a transfer counts as certified as soon as the honest
-//! votes that cover it in one batch, with every liar, make a quorum.
+//! A Byzantine validator may have signed anything, seen or not. So a transfer counts as certified
+//! as soon as the honest votes that cover it in one batch, with every Byzantine validator's, make a
+//! quorum.
 //!
 //! An honest validator signs one transfer for a slot, with two exceptions. It may sign the one that has
 //! settled there, whatever it locked before. And after losing its disk it may sign a second, provided
@@ -95,10 +96,12 @@ impl Pool {
         else {
             return;
         };
+
         for (placed, voters) in &mut batch.transfers {
             if !vote.covers(placed) || voters.contains(&vote.voter) {
                 continue;
             }
+
             let transfer = placed.transfer;
             if self.sees_every_vote || books.equivocated(&transfer.sender) {
                 let first = *self
@@ -106,7 +109,8 @@ impl Pool {
                     .entry((transfer.slot(), vote.voter))
                     .or_insert((transfer, at));
                 if first.0 != transfer {
-                    let (ordered, settled) = (first.1 < batch.sent, books.is_certified(&transfer));
+                    let ordered = first.1 < batch.sent;
+                    let settled = books.is_certified(&transfer);
                     let second = (transfer, at);
                     self.doubles.push(Double {
                         voter: vote.voter,
@@ -117,6 +121,7 @@ impl Pool {
                     });
                 }
             }
+
             voters.push(vote.voter);
             if voters.len() == self.enough.max(1) {
                 books.certify(&transfer, summary);

@@ -54,7 +54,8 @@ impl Watch {
 
     /// Adds a row if one is due. Call it before the event of time `at`.
     pub fn tick(&mut self, at: Micros, books: &Books) {
-        let (watched, from) = (&self.shard.watched, self.latest_event);
+        let watched = &self.shard.watched;
+        let from = self.latest_event;
         self.latest_event = from.max(at);
         if watched.is_empty()
             || self
@@ -64,6 +65,7 @@ impl Watch {
         {
             return;
         }
+
         if self.rows.len() > (FIGURES / watched.len()).max(2) {
             thin(&mut self.rows, &mut self.row_gap);
         }
@@ -101,7 +103,8 @@ impl Watch {
                 (sum.0 + bound.0, sum.1.saturating_add(bound.1))
             });
             if !(least..=most).contains(&sample.credited) {
-                let (account, credited) = (name(&sample.account), sample.credited);
+                let account = name(&sample.account);
+                let credited = sample.credited;
                 let how = format!(
                     "a read showed {credited} paid to {account}, outside {least} to {most}"
                 );

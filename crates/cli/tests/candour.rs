@@ -115,7 +115,8 @@ fn an_audit_of_the_genesis_alone_is_not_a_success() {
 #[test]
 fn a_restore_warns_of_signed_transfers_that_nothing_holds() {
     let net = Net::start("");
-    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let alice = net.address("alice");
+    let bob = net.address("bob");
     let unfunded = net.sign("alice", 0, bob, 100_001);
     fs::write(
         net.path("unfunded.json"),

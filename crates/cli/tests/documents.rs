@@ -65,10 +65,8 @@ async fn the_program_pays_once() {
         include_str!("../../client/examples/pay.rs").contains(&blocks(WALLETS, "rust\n").concat())
     );
     let net = Net::start(AS_LOCALNET);
-    let (network, wallet) = (
-        net.path("localnet/network"),
-        net.path("localnet/wallets/alice"),
-    );
+    let network = net.path("localnet/network");
+    let wallet = net.path("localnet/wallets/alice");
     for _ in 0..2 {
         example::pay(&network, &wallet, net.address("shop"))
             .await

@@ -32,6 +32,7 @@ async fn votes_for(net: &Net, validator: ValidatorId, signed: SignedTransfer) ->
             _ => None,
         }
     };
+
     let patient = async {
         loop {
             match ask().await {
@@ -99,7 +100,8 @@ async fn a_frozen_account_is_explained_with_its_proof_and_still_receives() {
     // With one dark, the three that are left can make no quorum for either.
     net.launch(Validator(2));
 
-    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let alice = net.address("alice");
+    let bob = net.address("bob");
     let error = net
         .run(&format!("pay {bob} 1"))
         .fails("signed two different transfers");

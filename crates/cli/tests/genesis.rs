@@ -112,7 +112,9 @@ fn bad_descriptors_are_refused() {
 
 #[test]
 fn bad_balances_are_refused_and_leave_nothing_behind() {
-    let (ceremony, one, two) = (Ceremony::new(), address(1), address(2));
+    let ceremony = Ceremony::new();
+    let one = address(1);
+    let two = address(2);
     for (rows, words) in [
         (format!("{one},1\n{two},1\n{one},2\n"), "more than one row"),
         (
@@ -173,6 +175,7 @@ fn an_operator_catches_a_dishonest_assembler() {
         ceremony.run("genesis verify").fails(words);
         ceremony.edit("network/genesis.json", to, from);
     }
+
     ceremony.write(
         &format!(
             "network/state/{}",

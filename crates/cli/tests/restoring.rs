@@ -17,7 +17,8 @@ fn write_wages(net: &Net, references: &[&str]) {
 #[test]
 fn the_whole_history_comes_back_and_adds_up() {
     let net = Net::start("--indexer");
-    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let alice = net.address("alice");
+    let bob = net.address("bob");
     // More than one page of it.
     fs::write(net.path("many.csv"), format!("{bob},0.01\n").repeat(1_100)).unwrap();
     net.run("payout many.csv --id many").ok();
@@ -32,6 +33,7 @@ fn the_whole_history_comes_back_and_adds_up() {
         net.path("bare/genesis.json"),
     )
     .unwrap();
+
     let peers = &net.folder.peers;
     let mut history = net.run(&format!(
         "history --wallet restored --limit 2000 --collect 120 --network bare --gateway {} --indexer {} --indexer {}",

@@ -56,8 +56,13 @@ fn start_siblings(net: &mut Net) -> ([SecretKey; 2], SocketAddr) {
 
 /// Passes `signed` as a sibling would. The encoding is that of `SiblingMessage::Pass`.
 async fn pass(dialer: Dialer, signed: SignedTransfer) -> Connection {
-    let (pass, client, weight, age, waited) = (2u8, 0u64, 1u32, 0u64, 0u64);
+    let pass = 2u8;
+    let client = 0u64;
+    let weight = 1u32;
+    let age = 0u64;
+    let waited = 0u64;
     let mut connection = dialer.connect().await.unwrap();
+
     // A stranger may have been hung up on already.
     let _ = connection
         .writer

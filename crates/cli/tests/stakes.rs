@@ -94,7 +94,8 @@ fn a_payout_stakes_only_what_its_rows_leave_over() {
 #[tokio::test]
 async fn an_unstaked_payout_carries_on_at_the_next_gateway_when_its_first_is_killed() {
     let mut net = Net::start("--reserve 1 --gateways 2");
-    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let alice = net.address("alice");
+    let bob = net.address("bob");
     fs::write(net.path("wages.csv"), format!("{bob},0.10\n").repeat(4_000)).unwrap();
     let gateways = &net.folder.peers.gateways;
     let first = (0..gateways.len())

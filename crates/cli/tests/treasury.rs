@@ -18,7 +18,8 @@ use tokio::runtime::Runtime;
 #[test]
 fn an_offline_wallet_signs_one_transfer_for_a_slot_and_only_one_that_can_settle() {
     let mut net = Net::start("--reserve 0.01");
-    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let alice = net.address("alice");
+    let bob = net.address("bob");
     for (amount, file) in [("5.00", "five"), ("6.00", "six")] {
         net.run(&format!("draft {bob} {amount} --from {alice} --out {file}"))
             .ok();
@@ -103,6 +104,7 @@ impl Scene {
             "merchant init --name Shop --wallet localnet/wallets/shop --listen {listen}"
         ))
         .ok();
+
         let path = net.path("merchant.toml");
         fs::write(
             &path,
@@ -122,10 +124,8 @@ impl Scene {
     }
 
     fn api(&self, path: &str, body: Option<(&str, Value)>) -> Value {
-        let (http, url) = (
-            reqwest::Client::new(),
-            format!("{}/v1/{path}", self.config.public_url),
-        );
+        let http = reqwest::Client::new();
+        let url = format!("{}/v1/{path}", self.config.public_url);
         let request = match body {
             Some((key, body)) => http.post(url).header("idempotency-key", key).json(&body),
             None => http.get(url),
@@ -151,7 +151,8 @@ impl Scene {
 
     /// Has Bob pay until no gateway or validator has a receipt for `slot`.
     fn bury(&mut self, slot: Slot) {
-        let (key, recipient) = (self.net.key("bob"), self.net.address("faucet"));
+        let key = self.net.key("bob");
+        let recipient = self.net.address("faucet");
         let mut sequences = 0..;
         eventually("the receipt is pruned", || {
             let sign = |sequence| {
@@ -224,6 +225,7 @@ fn a_shop_that_was_down_while_validators_pruned_learns_from_the_history_who_paid
         service = serve(&scene.net, "merchant");
         lifetime *= 2;
     };
+
     let payment: Transfer =
         serde_json::from_value(receipt["inclusion"]["transfer"].clone()).unwrap();
     scene.bury(payment.slot());
@@ -247,6 +249,7 @@ fn a_shop_that_was_down_while_validators_pruned_learns_from_the_history_who_paid
     for (file, bytes) in files.iter().zip(backup) {
         fs::write(file, bytes).unwrap();
     }
+
     let _service = serve(&scene.net, "merchant");
     assert_eq!(
         ["a", "b", "c", "d"].map(|key| scene.withdraw(key)),

@@ -14,7 +14,8 @@ fn key(seed: u8) -> SecretKey {
 #[test]
 fn mistakes_get_plain_messages_and_move_no_money() {
     let net = Net::start("--reserve 1");
-    let (alice, bob) = (net.address("alice"), net.address("bob"));
+    let alice = net.address("alice");
+    let bob = net.address("bob");
     net.run(&format!("pay {bob}q 1")).fails("mistyped");
     net.run(&format!("pay {bob} 0")).fails("zero");
     net.run(&format!("pay {bob} 0.001"))
@@ -47,6 +48,7 @@ fn mistakes_get_plain_messages_and_move_no_money() {
         100_000,
         "paying oneself makes and loses nothing"
     );
+
     let receipt = fs::read_to_string(net.path("self.json")).unwrap();
     fs::write(
         net.path("forged.json"),
@@ -84,6 +86,7 @@ fn a_link_is_paid_once_and_the_shop_sees_it() {
         net.run(&format!("watch {shop} --count 1")).ok()["receipt"]["inclusion"]["transfer"],
         *transfer
     );
+
     let fetched = net
         .run(&format!("receipt 0 --sender {}", net.address("alice")))
         .ok();
@@ -211,6 +214,7 @@ async fn a_payout_that_is_killed_again_and_again_pays_each_row_once() {
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
         }
     }
+
     fs::write(net.path("edited.csv"), rows.replacen("0.01", "0.02", 1)).unwrap();
     net.run("payout edited.csv --id wages").fails("has changed");
     for _ in 0..2 {

@@ -169,6 +169,7 @@ impl Followers {
         if page.needs > needs {
             return Err(Miss::Withheld);
         }
+
         let resumes = Position {
             index: page
                 .entries

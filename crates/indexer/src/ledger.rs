@@ -93,6 +93,7 @@ impl Part {
                 _ => {}
             }
         }
+
         let after = Slot {
             sequence: slot.sequence + 1,
             ..slot
@@ -136,6 +137,7 @@ impl Part {
             }
             from = from.max(end);
         }
+
         if from < until {
             holes.push(Hole {
                 sender,

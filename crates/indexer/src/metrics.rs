@@ -120,6 +120,7 @@ impl Metrics {
                 status.damage.is_some().into(),
             ),
         ];
+
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value));
         }

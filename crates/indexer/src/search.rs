@@ -70,6 +70,7 @@ fn check(search: &Search) -> Result<usize> {
     {
         return invalid("`since` is after `until`");
     }
+
     match search.limit.unwrap_or(DEFAULT_LIMIT) {
         limit @ 1..=MAX_LIMIT => Ok(limit as usize),
         _ => invalid(format!("`limit` must be from 1 to {MAX_LIMIT}")),
@@ -180,6 +181,7 @@ impl View {
         let Some(window) = window else {
             return Ok((Vec::new(), None));
         };
+
         let found = self.store.find(filter, window, order, limit).await?;
         let alone = |&position| Window {
             first: position,
@@ -387,6 +389,7 @@ fn buckets_of(query: VolumeQuery, now: Millis) -> Result<(Millis, Range<u64>)> {
     if !(1..END_OF_TIME).contains(&step) || !step.is_multiple_of(1_000) {
         return invalid("`step` must be a whole number of seconds, given in milliseconds");
     }
+
     let end = query
         .until
         .unwrap_or(now + 1)

@@ -130,6 +130,7 @@ impl Shared {
                 .and_then(|piece| window.beyond(Order::Oldest, piece.last));
             Ok(Some((stream::iter(pieces).map(Ok::<_, StoreError>), rest)))
         };
+
         let read = move |piece: Window| async move {
             let piece = [piece];
             self.insist(|| store.rows(&piece)).await

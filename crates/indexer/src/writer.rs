@@ -91,6 +91,7 @@ async fn session(
         status.complete = progress.proved.as_ref().map(Proved::milestone);
         status.checked = status.complete;
     }
+
     let mut cursors = progress.cursors.clone();
     cursors.resize(network.size(), Cursor::default());
     let intake = Arc::new(Intake::new(shared.clone(), *ledger, cursors));
@@ -113,6 +114,7 @@ async fn session(
         checkpoints: checkpoints.clone(),
         salt: view.store.salt,
     };
+
     let writer = Writer {
         intake,
         checkpoints,
@@ -164,6 +166,7 @@ async fn load(shared: &Shared, view: &View, trusts_notes: bool) -> Result<Notes,
         })
         .await;
     }
+
     Ok(Notes {
         ledger,
         heads,

@@ -167,6 +167,7 @@ impl Indexer {
             if let Some(ended) = self.process.as_mut().and_then(Process::ended) {
                 bail!("the indexer ended ({ended}); see {}", self.log.display());
             }
+
             let asked = async {
                 self.http
                     .get(format!("{}/v1/status", self.url))
@@ -179,6 +180,7 @@ impl Indexer {
             if is_wanted(&status) {
                 return Ok(status);
             }
+
             idle = if status.transfers > held {
                 Duration::ZERO
             } else {

@@ -87,7 +87,7 @@ impl Line {
 
     /// Sends `request`, and ignores any reply.
     pub fn tell(&self, request: Request) {
-        // Asks are numbered from zero up, so none has this id.
+        // Requests are numbered from zero up, so none has this id.
         self.link.send(Frame::new(&RequestFrame {
             id: u64::MAX,
             request,

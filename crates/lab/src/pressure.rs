@@ -166,18 +166,16 @@ impl Pressure {
         record: Record,
         span: Micros,
     ) -> impl Future<Output = Result<Pressed>> {
-        let (scene, (tell, told)) = (
-            Arc::new(Scene {
-                spec: self.spec,
-                files,
-                folder,
-                clock,
-                record,
-                span,
-                share: self.percent as f64 / 100.0 / self.shard.count as f64,
-            }),
-            oneshot::channel(),
-        );
+        let scene = Arc::new(Scene {
+            spec: self.spec,
+            files,
+            folder,
+            clock,
+            record,
+            span,
+            share: self.percent as f64 / 100.0 / self.shard.count as f64,
+        });
+        let (tell, told) = oneshot::channel();
         let each = (self.wallets.end - self.wallets.start) / self.shard.count;
         let first = self.wallets.start + self.shard.index * each;
         let press = async move {
@@ -187,6 +185,7 @@ impl Pressure {
                 _ => Pressed::Nothing,
             })
         };
+
         // Not on the honest load's threads, or its latencies would include waiting for these tasks.
         std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -154,12 +154,14 @@ impl Report {
             states.iter().all(|state| state.spec == run.spec.id()),
             "the summaries are of different networks"
         );
-        let (comparison, mut violations, mut ledgers) =
-            (loads[0].comparison, Vec::new(), Vec::new());
+        let comparison = loads[0].comparison;
+        let mut violations = Vec::new();
+        let mut ledgers = Vec::new();
         for state in states {
             ledgers.extend(state.ledgers);
             violations.extend(run.read(state.notes));
         }
+
         let unseen = |id: &ValidatorId| ledgers.iter().all(|(seen, _)| seen != id);
         let unseen: Vec<_> = run
             .spec
@@ -302,6 +304,7 @@ impl Merged {
         );
         let mut shards: Vec<_> = loads.iter().map(|load| load.shard.index).collect();
         shards.sort_unstable();
+
         let count = first.shard.count;
         ensure!(
             shards.iter().copied().eq(0..count),
@@ -317,9 +320,12 @@ impl Merged {
     }
 
     fn figures(&self, promises: Option<Verdict>, violations: Vec<String>) -> Figures {
-        let (total, seconds) = (self.timeline.total(), self.span as f64 / SECOND as f64);
-        let (start, end) = (self.start_ms, self.start_ms + self.span.div_ceil(1_000));
-        let (honest, gateways) = (self.honest(), self.histories.of(self.spec.gateways()));
+        let total = self.timeline.total();
+        let seconds = self.span as f64 / SECOND as f64;
+        let start = self.start_ms;
+        let end = self.start_ms + self.span.div_ceil(1_000);
+        let honest = self.honest();
+        let gateways = self.histories.of(self.spec.gateways());
         let settled = |validator: &&history::History| {
             Some(validator.settled(end)? - validator.settled(start)?)
         };
@@ -332,6 +338,7 @@ impl Merged {
                     / settled(history).filter(|&count| count > 0.0)?,
             )
         };
+
         let offered_per_s = total.confirm.due as f64 / seconds.max(1e-3);
         let drain = self
             .healed()

@@ -54,7 +54,8 @@ impl Stage {
             .map(|id| spec.key(Node::Validator(id)).key())
             .collect();
         let (audit, auditor) = Audit::start(spec.fingerprint())?;
-        let (feed, cuts) = (Mutex::new(Feed::new(auditor)), Mutex::default());
+        let feed = Mutex::new(Feed::new(auditor));
+        let cuts = Mutex::default();
         let (killed_ms, violations) = Default::default();
         Ok((
             Self {

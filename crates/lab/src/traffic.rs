@@ -136,6 +136,7 @@ impl Traffic {
             grants.cover_reserves(funds, rows(Shard::WHOLE)?.rows)?;
             return Ok(grants);
         }
+
         let of_shard = |index| {
             Grants::for_peaks(
                 funds,
@@ -160,6 +161,7 @@ impl Traffic {
             };
             return trace::read(path, shard);
         };
+
         let cheats = self.cheats.unwrap_or(if hostile { 10 } else { 0 });
         Mix {
             rate,

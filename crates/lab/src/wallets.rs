@@ -83,13 +83,15 @@ impl Funds {
     /// Finds the state of the funded wallets alone in `cache`, or derives it there: on every core, in 32 bytes a wallet.
     pub fn opening(&self, cache: &Path) -> Result<Opening> {
         let folder = cache.join(format!("{}-wallets-of-{}", self.wallets, self.balance));
-        let (blobs, index) = (folder.join("state"), folder.join("state.json"));
+        let blobs = folder.join("state");
+        let index = folder.join("state.json");
         if let Some(state) = fs::read(&index)
             .ok()
             .and_then(|bytes| serde_json::from_slice(&bytes).ok())
         {
             return Ok(Opening { state, blobs });
         }
+
         fs::create_dir_all(&blobs).with_context(|| format!("creating {}", blobs.display()))?;
         let state = write_state(&blobs, std::iter::once(Ok(self.accounts())))
             .context("writing the opening state")?;

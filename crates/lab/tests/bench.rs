@@ -36,7 +36,8 @@ fn evidence(result: &Value, promise: &str) -> u64 {
 
 #[test]
 fn a_plain_run_confirms_everything_and_leaves_no_store() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let result = succeed(
         folder.path(),
         &format!("{SMALL} --rate 300 --seconds 3 --reads 20"),
@@ -45,6 +46,7 @@ fn a_plain_run_confirms_everything_and_leaves_no_store() {
     for key in ["confirm_ms", "settle_ms", "read_ms", "load_lag_ms"] {
         assert!(result[key]["max"].is_number(), "{key}: {result}");
     }
+
     for key in [
         "settled_per_s",
         "rules_cpu_us",
@@ -54,6 +56,7 @@ fn a_plain_run_confirms_everything_and_leaves_no_store() {
     ] {
         assert!(result[key].is_number(), "{key}: {result}");
     }
+
     assert!(
         result["batched_per_confirmed"].as_f64() >= Some(1.0),
         "{result}"
@@ -71,7 +74,8 @@ fn a_plain_run_confirms_everything_and_leaves_no_store() {
 
 #[test]
 fn all_five_acts_end_as_they_must_with_and_without_a_liar() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     fs::write(folder.path().join("acts.csv"), ACTS).unwrap();
     for faulty in ["0:dark", "1:lying"] {
         let result = succeed(
@@ -87,12 +91,14 @@ fn all_five_acts_end_as_they_must_with_and_without_a_liar() {
 
 #[test]
 fn a_payment_that_cannot_be_confirmed_fails_the_run() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     fs::write(
         folder.path().join("unfunded.csv"),
         "at_us,from,to,amount,act\n0,20000,1,1,pay\n",
     )
     .unwrap();
+
     let output = lab(
         folder.path(),
         &format!("{SMALL} --trace unfunded.csv --patience 1"),
@@ -110,12 +116,14 @@ fn a_payment_that_cannot_be_confirmed_fails_the_run() {
 
 #[test]
 fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     fs::write(
         folder.path().join("spend.csv"),
         "at_us,from,to,amount,act\n0,1,2,5,equivocate\n",
     )
     .unwrap();
+
     let output = lab(
         folder.path(),
         &format!("{SMALL} --trace spend.csv --faulty 2:lying"),
@@ -123,6 +131,7 @@ fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
     .output()
     .unwrap();
     assert!(!output.status.success());
+
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(
         result["promises"]["P3 Unique"]["violations"]
@@ -135,7 +144,8 @@ fn with_one_liar_too_many_the_double_spend_succeeds_and_is_reported() {
 
 #[test]
 fn every_promise_holds_in_chaos() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let result = succeed(
         folder.path(),
         &format!(
@@ -148,7 +158,8 @@ fn every_promise_holds_in_chaos() {
 
 #[test]
 fn a_busy_sender_is_staked_and_ordinary_ones_are_not() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let payroll: String = (0..100)
         .map(|row| format!("{row},1,{},5,pay\n", row + 2))
         .collect();
@@ -157,6 +168,7 @@ fn a_busy_sender_is_staked_and_ordinary_ones_are_not() {
         format!("at_us,from,to,amount,act\n{payroll}100,2,3,5,pay\n"),
     )
     .unwrap();
+
     let result = succeed(
         folder.path(),
         &format!("{SMALL} --trace payroll.csv --reserve 10 --cache cache"),
@@ -168,7 +180,8 @@ fn a_busy_sender_is_staked_and_ordinary_ones_are_not() {
 
 #[test]
 fn shipped_wallets_outlast_a_freeze_of_the_quorum_and_a_dead_gateway() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let faults = "--freeze 2@1+3 --kill-gateway-at 2";
     let result = succeed(
         folder.path(),
@@ -183,7 +196,8 @@ fn shipped_wallets_outlast_a_freeze_of_the_quorum_and_a_dead_gateway() {
 
 #[test]
 fn no_node_outlives_a_lab_that_is_killed() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let line = format!("{SMALL} --rate 10 --seconds 600");
     let mut lab = lab(folder.path(), &line)
         .stderr(Stdio::piped())
@@ -191,6 +205,7 @@ fn no_node_outlives_a_lab_that_is_killed() {
         .unwrap();
     let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().contains("confirmed")));
+
     let network = folder
         .path()
         .join(format!("out/scratch-{}/nodes/network", lab.id()));
@@ -212,7 +227,8 @@ fn no_node_outlives_a_lab_that_is_killed() {
 
 #[test]
 fn an_indexer_that_is_killed_beside_a_liar_holds_each_payment_once() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let network = "history --validators 4 --wallets 20000 --out out --seed 1 --faulty 1:lying";
     let result = succeed(folder.path(), &format!("{network} --rate 300 --seconds 4"));
     assert_clean(&result, 1_200);

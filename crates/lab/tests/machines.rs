@@ -20,13 +20,12 @@ impl Drop for Running {
 
 #[test]
 fn machines_that_share_nothing_make_one_checked_run() {
-    let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let (validators, gateways, port) = (
-        HOSTS[..2].join(","),
-        HOSTS[2..].join(","),
-        rand::random_range(10_000..30_000),
-    );
+    let validators = HOSTS[..2].join(",");
+    let gateways = HOSTS[2..].join(",");
+    let port = rand::random_range(10_000..30_000);
     let prepare = |host| {
         let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port}");
         let hosts =
@@ -54,6 +53,7 @@ fn machines_that_share_nothing_make_one_checked_run() {
     HOSTS
         .iter()
         .for_each(|host| _ = succeed(folder, &format!("ready --dir {host}")));
+
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let loads = [0, 1].map(|shard| {
         let traffic = format!(
@@ -96,8 +96,11 @@ fn machines_that_share_nothing_make_one_checked_run() {
 
 #[test]
 fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
-    let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
-    let (folder, host, port) = (folder.path(), HOSTS[0], rand::random_range(10_000..30_000));
+    let _alone = alone();
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let host = HOSTS[0];
+    let port = rand::random_range(10_000..30_000);
     let network = format!(
         "--validators 4 --wallets 5000 --reserve 0 --seed 1 --port {port} --dir net --cache cache"
     );
@@ -136,7 +139,8 @@ fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
 
 #[test]
 fn the_examiner_holds_an_indexer_and_a_merchant_to_the_ledger() {
-    let (_alone, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     let host = HOSTS[0];
     let port = lantern_net::reserve_ports(16).unwrap();

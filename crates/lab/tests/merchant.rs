@@ -7,7 +7,8 @@ use tempfile::tempdir;
 
 #[test]
 fn no_invoice_is_lost_or_paid_twice_across_kills() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let line = "merchant --validators 4 --wallets 1000 --rate 200 --seconds 4 --kills 3 --down-ms 300 --out out";
     let result = succeed(folder.path(), line);
     assert_clean(&result, 800);
@@ -16,7 +17,8 @@ fn no_invoice_is_lost_or_paid_twice_across_kills() {
 
 #[test]
 fn no_withdrawal_is_lost_or_paid_twice_across_kills_and_a_restore() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let line = "treasury --validators 4 --wallets 100 --rate 200 --seconds 4 --out out \
         --at 0.5:kill --at 1:back-up --at 2:kill --at 3:restore";
     assert_clean(&succeed(folder.path(), line), 800);

@@ -6,7 +6,8 @@ use common::{alone, assert_clean, succeed};
 use serde_json::Value;
 
 fn bench(pressure: &str) -> Value {
-    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _machine = alone();
+    let folder = tempfile::tempdir().unwrap();
     let line = format!(
         "bench --validators 4 --gateways 1 --wallets 8000 --rate 200 --seconds 3 --retry impatient --reserve 0 --out run {pressure}"
     );
@@ -82,7 +83,8 @@ fn honest_payments_outlast_letters_and_redialling() {
 
 #[test]
 fn a_gateway_that_restarts_in_a_crowd_gets_its_links_back() {
-    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _machine = alone();
+    let folder = tempfile::tempdir().unwrap();
     let line = "bench --validators 4 --wallets 8000 --rate 200 --seconds 3 --abuse crowd --out run";
     let result = succeed(folder.path(), line);
 

@@ -10,7 +10,8 @@ use common::{alone, succeed};
 
 #[test]
 fn wallets_get_true_receipts_in_either_form_however_they_connect() {
-    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _machine = alone();
+    let folder = tempfile::tempdir().unwrap();
     let received = |habits: &str| {
         let line = "requests --validators 31 --played 10 --wallets 50 --rate 50 --seconds 1 --connections 8 --out run";
         let result = succeed(folder.path(), &format!("{line} {habits}"));

@@ -103,7 +103,8 @@ fn faults_of_whole_machines_are_printed_with_the_steps_and_never_skipped() {
 
 #[test]
 fn a_scenario_is_played_with_its_delays_and_faults_and_fails_on_a_missed_limit() {
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     fs::write(folder.path().join("small.toml"), SMALL).unwrap();
     let changes = "--set load.rate=300 --set clients.examiner=1 --set limits.offered={at_most=1} --operators 2";
     let output = lab(
@@ -134,7 +135,8 @@ impl Drop for Running {
 #[test]
 fn the_printed_steps_play_the_same_scenario_on_two_machines() {
     const HOSTS: [&str; 2] = ["127.0.0.2", "127.0.0.3"];
-    let (_alone, folder) = (alone(), tempdir().unwrap());
+    let _alone = alone();
+    let folder = tempdir().unwrap();
     let folder = folder.path();
     fs::write(folder.join("small.toml"), SMALL).unwrap();
     let text = steps(folder, "small.toml", &HOSTS.join(",")).unwrap();
@@ -172,6 +174,7 @@ fn the_printed_steps_play_the_same_scenario_on_two_machines() {
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 12;
     let _up = HOSTS.map(|host| Running(on(host, up, start).spawn().unwrap()));
     everywhere(ready);
+
     let begin = |load: &&str| {
         on(load.rsplit_once("# ").unwrap().1, load, start)
             .stdout(Stdio::null())

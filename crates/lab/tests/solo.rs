@@ -6,7 +6,8 @@ use common::{alone, assert_clean, succeed};
 
 #[test]
 fn it_votes_checkpoints_and_ends_with_the_right_state_and_can_be_plotted() {
-    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _machine = alone();
+    let folder = tempfile::tempdir().unwrap();
     let result = succeed(
         folder.path(),
         "solo --committee 31 --wallets 5000 --rate 1000 --seconds 15 --gateways 3 --out run \
@@ -29,7 +30,8 @@ fn it_votes_checkpoints_and_ends_with_the_right_state_and_can_be_plotted() {
 
 #[test]
 fn it_fetches_what_it_missed_while_it_restarted() {
-    let (_machine, folder) = (alone(), tempfile::tempdir().unwrap());
+    let _machine = alone();
+    let folder = tempfile::tempdir().unwrap();
     let result = succeed(
         folder.path(),
         "solo --committee 4 --wallets 5000 --rate 1000 --seconds 10 --gateways 3 --out run --restart-at 2 \

@@ -191,6 +191,7 @@ impl Books {
                 Err(error) => return Err(error.into()),
             }
         };
+
         // A newer program has migrated the books, or an older backup has been restored.
         if totals.version != VERSION {
             return Err(migrations::refusal(totals.version));
@@ -239,6 +240,7 @@ async fn open_treasury(db: &mut AnyConnection, config: &Config) -> Result<(), Er
     if !sql::select::<Treasury>(db, "", &[]).await?.is_empty() {
         return Ok(());
     }
+
     let migrated: Vec<Payout> = sql::select(db, "WHERE confirmed_at IS NOT NULL", &[]).await?;
     let refunded: u128 = migrated
         .iter()

@@ -177,6 +177,7 @@ impl Config {
         if cold.account == self.account || !cold.account.is_point() || cold.account.is_weak() {
             return refuse("The cold `account` must be the address of another wallet.");
         }
+
         // A smaller sweep could not open the cold account, and would hold its slot, and all later ones, for ever.
         let least = u128::from(cold.sweep_down_to.0) + u128::from(network.parameters().reserve);
         if cold

@@ -46,7 +46,8 @@ async fn read(mut payments: Payments, sender: mpsc::Sender<Paid>) {
 }
 
 async fn write(merchant: &Merchant, mut receiver: mpsc::Receiver<Paid>) -> Result<(), Error> {
-    let (mut events, mut cursor_due) = (Vec::new(), Instant::now());
+    let mut events = Vec::new();
+    let mut cursor_due = Instant::now();
     while receiver.recv_many(&mut events, MAX_EVENTS).await > 0 {
         if events.iter().any(|paid| paid.gap) {
             tracing::info!(

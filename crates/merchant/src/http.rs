@@ -58,6 +58,7 @@ pub fn server(listener: TcpListener, config: &Config) -> Server {
             BODY_BYTES
         }
     };
+
     let hashes = config.keys.iter().map(|key| key.sha256);
     let tokens = hashes
         .chain([ApiKey::hash(&config.api_key)])

@@ -315,6 +315,7 @@ mod tests {
             pay(expired_at(LATE), &[(10, EARLY)]),
             (Expired, Some(Overlooked), vec![InvoiceOverlooked])
         );
+
         // The shop cancelled it, and the payment came afterwards.
         assert_eq!(
             pay(expired_at(EARLY - 1), &[(10, EARLY)]),

@@ -88,6 +88,7 @@ impl Merchant {
                 "The `wallet` is not that of the `account`. Correct one of them.".into(),
             ));
         }
+
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let books = Books::open(&config, client.network()).await?;
         let signer = wallet

@@ -64,6 +64,7 @@ impl Merchant {
         if payout.recipient == self.config.account {
             return Err(invalid(&"the recipient is this service's own account"));
         }
+
         // Every transfer that this service signs must have a reference, since one without is taken
         // to have been made by hand.
         if payout.reference == Reference::default() {

@@ -27,6 +27,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         config,
         ..
     } = &*merchant;
+
     let start_search = || AbortOnDropHandle::new(tokio::spawn(feed::search(merchant.clone())));
     let mut search = None;
     loop {
@@ -64,7 +65,9 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
 
 /// Whether the books reach `expected` before they stand still for `patience`.
 async fn reaches(merchant: &Merchant, expected: u128, patience: Duration) -> Result<bool, Error> {
-    let (began, mut moved, mut last) = (Instant::now(), Instant::now(), 0);
+    let began = Instant::now();
+    let mut moved = Instant::now();
+    let mut last = 0;
     loop {
         let explained = merchant.books.totals().await?.explained();
         if std::mem::replace(&mut last, explained) != explained {

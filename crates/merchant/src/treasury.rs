@@ -116,6 +116,7 @@ pub async fn heartbeat(merchant: Arc<Merchant>) -> Result<(), Error> {
     else {
         return Ok(());
     };
+
     loop {
         // An instance that is cut off from the gateways must let another take over.
         let probe = timeout(PROBE_TIMEOUT, client.account_info(signer.wallet.address())).await;

@@ -69,9 +69,11 @@ pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
     else {
         return Ok(());
     };
+
     let (ended, mut outcomes) = channel(MAX_UNSTORED);
     // Room for all that can end between two queries. With less, the two halves could wait for each other.
     let (stored, numbers) = channel(2 * MAX_UNSTORED + MAX_IN_FLIGHT + PAGE);
+
     // Storing outcomes waits its turn behind payments. Delivery must not wait for that.
     let store = async {
         let mut events = Vec::new();
@@ -127,8 +129,10 @@ impl Courier {
     ) -> Result<(), Error> {
         let books = &merchant.books;
         let mut is_leader = merchant.is_leader.subscribe();
-        let (mut attempts, mut held) = (JoinSet::new(), HashSet::new());
-        let (mut after, mut rewind_at) = ((0, 0), Instant::now());
+        let mut attempts = JoinSet::new();
+        let mut held = HashSet::new();
+        let mut after = (0, 0);
+        let mut rewind_at = Instant::now();
         loop {
             // Otherwise every instance would deliver every event.
             is_leader.wait_for(|&leads| leads).await.ok();
@@ -137,6 +141,7 @@ impl Courier {
             while let Ok(number) = stored.try_recv() {
                 held.remove(&number);
             }
+
             let due: Vec<Event> = books
                 .select(DUE, &[now(), after.0, after.1].map(Value::from))
                 .await?;
@@ -147,17 +152,20 @@ impl Courier {
                     attempts.join_next().await;
                 }
                 if held.insert(event.number) {
-                    let (attempt, ended) = (self.clone().attempt(event), ended.clone());
+                    let attempt = self.clone().attempt(event);
+                    let ended = ended.clone();
                     attempts.spawn(async move { ended.send(attempt.await).await.is_ok() });
                 }
             }
+
             if is_last_page {
                 timeout_at(rewind_at, books.new_events.notified())
                     .await
                     .ok();
                 // A retry can be stored with a time that the query has already passed.
                 if rewind_at <= Instant::now() {
-                    (after, rewind_at) = ((0, 0), Instant::now() + REWIND);
+                    after = (0, 0);
+                    rewind_at = Instant::now() + REWIND;
                 }
             }
         }
@@ -180,6 +188,7 @@ impl Courier {
             Err(error) if error.is_timeout() => Some("the shop did not answer in time".into()),
             Err(_) => Some("the shop could not be reached".into()),
         };
+
         match &event.error {
             None => (event.due_at, event.delivered_at) = (None, Some(now())),
             Some(error) => {

@@ -97,7 +97,9 @@ impl Scenario {
         if !self.has(Flaw::NoFloor) {
             node.floor = node.settled;
         }
-        let (cut, state) = (usize::from(time - 1), 1 << state);
+
+        let cut = usize::from(time - 1);
+        let state = 1 << state;
         node.signed[cut] |= state;
         let signers = world
             .nodes
@@ -107,6 +109,7 @@ impl Scenario {
         if signers >= ENOUGH - usize::from(self.has(Flaw::FewSignatures)) {
             world.checkpoints |= state;
         }
+
         for signed in world.nodes.iter_mut().flat_map(|node| &mut node.signed) {
             *signed &= !world.checkpoints;
         }
@@ -114,7 +117,8 @@ impl Scenario {
     }
 
     fn follow(&self, world: &mut World, me: usize, peer: usize) -> Option<()> {
-        let (ours, theirs) = (world.nodes[me], world.nodes[peer]);
+        let ours = world.nodes[me];
+        let theirs = world.nodes[peer];
         (theirs.heard.is_none() && ours.base.count_ones() >= theirs.base.count_ones())
             .then_some(())?;
         world.nodes[me].settled |= theirs.settled & !theirs.base;
@@ -136,7 +140,8 @@ impl Scenario {
                     .then_some(())?;
                 let settled = state | (node.settled & !node.base);
                 world.lost_something |= !contains(settled, node.settled);
-                (node.settled, node.base) = (settled, state);
+                node.settled = settled;
+                node.base = state;
                 // One of its own is below its floor already. One that was fetched comes with a restart.
                 node.floor |= state;
             }

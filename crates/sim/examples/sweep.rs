@@ -25,6 +25,7 @@ fn main() -> ExitCode {
         threads.first().map_or(1, |&threads| threads as usize),
         options,
     );
+
     println!("{sweep}");
     println!("effects hash {:016x}", sweep.effects_hash);
     ExitCode::from(u8::from(!sweep.passed()))

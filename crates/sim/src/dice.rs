@@ -1,4 +1,4 @@
-//! The only source of chance. The same seed gives the same throws.
+//! The simulator's only source of randomness. The same seed gives the same numbers.
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use std::ops::RangeInclusive;

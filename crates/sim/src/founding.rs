@@ -43,12 +43,13 @@ impl Founding {
             .collect();
         accounts.sort_unstable_by_key(|account| account.address);
 
-        let (mut blobs, mut writer) =
-            (BTreeMap::new(), ChunkWriter::new(parameters.chunk_accounts));
+        let mut blobs = BTreeMap::new();
+        let mut writer = ChunkWriter::new(parameters.chunk_accounts);
         let put = &mut |name, bytes: &[u8]| drop(blobs.insert(name, bytes.into()));
         accounts
             .iter()
             .for_each(|account| writer.push(account, put));
+
         let member = |(key, id): (&SecretKey, u16)| Member {
             name: format!("v{id}"),
             key: key.address(),

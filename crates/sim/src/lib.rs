@@ -2,7 +2,8 @@
 //!
 //! A [`Cluster`] is validators with their disks, clocks and wires. A test drives one by hand. [`simulate`]
 //! adds gateways, wallets, attackers and faults, all chosen by one seed, and has the checker judge the
-//! record. [`sweep`] does that for many seeds. The [`liars`] wrap a validator, here or in a real process.
+//! record. [`sweep`] does that for many seeds. The [`liars`] are Byzantine validators. Each wraps an honest one,
+//! here or in a real process.
 
 mod cluster;
 mod dice;

@@ -67,7 +67,8 @@ pub struct Sweep {
 
 /// Runs `seeds` on `threads` threads.
 pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
-    let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
+    let seeds = Mutex::new(seeds);
+    let sweep = Mutex::new(Sweep::default());
     let next = || seeds.lock().expect("nothing panics with the lock").next();
     let work = || {
         while let Some(seed) = next() {
@@ -81,6 +82,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     let mut sweep = sweep.into_inner().expect("nothing panics with the lock");
     sweep.failures.sort_by_key(|failure| failure.seed);
+
     // Some rare paths need faults that the worst liars take the place of.
     if sweep.seeds >= THOROUGH && !options.worst {
         // Only hoarders sign transfers so far beyond their depth that a liar's report of them is refused.
@@ -163,6 +165,7 @@ impl fmt::Display for Sweep {
                 .iter()
                 .try_for_each(|violation| writeln!(f, "seed {seed}: {violation}"))?;
         }
+
         let Self {
             seeds,
             violations,

@@ -16,6 +16,7 @@ fn missed(batches: usize, certificates: usize) -> Cluster {
         Parameters::default(),
     ));
     cluster.crash(LAGGARD);
+
     let founding = cluster.founding.clone();
     for sequence in 0..batches as u64 {
         let transfers: Vec<_> = (0..RUNS)

@@ -144,6 +144,7 @@ fn after_a_long_fetch_it_signs_the_next_cut_and_does_not_fetch_again() {
     let mut cluster = cluster(200);
     cluster.conditions.job = 150;
     let mut cluster = overgrown(cluster);
+
     // It has every chunk, and is slow to sift them.
     let has_all = |cluster: &Cluster| {
         cluster
@@ -191,6 +192,7 @@ fn a_parked_transfer_that_settles_at_any_moment_of_an_install_is_kept() {
         if cluster.validator(3).snapshot().is_some() {
             return assert!(delay > 60, "the install took several steps");
         }
+
         cluster.tell(cluster.client(), [3], Request::Deliver(first.into()));
         cluster.run(5);
         let settled = cluster.account(3, 1).next;

@@ -126,6 +126,7 @@ impl Attack {
             let Some(id) = self.await_request_for_report() else {
                 break;
             };
+
             let pairs = self
                 .runs(1_000 + page)
                 .into_iter()
@@ -207,6 +208,7 @@ impl Attack {
             );
             cluster.run(400);
         }
+
         cluster.crash(VICTIM);
         cluster.start(VICTIM);
         cluster.run(20_000);

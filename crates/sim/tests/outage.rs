@@ -69,6 +69,7 @@ fn miss_one_checkpoint(checkpoint_bytes: u64) {
         cluster.run(4_000);
         cluster.heal();
     }
+
     while cluster.count(0, Event::Checkpointed) < 2 {
         approach_turn(&mut cluster, &ALL, 100);
         cluster.run(4_000);
@@ -92,6 +93,7 @@ fn an_understudy_whose_clock_is_ahead_is_still_heard() {
     while cast(&cluster)[0] == cast(&cluster)[1] {
         approach_turn(&mut cluster, &ALL, 2_000);
     }
+
     let [dark, understudy] = cast(&cluster);
     let before = cluster.count(understudy, Event::Checkpointed);
     cluster.crash(dark);
@@ -173,6 +175,7 @@ fn so_does_one_that_was_begun_late_and_took_under_nine_tenths_of_a_turn() {
     );
     cluster.conditions.latency = 2_000;
     assert!(cluster.run_until(400, |cluster| total(cluster, Event::Endorsed) == 4));
+
     // The next cut overtakes the signatures.
     cluster.conditions.latency = 1;
     ALL.into_iter().for_each(|id| cluster.stall_jobs(id, TURN));
@@ -191,6 +194,7 @@ fn a_slow_state_that_no_quorum_signs_does_not_cost_the_next_turn() {
     for (offset, span) in [(0, 1_100), (1, 1_100), (2, 29_600), (3, 29_600)] {
         cluster.stall_jobs((proposer + offset) % 4, span);
     }
+
     // Every signature is lost, which is as if a liar's cut had led each signer to another state.
     for (span, endorsed) in [(1_000, 2), (28_000, 4)] {
         cluster.run(span);
@@ -222,6 +226,7 @@ fn a_validator_that_is_far_behind_when_a_cut_comes_signs_the_same_state() {
     let turn = cluster.time(cluster.client()).wall.next_multiple_of(TURN);
     let laggard = (cluster.founding.network.proposer(turn).unwrap().0 + 1) % 4;
     let others: Vec<_> = ALL.into_iter().filter(|&id| id != laggard).collect();
+
     // It hears the cut, but its own asks are lost until five seconds later.
     others
         .iter()

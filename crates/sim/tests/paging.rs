@@ -13,7 +13,8 @@ fn cluster(wallets: usize) -> Cluster {
 
 #[test]
 fn a_validator_catches_up_over_several_pages_of_feed() {
-    let (mut cluster, count) = (cluster(2), 2 * MAX_PAGE as u64 + 1);
+    let mut cluster = cluster(2);
+    let count = 2 * MAX_PAGE as u64 + 1;
     cluster.crash(3);
     for sequence in 0..count {
         cluster.pay(cluster.founding.transfer(0, sequence, 1, 1), &[0, 1, 2]);

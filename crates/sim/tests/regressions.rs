@@ -35,8 +35,10 @@ fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
     for sequence in 0..40 {
         cluster.pay(cluster.founding.transfer(0, sequence, 2, 1), &[0, 1, 2]);
     }
+
     cluster.run(2_000);
-    let (carrier, censor) = (cluster.client(), cluster.add_client());
+    let carrier = cluster.client();
+    let censor = cluster.add_client();
     let mut ids = Vec::new();
     while cluster.account(3, 2).balance < 40 {
         assert!(cluster.now() < 30_000);
@@ -124,6 +126,7 @@ fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
         checkpoint_bytes: 20_000,
         ..Default::default()
     };
+
     // With this many accounts, what validator 0 misses is no reason by itself to install.
     let mut cluster = Cluster::new(Founding::new(4, &[1_000; 2_000], parameters));
     cluster.isolate(0);
@@ -137,6 +140,7 @@ fn a_stalling_liar_whose_feed_seems_usable_does_not_put_off_an_install() {
         cluster.run(100);
         sequence += 1;
     }
+
     cluster.roll_back(3, unpruned, false);
     cluster.heal();
     [1, 2].into_iter().for_each(|peer| cluster.cut(3, peer));
@@ -163,10 +167,8 @@ fn left_behind() -> Cluster {
 #[test]
 fn a_subscriber_at_the_very_end_of_a_feed_is_told_of_an_install() {
     let mut cluster = left_behind();
-    let (accounts, from) = (
-        vec![cluster.founding.address(2)],
-        cluster.validator(3).status().position,
-    );
+    let accounts = vec![cluster.founding.address(2)];
+    let from = cluster.validator(3).status().position;
     cluster.heal();
     assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installed) > 0));
     cluster.run(100);
@@ -206,6 +208,7 @@ fn a_restart_soon_after_an_install_reports_no_second_gap() {
         assert!(cluster.run_until(60_000, |cluster| cluster.count(3, Event::Installed) > 0));
         assert!(cluster.run_until(1_000, |cluster| cluster.account(3, 2).balance > 1));
         cluster.stall_jobs(3, stall);
+
         let (gap, past) = export(&mut cluster, Position::default());
         assert!(gap);
         cluster.run(100);
@@ -228,6 +231,7 @@ fn a_subscriber_that_reads_on_while_a_checkpoint_is_installed_is_told_of_it() {
             .fetching
             .is_some_and(|chunks| chunks.0 > 0)
     }));
+
     // The last blob is stored, and the old ledger goes on serving while the snapshot waits to be written.
     cluster.stall_jobs(3, 300);
     cluster.pay(cluster.founding.transfer(1, 0, 2, 1), &[3, 0, 1]);

@@ -32,7 +32,8 @@ fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
     let made = |cluster: &Cluster| HONEST.map(|id| cluster.count(id, Event::Checkpointed));
     cluster.run(TURN - cluster.now() - LEAD);
     let turn = |turn| {
-        let (before, begun) = (made(&cluster), cluster.now());
+        let before = made(&cluster);
+        let begun = cluster.now();
         let wall = cluster.time(cluster.client()).wall + LEAD;
         let is_a_liars = LIARS.contains(&cluster.founding.network.proposer(wall).unwrap().0);
         for beat in 1..=TURN / LEAD {
@@ -43,6 +44,7 @@ fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
                 trick(&mut cluster, turn);
             }
         }
+
         match made(&cluster)
             .iter()
             .zip(before)
@@ -53,6 +55,7 @@ fn play(mut cluster: Cluster, trick: impl Fn(&mut Cluster, usize)) -> String {
             false => '!',
         }
     };
+
     let barriers = (0..TURNS).map(turn).collect();
     assert_eq!(cluster.violations(), [""; 0]);
     barriers
@@ -154,6 +157,7 @@ fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
                 others[21..].iter().copied().chain([proposer]),
                 Request::Vote(rival),
             );
+
             let entry = Entry::Batch(
                 paid.batch.clone(),
                 cluster.collect(&paid, &others[..21], &liars),
@@ -178,6 +182,7 @@ fn a_stream_of_entries_that_liars_never_send_silences_no_proposer() {
             '!'
         });
     }
+
     assert!(
         !barriers.is_empty() && !barriers.contains('!'),
         "an honest proposer's turn was lost: {barriers}"
@@ -213,6 +218,7 @@ fn liars_that_list_an_entry_first_and_then_stall_hardly_delay_it() {
         times.push(cluster.now() - began);
         cluster.run(3_000);
     }
+
     times.sort_unstable();
     assert!(
         times[TRIALS / 2] < 1_000,

@@ -30,7 +30,8 @@ fn batch(cluster: &Cluster, amount: u64) -> SignedBatch {
 #[test]
 fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
     let mut cluster = cluster();
-    let (mut refused, mut queues) = (BTreeSet::new(), BTreeSet::new());
+    let mut refused = BTreeSet::new();
+    let mut queues = BTreeSet::new();
     for _ in 0..20 {
         // It keeps a batch back every half second, so this one is not answered.
         cluster.tell(cluster.client(), [LIAR], Request::Vote(batch(&cluster, 1)));
@@ -55,7 +56,8 @@ fn it_refuses_a_few_or_all_or_falls_silent_and_fakes_its_queue() {
 #[test]
 fn in_a_backlog_it_rejects_batches_so_as_not_to_vouch_for_them() {
     let mut cluster = cluster();
-    let (gateway, signed) = (cluster.client(), batch(&cluster, 1));
+    let gateway = cluster.client();
+    let signed = batch(&cluster, 1);
     let certificate = cluster.collect(&signed, &HONEST, &[]);
     cluster.run(1_000);
     cluster.tell(gateway, [LIAR], Request::Certify(certificate));
@@ -81,10 +83,8 @@ fn it_votes_late_before_a_status() {
 #[test]
 fn it_keeps_every_peer_fenced() {
     let mut cluster = cluster();
-    let (stale, before) = (
-        batch(&cluster, 1),
-        HONEST.map(|id| cluster.count(id, Event::Fenced)),
-    );
+    let stale = batch(&cluster, 1);
+    let before = HONEST.map(|id| cluster.count(id, Event::Fenced));
     cluster.run(3_500);
 
     for (id, before) in HONEST.into_iter().zip(before) {
@@ -110,7 +110,8 @@ fn it_makes_every_peer_batch_what_it_overhears() {
 #[test]
 fn it_sends_a_gateway_signatures_to_check_and_requests_to_relay() {
     let mut cluster = cluster();
-    let (gateway, signed) = (cluster.client(), batch(&cluster, 1));
+    let gateway = cluster.client();
+    let signed = batch(&cluster, 1);
     let certificate = cluster.collect(&signed, &HONEST, &[]);
     let offer = cluster.tell(gateway, [LIAR], cluster.offer_to_relay());
     for _ in 0..3 {

@@ -17,6 +17,7 @@ fn a_good_run_exercises_and_keeps_every_promise() {
         });
         run.event(Event::Fault(1, Fault::Crash));
         run.event(Event::Fault(2, Fault::Amnesia));
+
         let mut settled: Vec<_> = (0..11)
             .map(|i| run.send(transfer(i % 3, (i / 3).into(), 20, 1), Act::Pay))
             .collect();
@@ -91,6 +92,7 @@ fn p1_fails_on_every_kind_of_false_receipt() {
             );
         },
     ];
+
     for forge in forgeries {
         let mut run = Run::new(setup());
         let stray = run.send(transfer(0, 0, 1, 5), Act::Stray);
@@ -103,7 +105,8 @@ fn p1_fails_on_every_kind_of_false_receipt() {
 
 #[test]
 fn p1_fails_on_a_transfer_that_nobody_sent() {
-    let (mut run, forged) = (Run::new(setup()), transfer(0, 0, 1, 5));
+    let mut run = Run::new(setup());
+    let forged = transfer(0, 0, 1, 5);
     assert_broken(&run.judge(&[&[forged]]), &[Confirmed]);
     run.confirm(&[forged], &[0, 1, 2]);
     assert_broken(&run.judge(&[&[]]), &[Confirmed]);
@@ -177,6 +180,7 @@ fn p3_assumes_that_liars_signed_both_sides() {
         [&[0], &[1, 2]],
     );
     assert_broken(&run.judge(&[&[]]), &[]);
+
     let (run, _) = double_vote(
         Setup {
             liars: vec![2, 3],
@@ -246,6 +250,7 @@ fn p5_fails_on_a_payment_lost_refused_or_late_outside_an_outage() {
     let mut run = Run::new(setup());
     let paid = run.send(transfer(0, 0, 1, 5), Act::Pay);
     assert_broken(&run.judge(&[&[paid]]), &[Live]);
+
     let wait = |before: Option<Event>, after: Option<Event>, pause| {
         let mut run = Run::new(setup());
         run.send(paid, Act::Pay);

@@ -16,7 +16,8 @@ pub fn wallet(number: u32) -> Address {
 }
 
 pub fn transfer(sender: u32, sequence: u64, recipient: u32, amount: u64) -> Transfer {
-    let (sender, recipient) = (wallet(sender), wallet(recipient));
+    let sender = wallet(sender);
+    let recipient = wallet(recipient);
     Transfer {
         sender,
         sequence,
@@ -143,7 +144,8 @@ impl Run {
         let mut transfers = transfers.to_vec();
         transfers.sort_by_key(Transfer::slot);
         let batch = Batch::new(self.now, transfers, <_>::default()).unwrap();
-        let (header, prover) = (batch.header(), InclusionBuilder::new(&batch));
+        let header = batch.header();
+        let prover = InclusionBuilder::new(&batch);
         let votes = voters
             .iter()
             .map(|&id| Vote::new(&self.network, id, &key(id), &header, vec![]))
@@ -220,6 +222,7 @@ impl Run {
                 signature: signed.signature,
             }
         };
+
         let proof = ReadProof {
             leaf: 1,
             leaves: 2,
@@ -253,6 +256,7 @@ impl Run {
             self.events
                 .chunks(at_a_time)
                 .for_each(|events| team.record(events));
+
             let theirs = judge(&team.finish(), self.setup.comparison, &finals);
             let counts = |verdict: &Verdict| {
                 verdict

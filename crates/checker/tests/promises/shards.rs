@@ -52,7 +52,8 @@ fn hundreds_of_equivocations_that_ended_unseen_are_worked_out() {
         let mut shards = [shard(comparison), shard(comparison)];
         let mut settled: Vec<Transfer> = Vec::new();
         for number in 0..600 {
-            let (funder, equivocator) = (number % 10, 100 + number);
+            let funder = number % 10;
+            let equivocator = 100 + number;
             let shard = &mut shards[funder as usize % 2];
             settled.push(shard.pay(transfer(funder, (number / 10).into(), equivocator, 1)));
             // One rival pays the same hot merchant as everyone else's, and both pay the same amount.
@@ -60,6 +61,7 @@ fn hundreds_of_equivocations_that_ended_unseen_are_worked_out() {
                 .map(|to| shard.send(transfer(equivocator, 0, to, 1), Act::Equivocate));
             settled.extend(rivals.get(number as usize % 3));
         }
+
         let summary = merged(&shards);
         assert_broken(&judge(&summary, comparison, &[accounts(&settled)]), &[]);
         settled[1].recipient = wallet(21);
@@ -88,6 +90,7 @@ fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
             &finals.iter().map(|part| accounts(part)).collect::<Vec<_>>(),
         )
     };
+
     let [one, other] =
         [&unconfirmed[..30_000], &unconfirmed[1..30_001]].map(|part| [&[paid], part].concat());
     assert_broken(&judged(&[&one, &one]), &[Live]);
@@ -97,6 +100,7 @@ fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
     );
     assert_broken(&judged(&[&one, &other]), &[Unique, Live]);
     assert_broken(&judged(&[&[]]), &[Durable, Live]);
+
     let unsigned = transfer(1, 0, 2, 5);
     assert_broken(
         &judged(&[&[&[paid, unsigned], &unconfirmed[..]].concat()]),
@@ -127,7 +131,8 @@ fn a_summary_does_not_grow_with_the_record() {
 fn one_shard_of_the_largest_run() {
     const SENDERS: u32 = 3_300_000;
     let mut run = shard(FINGERPRINT);
-    let (mut checker, mut busy) = (Checker::new(run.setup.clone()).unwrap(), Duration::ZERO);
+    let mut checker = Checker::new(run.setup.clone()).unwrap();
+    let mut busy = Duration::ZERO;
     for batch in 0..10_000 {
         let nth = |n: u32| {
             transfer(
@@ -141,12 +146,14 @@ fn one_shard_of_the_largest_run() {
             .map(|i| run.send(nth(750 * batch + i), Act::Pay))
             .collect();
         run.confirm(&transfers, &[0, 1, 2]);
+
         let began = Instant::now();
         run.events
             .drain(..)
             .for_each(|(at, event)| checker.record(80 * at, &event));
         busy += began.elapsed();
     }
+
     let summary = checker.finish();
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let peak = status

@@ -45,6 +45,7 @@ async fn over_tls_idle_connections_make_room_for_a_payment() {
             .status(),
         200
     );
+
     let is_open = |mut socket: &TcpStream| {
         socket.set_nonblocking(true).unwrap();
         socket
@@ -129,6 +130,7 @@ async fn unfinished_bodies_and_frames_take_little_memory_and_stop_no_payment_fro
         .pay(&net.sign("alice", 1, bob, 1))
         .await
         .unwrap();
+
     let (mut socket, _) = connect_async(url(&net, 0, "/v1/stream").replace("http", "ws"))
         .await
         .unwrap();

@@ -68,7 +68,8 @@ async fn next_but_pings(
 
 /// Reads events until `done` says so, and returns the last one's cursor.
 async fn follow(request: RequestBuilder, mut done: impl FnMut(&PaymentEvent) -> bool) -> String {
-    let (mut response, mut text) = (settled(request.timeout(PATIENCE)).await, String::new());
+    let mut response = settled(request.timeout(PATIENCE)).await;
+    let mut text = String::new();
     loop {
         text += std::str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
         while let Some(end) = text.find('\n') {

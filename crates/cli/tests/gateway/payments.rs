@@ -16,7 +16,8 @@ use tokio_tungstenite::{connect_async, tungstenite::Message};
 
 #[tokio::test]
 async fn bad_input_gets_a_problem_and_a_resend_gets_a_receipt() {
-    let (net, http) = (Net::start("--gateways 2"), Client::new());
+    let net = Net::start("--gateways 2");
+    let http = Client::new();
     let (bob, pay) = (net.address("bob"), |gateway| {
         http.post(url(&net, gateway, "/v1/transfers"))
     });
@@ -33,6 +34,7 @@ async fn bad_input_gets_a_problem_and_a_resend_gets_a_receipt() {
         problem(pay(0).body(vec![b' '; 5_000])).await,
         (413, Code::TooLarge)
     );
+
     for (path, expected) in [
         ("/v1/transfers".to_owned(), (405, Code::Invalid)),
         ("/v1/stream".to_owned(), (400, Code::Invalid)),
@@ -65,6 +67,7 @@ async fn bad_input_gets_a_problem_and_a_resend_gets_a_receipt() {
             (&good.transfer, Ok(()))
         );
     }
+
     assert_eq!(
         problem(pay(1).json(&net.sign("alice", 0, bob, 6))).await,
         (409, Code::Conflict)
@@ -87,11 +90,13 @@ async fn on_a_stream_only_the_forged_transfer_is_refused() {
         .send(Message::binary(encode(&transfers)))
         .await
         .unwrap();
+
     let mut ends: BTreeMap<Slot, Option<Code>> = BTreeMap::new();
     while ends.len() < transfers.len() {
         let Message::Binary(bytes) = socket.next().await.unwrap().unwrap() else {
             continue;
         };
+
         match decode(&bytes).unwrap() {
             Outcome::Confirmed(bundle) => {
                 bundle.verify(net.network()).unwrap();
@@ -118,6 +123,7 @@ async fn on_a_stream_only_the_forged_transfer_is_refused() {
             }
         }
     }
+
     assert_eq!(
         ends.into_values().collect::<Vec<_>>(),
         [vec![None; 199], vec![Some(Code::Invalid)]].concat()
@@ -160,7 +166,8 @@ async fn a_stream_takes_a_full_list_with_withdrawals() {
 
 #[tokio::test]
 async fn a_receipt_travels_as_bytes_for_a_client_that_asks() {
-    let (net, http) = (Net::start(""), Client::new());
+    let net = Net::start("");
+    let http = Client::new();
     let signed = net.sign("alice", 0, net.address("bob"), 5);
     let pay = http.post(url(&net, 0, "/v1/transfers")).json(&signed);
     let lookup = format!("/v1/accounts/{}/receipts/0", signed.transfer.sender);

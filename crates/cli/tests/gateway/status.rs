@@ -7,7 +7,8 @@ use reqwest::Client;
 
 #[tokio::test]
 async fn a_feed_resumes_at_another_gateway_after_its_gateway_and_a_source_die() {
-    let (mut net, http) = (Net::start("--gateways 2"), Client::new());
+    let mut net = Net::start("--gateways 2");
+    let http = Client::new();
     let bob = net.address("bob");
     let path = format!("/v1/accounts/{bob}/payments");
     let cursor = follow(http.get(url(&net, 0, &path)), |_| true).await;
@@ -21,6 +22,7 @@ async fn a_feed_resumes_at_another_gateway_after_its_gateway_and_a_source_die() 
             .await
             .unwrap();
     }
+
     let mut missing: Vec<u64> = (0..5).collect();
     follow(
         http.get(url(&net, 1, &path))
@@ -45,6 +47,7 @@ async fn status_readiness_and_metrics_follow_the_validators() {
         .local_addr()
         .unwrap();
     reconfigure(&mut net, |config| config.admin = Some(admin));
+
     let spare = |net: &Net| {
         serde_json::from_value::<NetworkStatus>(net.run("status").ok())
             .unwrap()
@@ -61,12 +64,14 @@ async fn status_readiness_and_metrics_follow_the_validators() {
             .status(),
         200
     );
+
     (0..2).for_each(|id| net.kill(Server::Validator(id)));
     eventually("two are missed", || spare(&net) == -1);
     assert_eq!(
         reqwest::get(url(&net, 0, "/ready")).await.unwrap().status(),
         503
     );
+
     let metrics = reqwest::get(format!("http://{admin}/metrics"))
         .await
         .unwrap()

@@ -152,6 +152,7 @@ impl Net {
             format!("--reserve 0 {options}")
         };
         let dir = tempfile::tempdir().unwrap();
+
         // A port is free until its server starts, and again while it is down, so two tests could draw the same.
         static DRAWN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
         loop {
@@ -160,8 +161,10 @@ impl Net {
                 &format!("localnet --prepare --port 0 {options}"),
             ))
             .ok();
+
             let folder = NetworkFolder::load(&dir.path().join("localnet/network")).unwrap();
-            let (ports, mut drawn) = (ports(dir.path(), &folder), DRAWN.lock().unwrap());
+            let ports = ports(dir.path(), &folder);
+            let mut drawn = DRAWN.lock().unwrap();
             if drawn.is_disjoint(&ports) {
                 drawn.extend(ports);
                 return Self {
@@ -200,6 +203,7 @@ impl Net {
                 format!("indexer --data localnet/history --listen {listen}")
             }
         };
+
         let log = File::options()
             .append(true)
             .create(true)
@@ -281,7 +285,8 @@ impl Net {
         recipient: Address,
         amount: u64,
     ) -> SignedTransfer {
-        let (key, reference) = (self.key(wallet), Default::default());
+        let key = self.key(wallet);
+        let reference = Default::default();
         Transfer {
             sender: key.address(),
             sequence,

@@ -25,6 +25,7 @@ async fn bad_input_is_refused_and_changes_nothing() {
         cluster.ask(0, Request::Vote(batch(&forged))).await,
         invalid(Invalid::Signature)
     );
+
     let report = Request::Report {
         through: 0,
         fence: false,
@@ -36,6 +37,7 @@ async fn bad_input_is_refused_and_changes_nothing() {
             Some(Reply::Rejected(RequestError::Forbidden))
         );
     }
+
     assert_eq!(
         cluster.send(0, Frame::new(&vec![0_u8; MAX_FRAME])).await,
         None
@@ -72,6 +74,7 @@ async fn one_connections_asks_reach_the_rules_in_order() {
         .write(&(0..12).map(ask).collect::<Vec<_>>())
         .await
         .unwrap();
+
     let mut voted = Vec::new();
     for _ in 0..12 {
         let answer: ReplyFrame = decode(&connection.reader.next().await.unwrap()).unwrap();
@@ -90,6 +93,7 @@ async fn idle_connections_push_out_only_each_other() {
     let outbox = SendQueue::new(1 << 20);
     let heartbeats = outbox.clone();
     tokio::spawn(async move { useful.writer.drain(&heartbeats).await });
+
     let mut idle = Vec::new();
     for id in 0..50 {
         outbox.send(Frame::new(&RequestFrame {
@@ -99,6 +103,7 @@ async fn idle_connections_push_out_only_each_other() {
         useful.reader.next().await.unwrap();
         idle.push(cluster.connect(0).await);
     }
+
     assert!(cluster.metric(0, "connections{class=\"stranger\"}").await <= 8.0);
     assert!(cluster.metric(0, "evicted_connections_total").await > 0.0);
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
@@ -119,6 +124,7 @@ async fn a_caller_that_asks_for_much_and_reads_nothing_blocks_nobody() {
             .pay(&ALL, &cluster.run(2, sequence..sequence + 1, 1))
             .await;
     }
+
     let is_gone =
         async || (cluster.metric(0, "connections{class=\"stranger\"}").await == 0.0).then_some(());
     eventually("hanging up", is_gone).await;

@@ -40,6 +40,7 @@ async fn the_log_is_pruned_to_the_budget_and_a_wiped_validator_installs_a_checkp
     .save(&cluster.path(3, "validator.toml"))
     .unwrap();
     cluster.restart(&[3]).await;
+
     let runs = 24;
     for number in 0..runs {
         cluster
@@ -54,6 +55,7 @@ async fn the_log_is_pruned_to_the_budget_and_a_wiped_validator_installs_a_checkp
             assert!(id == 3 || disk_used(&cluster, id) <= BUDGET);
         }
     }
+
     let oldest = Request::Receipt(Slot {
         sender: wallet(1).address(),
         sequence: 0,
@@ -99,6 +101,7 @@ async fn with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost() 
         })
         .await;
     }
+
     assert_eq!(cluster.exit(0), None);
     cluster.vote(0, &batch(&cluster.run(2, 0..4_000, 1))).await;
     eventually("a full disk", async || {
@@ -151,7 +154,8 @@ async fn one_whose_disk_is_full_catches_up_all_the_same_if_the_next_checkpoint_n
 /// A run of wallet 1, with a certificate that the test signs itself.
 fn certified(cluster: &Cluster, sequences: Range<u64>) -> Entry {
     let batch = batch(&cluster.run(1, sequences, 1)).batch;
-    let (network, header) = (&cluster.folder.network, batch.header());
+    let network = &cluster.folder.network;
+    let header = batch.header();
     let votes = [1, 2, 3]
         .map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![]))
         .into();
@@ -166,12 +170,14 @@ async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
     small(&mut config);
     config.save(&cluster.path(0, "validator.toml")).unwrap();
     cluster.restart(&ALL).await;
+
     // Two validators can make no checkpoint, and no certificate either. The test signs those itself.
     cluster.kill(&[2, 3]);
     let mut next = 0;
     while !cluster.log(0).contains("no more votes") {
         let batch = batch(&cluster.run(1, next..next + 200, 1)).batch;
-        let (network, header) = (&cluster.folder.network, batch.header());
+        let network = &cluster.folder.network;
+        let header = batch.header();
         let votes = [1, 2, 3]
             .map(|id| Vote::new(network, id, &key_file(id).key(), &header, vec![]))
             .into();
@@ -179,6 +185,7 @@ async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
             .deliver(0, &Entry::Batch(batch, Certificate { header, votes }))
             .await;
         next += 200;
+
         let used = disk_used(&cluster, 0) as f64;
         let has_looked =
             async || used < 1.5e6 || cluster.metric(0, "disk_used_bytes").await >= used;
@@ -187,6 +194,7 @@ async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
         })
         .await;
     }
+
     let run = cluster.run(2, 0..1, 1);
     let is_refused = async || {
         cluster.ask(0, Request::Vote(batch(&run))).await

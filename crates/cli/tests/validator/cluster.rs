@@ -66,6 +66,7 @@ fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
     let addresses: std::collections::BTreeSet<_> =
         (0..WALLETS).map(|index| wallet(index).address()).collect();
     fs::create_dir_all(state).unwrap();
+
     let put = &mut |name, bytes: &[u8]| fs::write(state.join(format!("{name}")), bytes).unwrap();
     let mut writer = ChunkWriter::new(8);
     for address in addresses {
@@ -78,6 +79,7 @@ fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
             put,
         );
     }
+
     Genesis {
         version: Genesis::VERSION,
         name: "test".into(),
@@ -157,6 +159,7 @@ impl Cluster {
                 .unwrap();
             cluster.folder.peers.validators.push(listen.to_string());
         }
+
         cluster.folder.save(&path).unwrap();
         ALL.iter()
             .for_each(|&id| assert!(cluster.lantern(id, "init").status.success()));
@@ -247,6 +250,7 @@ impl Cluster {
             .write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
             .await
             .ok()?;
+
         let mut response = Vec::new();
         socket.read_to_end(&mut response).await.ok()?;
         let body = response
@@ -283,6 +287,7 @@ impl Cluster {
                 (self.status(id).await.settled >= transfers).then_some(())
             })
             .await;
+
             let dump = eventually("a dump", async || self.get(id, "/accounts").await).await;
             let mut ledger: Vec<Account> = dump
                 .chunks(64)

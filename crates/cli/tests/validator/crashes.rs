@@ -36,11 +36,13 @@ async fn every_vote_that_was_heard_survives_a_kill_in_mid_stream() {
             .iter()
             .map(|run| async { cluster.vote(0, &run.1).await.map(|_| run.0) })
             .collect();
+
         // The other batches are then at every stage between the socket and the disk.
         let first = voting.next().await;
         cluster.signal(0, Signal::KILL);
         let rest: Vec<_> = voting.collect().await;
         cluster.restart(&ALL).await;
+
         let heard: Vec<_> = first.into_iter().chain(rest).flatten().collect();
         assert!(!heard.is_empty());
         for sender in heard {
@@ -51,6 +53,7 @@ async fn every_vote_that_was_heard_survives_a_kill_in_mid_stream() {
             .concat();
             assert_ne!(cluster.refusals(0, &rival).await, []);
         }
+
         assert_eq!(
             cluster.status(0).await.position.incarnation,
             0,
@@ -76,6 +79,7 @@ async fn an_equivocator_gets_at_most_one_certificate_across_restarts() {
         }
         cluster.restart(restarted).await;
     }
+
     // No validator signed both, and two quorums would share one.
     assert!(
         voters

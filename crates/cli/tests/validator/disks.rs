@@ -37,6 +37,7 @@ async fn recovers_from(harm: impl FnOnce(&Cluster)) {
     for id in [0, 1, 2] {
         assert_eq!(cluster.refusals(id, &cluster.run(2, 0..1, 5)).await, []);
     }
+
     cluster.kill(&[0, 3]);
     harm(&cluster);
     cluster.start(0, "");
@@ -99,9 +100,11 @@ async fn a_backup_that_is_not_declared_is_found_out() {
     cluster.kill(&[0, 3]);
     back_up(&cluster);
     cluster.restart(&[0]).await;
+
     // Only validator 0 is told of this, so once it has spread, a peer has seen it sign a later position.
     let batch = batch(&cluster.run(1, 0..1, 1)).batch;
-    let (network, header) = (&cluster.folder.network, batch.header());
+    let network = &cluster.folder.network;
+    let header = batch.header();
     let votes = ALL
         .map(|id| Vote::new(network, id, &key_file(id).key(), &header, Vec::new()))
         .into();
@@ -139,6 +142,7 @@ async fn a_full_disk_stops_the_validator_and_loses_no_vote() {
     {
         last += 1;
     }
+
     assert_eq!(
         eventually("an exit", async || cluster.exit(0)).await.code(),
         Some(1)

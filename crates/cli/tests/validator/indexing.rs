@@ -33,6 +33,7 @@ async fn an_indexer_that_starts_late_gets_from_an_archive_what_the_others_have_p
             async || (cluster.status(0).await.checkpoint + 4 * RUN >= number * RUN).then_some(());
         eventually("a checkpoint", is_near).await;
     }
+
     let oldest = Slot {
         sender: wallet(1).address(),
         sequence: 0,

@@ -34,12 +34,11 @@ async fn mistakes_are_named_and_leave_the_store_alone() {
     cluster.kill(&[0]);
     assert_refused(&cluster, "init", "created only once");
 
-    let (settings, key, state) = (
-        cluster.path(0, "validator.toml"),
-        cluster.path(0, "validator.key"),
-        "state",
-    );
-    let (config, aside) = (cluster.config(0), cluster.path(0, "aside"));
+    let settings = cluster.path(0, "validator.toml");
+    let key = cluster.path(0, "validator.key");
+    let state = "state";
+    let config = cluster.config(0);
+    let aside = cluster.path(0, "aside");
     fs::write(&settings, "archive = true\n\nsignatures = \"quick\"\n").unwrap();
     assert_refused(&cluster, "validator", "line 3");
     config.save(&settings).unwrap();

@@ -110,6 +110,7 @@ async fn pocket_a_run(cluster: &Cluster) -> Receipt {
     for id in [0, 1] {
         votes.push(cluster.vote(id, &signed).await.unwrap().0);
     }
+
     votes.push(Vote::new(
         &cluster.folder.network,
         LIAR,

@@ -83,6 +83,7 @@ async fn frames_that_never_finish_lose_their_room_to_a_payment_from_the_same_add
             }
         }));
     }
+
     let is_full = async || {
         cluster.metric(0, "held_bytes{class=\"stranger\"}").await == (3 * MAX_FRAME) as f64
     };
@@ -106,6 +107,7 @@ async fn a_crowd_cannot_interrupt_a_listed_gateways_handshake() {
         },
     )
     .unwrap();
+
     let gateway = wallet(100);
     let listed: Address = gateway.address();
     let cluster = Cluster::with(u64::MAX, |config| {

@@ -21,8 +21,9 @@ pub fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
 impl Cluster {
     /// A run in which wallet `sender` pays `amount` to wallet 0, each time.
     pub fn run(&self, sender: u8, sequences: Range<u64>, amount: u64) -> Vec<SignedTransfer> {
-        let (key, recipient, reference) =
-            (wallet(sender), wallet(0).address(), Reference::default());
+        let key = wallet(sender);
+        let recipient = wallet(0).address();
+        let reference = Reference::default();
         let transfer = |sequence| Transfer {
             sender: key.address(),
             sequence,
@@ -94,6 +95,7 @@ impl Cluster {
                         .0,
                 );
             }
+
             Some(Entry::Batch(
                 batch.batch.clone(),
                 Certificate {
@@ -102,6 +104,7 @@ impl Cluster {
                 },
             ))
         });
+
         let entry = entry.await;
         for &id in voters {
             self.deliver(id, &entry).await;

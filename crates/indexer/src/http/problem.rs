@@ -104,6 +104,7 @@ impl IntoResponse for Fault {
                 false,
             ),
         };
+
         let problem = Problem {
             code: self.code,
             status: self.status.as_u16(),

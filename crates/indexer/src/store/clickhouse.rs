@@ -97,6 +97,7 @@ impl ClickHouse {
             );
             return Err(StoreError::Unusable(why));
         }
+
         let mut known = known.into_iter().peekable();
         let mut shards = Vec::new();
         for number in 0..urls.len() as u32 {
@@ -108,6 +109,7 @@ impl ClickHouse {
             set_note(&shard, PLACE_NOTE, &encode(&(number, urls.len() as u32))).await?;
             shards.push(shard);
         }
+
         for (shard, number) in shards.iter().zip(0_u32..) {
             if note(shard, PLACE_NOTE).await? != Some(encode(&(number, urls.len() as u32))) {
                 return Err(named_twice());
@@ -203,6 +205,7 @@ impl ClickHouse {
                 shard.name()
             )));
         }
+
         if shown == last {
             append(shard, commit, is_retry).await?;
         } else if shown != added.last {

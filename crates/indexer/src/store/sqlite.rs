@@ -405,6 +405,7 @@ fn find(
                 .query_map(bounds, |row| row.get(0))?
                 .collect::<Result<_, _>>()?;
         }
+
         for &key in &filter.keys {
             let values = rusqlite::params_from_iter(bounds.into_iter().chain([era.get(2)?, key]));
             for position in keyed.query_map(values, |row| row.get(0))? {

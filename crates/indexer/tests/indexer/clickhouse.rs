@@ -40,6 +40,7 @@ async fn proxy(shard: String, fault: Fault) -> String {
         if let Some((_, false)) = fault {
             return no_room;
         }
+
         let response = http()
             .post(format!("{server}{uri}"))
             .body(body)
@@ -90,6 +91,7 @@ async fn fail_at_each_insert(crashes: bool) {
                 .await;
         }
     }
+
     if !crashes {
         assert_eq!(
             query(&indexer.database, "SELECT count() FROM keys").await,
@@ -188,6 +190,7 @@ async fn a_month_can_be_moved_to_a_cold_shard_while_it_is_being_searched() {
         world.pay(10);
         indexer.caught_up(&world).await;
     }
+
     assert_eq!(
         on_shard(&cold, "SELECT count() FROM transfers")
             .await

@@ -21,6 +21,7 @@ async fn crashes_at_any_moment_lose_nothing_and_repeat_nothing() {
             indexer.caught_up(&world).await;
         }
     }
+
     let saved = "SELECT count(*) FROM notes WHERE name LIKE 'ledger%'";
     eventually("a saved part", async || {
         (query(&indexer.database, saved).await > 0).then_some(())
@@ -34,6 +35,7 @@ async fn crashes_at_any_moment_lose_nothing_and_repeat_nothing() {
         .feeds
         .iter_mut()
         .for_each(|feed| feed.incarnation = 1);
+
     let indexer = Indexer::on(&world, indexer.crash().await, &[]);
     world.pay(1);
     world.checkpoint();

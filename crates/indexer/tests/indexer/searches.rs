@@ -51,6 +51,7 @@ async fn every_search_lists_exactly_what_matches_in_either_order() {
         (Some(wallet(1)), Some(Direction::Out)),
         (Some(wallet(99)), None),
     ];
+
     let times = [
         (None, None),
         (Some(ISSUED + 1_500), Some(ISSUED + 3_500)),
@@ -138,6 +139,7 @@ async fn a_receipt_is_rebuilt_from_whatever_kind_of_entry_first_brought_its_tran
         world.publish(entry);
         indexer.caught_up(&world).await;
     }
+
     indexer.assert_exact(&world).await;
     for transfer in [0, 1, 2, 29, 30, 36, 37, 39].map(|at| run[at]) {
         assert_eq!(
@@ -158,6 +160,7 @@ async fn a_receipt_is_rebuilt_from_whatever_kind_of_entry_first_brought_its_tran
                 .transfer(),
             transfer
         );
+
         let by_id: Record = indexer.get(&format!("transfers/{}", transfer.id())).await;
         assert_eq!(
             by_id,
@@ -169,6 +172,7 @@ async fn a_receipt_is_rebuilt_from_whatever_kind_of_entry_first_brought_its_tran
                 .await
         );
     }
+
     let unsent = world.transfer(0, 1, 1);
     assert!(matches!(
         indexer.history.receipt(unsent.slot()).await,
@@ -199,6 +203,7 @@ async fn a_statement_the_volume_and_the_opening_balance_add_up() {
         .text()
         .await
         .unwrap();
+
     let cents = |line: &str| {
         line.split(',')
             .nth(3)
@@ -215,6 +220,7 @@ async fn a_statement_the_volume_and_the_opening_balance_add_up() {
         .sum();
     let mut own = world.certified();
     own.retain(|(transfer, issued)| Search::account(account).matches(transfer, *issued));
+
     let change = |(transfer, _): &(Transfer, _)| {
         (i64::from(transfer.recipient == account) - i64::from(transfer.sender == account))
             * transfer.amount as i64
@@ -275,6 +281,7 @@ async fn a_malformed_query_is_told_what_is_wrong() {
         ("volume?step=0", "whole number of seconds"),
         ("volume?since=0", "the most is 1000"),
     ];
+
     for (path, words) in cases {
         let problem: Problem = indexer.fetch(path).await.json().await.unwrap();
         assert!(
@@ -289,6 +296,7 @@ async fn a_malformed_query_is_told_what_is_wrong() {
         .await
         .cursor
         .replace("-0", "");
+
     for extreme in [
         format!("transfers?since={most}"),
         format!("transfers?order=oldest&cursor={name}-{most:x}"),
@@ -342,6 +350,7 @@ async fn the_client_believes_no_page_and_no_opening_balance_that_is_not_proved()
                 .for_each(|inclusion| inclusion.transfer = raised);
         },
     ];
+
     for (number, lie) in lies.into_iter().enumerate() {
         let mut page = honest.clone();
         lie(&mut page);

@@ -99,6 +99,7 @@ async fn holes_are_named_exactly_and_filled_from_a_peer_beside_a_lying_one() {
             status.missing == missed.len() as u64 && status.transfers == 33
         })
         .await;
+
     let Holes { holes, after } = indexer.get("holes").await;
     let slots = holes.iter().flat_map(|hole| {
         (hole.from..hole.until).map(|sequence| Slot {

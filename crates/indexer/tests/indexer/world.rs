@@ -99,6 +99,7 @@ impl Script {
         if transfer.sequence < sender.next {
             return;
         }
+
         assert_eq!(transfer.sequence, sender.next);
         sender.next += 1;
         sender.balance -= transfer.amount;
@@ -140,6 +141,7 @@ impl Script {
                 } else {
                     0
                 };
+
                 let start = index_of(from).max(first);
                 let most = if needs > 0 || feed.conduct == Conduct::Hides {
                     0
@@ -414,6 +416,7 @@ async fn converse(
     let Ok(mut connection) = Acceptor::new(&key(id)).accept(socket).await else {
         return;
     };
+
     let outbox = SendQueue::new(1 << 24);
     let answer = async {
         while let Ok(bytes) = connection.reader.next().await {

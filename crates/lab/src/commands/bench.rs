@@ -169,11 +169,13 @@ pub async fn play_beside(
         }
         .spawn())
     };
+
     let examining = scenario.clients.examiner.map(examine).transpose()?;
     let started = armed
         .into_iter()
         .map(|armed| armed.start(clock))
         .collect::<Result<Vec<_>>>()?;
+
     // On tasks of their own, since injecting a fault may block this one.
     let (records, loads): (Vec<_>, Vec<_>) = started
         .into_iter()
@@ -185,6 +187,7 @@ pub async fn play_beside(
     if let Some(trial) = &trial {
         records.iter().for_each(|record| record.tap(trial.tap()));
     }
+
     let pressed = pressure.start(
         host.files.clone(),
         pressure_route,
@@ -226,6 +229,7 @@ pub async fn play_beside(
     if let Some(lag_ms) = relay_lag_ms {
         more["relay_lag_ms"] = json!(lag_ms);
     }
+
     let mut history_figures = json!({});
     if let Some(findings) = findings {
         summaries[0].violations.extend(findings.violations);

@@ -57,17 +57,18 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
         args.shards == 1 || args.start_at.is_some(),
         "several shards need a common --start-at"
     );
-    let (files, shard) = (
-        Files::open(&args.dir)?,
-        Shard {
-            index: args.shard,
-            count: args.shards,
-        },
-    );
-    let (folder, spec) = (files.client_folder(shard.index as u16)?, files.spec.clone());
+
+    let files = Files::open(&args.dir)?;
+    let shard = Shard {
+        index: args.shard,
+        count: args.shards,
+    };
+    let folder = files.client_folder(shard.index as u16)?;
+    let spec = files.spec.clone();
     if args.near.is_empty() {
         args.near = shard.gateways(folder.peers.gateways.len());
     }
+
     let pressure = args
         .pressure
         .plan(&spec, 0)?
@@ -76,6 +77,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
         pressure.beside(|funds| args.traffic.rows(funds, shard, spec.seed, spec.has_liars()))?;
     let span = rows.span;
     let clock = args.start_at.map(Clock::starting_at_second).transpose()?;
+
     // Every run signs from sequence zero. On a used ledger that would be equivocation.
     File::create_new(files.root.join(format!("load-{}.ran", shard.index)))
         .context("this ledger has been driven before: `prepare` a new one")?;
@@ -103,9 +105,12 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
     if let Some(figures) = pressed.figures(&summary.timeline).get("abuse") {
         eprintln!("this shard's part of the abuse: {figures}");
     }
+
     let confirm = summary.timeline.total().confirm;
     Summary::Load(Box::new(summary)).save(&args.out)?;
-    let (offered, confirmed, spread) = (confirm.due, confirm.finished, confirm.spread());
+    let offered = confirm.due;
+    let confirmed = confirm.finished;
+    let spread = confirm.spread();
     if json {
         println!(
             "{}",

@@ -136,7 +136,8 @@ impl Args {
 
     /// Kills and restarts the service. Returns the processor time of the lives that it ended.
     async fn kill(&self, clock: Clock, service: &mut Option<Process>, root: &Path) -> Result<u64> {
-        let (lives, mut cpu_ms) = (u64::from(self.kills) + 1, 0);
+        let lives = u64::from(self.kills) + 1;
+        let mut cpu_ms = 0;
         for kill in 1..lives {
             clock
                 .reach(LEAD + self.seconds * SECOND * kill / lives)

@@ -112,7 +112,8 @@ fn bars(args: &Args) -> Result<String> {
 }
 
 fn lines(args: Args) -> Result<String> {
-    let (mut series, mut spans) = (Vec::<Series>::new(), Vec::new());
+    let mut series = Vec::<Series>::new();
+    let mut spans = Vec::new();
     for run in &args.runs {
         let (label, path) = labelled(run);
         let (rows, faults) = args
@@ -140,12 +141,14 @@ fn lines(args: Args) -> Result<String> {
             }
         }
     }
+
     let mut stems: Vec<_> = args
         .y
         .iter()
         .filter_map(|key| key.split('.').next())
         .collect();
     stems.dedup();
+
     let chart = Chart {
         y_label: args.y_label.unwrap_or(stems.join(", ")),
         x_label: args.x_label.or(args.x.clone()).unwrap_or("seconds".into()),
@@ -171,6 +174,7 @@ impl Args {
         if self.x.is_some() {
             return Ok((vec![record], Vec::new()));
         }
+
         let mut seconds = record["seconds"]
             .as_array()
             .context("it is no timeline")?
@@ -219,6 +223,7 @@ fn spans(marks: &[Mark]) -> Vec<Span> {
             .find(undoes)
             .map_or(f64::INFINITY, |mark| mark.at_s)
     };
+
     let strikes: Vec<_> = marks.iter().filter(|mark| !mark.undone).collect();
     let span = |together: &[&Mark]| {
         let first = together[0];

@@ -69,7 +69,8 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
     };
     let files = Files::create(&args.dir, spec.granting(grants), args.host)?;
 
-    let (spec, nodes) = (&files.spec, files.nodes());
+    let spec = &files.spec;
+    let nodes = files.nodes();
     let stores = nodes.iter().any(|node| matches!(node, Node::Validator(_)));
     let state = match (args.manifest, args.cache) {
         (Some(manifest), _) if !stores => {

@@ -52,6 +52,7 @@ pub fn run(
     if json {
         println!("{}", serde_json::to_string(&sweep)?);
     }
+
     Ok(if sweep.passed() {
         ExitCode::SUCCESS
     } else {

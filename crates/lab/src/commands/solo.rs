@@ -93,7 +93,9 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let scratch = Scratch::create(&args.out)?;
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     args.configure(&files)?;
-    let (folder, cores) = (files.folder()?, Cores::take_first(args.cores)?);
+
+    let folder = files.folder()?;
+    let cores = Cores::take_first(args.cores)?;
     let bare_us = cores.run(|| {
         bare_verify_us(
             &folder
@@ -104,7 +106,8 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     })?;
 
     let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
-    let (stage, line) = (Arc::new(stage), Line::open(&folder, REAL));
+    let stage = Arc::new(stage);
+    let line = Line::open(&folder, REAL);
     let peers = Peers::start(&stage).await?;
     let mut host = cores.run(|| Host::start(files, &args.out.join("logs")))?;
     host.files.clone().ready(|| host.check()).await?;
@@ -127,11 +130,9 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
     let mut more = args.figures(&played, &cores, bare_us);
     more["checkpoint_compared"] = compared.into();
-    let (start_ms, span, timeline) = (
-        played.clock.start_ms,
-        args.seconds * SECOND,
-        args.timeline(&played),
-    );
+    let start_ms = played.clock.start_ms;
+    let span = args.seconds * SECOND;
+    let timeline = args.timeline(&played);
     let measured = Measured {
         spec,
         start_ms,
@@ -150,10 +151,9 @@ impl Args {
             self.restart_at.is_none_or(|at| at < self.seconds),
             "the restart is due after the load"
         );
-        let (size, seed) = (
-            self.shape.validators,
-            self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
-        );
+
+        let size = self.shape.validators;
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let validators = (0..size)
             .map(|id| if id == REAL { HOST } else { PLAYED }.into())
             .collect();
@@ -165,6 +165,7 @@ impl Args {
             seed,
         )?;
         ensure!(spec.faulty() == 0, "the lab plays only honest validators");
+
         let of_gateway = |index| Grants::for_peaks(spec.funds, self.rows(&spec, index)?.rows);
         let shards = (0..self.gateways).into_par_iter().map(of_gateway);
         let grants = shards.try_reduce(Grants::default, |some, more| Ok(some.and(more)))?;
@@ -229,11 +230,10 @@ impl Args {
         cores: &Cores,
     ) -> Result<Played> {
         let cpu_ms = || Usage::of(std::process::id()).unwrap_or_default().cpu_ms;
-        let (clock, before) = (Clock::starting_at(unix_ms() + 500)?, cpu_ms());
-        let (interval, deadline) = (
-            self.batch_ms * 1_000,
-            (self.seconds + self.patience) * SECOND,
-        );
+        let clock = Clock::starting_at(unix_ms() + 500)?;
+        let before = cpu_ms();
+        let interval = self.batch_ms * 1_000;
+        let deadline = (self.seconds + self.patience) * SECOND;
         let play = |(gateway, nth): (Gateway, u64)| {
             tokio::spawn(gateway.play(
                 clock,
@@ -243,7 +243,8 @@ impl Args {
             ))
         };
         let mut all = std::pin::pin!(try_join_all(gateways.into_iter().zip(1..).map(play)));
-        let (mut second, mut killed_ms) = (0, None);
+        let mut second = 0;
+        let mut killed_ms = None;
         loop {
             tokio::select! {
                 outcomes = &mut all => {
@@ -255,11 +256,13 @@ impl Args {
             if self.restart_at == Some(second) {
                 killed_ms = Some(restart(stage, host, cores)?);
             }
+
             if let Some(status) = host.monitor.status(NODE) {
                 stage.forget(status.settled.saturating_sub(KEPT_SECONDS * self.rate));
                 if second % 10 == 0 {
-                    let (certified, settled, held) =
-                        (stage.certified(), status.settled, status.checkpoint);
+                    let certified = stage.certified();
+                    let settled = status.settled;
+                    let held = status.checkpoint;
                     eprintln!(
                         "{second:5} s  certified {certified}, settled {settled}, in a checkpoint {held}"
                     );
@@ -341,6 +344,7 @@ fn restart(stage: &Stage, host: &mut Host, cores: &Cores) -> Result<Millis> {
         })
     };
     let killed_ms = unix_ms();
+
     // A dying process may yet cast a vote, which must not be taken for the next one's.
     host.pause(NODE, true)?;
     stage.killed(killed_ms);

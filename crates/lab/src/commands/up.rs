@@ -52,6 +52,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         .transpose()?;
     let span = args.seconds.map_or(0, u64::from) * SECOND;
     let mut plan = args.faults.plan(&files.spec, span)?;
+
     // Counting the validators that are recovering takes one process.
     ensure!(args.faults.chaos.is_none(), "--chaos needs `bench`");
     if let Some(scenario) = &scenario {
@@ -62,6 +63,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         plan = scenario.plan(&files.spec, span)?;
         scenario.configure(&files)?;
     }
+
     ensure!(
         plan.is_empty() || args.start_at.is_some(),
         "faults need --start-at and --seconds"
@@ -82,6 +84,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         &plan,
         None,
     )?;
+
     // Many machines may have been given addresses by hand, which are kept unless relays are needed.
     if files.spec.has_one_host()
         || scenario.is_some()

@@ -41,6 +41,7 @@ impl Database {
         if clickhouse.is_empty() {
             return Ok(Self::Sqlite(folder));
         }
+
         let shard = |url: &String| {
             Ok(Shard {
                 server: Url::parse(url)

@@ -242,6 +242,7 @@ impl Probes {
                 "{unfound} sampled payments were never found with a receipt that verified"
             ));
         }
+
         json!({
             "lag_ms": spread(&[Kind::Lag], recovered),
             "lag_from_due_ms": spread(&[Kind::LagFromDue], recovered),

@@ -55,9 +55,11 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
         let (honest, faulty): (Vec<_>, _) = reached.iter().partition(|&&id| run.is_honest(id));
         // The faulty may take their time. Nothing waits for their votes.
         for id in faulty {
-            let (run, request) = (run.clone(), Request::Vote(attempt.batch.clone()));
+            let run = run.clone();
+            let request = Request::Vote(attempt.batch.clone());
             tokio::spawn(async move { run.line(id).ask(request).await });
         }
+
         let amnesias = run.record.amnesias();
         attempt.show(&run, &honest).await;
         let transfers = attempt.batch.batch.transfers().iter().zip(0..);
@@ -68,6 +70,7 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
             let holders = attempt.holders(&run, taken[&due.signed.transfer]).collect();
             run.tasks.spawn(watch(run.clone(), due, holders, amnesias));
         }
+
         if rows.is_empty() {
             return;
         }
@@ -99,7 +102,8 @@ fn watch(
 
 /// The sender gets a certificate, and gives it only to the recipient, who then reads its balance.
 pub async fn withhold(run: Arc<Run>, due: Due) {
-    let (transfer, everyone) = (due.signed.transfer, shuffled(&run, |_| true));
+    let transfer = due.signed.transfer;
+    let everyone = shuffled(&run, |_| true);
     loop {
         let mut attempt = Attempt::new(&run, vec![due.signed]);
         attempt.show(&run, &everyone).await;
@@ -109,6 +113,7 @@ pub async fn withhold(run: Arc<Run>, due: Due) {
         }
         sleep(PAUSE).await;
     }
+
     reads::read(
         &run,
         due.row.to,
@@ -139,21 +144,18 @@ pub async fn equivocate(run: Arc<Run>, due: Due) {
     run.record
         .add(Event::Sent(second.transfer.to_bytes(), Act::Equivocate));
 
-    let (honest, faulty) = (
-        shuffled(&run, |id| run.is_honest(id)),
-        shuffled(&run, |id| !run.is_honest(id)),
-    );
+    let honest = shuffled(&run, |id| run.is_honest(id));
+    let faulty = shuffled(&run, |id| !run.is_honest(id));
     let (left, right) = honest.split_at(honest.len() / 2);
     for _ in 0..50 {
-        let (mut one, mut other) = (
-            Attempt::new(&run, vec![due.signed]),
-            Attempt::new(&run, vec![second]),
-        );
+        let mut one = Attempt::new(&run, vec![due.signed]);
+        let mut other = Attempt::new(&run, vec![second]);
         join(
             one.show(&run, &[left, &faulty].concat()),
             other.show(&run, &[right, &faulty].concat()),
         )
         .await;
+
         if one.taken(&run, 0) || other.taken(&run, 0) {
             join(one.show(&run, right), other.show(&run, left)).await;
             one.collude(&run);
@@ -293,6 +295,7 @@ impl Attempt {
             .cloned()
             .collect();
         votes.sort_unstable_by_key(|vote| vote.voter);
+
         let certificate = Certificate {
             header: self.batch.batch.header(),
             votes,

@@ -127,7 +127,8 @@ impl Driver {
 
     fn begin(&mut self, due: Due, now: Micros) {
         use lantern_checker::Act as Promised;
-        let (run, at) = (&self.run, due.row.at_us);
+        let run = &self.run;
+        let at = due.row.at_us;
         let promised = match due.row.act {
             _ if due.tainted => Promised::Stray,
             Act::Pay => Promised::Pay,
@@ -137,6 +138,7 @@ impl Driver {
         };
         run.record
             .add(Event::Sent(due.signed.transfer.to_bytes(), promised));
+
         match due.row.act {
             _ if due.tainted => self.submit_once(due.signed),
             Act::Pay => {
@@ -202,10 +204,8 @@ impl Driver {
             };
             self.reads_begun += 1;
             self.run.measure(at, |second| second.read.due += 1);
-            let (run, gateway) = (
-                self.run.clone(),
-                self.plan.near[rand::random_range(0..self.plan.near.len())],
-            );
+            let run = self.run.clone();
+            let gateway = self.plan.near[rand::random_range(0..self.plan.near.len())];
             self.run.tasks.spawn(async move {
                 reads::read(&run, wallet, account, gateway).await;
                 run.measure(at, |second| second.read.finish(run.clock.now() - at));
@@ -292,6 +292,7 @@ impl Driver {
                 ));
             }
         }
+
         if !ended.is_empty() {
             self.recent = ended;
         }

@@ -37,10 +37,14 @@ pub async fn settled(run: &Run, slot: Slot, poll: Duration) {
             .choose(&mut rand::rng())
             .expect("some validator is honest")
     };
-    let (began, mut witness, mut looks) = (Instant::now(), draw(), FuturesUnordered::new());
+
+    let began = Instant::now();
+    let mut witness = draw();
+    let mut looks = FuturesUnordered::new();
     let mut next = began;
     loop {
-        // A look does not wait for the one before it, or distance would count twice.
+        // A poll does not wait for the last one's answer. Otherwise the interval between polls
+        // would grow by a round trip, and distance would count twice.
         tokio::select! {
             () = sleep_until(next) => {
                 next = Instant::now() + poll.max(began.elapsed() / 8);

@@ -11,7 +11,8 @@ use tokio::time::timeout;
 
 /// Shows how the run is going, until dropped.
 pub async fn show(run: &Run) -> Infallible {
-    let (mut before, mut elapsed) = (0, 0);
+    let mut before = 0;
+    let mut elapsed = 0;
     loop {
         elapsed += 1;
         run.clock.reach(elapsed as u64 * SECOND).await;
@@ -35,12 +36,14 @@ pub async fn show(run: &Run) -> Infallible {
                 recent,
             )
         };
+
         let asks = run
             .witnesses
             .iter()
             .map(|&id| timeout(Duration::from_millis(800), run.line(id).status()));
         let statuses = join_all(asks).await.into_iter().flatten().flatten();
         let settled = median(statuses.map(|status| status.settled)).unwrap_or(before);
+
         // A shard does not know what the others were due to send. One that examines sends none of its share.
         let backlog = match run.shard.count {
             1 => format!("backlog {:>6}  ", due.saturating_sub(settled)),

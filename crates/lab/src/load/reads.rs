@@ -25,13 +25,17 @@ pub async fn read(run: &Run, wallet: Wallet, account: Address, gateway: usize) {
         query: bytes,
         opening: run.spec.grants.opening_balance(run.spec.funds, wallet),
     });
-    let (mut asks, mut next, mut tries) = (FuturesUnordered::new(), Instant::now(), 0);
+
+    let mut asks = FuturesUnordered::new();
+    let mut next = Instant::now();
+    let mut tries = 0;
     let proof = loop {
         let backoff = 1 << tries.min(4);
         tokio::select! {
             () = sleep_until(next) => {
                 asks.push(ask(run, &run.gateways[(gateway + tries) % run.gateways.len()], query));
-                (next, tries) = (Instant::now() + PATIENCE * backoff, tries + 1);
+                next = Instant::now() + PATIENCE * backoff;
+                tries += 1;
             }
             Some(answer) = asks.next() => match answer {
                 Some(proof) => break proof,

@@ -145,6 +145,7 @@ impl Connection {
                 answering = !answering;
                 self.tell(News::Answering(answering)).await;
             }
+
             if let Some(Message::Binary(bytes)) = message {
                 self.tell(
                     self.check(&bytes)

@@ -86,7 +86,8 @@ impl Latencies {
     }
 
     fn percentile(&self, percent: u64) -> Option<f64> {
-        let (rank, mut seen) = ((self.due * percent).div_ceil(100), 0);
+        let rank = (self.due * percent).div_ceil(100);
+        let mut seen = 0;
         let (&bound, _) = self.buckets_us.iter().find(|&(_, count)| {
             seen += count;
             seen >= rank

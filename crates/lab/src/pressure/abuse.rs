@@ -3,7 +3,6 @@
 //! Each has a file of its own, which defines an [`Abuse`] named `KIND`. To add one, declare its module and
 //! give it a line in [`KINDS`]. What attackers have in common is in [`flood`].
 
-mod ballot;
 mod bodies;
 mod crowd;
 mod direct;
@@ -20,6 +19,7 @@ mod slow_read;
 mod subscriptions;
 mod tiny_batches;
 mod unfunded;
+mod voting;
 
 use super::Scene;
 use crate::{faults::Episode, measure::Micros, wallets::Wallet};

@@ -28,6 +28,7 @@ impl Report {
         } else {
             print!("{}", self.figures);
         }
+
         let held = self.figures.violations.is_empty()
             && self
                 .figures
@@ -43,7 +44,9 @@ impl Report {
 
     fn timeline(&self) -> Value {
         let run = &self.run;
-        let (honest, settled, backlog) = (run.honest(), run.settled(), run.backlog());
+        let honest = run.honest();
+        let settled = run.settled();
+        let backlog = run.backlog();
         let seconds = run.timeline.seconds.iter().enumerate().map(|(index, second)| {
             let from_ms = run.start_ms + index as u64 * 1_000;
             let cores = median(honest.iter().map(|validator| round(validator.cpu_ms(from_ms, from_ms + 1_000) / 1e3)));
@@ -63,6 +66,7 @@ impl Report {
                 "stages_ms": run.stages.get(&(index as u64)).copied().unwrap_or_default().stages_ms(),
             })
         });
+
         let marks = run.marks.iter().map(|mark| {
             let at_s = round((mark.at_ms as f64 - run.start_ms as f64) / 1e3);
             json!({
@@ -92,9 +96,13 @@ impl fmt::Display for Figures {
             seed,
             ..
         } = self;
-        let (rate, growth) = (show(self.settled_per_s), show(self.backlog_growth_per_s));
-        let (worst, cpu) = (show(self.worst_10s_p99_ms), show(self.validator_cpu_us));
-        let (rss, disk) = (show(self.validator_rss_mib), show(self.validator_disk_mib));
+
+        let rate = show(self.settled_per_s);
+        let growth = show(self.backlog_growth_per_s);
+        let worst = show(self.worst_10s_p99_ms);
+        let cpu = show(self.validator_cpu_us);
+        let rss = show(self.validator_rss_mib);
+        let disk = show(self.validator_disk_mib);
         writeln!(
             f,
             "confirmed  {confirmed} of {offered}: {}; worst ten seconds' p99 {worst}",
@@ -105,7 +113,9 @@ impl fmt::Display for Figures {
             f,
             "backlog    at most {backlog_peak}, growing by {growth} a second"
         )?;
-        let (drained, batched) = (show(self.drained_per_s), show(self.batched_per_confirmed));
+
+        let drained = show(self.drained_per_s);
+        let batched = show(self.batched_per_confirmed);
         writeln!(
             f,
             "drained    at {drained} a second; {batched} batched for each confirmed"
@@ -118,7 +128,9 @@ impl fmt::Display for Figures {
             f,
             "validator  {cpu} µs a transfer ({rules} in its rules), {rss} MiB of memory, {disk} MiB of disk"
         )?;
-        let (catch_up, rebuild) = (show(self.catch_up_s), show(self.rebuild_s));
+
+        let catch_up = show(self.catch_up_s);
+        let rebuild = show(self.rebuild_s);
         writeln!(
             f,
             "faults     {faults}; caught up in {catch_up} s, rebuilt in {rebuild} s; seed {seed}"
@@ -133,6 +145,7 @@ impl fmt::Display for Figures {
                 untraced.all, untraced.slowest_10, untraced.slowest_1
             )?;
         }
+
         write!(f, "{}", self.machines)?;
         if let Some(floor) = &self.floor {
             let ratio = show(self.p99_over_floor);
@@ -142,6 +155,7 @@ impl fmt::Display for Figures {
                 floor.confirm_ms
             )?;
         }
+
         self.more
             .iter()
             .try_for_each(|(key, figure)| writeln!(f, "{key:<10} {figure}"))?;

@@ -82,6 +82,7 @@ impl Audit {
         let Some(Reply::Checkpoint(Some(checkpoint))) = line.ask(Request::Checkpoint).await else {
             return (violations, false);
         };
+
         let Some(sum) = at_cuts.get(&checkpoint.claim.time) else {
             return (violations, false);
         };

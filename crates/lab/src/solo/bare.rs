@@ -12,7 +12,8 @@ const ROUNDS: usize = 31;
 /// The processor time for each signature, in batches of 1,024 from as many senders: the median of 31.
 pub fn bare_verify_us(network: &Network) -> Result<f64> {
     let sign = |wallet| {
-        let (key, reference) = (wallets::key(wallet), Reference::default());
+        let key = wallets::key(wallet);
+        let reference = Reference::default();
         let sender = key.address();
         Transfer {
             sender,

@@ -39,16 +39,19 @@ impl Cuts {
 impl Stage {
     /// A cut, if a checkpoint is due and it is a played peer's turn.
     pub(super) fn propose(&self) -> Option<Signed<Cut>> {
-        let (parameters, time) = (self.network().parameters(), unix_ms());
+        let parameters = self.network().parameters();
+        let time = unix_ms();
         let turn = time / parameters.checkpoint_turn_ms;
         let (proposer, _) = self.network().proposer(time)?;
-        let (mut cuts, feed) = (lock(&self.cuts), lock(&self.feed));
+        let mut cuts = lock(&self.cuts);
+        let feed = lock(&self.feed);
         if proposer == REAL
             || turn <= cuts.turn
             || feed.written - cuts.written < parameters.checkpoint_bytes
         {
             return None;
         }
+
         cuts.turn = turn;
         cuts.open(Open {
             time,
@@ -60,7 +63,8 @@ impl Stage {
 
     /// Notes a cut that the real validator proposed.
     pub(super) fn on_cut(&self, cut: &Cut) {
-        let (mut cuts, feed) = (lock(&self.cuts), lock(&self.feed));
+        let mut cuts = lock(&self.cuts);
+        let feed = lock(&self.feed);
         cuts.open(Open {
             time: cut.time,
             transfers: None,
@@ -78,7 +82,8 @@ impl Stage {
             .transfers
             .is_none_or(|transfers| transfers == claim.state.transfers);
         if agrees {
-            (cuts.written, cuts.checkpoint) = (cut.written, claim.state.transfers);
+            cuts.written = cut.written;
+            cuts.checkpoint = claim.state.transfers;
         }
         agrees
     }

@@ -92,6 +92,7 @@ impl Gateway {
             }
         });
         schedule.filled().await;
+
         let (pool, busy, flights, probes, last_id, outcome) = Default::default();
         Self {
             stage,
@@ -116,7 +117,8 @@ impl Gateway {
         interval: Micros,
         deadline: Micros,
     ) -> Result<Outcome> {
-        let (mut next, mut is_turn) = (first, false);
+        let mut next = first;
+        let mut is_turn = false;
         while !self.is_done() && clock.now() < deadline {
             tokio::select! {
                 biased;
@@ -129,6 +131,7 @@ impl Gateway {
                     self.ask_again(clock.now());
                 }
             }
+
             // A turn that finds no room is taken as soon as there is some.
             if is_turn {
                 is_turn = !self.send(clock)?;
@@ -165,6 +168,7 @@ impl Gateway {
                 self.launch(now, &chosen)?;
             }
         }
+
         if self.is_away() {
             for flight in std::mem::take(&mut self.flights).into_values() {
                 self.outcome.missed += flight.rows.len() as u64;
@@ -176,7 +180,9 @@ impl Gateway {
 
     /// Takes from the pool what can leave now, and keeps each sender's transfers in order.
     fn choose(&mut self) -> Vec<Due> {
-        let (funded, mut held, mut room) = (self.stage.spec.funds.wallets, HashSet::new(), MAX_RUN);
+        let funded = self.stage.spec.funds.wallets;
+        let mut held = HashSet::new();
+        let mut room = MAX_RUN;
         let leaves = |Due { row, .. }: &mut Due| {
             let leaves = room > 0 && !self.busy.contains(&row.from) && !held.contains(&row.from);
             room -= usize::from(leaves);
@@ -193,7 +199,8 @@ impl Gateway {
 
     fn launch(&mut self, now: Micros, chosen: &[Due]) -> Result<()> {
         let signed = SignedBatch::new(unix_ms(), chosen.iter().map(|due| due.signed).collect())?;
-        let (id, batch) = (self.new_id(), signed.batch.clone());
+        let id = self.new_id();
+        let batch = signed.batch.clone();
         let frame = Frame::new(&RequestFrame {
             id,
             request: Request::Vote(signed),
@@ -202,6 +209,7 @@ impl Gateway {
         let rows: Vec<_> = chosen.iter().map(|due| due.row).collect();
         self.busy
             .extend(wallets(&rows, self.stage.spec.funds.wallets));
+
         let votes = self.stage.votes(&batch.header());
         self.flights.insert(
             id,
@@ -263,6 +271,7 @@ impl Gateway {
                 .stage
                 .violate("a vote is not the validator's on the batch that it was sent".into());
         }
+
         if !is_whole {
             return self.hasten(id);
         }
@@ -292,7 +301,8 @@ impl Gateway {
             request: Request::Certify(certificate),
         }));
 
-        let (now, timeline) = (clock.now(), &mut self.outcome.timeline);
+        let now = clock.now();
+        let timeline = &mut self.outcome.timeline;
         rows.iter()
             .for_each(|row| timeline.at(row.at_us).confirm.finish(now - row.at_us));
         timeline.at(now).receipts += rows.len() as u64;
@@ -342,6 +352,7 @@ impl Gateway {
             self.outcome.timeline.at(now).resent += flight.rows.len() as u64;
             self.link.send(flight.frame.clone());
         }
+
         for (&id, probe) in self
             .probes
             .iter_mut()

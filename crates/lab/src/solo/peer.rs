@@ -85,7 +85,8 @@ async fn follow(everyone: Everyone, index: usize) {
     polls.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         polls.tick().await;
-        let (from, checkpoint) = (*lock(&peer.cursor), lock(&peer.stage.cuts).checkpoint);
+        let from = *lock(&peer.cursor);
+        let checkpoint = lock(&peer.stage.cuts).checkpoint;
         peer.tell(Request::Follow { from, checkpoint });
     }
 }
@@ -102,7 +103,8 @@ async fn propose(everyone: Everyone) {
 impl Peer {
     fn dial(stage: &Arc<Stage>, id: ValidatorId) -> Self {
         let cursor = Arc::<Mutex<Position>>::default();
-        let (reader, read) = (stage.clone(), cursor.clone());
+        let reader = stage.clone();
+        let read = cursor.clone();
         let dialer = stage.folder.dialer(REAL, Some(stage.key(id)));
         let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
             if let LinkEvent::Received(received) = event
@@ -124,6 +126,7 @@ impl Peer {
                 }
             }
         });
+
         Self {
             stage: stage.clone(),
             id,

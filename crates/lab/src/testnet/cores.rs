@@ -92,7 +92,8 @@ impl Cores {
     pub fn keep_busy(&self, count: u8) -> BusyLoops {
         let is_over = Arc::<AtomicBool>::default();
         for _ in 0..count {
-            let (cores, is_over) = (self.clone(), is_over.clone());
+            let cores = self.clone();
+            let is_over = is_over.clone();
             std::thread::spawn(move || {
                 cores.enter();
                 while !is_over.load(Relaxed) {

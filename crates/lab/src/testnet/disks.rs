@@ -36,7 +36,8 @@ impl Disks {
 
     /// Begins to copy the store of `node`, which is dead or frozen, in place of any earlier copy.
     pub fn begin_copy(&mut self, node: Node) -> Result<()> {
-        let (store, backup) = (self.files.store(node), self.backup(node));
+        let store = self.files.store(node);
+        let backup = self.backup(node);
         self.discard(&backup)?;
         self.copying
             .insert(node, thread::spawn(move || copy(&store, &backup)));

@@ -55,6 +55,7 @@ impl Files {
             );
             fs::remove_dir_all(root)?;
         }
+
         fs::create_dir_all(root).with_context(|| format!("creating {}", root.display()))?;
         let files = Self {
             root: absolute(root)?,
@@ -142,6 +143,7 @@ impl Files {
             if matches!(node, Node::Validator(id) if self.spec.conduct(id) != Conduct::Honest) {
                 continue;
             }
+
             let url = format!("http://{}/ready", self.admin(node));
             while !http
                 .get(&url)
@@ -232,8 +234,10 @@ impl Files {
     }
 
     fn configure(&self, node: Node) -> Result<()> {
-        let (home, spec) = (self.home(node), &self.spec);
+        let home = self.home(node);
+        let spec = &self.spec;
         spec.key(node).create(&home.join("key"))?;
+
         let loopback = self.host.parse().ok().filter(IpAddr::is_loopback);
         let listen = SocketAddr::new(
             loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
@@ -251,6 +255,7 @@ impl Files {
             };
             return Ok(config.save(&self.config(node))?);
         }
+
         let usual = lantern_node::Config::default();
         // Validators that share a machine would each start a thread for every core.
         let cores = std::thread::available_parallelism()?.get();

@@ -56,9 +56,11 @@ pub fn add_chunk(ledger: &mut Ledger, chunk: &[u8]) -> Result<()> {
 
 /// Lets the validators of `files` come to rest, and sums up what became of the machine's nodes.
 pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateSummary> {
-    let (folder, local) = (files.folder()?, files.nodes());
+    let folder = files.folder()?;
+    let local = files.nodes();
     let mut honest = files.spec.with(Conduct::Honest);
     honest.retain(|&id| local.contains(&Node::Validator(id)));
+
     let lines: Vec<_> = honest.iter().map(|&id| Line::open(&folder, id)).collect();
     let give_up = Instant::now() + LONGEST;
     let dumps = loop {
@@ -83,7 +85,9 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
             break dumps;
         }
     };
-    let (mut notes, mut ledgers) = (Monitor::read(files)?, Vec::new());
+
+    let mut notes = Monitor::read(files)?;
+    let mut ledgers = Vec::new();
     for (&id, line) in honest.iter().zip(&lines) {
         // A store's incarnation is zero until it has recovered.
         let lost_data = |note: &Note| matches!(note, Note::Mark(mark) if mark.node == Node::Validator(id) && mark.fault.loses_data());
@@ -98,6 +102,7 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
             )));
         }
     }
+
     for (id, dump) in honest.into_iter().zip(dumps) {
         match dump? {
             Ok(ledger) => ledgers.push((id, ledger)),
@@ -106,6 +111,7 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
             ))),
         }
     }
+
     Ok(StateSummary {
         spec: files.spec.id(),
         notes,
@@ -155,7 +161,8 @@ pub async fn whole_network_at_rest(files: &Files) -> Result<()> {
 
 /// Waits until nothing changes. Returns how many transfers each validator has settled.
 async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
-    let (mut last, mut since) = (Vec::new(), Instant::now());
+    let mut last = Vec::new();
+    let mut since = Instant::now();
     loop {
         let statuses = join_all(lines.iter().map(Line::status)).await;
         let progress: Vec<_> = statuses
@@ -166,6 +173,7 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
                     .map(|status| (status.settled, status.fetching))
             })
             .collect();
+
         let voting = statuses.iter().all(|status| {
             status
                 .as_ref()
@@ -177,8 +185,10 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
             .flatten()
             .any(|status| status.locked + status.parked > 0);
         if progress != last {
-            (last, since) = (progress, Instant::now());
+            last = progress;
+            since = Instant::now();
         }
+
         if since.elapsed() >= REST[if agreed { usize::from(open) } else { 2 }]
             || Instant::now() > give_up
         {
@@ -201,24 +211,28 @@ async fn dump(url: String, comparison: Comparison) -> Result<Ledger> {
         .read_timeout(Duration::from_secs(60))
         .build()?;
     let mut response = http.get(url).send().await?.error_for_status()?;
-    let (mut ledger, mut bytes, mut parts) = (Ledger::new(comparison), Vec::new(), JoinSet::new());
+    let mut ledger = Ledger::new(comparison);
+    let mut bytes = Vec::new();
+    let mut parts = JoinSet::new();
     while let Some(chunk) = response.chunk().await? {
         bytes.extend_from_slice(&chunk);
         if bytes.len() >= PART {
             let rest = bytes.split_off(bytes.len() / ACCOUNT * ACCOUNT);
-            let (accounts, mut part) =
-                (std::mem::replace(&mut bytes, rest), Ledger::new(comparison));
+            let accounts = std::mem::replace(&mut bytes, rest);
+            let mut part = Ledger::new(comparison);
             parts.spawn_blocking(move || {
                 part.add(&accounts);
                 part
             });
         }
+
         if parts.len() > rayon::current_num_threads()
             && let Some(part) = parts.join_next().await
         {
             ledger.absorb(&part?);
         }
     }
+
     parts
         .join_all()
         .await

@@ -64,11 +64,13 @@ pub struct Links {
 impl WideArea {
     /// Checks that every site that is named has its round trips, and that they are the same both ways.
     pub fn check(&self) -> Result<()> {
-        let (trips, count) = (&self.round_trip_ms, self.round_trip_ms.len());
+        let trips = &self.round_trip_ms;
+        let count = self.round_trip_ms.len();
         ensure!(
             trips.iter().all(|row| row.len() == count),
             "round_trip_ms must be square"
         );
+
         let is_symmetric =
             (0..count).all(|from| (0..count).all(|to| trips[from][to] == trips[to][from]));
         ensure!(is_symmetric, "a round trip is the same from both ends");

@@ -114,19 +114,18 @@ impl Monitor {
                 .append(true)
                 .open(files.root.join(DIARY))?,
         );
-        let (shared, folder) = (
-            Arc::new(Shared {
-                diary,
-                running: Mutex::default(),
-            }),
-            files.folder()?,
-        );
+        let shared = Arc::new(Shared {
+            diary,
+            running: Mutex::default(),
+        });
+        let folder = files.folder()?;
         let http = reqwest::Client::builder()
             .no_proxy()
             .timeout(Duration::from_secs(2))
             .build()?;
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().sample_machine(files.host.clone()));
+
         for node in files.nodes() {
             if let Node::Gateway(_) = node {
                 tasks.spawn(
@@ -135,6 +134,7 @@ impl Monitor {
                         .collect_traces(node, http.clone(), files.admin(node)),
                 );
             }
+
             let line = if let Node::Validator(id) = node {
                 Some(Line::open(&folder, id))
             } else {
@@ -147,6 +147,7 @@ impl Monitor {
                     .count_batched(node, http.clone(), files.admin(node)),
             );
         }
+
         Ok(Self {
             shared,
             _tasks: tasks,
@@ -246,6 +247,7 @@ impl Shared {
             let Some(process) = self.process(node) else {
                 continue;
             };
+
             let after = if process == last.process {
                 last.total
             } else {
@@ -291,6 +293,7 @@ impl Shared {
             let Some(process) = self.process(node) else {
                 continue;
             };
+
             let status = if let Some(line) = &line {
                 line.status().await
             } else {
@@ -303,6 +306,7 @@ impl Shared {
             if rules_ms.is_none() && line.is_some() {
                 rules = Thread::named(process, RULES_THREAD);
             }
+
             let store = store.clone();
             let disk = tokio::task::spawn_blocking(move || disk(&store))
                 .await

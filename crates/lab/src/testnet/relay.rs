@@ -120,6 +120,7 @@ impl Path {
                 }
             }
         };
+
         let write = async {
             while let Some((arrival, piece, _room)) = in_flight.recv().await {
                 wait_until(arrival).await;

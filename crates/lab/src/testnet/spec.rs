@@ -196,6 +196,7 @@ impl Shape {
             usize::from(operators) <= gateway_hosts.len(),
             "each operator needs a gateway"
         );
+
         let ports = 2 * usize::from(validators) + 3 * gateway_hosts.len();
         ensure!(
             usize::from(port) + ports <= 1 << 16,
@@ -206,11 +207,13 @@ impl Shape {
             funds.reserve() <= funds.balance,
             "the balance must cover the reserve"
         );
+
         // Otherwise validators would refuse the second transfer of an equivocation, and never see the conflict.
         let mut grants = Grants::default();
         ACCOMPLICES
             .into_iter()
             .for_each(|wallet| grants.add_reserve(funds, wallet));
+
         let parameters = self.parameters();
         Ok(Spec {
             seed,
@@ -427,6 +430,7 @@ impl Spec {
             supply: self.supply()?,
             state,
         };
+
         let endpoint = |node| format!("{}:{}", self.host(node), self.port(node));
         let peers = Peers {
             indexers: Vec::new(),

@@ -56,6 +56,7 @@ impl Mix {
             self.hot_sender_rate <= self.rate / shard.count,
             "the hot sender exceeds one shard's rate"
         );
+
         let mut generator = Generator::new(self, funds, shard, seed);
         let merchants = generator.merchants.clone();
         let rows = (0..self.seconds).flat_map(move |second| generator.second(second));
@@ -124,17 +125,17 @@ impl Generator {
         const BURST: Micros = SECOND / 5;
         let start = second * SECOND;
         self.absent.retain(|_, until| *until > start);
+
         let burst = self
             .common
             .random_bool(BURSTY_SECONDS)
             .then(|| self.common.random_range(0..SECOND - BURST));
-        let (payments, cheats) = (
-            self.shard.share(self.mix.rate),
-            self.shard.share(self.mix.cheats),
-        );
+        let payments = self.shard.share(self.mix.rate);
+        let cheats = self.shard.share(self.mix.cheats);
         let mut times: Vec<(Micros, bool)> = (0..payments + cheats)
             .map(|index| {
-                // Drawn over a longer second, whose extra part is folded back onto the burst.
+                // To make a burst, times are drawn over more than a second, and those beyond the
+                // second are moved into the burst. Each second then still holds exactly the rate.
                 let offset = self
                     .own
                     .random_range(0..SECOND + burst.map_or(0, |_| 2 * BURST));
@@ -178,6 +179,7 @@ impl Generator {
             let (from, amount) = self.sender()?;
             (from, amount, Act::Pay)
         };
+
         self.openings_owed += u64::from(act == Act::Pay && self.own.random_bool(TO_NEW_WALLETS));
         if act == Act::Pay && self.openings_owed > 0 && self.spend_reserve(from) {
             self.openings_owed -= 1;
@@ -190,6 +192,7 @@ impl Generator {
                 act,
             });
         }
+
         Ok(Row {
             at_us,
             from,
@@ -217,6 +220,7 @@ impl Generator {
             self.expendable -= 1;
             self.spent[(from / self.shard.count) as usize] = self.funds.spendable();
         }
+
         Ok(Row {
             at_us,
             from,
@@ -345,6 +349,7 @@ mod tests {
                     assert_eq!(held.insert(row.to, row.amount), None);
                 }
             }
+
             assert!(
                 rows.iter().any(|row| row.from >= FUNDS.wallets),
                 "some money is spent on arrival"

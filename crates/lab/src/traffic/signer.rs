@@ -51,7 +51,8 @@ impl Schedule {
             .build()?;
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
-            let (mut rows, mut senders) = (rows.rows.peekable(), Senders::default());
+            let mut rows = rows.rows.peekable();
+            let mut senders = Senders::default();
             // Each thread signs a chunk of its own, so that one which lacks a core does not stop the rest.
             let mut signing = VecDeque::new();
             loop {
@@ -60,7 +61,8 @@ impl Schedule {
                         .by_ref()
                         .take(CHUNK)
                         .map(|row| row.map(|row| senders.number(row)));
-                    let (chunk, network) = (chunk.collect::<Result<Vec<_>>>(), network.clone());
+                    let chunk = chunk.collect::<Result<Vec<_>>>();
+                    let network = network.clone();
                     let sign = move |chunk: Vec<Numbered>| {
                         chunk.into_iter().map(|row| row.sign(&network)).collect()
                     };
@@ -68,6 +70,7 @@ impl Schedule {
                     pool.spawn(move || _ = tell.send(chunk.map(sign)));
                     signing.push_back(told);
                 }
+
                 let Some(Ok(signed)) = signing.pop_front().map(oneshot::Receiver::blocking_recv)
                 else {
                     return;
@@ -77,6 +80,7 @@ impl Schedule {
                 }
             }
         });
+
         Ok(Self {
             chunks,
             chunk: Vec::new().into_iter().peekable(),

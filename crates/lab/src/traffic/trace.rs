@@ -32,6 +32,7 @@ fn parse(mut reader: csv::Reader<impl std::io::Read>) -> Result<Vec<Row>> {
         "the first line must be {}",
         HEADER.join(",")
     );
+
     let mut rows: Vec<Row> = Vec::new();
     for (row, line) in reader.deserialize().zip(2..) {
         let row: Row = row?;
@@ -67,6 +68,7 @@ mod tests {
                 .len(),
             2
         );
+
         for bad in [
             "0,1,2,0,pay",
             "0,1,2,3,steal",

@@ -90,7 +90,8 @@ impl Books {
         let found = sql::find::<DepositLink>(&mut write.db, "id", &others).await?;
         let mut links = found.into_iter().map(|link| (link.id, link)).collect();
 
-        let (mut payments, mut stored) = (Vec::new(), Vec::new());
+        let mut payments = Vec::new();
+        let mut stored = Vec::new();
         for mut bundle in bundles {
             let id = write.totals.payments + 1;
             // A payment is dated by its batch, and not by when we learnt of it. Otherwise an outage
@@ -109,6 +110,7 @@ impl Books {
                 });
             }
         }
+
         sql::put(&mut write.db, &payments).await?;
         sql::put(&mut write.db, &stored).await?;
         sql::put(&mut write.db, &links.into_values().collect::<Vec<_>>()).await?;

@@ -66,6 +66,7 @@ impl Books {
                 "{amount} was asked for, and {left} is left to refund."
             )));
         }
+
         // Otherwise money that had gone back would still count towards the price.
         if known.is_none()
             && invoices
@@ -151,6 +152,7 @@ impl Books {
                 "This is signed, and a signature cannot be taken back.",
             ));
         }
+
         // Books that may have gone back in time cannot say that it was never signed.
         if !write.standing().await?.is_current() {
             return Err(Error::CatchingUp);

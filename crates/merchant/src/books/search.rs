@@ -164,6 +164,7 @@ impl Conditions {
         {
             self.terms.push("kind <> 'withdrawal'".into());
         }
+
         let is_payout = R::FILTERS.contains(&"pending");
         if is_payout
             && filter
@@ -215,6 +216,7 @@ impl Books {
         } else {
             (">", "ASC")
         };
+
         let start = match &filter.after {
             None => "true".into(),
             Some(number) if R::IS_NUMBERED => {

@@ -223,6 +223,7 @@ impl PayoutWrite<'_> {
             if self.hold_if_paid(&payout, &discovered) {
                 continue;
             }
+
             if let Some(left) = available.checked_sub(payout.amount.into()) {
                 available = left;
                 run.push(payout);
@@ -268,6 +269,7 @@ impl PayoutWrite<'_> {
         {
             return Ok(None);
         }
+
         let short =
             "SELECT count(*) FROM payouts WHERE confirmed_at IS NULL AND status = 'awaiting_funds'";
         let is_short = |payout: &Payout| payout.status == PayoutStatus::AwaitingFunds;

@@ -133,6 +133,7 @@ pub async fn put<R: Record>(db: &mut AnyConnection, records: &[R]) -> Result<(),
     let Some(Value::Object(fields)) = records.first().map(|first| json!(first)) else {
         return Ok(());
     };
+
     let list = |item: fn(&String) -> String| {
         fields
             .keys()
@@ -141,7 +142,9 @@ pub async fn put<R: Record>(db: &mut AnyConnection, records: &[R]) -> Result<(),
             .collect::<Vec<_>>()
             .join(", ")
     };
-    let (table, names) = (R::TABLE, list(String::clone));
+
+    let table = R::TABLE;
+    let names = list(String::clone);
     let rows = if is_sqlite(db) {
         format!(
             "value ->> 'id', {} FROM json_each($1) WHERE true",

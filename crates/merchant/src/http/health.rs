@@ -124,6 +124,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             "treasury",
         ),
     ];
+
     let failed = checks.into_iter().filter(|(fails, ..)| *fails);
     Ok(failed
         .map(|(_, words, see)| Trouble { words, see })
@@ -204,6 +205,7 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
             reconciled,
         ),
     ];
+
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -38,6 +38,7 @@ pub async fn learn(merchant: &Merchant, slots: Range<u64>) -> Result<(), Error> 
         while searches.try_next().await?.is_some() && !lacking().await?.is_empty() {}
         Ok::<_, Error>(())
     };
+
     let gateways_suffice = async {
         sleep(HEAD_START).await;
         from_gateways(merchant, lacking().await?).await?;
@@ -64,6 +65,7 @@ async fn from_history(
         limit: Some(PAGE),
         ..Search::account(merchant.config.account)
     };
+
     let most_pages = slots
         .end
         .saturating_sub(slots.start)

@@ -43,6 +43,7 @@ impl SendLog {
                     File::open(parent)?.sync_all()?;
                 }
             }
+
             let run = decode(&fs::read(folder.join(RUN))?);
             let run = run.map_err(|invalid| io::Error::new(ErrorKind::InvalidData, invalid))?;
             Ok((run, fs::read_to_string(folder.join(ID))?))

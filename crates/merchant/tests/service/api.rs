@@ -75,6 +75,7 @@ async fn bad_requests_are_refused_plainly() {
             "{terms}"
         );
     }
+
     assert_eq!(shop.get("/v1/payments/%00").await["code"], "not_found");
     assert_eq!(
         shop.get("/v1/payments?after=18446744073709551615").await,

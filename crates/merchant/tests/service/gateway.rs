@@ -84,6 +84,7 @@ impl Committee {
                 "an equivocation"
             );
         });
+
         let batch = Batch::new(issued, vec![transfer], <_>::default()).unwrap();
         let header = batch.header();
         let votes = (0..3)
@@ -106,6 +107,7 @@ impl Committee {
                 counters.debited += u128::from(transfer.amount);
             }
         }
+
         let read_result = ReadResult {
             leaves: 1,
             root: merkle::leaf(&encode(&(query, counters))),
@@ -162,7 +164,8 @@ impl Gateway {
 
     pub fn router(&self) -> Router {
         let look = async |Path(address): Path<Address>| {
-            let (pending, proof) = (vec![], None);
+            let pending = vec![];
+            let proof = None;
             Json(api::AccountView {
                 verified: false,
                 address,
@@ -174,6 +177,7 @@ impl Gateway {
                 proof,
             })
         };
+
         Router::new()
             .route("/v1/reads", post(read))
             .route("/v1/transfers", post(pay))

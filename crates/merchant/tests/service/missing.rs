@@ -122,6 +122,7 @@ async fn a_payment_made_in_time_is_not_called_late_because_its_receipt_was() {
         shop.events().await,
         ["invoice.expired", "invoice.overlooked"]
     );
+
     let page = shop.text(&format!("/pay/{id}")).await;
     assert!(
         page.contains("You paid in time") && !page.contains("check out again"),

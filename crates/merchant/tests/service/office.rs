@@ -20,6 +20,7 @@ async fn invoices_are_found_by_order_words_metadata_and_payment() {
     .await;
     shop.pay(id, 5);
     shop.invoice_once(id, "status", "paid").await;
+
     let payment = shop
         .get(&format!("/v1/payments?q={}", key(9).address()))
         .await[0]["id"]
@@ -40,6 +41,7 @@ async fn invoices_are_found_by_order_words_metadata_and_payment() {
         assert_eq!(found.as_array().unwrap().len(), 1, "{query}");
         assert_eq!(found[0]["metadata"], json!({"till": "harbour"}), "{query}");
     }
+
     for query in ["q=%27%3B--", "q=%00", "q=oolong&status=open"] {
         assert_eq!(
             shop.count(&format!("/v1/invoices?{query}")).await,
@@ -47,6 +49,7 @@ async fn invoices_are_found_by_order_words_metadata_and_payment() {
             "{query}"
         );
     }
+
     assert_eq!(
         shop.get("/v1/invoices?pending=true").await["code"],
         "invalid"
@@ -57,6 +60,7 @@ async fn invoices_are_found_by_order_words_metadata_and_payment() {
         shop.get("/v1/invoices?newest=true&limit=1").await,
         json!([all[1]])
     );
+
     let older = format!(
         "/v1/invoices?newest=true&after={}",
         all[1]["id"].as_str().unwrap()
@@ -123,6 +127,7 @@ async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
     for secret in ["wrong", &till] {
         assert_eq!(visitor.log_in(secret).await, None);
     }
+
     for path in [
         "",
         "payments",
@@ -198,6 +203,7 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
         ["totals", "payments", "refunds"]
             .map(|table| format!("INSERT INTO {table} SELECT * FROM old_{table};")),
     );
+
     let hash = Digest::of(&[b"lantern/refund", b"a"]);
     script += &format!("UPDATE refunds SET id = '{}';", hex::encode(&hash.0[..16]));
     shop.execute(&script).await;

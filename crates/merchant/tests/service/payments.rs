@@ -18,6 +18,7 @@ async fn one_transfer_counts_once_whichever_receipt_proves_it() {
     shop.stop().await;
     shop.show(&shop.committee.certify(*half.transfer(), now() + 1));
     shop.start().await;
+
     let payment = shop.post("/v1/receipts", "k", json!(half)).await;
     assert_eq!(
         shop.get(&format!(
@@ -62,6 +63,7 @@ async fn a_tampered_or_foreign_receipt_buys_nothing() {
     );
     let to_another = tampered.clone();
     tampered.inclusion.transfer = transfer;
+
     let foreign = Committee::new("another network").certify(transfer, now());
     let mut short = Committee::new("test").certify(transfer, now());
     short.certificate.votes.pop();
@@ -85,7 +87,8 @@ async fn a_tampered_or_foreign_receipt_buys_nothing() {
 #[tokio::test]
 async fn late_excess_and_stray_money_is_recorded() {
     let shop = Shop::open().await;
-    let (late, excess) = (shop.invoice(1).await, shop.invoice(900).await);
+    let late = shop.invoice(1).await;
+    let excess = shop.invoice(900).await;
     shop.invoice_once(&late, "status", "expired").await;
     shop.pay(&late, 1000);
     shop.pay(&excess, 1001);
@@ -105,6 +108,7 @@ async fn late_excess_and_stray_money_is_recorded() {
         shop.invoice_once(&excess, "exception", "excess").await["status"],
         "paid"
     );
+
     let events = [
         "invoice.expired",
         "invoice.late",
@@ -152,6 +156,7 @@ async fn dust_is_counted_but_stores_no_receipt_and_queues_no_webhook() {
             .await,
         );
     }
+
     assert_eq!(
         receipts
             .iter()
@@ -172,6 +177,7 @@ async fn an_outage_past_the_deadline_makes_nobody_late() {
     let receipt = shop.committee.certify(shop.transfer(&id, 1000), in_time);
     shop.stop().await;
     tokio::time::sleep(Duration::from_millis(3100)).await;
+
     // Only the gateway that the service does not follow has it, so expiry must wait for the search.
     shop.gateways[1].show(&receipt);
     shop.start().await;
@@ -202,6 +208,7 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
     let id = shop.invoice(900).await;
     shop.pay(&id, 700);
     shop.invoice_once(&id, "received", "700").await;
+
     let payment = shop.get(&format!("/v1/payments?invoice={id}")).await[0]["id"].clone();
     let order = json!({"payment": payment, "amount": "300"});
     assert_eq!(
@@ -217,6 +224,7 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
     shop.gateways
         .iter()
         .for_each(|gateway| _ = gateway.is_mute.send_replace(true));
+
     let refund = shop.post("/v1/refunds", "a", order.clone()).await;
     shop.committee
         .ledger
@@ -243,6 +251,7 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
         shop.post("/v1/refunds", "b", too_much).await["code"],
         "not_refundable"
     );
+
     let confirmed = async || {
         shop.events()
             .await
@@ -264,6 +273,7 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
         .filter(|transfer| transfer.recipient == key(9).address())
         .map(|transfer| transfer.amount);
     assert_eq!((ledger.len(), returned.sum()), (3, 700u64));
+
     let statement = shop.text("/v1/statement.csv").await;
     let rows: Vec<_> = csv::Reader::from_reader(statement.as_bytes())
         .records()

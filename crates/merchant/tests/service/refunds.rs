@@ -94,6 +94,7 @@ async fn a_refund_from_an_empty_till_is_called_pending_and_stuck_until_it_is_con
         shop.once(&path, "status", "confirmed").await["problem"],
         json!(null)
     );
+
     let page = shop.text(&format!("/pay/{id}")).await;
     assert!(
         page.contains("Refunded") && !page.contains("Refund pending"),

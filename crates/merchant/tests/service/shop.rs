@@ -68,7 +68,8 @@ pub async fn eventually<T>(check: impl AsyncFn() -> Option<T>) -> T {
 
 impl Shop {
     pub async fn open() -> Self {
-        let (committee, folder) = (Committee::new("test"), TempDir::new().unwrap());
+        let committee = Committee::new("test");
+        let folder = TempDir::new().unwrap();
         let gateways = [(); 2].map(|()| Gateway::new(committee.clone()));
         let urls = [
             serve(gateways[0].router()).await,
@@ -79,16 +80,13 @@ impl Shop {
             .unwrap()
             .address();
 
-        let (attempts, refuses_webhooks) = (
-            watch::Sender::<Vec<_>>::default(),
-            watch::Sender::new(false),
-        );
-        let (log, refuses) = (attempts.clone(), refuses_webhooks.clone());
+        let attempts = watch::Sender::<Vec<_>>::default();
+        let refuses_webhooks = watch::Sender::new(false);
+        let log = attempts.clone();
+        let refuses = refuses_webhooks.clone();
         let take = move |headers: HeaderMap, Json(body)| async move {
-            let (id, is_taken) = (
-                headers["webhook-id"].to_str().unwrap().into(),
-                !*refuses.borrow(),
-            );
+            let id = headers["webhook-id"].to_str().unwrap().into();
+            let is_taken = !*refuses.borrow();
             log.send_modify(|log| log.push((id, body, is_taken)));
             if is_taken {
                 StatusCode::OK
@@ -109,7 +107,9 @@ impl Shop {
                 ([127, 0, 0, 1], 0).into(),
             )
         };
-        let (http, service) = (reqwest::Client::new(), JoinSet::new());
+
+        let http = reqwest::Client::new();
+        let service = JoinSet::new();
         let mut shop = Self {
             committee,
             gateways,
@@ -180,7 +180,8 @@ impl Shop {
     }
 
     pub fn transfer(&self, invoice: &str, amount: u64) -> Transfer {
-        let (sender, recipient) = (key(9).address(), self.config.account);
+        let sender = key(9).address();
+        let recipient = self.config.account;
         Transfer {
             sender,
             sequence: rand::random::<u32>().into(),

@@ -158,6 +158,7 @@ async fn a_till_can_sell_and_do_nothing_else() {
         ("/v1/treasury/instances/any/retire", json!({})),
         ("/v1/events/any/resend", json!({})),
     ];
+
     for (path, body) in attempts {
         assert_eq!(
             shop.post_as(&till, path, "k", body).await["code"],

@@ -73,6 +73,7 @@ fn fresh(scenario: &Scenario, world: &World) -> bool {
     let (Some(before), Some(account)) = (world.read, scenario.read) else {
         return true;
     };
+
     let due = Transfer::all_in(before)
         .filter(|transfer| transfer.touches(account))
         .fold(0, |set, transfer| set | transfer.bit());
@@ -118,12 +119,14 @@ fn finishable(scenario: &Scenario, world: &World) -> bool {
         world.report(asker, peer, scenario);
         world.nodes[peer].phase = phase;
     }
+
     let mut stores = world.nodes.map(|node| node.store);
     loop {
         let before = stores;
         for store in &mut stores {
             before.iter().for_each(|peer| store.follow(peer, scenario));
         }
+
         for (holder, sender) in
             (0..HONEST).flat_map(|holder| [(holder, Account::Eve), (holder, Account::Mia)])
         {
@@ -136,10 +139,12 @@ fn finishable(scenario: &Scenario, world: &World) -> bool {
                 stores[holder].learn(certified, scenario);
             }
         }
+
         if stores == before {
             break;
         }
     }
+
     stores.iter().all(|store| {
         contains(store.settled, owed)
             && !Transfer::all_in(store.locked())

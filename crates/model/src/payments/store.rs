@@ -62,7 +62,9 @@ impl Store {
         if !self.is_taken(run[0]) && !self.is_next(run[0]) {
             return 0;
         }
-        let (mut accepted, mut available) = (0, self.balance(run[0].sender()));
+
+        let mut accepted = 0;
+        let mut available = self.balance(run[0].sender());
         for &transfer in run {
             let is_accepted = if self.is_taken(transfer) {
                 self.votable & transfer.bit() != 0 || scenario.has(Flaw::AnyIdIfSettled)
@@ -214,6 +216,7 @@ impl Store {
                     .for_each(|index| self.adopt(TRANSFERS[index], scenario));
             }
         }
+
         if !scenario.has(Flaw::IgnoreOthersDrops) {
             for (ours, theirs) in self.locks.iter_mut().zip(&peer.locks) {
                 ours.has_more |= theirs.has_more && ours.candidates != 0;
@@ -237,6 +240,7 @@ impl Store {
                 ..Lock::default()
             };
         }
+
         lock.issued = 0;
         if (lock.candidates | transfer.bit()).count_ones() > 2 {
             lock.has_more = !scenario.has(Flaw::DropInSilence);

@@ -99,7 +99,8 @@ impl World {
     }
 
     fn vote(&mut self, voter: usize, batch: usize, scenario: &Scenario) -> Option<()> {
-        let ((issued, run), node) = (scenario.batches[batch], &mut self.nodes[voter]);
+        let (issued, run) = scenario.batches[batch];
+        let node = &mut self.nodes[voter];
         let is_early = issued > self.now + 1 && !scenario.has(Flaw::NoLimitOnIssue);
         (node.phase == Phase::Voting && !is_early && issued > node.store.fence).then_some(())?;
         let accepted = node.store.accept(issued, run, scenario);
@@ -112,7 +113,9 @@ impl World {
 
     fn restart(&mut self, validator: usize, disk: Store, phase: Phase) {
         let node = &mut self.nodes[validator];
-        (node.store, node.disk, node.phase) = (disk, disk, phase);
+        node.store = disk;
+        node.disk = disk;
+        node.phase = phase;
         node.store.votable = 0;
         if matches!(node.round, Round::Finishing(_)) {
             node.round = Round::Unasked;
@@ -129,7 +132,9 @@ impl World {
         if recovering && !scenario.has(Flaw::NoFence) {
             self.nodes[peer].store.fence = self.nodes[peer].store.fence.max(through);
         }
-        let (theirs, node) = (self.speak(peer), &mut self.nodes[asker]);
+
+        let theirs = self.speak(peer);
+        let node = &mut self.nodes[asker];
         if !scenario.has(Flaw::RecoverWithoutFollowing) {
             node.store.follow(&theirs, scenario);
         }
@@ -154,7 +159,8 @@ impl World {
     }
 
     fn ask(&mut self, validator: usize, scenario: &Scenario) -> Option<()> {
-        let (account, node) = (scenario.read?, &mut self.nodes[validator]);
+        let account = scenario.read?;
+        let node = &mut self.nodes[validator];
         (self.read.is_some() && node.phase == Phase::Voting && node.round == Round::Unasked)
             .then_some(())?;
         let counts = |transfer: &Transfer| match scenario.flaw {
@@ -176,15 +182,14 @@ impl World {
         else {
             return None;
         };
+
         Transfer::all_in(locks)
             .all(|lock| !store.is_waited_for(lock, scenario))
             .then_some(())?;
         let is_contested = |lock| !store.is_taken(lock) && store.is_frozen(lock);
         let skipped = Transfer::all_in(locks).any(is_contested) || store.is_incomplete();
-        let (held, skipped) = (
-            self.speak(validator).held,
-            skipped && !scenario.has(Flaw::SkipInSilence),
-        );
+        let held = self.speak(validator).held;
+        let skipped = skipped && !scenario.has(Flaw::SkipInSilence);
         self.nodes[validator].round = Round::Marked { held, skipped };
         Some(())
     }
@@ -237,6 +242,7 @@ impl World {
             Step::Ask(validator) => self.ask(validator, scenario)?,
             Step::Mark(validator) => self.mark(validator, scenario)?,
         }
+
         // With no crash to come, what is on the disks no longer tells states apart.
         if self.crashes == scenario.crashes {
             self.nodes
@@ -267,6 +273,7 @@ impl Model for Scenario {
             steps.extend([Step::Join(me), Step::Ask(me), Step::Mark(me)]);
             steps.extend((world.crashes < self.crashes).then_some(Step::Crash(me)));
         }
+
         // Two validators of four that recover at once would wait for each other for ever.
         if !world
             .nodes

@@ -28,7 +28,7 @@ impl Cluster {
 
     /// Sets how far the clock of `party` is ahead.
     pub fn skew(&mut self, party: Party, ahead: i64) {
-        self.station(party).skew = ahead;
+        self.party_state(party).skew = ahead;
     }
 
     /// Freezes a validator for `span`. What is sent to it waits.
@@ -54,7 +54,7 @@ impl Cluster {
     /// Cuts a validator's power. It stays down until it is [started](Self::start).
     pub fn crash(&mut self, validator: Party) {
         self.stop(validator);
-        let host = self.stations[usize::from(validator)]
+        let host = self.party_states[usize::from(validator)]
             .host
             .as_mut()
             .expect("the party is a validator");
@@ -84,14 +84,16 @@ impl Cluster {
         self.stop(validator);
         self.watch.forget(validator);
         let host = self.host_mut(validator);
-        (host.disk, host.is_amnesiac) = (disk, true);
+        host.disk = disk;
+        host.is_amnesiac = true;
     }
 
     /// Restarts one of the `f` as a liar of this kind, or with none to behave for a while.
     pub fn corrupt(&mut self, validator: Party, lie: Option<Kind>) {
         self.crash(validator);
         let host = self.host_mut(validator);
-        (host.lie, host.is_faulty) = (lie, true);
+        host.lie = lie;
+        host.is_faulty = true;
         self.start(validator);
     }
 

@@ -1,7 +1,7 @@
 //! One validator's process: the contract of `lantern_core::validator::Machine`, with every delay drawn
-//! by the dice. A crash can fall between any two chores.
+//! by the dice. A crash can fall between any two tasks.
 
-use super::{Cluster, Happening, Party};
+use super::{Action, Cluster, Party};
 use crate::{MemoryDisk, liars::Kind};
 use lantern_core::{
     Time,
@@ -33,7 +33,7 @@ pub(super) struct Host {
     synced_at: Millis,
 }
 
-pub(super) enum Chore {
+pub(super) enum Task {
     Tick,
     Sync(u64),
     Lookup(Job),
@@ -72,11 +72,9 @@ impl Cluster {
     }
 
     fn load(&mut self, validator: Party, resumes: bool) {
-        let (now, entropy, founding) = (
-            self.host_time(validator),
-            self.dice.bytes(),
-            self.founding.clone(),
-        );
+        let now = self.host_time(validator);
+        let entropy = self.dice.bytes();
+        let founding = self.founding.clone();
         let Host { id, disk, lie, .. } = self.host(validator);
         let parked_bytes = self.conditions.parked_bytes.unwrap_or(PARKED_BYTES);
         let key = founding.keys[usize::from(*id)].clone();
@@ -95,13 +93,14 @@ impl Cluster {
         if resumes {
             restored.resume();
         }
+
         let machine = match lie {
             Some(kind) => kind.wrap(identity, restored),
             None => Box::new(restored),
         };
         self.host_mut(validator).machine = Some(machine);
         self.watch_start(validator);
-        self.later(validator, self.conditions.tick, Chore::Tick);
+        self.later(validator, self.conditions.tick, Task::Tick);
         self.carry_out(validator);
     }
 
@@ -109,7 +108,9 @@ impl Cluster {
     pub(super) fn stop(&mut self, validator: Party) {
         self.hang_up(validator);
         let host = self.host_mut(validator);
-        (host.machine, host.paused_until, host.synced_at) = (None, 0, 0);
+        host.machine = None;
+        host.paused_until = 0;
+        host.synced_at = 0;
         host.jobs.clear();
     }
 
@@ -121,7 +122,9 @@ impl Cluster {
         }
     }
 
-    /// A validator whose clock steps back across the loss of its disk counts among the `f`, so none does.
+    /// The validator's clocks. Recovery is safe only if the clock does not step back across the
+    /// loss of a disk. A validator whose clock did would count among the `f`, so the simulator
+    /// never lets that happen.
     fn host_time(&mut self, validator: Party) -> Time {
         let now = self.time(validator);
         let host = self.host_mut(validator);
@@ -153,8 +156,9 @@ impl Cluster {
                     let at = self.now + self.dice.within(1..=self.conditions.sync);
                     let host = self.host_mut(validator);
                     host.synced_at = host.synced_at.max(at);
-                    let (at, end) = (host.synced_at, host.disk.end());
-                    self.schedule(at, validator, Happening::Chore(Chore::Sync(end)));
+                    let at = host.synced_at;
+                    let end = host.disk.end();
+                    self.schedule(at, validator, Action::Task(Task::Sync(end)));
                 }
                 Effect::Reply(connection, answer) => self.answer(validator, connection, &answer),
                 Effect::Request(Audience::One(peer), ask) => self.send(validator, [peer], &ask),
@@ -167,12 +171,12 @@ impl Cluster {
                     );
                 }
                 Effect::Job(job) if job.lookup_for().is_some() => {
-                    self.later(validator, self.conditions.job, Chore::Lookup(job));
+                    self.later(validator, self.conditions.job, Task::Lookup(job));
                 }
                 Effect::Job(job) => {
                     self.host_mut(validator).jobs.push_back(Some(job));
                     if self.host(validator).jobs.len() == 1 {
-                        self.later(validator, self.conditions.job, Chore::Work);
+                        self.later(validator, self.conditions.job, Task::Work);
                     }
                 }
                 Effect::Reload { resumes } => return self.reload(validator, resumes),
@@ -201,17 +205,17 @@ impl Cluster {
         self.load(validator, resumes);
     }
 
-    pub(super) fn do_chore(&mut self, validator: Party, chore: Chore) {
-        match chore {
-            Chore::Tick => {
+    pub(super) fn do_chore(&mut self, validator: Party, task: Task) {
+        match task {
+            Task::Tick => {
                 self.schedule(
                     self.now + self.conditions.tick,
                     validator,
-                    Happening::Chore(Chore::Tick),
+                    Action::Task(Task::Tick),
                 );
                 self.handle(validator, Input::Tick);
             }
-            Chore::Sync(end) => {
+            Task::Sync(end) => {
                 if self.disk(validator).end() == end {
                     self.watch_durable(validator);
                     self.host_mut(validator).is_amnesiac &= !self.is_voting(validator);
@@ -219,36 +223,36 @@ impl Cluster {
                 self.host_mut(validator).disk.sync(end);
                 self.handle(validator, Input::Synced(end));
             }
-            Chore::Lookup(job) => {
+            Task::Lookup(job) => {
                 let done = self.work(validator, job);
                 self.handle(validator, Input::Done(done));
             }
-            Chore::Work if self.now < self.host(validator).stalled_until => {
+            Task::Work if self.now < self.host(validator).stalled_until => {
                 self.schedule(
                     self.host(validator).stalled_until,
                     validator,
-                    Happening::Chore(Chore::Work),
+                    Action::Task(Task::Work),
                 );
             }
-            Chore::Work => {
+            Task::Work => {
                 let job = self.host_mut(validator).jobs[0]
                     .take()
                     .expect("each job runs once");
                 let done = self.work(validator, job);
                 self.watch_snapshot(validator);
-                self.later(validator, self.conditions.job, Chore::Report(done));
+                self.later(validator, self.conditions.job, Task::Report(done));
             }
-            Chore::Report(done) => {
+            Task::Report(done) => {
                 self.host_mut(validator).jobs.pop_front();
                 if !self.host(validator).jobs.is_empty() {
-                    self.later(validator, self.conditions.job, Chore::Work);
+                    self.later(validator, self.conditions.job, Task::Work);
                 }
                 if let Some(delay) = self.conditions.pruning {
-                    self.later(validator, delay, Chore::Prune);
+                    self.later(validator, delay, Task::Prune);
                 }
                 self.handle(validator, Input::Done(done));
             }
-            Chore::Prune => {
+            Task::Prune => {
                 let keep_from = self
                     .validator(validator)
                     .snapshot()
@@ -266,8 +270,8 @@ impl Cluster {
         job.run(&self.founding.network, self.disk(validator))
     }
 
-    fn later(&mut self, validator: Party, limit: Millis, chore: Chore) {
+    fn later(&mut self, validator: Party, limit: Millis, task: Task) {
         let at = self.now + self.dice.within(1..=limit);
-        self.schedule(at, validator, Happening::Chore(chore));
+        self.schedule(at, validator, Action::Task(task));
     }
 }

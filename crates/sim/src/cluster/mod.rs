@@ -1,6 +1,6 @@
 //! Validators with their disks, clocks and wires, in simulated time.
 //!
-//! Everything that will happen waits in one agenda, in order of time, so a run is a function of its seed.
+//! Everything that will happen waits in one queue, in order of time, so a run is a function of its seed.
 //! `host` drives each validator as a real process would. `wires` carries messages, through the real
 //! encoding and verification. `faults` breaks things, `script` lets a test be a gateway by hand, and
 //! `watch` holds each honest validator to what it has signed.
@@ -12,7 +12,7 @@ mod watch;
 mod wires;
 
 use crate::{Founding, MemoryDisk, dice::Dice};
-use host::{Chore, Host};
+use host::{Host, Task};
 use lantern_core::{
     Time,
     validator::{Caller, Event, Input, Record, TICK, Validator},
@@ -26,13 +26,13 @@ use std::{
     collections::{BTreeMap, BinaryHeap, VecDeque},
     rc::Rc,
 };
-pub(crate) use watch::Sighting;
+pub(crate) use watch::Observation;
 
 /// Anything with a clock and wires. A validator's party is its id. Clients and twins come after those.
 pub type Party = u16;
 
 /// The time of day at which every run begins.
-const DAWN: Millis = 1_800_000_000_000;
+const START_TIME: Millis = 1_800_000_000_000;
 
 /// How the machines and the wires behave. Each delay is drawn anew, from one millisecond up to its limit.
 #[derive(Clone, Copy, Debug)]
@@ -59,8 +59,11 @@ pub struct Conditions {
 
 impl Default for Conditions {
     fn default() -> Self {
-        let (loss, duplication, straggling) = (0, 0, 0);
-        let (pruning, parked_bytes) = (Some(100), None);
+        let loss = 0;
+        let duplication = 0;
+        let straggling = 0;
+        let pruning = Some(100);
+        let parked_bytes = None;
         Self {
             latency: 1,
             loss,
@@ -77,22 +80,22 @@ impl Default for Conditions {
 
 /// What every party has.
 #[derive(Default)]
-struct Station {
-    /// How often it has stopped. Whatever was meant for an earlier life is dropped.
+struct PartyState {
+    /// How many times it has stopped. Whatever was meant for an earlier life is dropped.
     life: u32,
     /// How far its clock is ahead.
     skew: i64,
     host: Option<Host>,
 }
 
-enum Happening {
+enum Action {
     Request(Caller, Rc<Verified<RequestFrame>>),
     Reply(ValidatorId, Verified<ReplyFrame>),
-    Chore(Chore),
+    Task(Task),
 }
 
-/// A happening, for one life of a party.
-type Appointment = (Party, u32, Happening);
+/// An action, for one life of a party. It is dropped if the party restarts first.
+type Scheduled = (Party, u32, Action);
 
 /// Validators with their disks, clocks and wires.
 pub struct Cluster {
@@ -102,10 +105,10 @@ pub struct Cluster {
     pub conditions: Conditions,
     now: Millis,
     dice: Dice,
-    stations: Vec<Station>,
-    /// When, in which order, and where in `appointments`.
-    agenda: BinaryHeap<Reverse<(Millis, u64, usize)>>,
-    appointments: Vec<Option<Appointment>>,
+    party_states: Vec<PartyState>,
+    /// When, in which order, and where in `scheduled_actions`.
+    event_queue: BinaryHeap<Reverse<(Millis, u64, usize)>>,
+    scheduled_actions: Vec<Option<Scheduled>>,
     vacant: Vec<usize>,
     scheduled: u64,
     wires: wires::Wires,
@@ -141,9 +144,9 @@ impl Cluster {
             conditions,
             now: 0,
             dice: Dice::new(seed),
-            stations: Vec::new(),
-            agenda: BinaryHeap::new(),
-            appointments: Vec::new(),
+            party_states: Vec::new(),
+            event_queue: BinaryHeap::new(),
+            scheduled_actions: Vec::new(),
             vacant: Vec::new(),
             scheduled: 0,
             wires: Default::default(),
@@ -155,6 +158,7 @@ impl Cluster {
         for validator in cluster.validators() {
             cluster.add_host(validator);
         }
+
         // The party that a script asks from.
         cluster.add_client();
         cluster
@@ -162,15 +166,16 @@ impl Cluster {
 
     /// A new party that can [tell](Self::tell) validators things.
     pub fn add_client(&mut self) -> Party {
-        self.stations.push(Station::default());
-        self.stations.len() as Party - 1
+        self.party_states.push(PartyState::default());
+        self.party_states.len() as Party - 1
     }
 
     fn add_host(&mut self, id: ValidatorId) -> Party {
-        let (party, mut disk) = (self.add_client(), MemoryDisk::empty(self.founding.clone()));
+        let party = self.add_client();
+        let mut disk = MemoryDisk::empty(self.founding.clone());
         disk.append(&Record::Founded);
         disk.sync(disk.end());
-        self.station(party).host = Some(Host::new(id, disk));
+        self.party_state(party).host = Some(Host::new(id, disk));
         party
     }
 
@@ -186,7 +191,8 @@ impl Cluster {
 
     /// What the clocks of `party` say.
     pub fn time(&self, party: Party) -> Time {
-        let wall = (DAWN + self.now).strict_add_signed(self.stations[usize::from(party)].skew);
+        let wall =
+            (START_TIME + self.now).strict_add_signed(self.party_states[usize::from(party)].skew);
         Time {
             wall,
             steady: self.now,
@@ -249,36 +255,38 @@ impl Cluster {
 
     /// Does the next thing that is due by `end`. If there is none, moves to `end` and returns false.
     pub(crate) fn step(&mut self, end: Millis) -> bool {
-        let Some(&Reverse((at, _, place))) = self.agenda.peek().filter(|next| next.0.0 <= end)
+        let Some(&Reverse((at, _, place))) = self.event_queue.peek().filter(|next| next.0.0 <= end)
         else {
             self.now = self.now.max(end);
             return false;
         };
-        self.agenda.pop();
+
+        self.event_queue.pop();
         self.vacant.push(place);
         self.now = at;
-        let (party, life, happening) = self.appointments[place]
+
+        let (party, life, action) = self.scheduled_actions[place]
             .take()
-            .expect("the agenda lists it");
-        let station = self.station(party);
+            .expect("the event_queue lists it");
+        let party_state = self.party_state(party);
         match (
-            station.host.as_ref().map(|host| host.paused_until),
-            happening,
+            party_state.host.as_ref().map(|host| host.paused_until),
+            action,
         ) {
-            _ if station.life != life => {}
-            (None, Happening::Reply(from, answer)) => self.inbox.push_back((party, from, answer)),
-            (Some(until), happening) if until > at => self.schedule(until, party, happening),
-            (_, Happening::Request(caller, ask)) => {
+            _ if party_state.life != life => {}
+            (None, Action::Reply(from, answer)) => self.inbox.push_back((party, from, answer)),
+            (Some(until), action) if until > at => self.schedule(until, party, action),
+            (_, Action::Request(caller, ask)) => {
                 self.handle(party, Input::Request(caller, Rc::unwrap_or_clone(ask)))
             }
-            (_, Happening::Reply(from, answer)) => self.handle(party, Input::Reply(from, answer)),
-            (_, Happening::Chore(chore)) => self.do_chore(party, chore),
+            (_, Action::Reply(from, answer)) => self.handle(party, Input::Reply(from, answer)),
+            (_, Action::Task(task)) => self.do_chore(party, task),
         }
         true
     }
 
     pub(crate) fn parties(&self) -> usize {
-        self.stations.len()
+        self.party_states.len()
     }
 
     pub(crate) fn is_amnesiac(&self, validator: Party) -> bool {
@@ -295,29 +303,29 @@ impl Cluster {
         *self.paths.entry(path).or_default() += 1;
     }
 
-    fn schedule(&mut self, at: Millis, party: Party, happening: Happening) {
+    fn schedule(&mut self, at: Millis, party: Party, action: Action) {
         let place = self.vacant.pop().unwrap_or_else(|| {
-            self.appointments.push(None);
-            self.appointments.len() - 1
+            self.scheduled_actions.push(None);
+            self.scheduled_actions.len() - 1
         });
-        self.appointments[place] = Some((party, self.station(party).life, happening));
+        self.scheduled_actions[place] = Some((party, self.party_state(party).life, action));
         self.scheduled += 1;
-        self.agenda.push(Reverse((at, self.scheduled, place)));
+        self.event_queue.push(Reverse((at, self.scheduled, place)));
     }
 
-    fn station(&mut self, party: Party) -> &mut Station {
-        &mut self.stations[usize::from(party)]
+    fn party_state(&mut self, party: Party) -> &mut PartyState {
+        &mut self.party_states[usize::from(party)]
     }
 
     fn host(&self, party: Party) -> &Host {
-        self.stations[usize::from(party)]
+        self.party_states[usize::from(party)]
             .host
             .as_ref()
             .expect("the party is a validator")
     }
 
     fn host_mut(&mut self, party: Party) -> &mut Host {
-        self.station(party)
+        self.party_state(party)
             .host
             .as_mut()
             .expect("the party is a validator")

@@ -12,8 +12,8 @@ use lantern_protocol::{
 use std::collections::BTreeMap;
 
 /// How long a script waits for one answer, and for a whole read.
-const PATIENCE: Millis = 500;
-const READ_PATIENCE: Millis = 9_000;
+const TIMEOUT: Millis = 500;
+const READ_TIMEOUT: Millis = 9_000;
 
 impl Cluster {
     /// The party that a script asks from.
@@ -47,11 +47,11 @@ impl Cluster {
     /// Sends a request, and waits for its reply.
     pub fn ask(&mut self, validator: ValidatorId, request: Request) -> Option<Reply> {
         let id = self.tell(self.client(), [validator], request);
-        self.await_reply(id, self.now + PATIENCE)
+        self.await_reply(id, self.now + TIMEOUT)
             .map(|(_, reply)| reply)
     }
 
-    /// The next reply to the client's ask with this `id`, and who sent it, if one comes by `end`.
+    /// The next reply to the client's request with this `id`, and who sent it, if one comes by `end`.
     pub fn await_reply(&mut self, id: u64, end: Millis) -> Option<(ValidatorId, Reply)> {
         loop {
             if let Some(at) = self.inbox.iter().position(|(.., answer)| answer.id == id) {
@@ -146,11 +146,9 @@ impl Cluster {
             nonce: Nonce(self.dice.bytes()),
             account: self.founding.address(wallet),
         };
-        let (client, everyone, end) = (
-            self.client(),
-            validators.iter().copied(),
-            self.now + READ_PATIENCE,
-        );
+        let client = self.client();
+        let everyone = validators.iter().copied();
+        let end = self.now + READ_TIMEOUT;
         let id = self.tell(
             client,
             everyone.clone(),
@@ -158,6 +156,7 @@ impl Cluster {
                 queries: vec![query],
             }),
         );
+
         let mut witnesses = BTreeMap::new();
         while witnesses.len() < self.founding.network.quorum() {
             match self.await_reply(id, end)? {
@@ -169,7 +168,8 @@ impl Cluster {
                     );
                 }
                 (signer, Reply::ReadResult(counters, read_result)) => {
-                    let (counters, signature) = (counters[0], read_result.signature);
+                    let counters = counters[0];
+                    let signature = read_result.signature;
                     witnesses.insert(
                         signer,
                         Witness {
@@ -183,6 +183,7 @@ impl Cluster {
                 _ => {}
             }
         }
+
         let proof = ReadProof {
             leaf: 0,
             leaves: 1,

@@ -16,7 +16,7 @@ use std::{
 };
 
 /// Something that the checker must be told.
-pub(crate) enum Sighting {
+pub(crate) enum Observation {
     Batch(Arc<Batch>),
     Vote(Header, Vote),
 }
@@ -27,7 +27,7 @@ type Frontier = BTreeMap<Address, u64>;
 #[derive(Default)]
 pub(crate) struct Watch {
     pub violations: Vec<String>,
-    pub sightings: Vec<Sighting>,
+    pub observations: Vec<Observation>,
     batches: BTreeMap<Header, Arc<Batch>>,
     /// Every certificate that a validator has logged, as an archive would keep them.
     certificates: Vec<Certificate>,
@@ -57,7 +57,7 @@ fn contains(greater: &Frontier, lesser: &Frontier) -> bool {
 
 impl Cluster {
     pub(super) fn is_watched(&self, party: Party) -> bool {
-        self.stations[usize::from(party)]
+        self.party_states[usize::from(party)]
             .host
             .as_ref()
             .is_some_and(|host| !host.is_faulty)
@@ -88,8 +88,8 @@ impl Cluster {
                     .batches
                     .insert(signed.batch.header(), signed.batch.clone());
                 self.watch
-                    .sightings
-                    .push(Sighting::Batch(signed.batch.clone()));
+                    .observations
+                    .push(Observation::Batch(signed.batch.clone()));
             }
             Request::Certify(certificate) => self.watch_own_vote(from, certificate),
             Request::Endorse(endorsement) => {
@@ -127,7 +127,8 @@ impl Cluster {
         }
     }
 
-    /// A collector sends its own vote nowhere but in the certificate.
+    /// Notes the vote of the validator that made `certificate`. A collector never sends its own
+    /// vote as a message, so this is the only place where it can be seen.
     fn watch_own_vote(&mut self, from: Party, certificate: &Certificate) {
         if let Some(vote) = certificate.votes.iter().find(|vote| vote.voter == from) {
             self.watch_vote(from, &certificate.header, vote);
@@ -139,11 +140,12 @@ impl Cluster {
             return;
         }
         self.watch
-            .sightings
-            .push(Sighting::Vote(*header, vote.clone()));
+            .observations
+            .push(Observation::Vote(*header, vote.clone()));
         let Some(batch) = self.watch.batches.get(header) else {
             return;
         };
+
         let covered = batch
             .prefixes(&vote.shortfalls)
             .flatten()
@@ -215,12 +217,14 @@ impl Cluster {
         else {
             return;
         };
+
         if self.watch.checkpoints.contains_key(&state.manifest) {
             return;
         }
         let Some(new) = self.frontier(validator, &state) else {
             return;
         };
+
         if self
             .watch
             .checkpoints

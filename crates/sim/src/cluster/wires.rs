@@ -1,6 +1,6 @@
 //! The wires. Every message is encoded, decoded and verified, once for all who get it.
 
-use super::{Cluster, Happening, Party};
+use super::{Action, Cluster, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::validator::{Caller, Connection, Record, Source};
 use lantern_protocol::{
@@ -63,10 +63,11 @@ impl Cluster {
         let Some(ask) = self.frame(from, ask).map(Rc::new) else {
             return;
         };
+
         let is_listed = self.wires.listed.contains(&from);
-        let station = self.station(from);
-        let connection = Connection::from(station.life) << Party::BITS | Connection::from(from);
-        let source = match &station.host {
+        let party_state = self.party_state(from);
+        let connection = Connection::from(party_state.life) << Party::BITS | Connection::from(from);
+        let source = match &party_state.host {
             Some(host) => Source::Validator(host.id),
             None if is_listed => Source::Gateway(from),
             None => Source::Stranger(from.into()),
@@ -80,7 +81,7 @@ impl Cluster {
                 .copied()
                 .unwrap_or(validator);
             for at in self.arrivals(from, to).into_iter().flatten() {
-                self.schedule(at, to, Happening::Request(caller, ask.clone()));
+                self.schedule(at, to, Action::Request(caller, ask.clone()));
             }
         }
     }
@@ -93,25 +94,28 @@ impl Cluster {
                 .map(|held| held.candidates().count())
                 .sum::<usize>();
         }
-        let (to, id) = (connection as Party, self.host(from).id);
-        if Connection::from(self.station(to).life) != connection >> Party::BITS {
+
+        let to = connection as Party;
+        let id = self.host(from).id;
+        if Connection::from(self.party_state(to).life) != connection >> Party::BITS {
             return;
         }
         let [Some(at), again] = self.arrivals(from, to) else {
             return;
         };
+
         let Some(answer) = self.frame(from, answer) else {
             return;
         };
         if let Some(at) = again {
-            self.schedule(at, to, Happening::Reply(id, answer.clone()));
+            self.schedule(at, to, Action::Reply(id, answer.clone()));
         }
-        self.schedule(at, to, Happening::Reply(id, answer));
+        self.schedule(at, to, Action::Reply(id, answer));
     }
 
     /// Breaks every connection of `party`.
     pub(crate) fn hang_up(&mut self, party: Party) {
-        self.station(party).life += 1;
+        self.party_state(party).life += 1;
     }
 
     /// What the receiver makes of `message`.
@@ -127,6 +131,7 @@ impl Cluster {
         assert!(frame.len() <= MAX_FRAME, "party {from} overfilled a frame");
         trace.write_u64(self.now);
         trace.write(frame);
+
         let verified =
             decode::<T>(frame).and_then(|message| message.verified(&self.founding.network));
         if let Err(invalid) = &verified {
@@ -141,15 +146,18 @@ impl Cluster {
 
     /// When a message arrives, if it does, and when it arrives again.
     fn arrivals(&mut self, from: Party, to: Party) -> [Option<Millis>; 2] {
-        let (conditions, parties) = (self.conditions, self.stations.len());
+        let conditions = self.conditions;
+        let parties = self.party_states.len();
         if self.wires.cuts.contains(&(from, to)) || self.dice.percent(conditions.loss) {
             return [None; 2];
         }
+
         self.wires.arrivals.resize(parties, Vec::new());
         let arrivals = &mut self.wires.arrivals[usize::from(from)];
         arrivals.resize(parties, 0);
         let last = &mut arrivals[usize::from(to)];
         *last = (self.now + self.dice.within(1..=conditions.latency)).max(*last);
+
         let late = *last + self.dice.within(1..=STRAGGLE);
         let at = if self.dice.percent(conditions.straggling) {
             late

@@ -21,6 +21,7 @@ impl Lie for BadSignatures {
                 .map(|end| (&mut end.signer, &mut end.signature)),
             _ => None,
         };
+
         match (signed, mouth.dice.below(4)) {
             (Some((signer, _)), 0) => {
                 *signer = mouth.dice.below(mouth.identity.network.size() + 1) as u16

@@ -46,7 +46,8 @@ impl Lie for LiesInCheckpoints {
             Request::Propose(cut) => {
                 let cuts =
                     [(); 2].map(|()| Request::Propose(self.falsify(mouth, cut.statement.clone())));
-                let (me, is_split) = (mouth.identity.me, mouth.dice.percent(50));
+                let me = mouth.identity.me;
+                let is_split = mouth.dice.percent(50);
                 for peer in mouth
                     .identity
                     .network

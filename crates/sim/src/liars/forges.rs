@@ -73,11 +73,13 @@ impl Lie for Forges {
                 page.checkpoint = Some(self.checkpoint(mouth))
             }
             Reply::Page(page) => {
-                // Its true checkpoint would rescue peers that had believed its forged endorsements.
+                // Hide the true checkpoint. A peer that had believed our forged endorsements would
+                // otherwise catch up from it, and the harm would not show.
                 page.checkpoint = None;
                 self.list_theft(mouth, page);
             }
-            // Alone, so that it is in order. A recovering validator would lock the victim's slot to it.
+            // Only into an empty report, which is then still sorted. A recovering validator that
+            // believed it would lock the victim's slot to the theft.
             Reply::Report(report) if report.held.is_empty() => {
                 report
                     .held
@@ -115,7 +117,8 @@ impl Lie for Forges {
 impl Forges {
     /// A transfer to the liar from the victim's next slot, under the liar's own signature.
     fn theft(&self, mouth: &Mouth) -> Option<SignedTransfer> {
-        let (network, key) = (&mouth.identity.network, &mouth.identity.key);
+        let network = &mouth.identity.network;
+        let key = &mouth.identity.key;
         let overheard = self.overheard?;
         let transfer = Transfer {
             sequence: overheard.sequence + 1,
@@ -167,6 +170,7 @@ impl Forges {
                 .collect();
             self.listed = Some(Entry::Batch(batch, Certificate { header, votes }));
         }
+
         page.entries.extend(
             self.listed
                 .iter()

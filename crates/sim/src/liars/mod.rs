@@ -1,4 +1,4 @@
-//! Named liars, for the simulator and for real processes.
+//! Byzantine validators, called *liars* for short, for the simulator and for real processes.
 //!
 //! A liar wraps an honest [`Validator`], which keeps its ledger and its log, and changes only what is said.
 //! A lie costs at most a signature or two, so a liar takes about the CPU of an honest validator.
@@ -149,7 +149,7 @@ trait Lie: Send {
         mouth.reply(to, reply);
     }
 
-    /// Says something, or nothing, in place of the validator's ask.
+    /// Says something, or nothing, in place of the validator's request.
     fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
         mouth.said.push_back(Effect::Request(audience, ask));
     }
@@ -158,7 +158,7 @@ trait Lie: Send {
     fn tick(&mut self, _: &mut Mouth) {}
 }
 
-/// All that it takes to say something in a validator's name.
+/// What a liar sends its messages with: its validator's identity and key, and a queue of effects.
 struct Mouth {
     identity: Identity,
     dice: Dice,

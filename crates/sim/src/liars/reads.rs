@@ -29,8 +29,8 @@ impl Lie for LiesInReads {
             Reply::AccountInfo(look) => {
                 look.locks.clear();
                 if let Some(account) = &mut look.account {
-                    (account.next, account.balance) =
-                        (mouth.distort(account.next), mouth.distort(account.balance));
+                    account.next = mouth.distort(account.next);
+                    account.balance = mouth.distort(account.balance);
                 }
             }
             Reply::Undecided(page) => {

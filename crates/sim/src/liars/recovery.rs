@@ -45,7 +45,8 @@ impl Lie for LiesInRecovery {
     fn tick(&mut self, mouth: &mut Mouth) {
         if mouth.now.steady >= self.fence_at {
             self.fence_at = mouth.now.steady + FENCE_EVERY;
-            let (now, delay) = (mouth.now.wall, mouth.identity.network.parameters().delay_ms);
+            let now = mouth.now.wall;
+            let delay = mouth.identity.network.parameters().delay_ms;
             let through = mouth.dice.pick(&[now.saturating_sub(delay), now, u64::MAX]);
             mouth.tell(
                 Audience::All,

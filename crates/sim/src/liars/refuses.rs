@@ -19,10 +19,13 @@ impl Lie for Refuses {
             let rejection = mouth.dice.pick(&[Busy, Early, Fenced, NotReady]);
             return mouth.reply(to, Reply::Rejected(rejection));
         }
-        let (share, mut short) = (mouth.dice.pick(&[5, 50, 100]), Vec::new());
+
+        let share = mouth.dice.pick(&[5, 50, 100]);
+        let mut short = Vec::new();
         for (leaves, run) in signed.batch.runs().zip(0..) {
             if mouth.dice.percent(share) {
-                // Now and then a shortfall that is not short, which changes a certificate but not what it covers.
+                // Now and then, list a shortfall that accepts the whole run. That changes a
+                // certificate's bytes, but not what it covers.
                 let beyond = usize::from(short.is_empty() && mouth.dice.percent(10));
                 let accepted = mouth.dice.below(leaves.len() + 2 * beyond) as u16;
                 short.push((

@@ -20,10 +20,8 @@ impl Lie for SignsEverything {
         match request {
             Request::Vote(signed) => mouth.vote(to, signed.batch.header(), Vec::new()),
             Request::Endorse(theirs) if theirs.signer != mouth.identity.me => {
-                let (time, last) = (
-                    theirs.statement.time,
-                    self.echoed.entry(theirs.signer).or_default(),
-                );
+                let time = theirs.statement.time;
+                let last = self.echoed.entry(theirs.signer).or_default();
                 if time > *last {
                     *last = time;
                     mouth.tell(

@@ -47,11 +47,10 @@ impl Lie for SpoilsCheckpoints {
     }
 
     fn tick(&mut self, mouth: &mut Mouth) {
-        let (network, now) = (mouth.identity.network.clone(), mouth.now.wall);
-        let (length, margin) = (
-            network.parameters().checkpoint_turn_ms,
-            network.parameters().cut_margin(),
-        );
+        let network = mouth.identity.network.clone();
+        let now = mouth.now.wall;
+        let length = network.parameters().checkpoint_turn_ms;
+        let margin = network.parameters().cut_margin();
         if let Some((proposer, from)) = network.proposer(now)
             && proposer == mouth.identity.me
             && from > self.moment
@@ -68,13 +67,14 @@ impl Lie for SpoilsCheckpoints {
             } else {
                 0
             };
-            (self.moment, self.spoilt, self.held) = (from, now, Some((cut, now + delay)));
+            self.moment = from;
+            self.spoilt = now;
+            self.held = Some((cut, now + delay));
         }
+
         if let Some((cut, _)) = self.held.take_if(|(_, at)| now >= *at) {
-            let (me, next) = (
-                mouth.identity.me,
-                network.proposer(cut.time.next_multiple_of(length)),
-            );
+            let me = mouth.identity.me;
+            let next = network.proposer(cut.time.next_multiple_of(length));
             let mut peers = mouth
                 .dice
                 .shuffled(network.validators().filter(|peer| *peer != me));
@@ -85,6 +85,7 @@ impl Lie for SpoilsCheckpoints {
                 .iter()
                 .for_each(|&peer| mouth.tell(Audience::One(peer), cut.clone()));
         }
+
         if now % length >= length - margin / 3
             && let Some(claim) = self.claim.take()
         {

@@ -1,6 +1,6 @@
 //! After the storm: what is promised, and when the run is over.
 
-use super::{Gateways, PATIENCE, Plot, Readers, Scene, Wallets, plan::Role};
+use super::{Gateways, Plot, Readers, Scene, TIMEOUT, Wallets, plan::Role};
 use crate::Party;
 use lantern_checker::Event;
 use lantern_protocol::Millis;
@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 enum Stage {
     #[default]
     Storm,
-    /// Validators that recover count among the `f` for liveness. While there are too many, liars behave.
+    /// A validator cannot vote while it recovers, so for liveness it counts among the `f`. While
+    /// those and the liars are more than `f`, nothing could be promised, so the liars behave.
     Truce,
     /// Gateways reach every validator, and no validator reaches another. Payments must go through.
     Islands,
@@ -49,24 +50,26 @@ impl Calm {
         if matches!(self.stage, Stage::Checkpoint(_)) && scene.happens(300) {
             wallets.pay_some(scene, gateways);
         }
+
         // Liars may draw several turns in a row, so a checkpoint gets longer.
-        let patience = if matches!(self.stage, Stage::Checkpoint(_)) {
-            3 * PATIENCE
+        let timeout = if matches!(self.stage, Stage::Checkpoint(_)) {
+            3 * TIMEOUT
         } else {
-            PATIENCE
+            TIMEOUT
         };
         let next = match (self.unfinished(scene, wallets, readers, plots), self.stage) {
-            (Some(_), _) if scene.now() < self.since + patience => return,
+            (Some(_), _) if scene.now() < self.since + timeout => return,
             (Some(what), stage) => {
                 scene.violate(format!(
-                    "{what} did not end within {patience} ms of calm ({stage:?})"
+                    "{what} did not end within {timeout} ms of calm ({stage:?})"
                 ));
                 Stage::Over
             }
             (None, Stage::Storm | Stage::Truce) => self.mend(scene),
             (None, Stage::Islands) => Stage::Whole,
             (None, Stage::Whole) if std::mem::take(&mut scene.plan.awaits_checkpoint) => {
-                // The turns are short, so they need clocks and wires to match.
+                // Checkpoint turns are far shorter here than on a real network, so clock skew and
+                // delays must shrink with them.
                 scene
                     .cluster
                     .validators()
@@ -84,16 +87,20 @@ impl Calm {
             (None, Stage::Checkpoint(_)) => Stage::Whole,
             (None, Stage::Whole | Stage::Over) => Stage::Over,
         };
+
         if self.stage != Stage::Storm {
             self.longest = self.longest.max(scene.now() - self.since);
         }
-        (self.stage, self.since) = (next, scene.now());
+
+        self.stage = next;
+        self.since = scene.now();
         scene.cluster.narrate(format_args!("{next:?}"));
         scene.cluster.heal();
         if matches!(next, Stage::Islands | Stage::Whole) {
             scene.record(&Event::Healed);
             wallets.pay_some(scene, gateways);
         }
+
         match next {
             Stage::Islands => scene
                 .cluster
@@ -149,7 +156,9 @@ impl Calm {
                     .cast_signed(),
             );
         }
-        let (recovering, faults) = (recovering(scene), scene.cluster.founding.network.faults());
+
+        let recovering = recovering(scene);
+        let faults = scene.cluster.founding.network.faults();
         let needs_truce = recovering > 0 && recovering + scene.plan.faulty.len() > faults;
         for (&validator, role) in &scene.plan.faulty {
             if let Role::Liar(kind) = role
@@ -160,6 +169,7 @@ impl Calm {
                     .corrupt(validator, (!needs_truce).then_some(*kind));
             }
         }
+
         match (needs_truce, scene.plan.has_islands) {
             (true, _) => Stage::Truce,
             (false, true) => Stage::Islands,

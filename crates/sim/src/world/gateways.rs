@@ -139,7 +139,8 @@ impl Gateways {
 
     /// Runs the gateways that are due, and returns what they tell their clients.
     pub fn tick(&mut self, scene: &mut Scene) -> Vec<Effect> {
-        let (now, mut told) = (scene.now(), Vec::new());
+        let now = scene.now();
+        let mut told = Vec::new();
         for process in self.0.iter_mut().filter(|process| process.due <= now) {
             process.gateway.tick(scene.cluster.time(process.party));
             process.due = process

@@ -1,7 +1,9 @@
-//! An attacker that tries to leave more behind than it has paid for, and to hide a certified run among the litter.
+//! An attacker that tries to leave more locks than it has paid for, and to hide a certified run
+//! among them.
 //!
-//! It may stake first. It then shows validators several rival runs, each longer than its depth, has one certified in its
-//! pocket, and makes that run's voters lose their disks. The liars report whatever they overhear.
+//! It may stake first. It then shows validators several conflicting runs, each longer than its
+//! depth. It gets one certified, withholds that certificate, and makes that run's voters lose their
+//! disks. The liars report whatever they overhear.
 
 use super::{
     Scene,

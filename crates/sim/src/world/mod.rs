@@ -1,7 +1,7 @@
 //! One run: a storm, and then a calm.
 //!
 //! In the storm anything may fail, and only safety is owed. In the calm the wires and machines behave, the
-//! liars go on lying, and all that is honest must finish within [`PATIENCE`]. The checker judges the record.
+//! liars go on lying, and all that is honest must finish within [`TIMEOUT`]. The checker judges the record.
 
 mod calm;
 mod gateways;
@@ -28,10 +28,10 @@ use wallets::Wallets;
 
 /// How long the calm may take to finish everything. It allows for a recovery behind a clock that ran ahead,
 /// and for the longest waits between tries.
-const PATIENCE: Millis = 30_000;
+const TIMEOUT: Millis = 30_000;
 
-/// How often the wallets, the attackers and the weather act of their own accord.
-const BEAT: Millis = 40;
+/// How often the wallets, the attackers and the faults act of their own accord.
+const STEP: Millis = 40;
 
 /// What a seed does not choose.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,7 +66,7 @@ pub fn simulate(seed: u64, options: Options) -> Outcome {
         gateways: Gateways::new(&mut scene),
         wallets: Wallets::new(&scene),
         readers: Readers::default(),
-        plots: schemes::hatch(&mut scene),
+        plots: schemes::choose_attacks(&mut scene),
         storm: Storm::new(&mut scene),
         calm: Calm::default(),
         scene,
@@ -76,7 +76,7 @@ pub fn simulate(seed: u64, options: Options) -> Outcome {
         world.advance(beat);
         if world.scene.now() >= beat {
             world.beat();
-            beat += BEAT;
+            beat += STEP;
         }
     }
     world.scene.judge(world.calm.length())
@@ -113,6 +113,7 @@ impl World {
                 None => gateways.hear(scene, party, from, answer),
             }
         }
+
         for effect in gateways.tick(scene) {
             match effect {
                 Effect::Confirmed { bundle, .. } => wallets.confirm(scene, &bundle),

@@ -77,12 +77,14 @@ impl Plan {
                 .map(|id| (id, role(&mut dice)))
                 .collect()
         };
+
         if options.hoarders
             && let Some(mut accomplice) = faulty.first_entry()
             && dice.percent(50)
         {
             accomplice.insert(Role::Liar(Kind::LiesInRecovery));
         }
+
         let may_recover = faulty
             .values()
             .filter(|role| !matches!(role, Role::Liar(_)))
@@ -105,6 +107,7 @@ impl Plan {
         };
         let mut balances: Vec<_> = (0..wallets).map(opening).collect();
         balances.resize(wallets + 2 + dice.below(4), STAKE);
+
         let mut parameters = parameters(&mut dice);
         let hoarders = if options.hoarders {
             1 + dice.below(2)
@@ -115,6 +118,7 @@ impl Plan {
             parameters.reserve = hoarder::RESERVE;
             balances.extend(vec![hoarder::BALANCE; hoarders]);
         }
+
         Self {
             validators,
             conditions: conditions(&mut dice),

@@ -1,5 +1,6 @@
-//! An attacker: a sender that is its own gateway, holds the liars' keys, and can pull a validator's plug at
-//! the worst moment. `schemes` says what it does. This is how.
+//! An attacker: a sender that is its own gateway, holds the liars' keys, and can cut a validator's
+//! power at the worst moment. `schemes` writes each attack as a list of steps, and this module runs
+//! them.
 
 use super::Scene;
 use crate::{Cluster, Party};
@@ -203,6 +204,7 @@ impl Plot {
             if missing > 1 || votes.is_empty() {
                 continue;
             }
+
             let header = batch.batch.header();
             let blind = scene
                 .plan
@@ -212,6 +214,7 @@ impl Plot {
             let mut votes: Vec<_> = votes.values().cloned().chain(blind).collect();
             votes.extend((missing == 1 && scene.dice.percent(50)).then(|| votes[0].clone()));
             votes.sort_by_key(|vote| vote.voter);
+
             let leaf = scene.dice.below(batch.signatures.len());
             let receipt = Cluster::receipt(batch, leaf, &Certificate { header, votes });
             if scene.cluster.frame(self.party, &receipt).is_some() {

@@ -18,7 +18,8 @@ const READ_AGAIN: Millis = 2_000;
 pub struct Readers {
     tickets: Ticket,
     reading: BTreeMap<Ticket, (usize, Query)>,
-    /// For each list of undecided transfers: the pocketed payments to its account when it was asked for.
+    /// For each list of undecided transfers: the payments to its account whose certificates were
+    /// being withheld when it was asked for.
     listing: BTreeMap<Ticket, Vec<Transfer>>,
     /// A wallet that must be read before the run is over, and when to try again.
     wanted: Option<(usize, Millis)>,
@@ -33,7 +34,8 @@ impl Readers {
         let wallet = scene.dice.below(scene.plan.wallets);
         self.wanted = Some((wallet, 0));
         if std::mem::take(&mut scene.plan.awaits_feed) {
-            let (ticket, account) = (self.ticket(), scene.cluster.founding.address(wallet));
+            let ticket = self.ticket();
+            let account = scene.cluster.founding.address(wallet);
             let cursor = Some("oldest".parse().expect("that is a cursor"));
             scene
                 .cluster
@@ -67,10 +69,8 @@ impl Readers {
     }
 
     pub fn beat(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
-        let (wallet, gateway) = (
-            scene.dice.below(scene.plan.balances.len()),
-            gateways.any(&mut scene.dice),
-        );
+        let wallet = scene.dice.below(scene.plan.balances.len());
+        let gateway = gateways.any(&mut scene.dice);
         if scene.is_stormy() && scene.happens(4_000) {
             scene.to_read.push(wallet);
         }
@@ -81,8 +81,10 @@ impl Readers {
             self.wanted = Some((wallet, at.max(scene.now()) + READ_AGAIN));
             self.read(scene, gateways, HONEST, wallet);
         }
+
         if scene.is_stormy() && scene.happens(6_000) {
-            let (account, ticket) = (scene.cluster.founding.address(wallet), self.ticket());
+            let account = scene.cluster.founding.address(wallet);
+            let ticket = self.ticket();
             match scene.dice.below(8) {
                 0 => gateways.handle(
                     scene,
@@ -129,9 +131,11 @@ impl Readers {
         {
             judge_list(scene, pages, &pocketed);
         }
+
         let Some((wallet, query)) = self.reading.remove(&ticket) else {
             return;
         };
+
         let proved = match result {
             Ok(Response::Read(proof)) => proof
                 .verify(&network, &query)
@@ -147,9 +151,11 @@ impl Readers {
             query: bytes(&query),
             proof: proved.as_ref().map(|result| encode(&result.0)),
         });
+
         let Some((proof, balance)) = proved else {
             return;
         };
+
         // The checker works out its own median, so the one that the client believes is checked here.
         let honest = proof
             .witnesses
@@ -163,6 +169,7 @@ impl Readers {
                 "P8 Fresh: a read of wallet {wallet} lies beyond every honest witness"
             ));
         }
+
         scene.cluster.reach("read");
         self.wanted.take_if(|(wanted, _)| *wanted == wallet);
         if balance.counters.undecided {
@@ -191,6 +198,7 @@ impl Readers {
                 .extend(inclusions.map(|inclusion| inclusion.transfer.slot()));
             self.merchant.take_if(|_| event.gap);
         }
+
         for bundle in &event.bundles {
             if scene
                 .cluster

@@ -1,10 +1,10 @@
 //! What every actor shares: the cluster, the plan, and the record.
 
 use super::{
-    Options, Outcome, PATIENCE,
+    Options, Outcome, TIMEOUT,
     plan::{Plan, Role},
 };
-use crate::{Cluster, Founding, Party, cluster::Sighting, dice::Dice};
+use crate::{Cluster, Founding, Party, cluster::Observation, dice::Dice};
 use lantern_checker::{Act, Checker, Comparison, Event, Fault, Ledger, Setup};
 use lantern_protocol::{
     Address, BASE_DEPTH, Millis, Receipt, SignedTransfer, Slot, Transfer, ValidatorId, encode,
@@ -37,10 +37,11 @@ impl Scene {
         let setup = Setup {
             genesis: encode(founding.network.genesis()),
             liars: plan.faulty.keys().copied().collect(),
-            patience: PATIENCE * 1_000,
+            patience: TIMEOUT * 1_000,
             sees_every_vote: true,
             ..Setup::default()
         };
+
         let mut cluster = Cluster::stopped(founding, plan.conditions, dice.any());
         cluster.narrates = options.narrate;
         cluster.narrate(format_args!("{plan:?}"));
@@ -54,12 +55,14 @@ impl Scene {
                 },
             );
         }
+
         plan.honest
             .iter()
             .for_each(|&validator| cluster.start(validator));
         if plan.validators == 100 {
             cluster.reach("full_committee");
         }
+
         let checker = Checker::new(setup).expect("the genesis is well formed");
         let (owed, shown, pocketed, to_read, to_submit, restarts) = Default::default();
         let mut scene = Self {
@@ -86,9 +89,9 @@ impl Scene {
         self.now() < self.plan.storm
     }
 
-    /// Whether something that comes every `gap`, on average, comes in this beat.
+    /// Whether something that comes every `gap`, on average, comes in this step.
     pub fn happens(&mut self, gap: Millis) -> bool {
-        self.dice.within(1..=gap) <= super::BEAT
+        self.dice.within(1..=gap) <= super::STEP
     }
 
     pub fn record(&mut self, event: &Event) {
@@ -98,10 +101,10 @@ impl Scene {
 
     pub fn record_sightings(&mut self) {
         let at = self.now() * 1_000;
-        for sighting in self.cluster.watch.sightings.drain(..) {
-            let event = match sighting {
-                Sighting::Batch(batch) => Event::Batch(encode(&batch)),
-                Sighting::Vote(header, vote) => Event::Vote(encode(&(header, vote))),
+        for observation in self.cluster.watch.observations.drain(..) {
+            let event = match observation {
+                Observation::Batch(batch) => Event::Batch(encode(&batch)),
+                Observation::Vote(header, vote) => Event::Vote(encode(&(header, vote))),
             };
             self.checker.record(at, &event);
         }
@@ -146,7 +149,8 @@ impl Scene {
     }
 
     pub fn restart_crashed(&mut self) {
-        let (now, is_stormy) = (self.now(), self.is_stormy());
+        let now = self.now();
+        let is_stormy = self.is_stormy();
         for (validator, _) in self
             .restarts
             .extract_if(.., |_, at| *at <= now || !is_stormy)
@@ -186,6 +190,7 @@ impl Scene {
                     "Depth: validator {validator} holds a lock beyond wallet {wallet}'s depth"
                 ));
             }
+
             if look.locks.len() > BASE_DEPTH.into() {
                 self.cluster.reach("staked_locks");
             }
@@ -197,6 +202,7 @@ impl Scene {
         for validator in self.plan.honest.clone() {
             self.check_depths(validator);
         }
+
         let ledger = |accounts: &[u8]| {
             let mut ledger = Ledger::new(Comparison::Exact);
             ledger.add(accounts);
@@ -209,6 +215,7 @@ impl Scene {
             .iter()
             .flat_map(encode)
             .collect();
+
         let finals: Vec<_> = self
             .plan
             .honest
@@ -221,6 +228,7 @@ impl Scene {
                 self.cluster.validator(id).status()
             ));
         }
+
         let mut violations = self
             .checker
             .finish()

@@ -9,7 +9,7 @@ use super::{
 use lantern_checker::Act;
 use lantern_protocol::{Millis, SignedTransfer, ValidatorId};
 
-pub fn hatch(scene: &mut Scene) -> Vec<Plot> {
+pub fn choose_attacks(scene: &mut Scene) -> Vec<Plot> {
     let schemes = [
         abandon,
         withhold,
@@ -21,6 +21,7 @@ pub fn hatch(scene: &mut Scene) -> Vec<Plot> {
         across_crash,
         across_recovery,
     ];
+
     let wallets = scene.plan.wallets..scene.plan.balances.len();
     let plot = |wallet| {
         let start = Step::Wait(scene.dice.within(300..=scene.plan.storm * 2 / 3));
@@ -43,8 +44,8 @@ fn abandon(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     ]
 }
 
-/// Gets the fewest honest votes that make a certificate, and keeps it in its pocket while the recipient
-/// reads its balance and spends.
+/// Gets the fewest honest votes that make a certificate, and shows it to no validator while the
+/// recipient reads its balance and spends.
 fn withhold(scene: &mut Scene, wallet: usize) -> Vec<Step> {
     let (voters, _) = halves(scene, None);
     let transfers = run(scene, wallet, 10, Act::Abandon);
@@ -60,15 +61,11 @@ fn withhold(scene: &mut Scene, wallet: usize) -> Vec<Step> {
 
 /// Follows a good transfer with one that is just too large, or with one beyond a gap.
 fn overdraw(scene: &mut Scene, wallet: usize) -> Vec<Step> {
-    let (left, to) = (
-        STAKE - 10 - scene.plan.parameters.reserve,
-        scene.dice.below(scene.plan.wallets),
-    );
+    let left = STAKE - 10 - scene.plan.parameters.reserve;
+    let to = scene.dice.below(scene.plan.wallets);
     let good = scene.sign(wallet, 0, to, 10, Act::Abandon);
-    let (large, far) = (
-        scene.sign(wallet, 1, to, left + 1, Act::Overdraw),
-        scene.sign(wallet, 3, to, 10, Act::Stray),
-    );
+    let large = scene.sign(wallet, 1, to, left + 1, Act::Overdraw);
+    let far = scene.sign(wallet, 3, to, 10, Act::Stray);
     let everyone: Vec<_> = scene.cluster.validators().collect();
     vec![
         Step::Issue(vec![good, large]),
@@ -151,6 +148,7 @@ fn twice(scene: &mut Scene, wallet: usize, victim: ValidatorId, blow: Step) -> V
     };
     early.push(victim);
     other.push(victim);
+
     let [first, second] = rivals(scene, wallet);
     let before = [
         first,

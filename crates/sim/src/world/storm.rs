@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use strum::VariantArray;
 
 #[derive(Clone, Copy, Debug, VariantArray)]
-enum Trouble {
+enum FaultKind {
     Noise,
     Partition,
     Skew,
@@ -23,7 +23,7 @@ enum Trouble {
 
 pub struct Storm {
     /// The kinds that strike, each with the mean time between strikes.
-    troubles: Vec<(Trouble, Millis)>,
+    faults: Vec<(FaultKind, Millis)>,
     heal_at: Millis,
     backups: BTreeMap<ValidatorId, MemoryDisk>,
     twins: Vec<[Party; 2]>,
@@ -37,23 +37,23 @@ impl Storm {
             cluster,
             ..
         } = scene;
-        let mut pick = |&trouble| {
+        let mut pick = |&fault| {
             let rarity = if matches!(
-                trouble,
-                Trouble::Blackout | Trouble::Wipe | Trouble::RollBack
+                fault,
+                FaultKind::Blackout | FaultKind::Wipe | FaultKind::RollBack
             ) {
                 3
             } else {
                 1
             };
             dice.percent(50)
-                .then(|| (trouble, rarity * dice.pick(&[800, 2_000, 4_000])))
+                .then(|| (fault, rarity * dice.pick(&[800, 2_000, 4_000])))
         };
-        let troubles = Trouble::VARIANTS.iter().filter_map(&mut pick).collect();
+        let faults = FaultKind::VARIANTS.iter().filter_map(&mut pick).collect();
         let twinned = plan.faulty.iter().filter(|(_, role)| **role == Role::Twins);
         let twins = twinned.map(|(&id, _)| [id, cluster.add_twin(id)]).collect();
         let storm = Self {
-            troubles,
+            faults,
             heal_at: 0,
             backups: BTreeMap::new(),
             twins,
@@ -66,11 +66,12 @@ impl Storm {
         if scene.now() >= self.heal_at {
             scene.cluster.heal();
         }
-        for (trouble, gap) in self.troubles.clone() {
+        for (fault, gap) in self.faults.clone() {
             if scene.happens(gap) {
-                self.strike(scene, gateways, trouble);
+                self.strike(scene, gateways, fault);
             }
         }
+
         if scene.happens(2_000) {
             self.divide_twins(scene);
         }
@@ -81,28 +82,26 @@ impl Storm {
         }
     }
 
-    fn strike(&mut self, scene: &mut Scene, gateways: &mut Gateways, trouble: Trouble) {
+    fn strike(&mut self, scene: &mut Scene, gateways: &mut Gateways, fault: FaultKind) {
         let victim = scene.dice.below(scene.plan.validators) as ValidatorId;
         let longest = scene.dice.pick(&[100, 1_000, 6_000]);
         let span = scene.dice.within(1..=longest);
-        match trouble {
-            Trouble::Noise => noise(scene),
-            Trouble::Partition => {
+        match fault {
+            FaultKind::Noise => noise(scene),
+            FaultKind::Partition => {
                 self.heal_at = scene.now() + 500 + span;
                 partition(scene, victim);
             }
-            Trouble::Skew => {
-                let (party, skew) = (
-                    scene.dice.below(scene.cluster.parties()),
-                    scene.plan.parameters.skew_ms,
-                );
+            FaultKind::Skew => {
+                let party = scene.dice.below(scene.cluster.parties());
+                let skew = scene.plan.parameters.skew_ms;
                 let ahead = scene.dice.within(0..=4 * skew).cast_signed() - 2 * skew.cast_signed();
                 scene
                     .cluster
                     .narrate(format_args!("party {party}: {ahead} ms ahead"));
                 scene.cluster.skew(party as Party, ahead);
             }
-            Trouble::Pause => {
+            FaultKind::Pause => {
                 scene
                     .cluster
                     .narrate(format_args!("validator {victim}: paused for {span} ms"));
@@ -111,22 +110,22 @@ impl Storm {
                     .cluster
                     .pause(victim, span.min(scene.plan.storm - scene.now()));
             }
-            Trouble::Crash => scene.take_down(victim, Fault::Crash, span),
-            Trouble::Blackout => {
+            FaultKind::Crash => scene.take_down(victim, Fault::Crash, span),
+            FaultKind::Blackout => {
                 scene.cluster.reach("blackout");
                 scene
                     .cluster
                     .validators()
                     .for_each(|id| scene.take_down(id, Fault::Crash, span / 4));
             }
-            Trouble::Wipe if !scene.plan.forgetful.is_empty() => {
+            FaultKind::Wipe if !scene.plan.forgetful.is_empty() => {
                 let victim = scene.dice.pick(&scene.plan.forgetful);
                 scene.take_down(victim, Fault::Amnesia, span);
                 scene.cluster.wipe(victim);
             }
-            Trouble::Wipe => {}
-            Trouble::RollBack => self.roll_back(scene, span),
-            Trouble::GatewayCrash => gateways.restart_one(scene),
+            FaultKind::Wipe => {}
+            FaultKind::RollBack => self.roll_back(scene, span),
+            FaultKind::GatewayCrash => gateways.restart_one(scene),
         }
     }
 

@@ -59,6 +59,7 @@ impl Wallets {
         if scene.is_stormy() && scene.happens(scene.plan.payment_gap) {
             self.pay_some(scene, gateways);
         }
+
         for (index, wallet) in self.0.iter_mut().enumerate() {
             if scene.now() >= wallet.resend_at && !wallet.pending.is_empty() {
                 wallet.tries += 1;
@@ -74,7 +75,8 @@ impl Wallets {
 
     /// A wallet or two each sign a run. Often one spends all that it has, so it needs every credit.
     pub fn pay_some(&mut self, scene: &mut Scene, gateways: &mut Gateways) {
-        let (reserve, wallets) = (scene.plan.parameters.reserve, self.0.len());
+        let reserve = scene.plan.parameters.reserve;
+        let wallets = self.0.len();
         let least = reserve.max(1);
         let can_pay =
             |wallet: &Wallet| wallet.funds >= reserve + least && wallet.pending.len() < MAX_PENDING;
@@ -82,6 +84,7 @@ impl Wallets {
             .dice
             .shuffled((0..wallets).filter(|&index| can_pay(&self.0[index])));
         payers.truncate(scene.dice.pick(&[1, 1, 2]));
+
         let gateway = gateways.any(&mut scene.dice);
         for index in payers {
             let wallet = &mut self.0[index];
@@ -98,7 +101,8 @@ impl Wallets {
                         wallet.next,
                         scene.sign(index, wallet.next, recipient, amount, Act::Pay),
                     );
-                    (wallet.next, wallet.funds) = (wallet.next + 1, wallet.funds - amount);
+                    wallet.next += 1;
+                    wallet.funds -= amount;
                 }
             }
             wallet.submit(scene, gateways, gateway, index);
@@ -109,6 +113,7 @@ impl Wallets {
         let Some(bundle) = scene.cluster.frame(scene.cluster.client(), bundle) else {
             return;
         };
+
         scene.record(&Event::Bundle(encode(&*bundle)));
         for receipt in bundle.receipts() {
             let Slot { sender, sequence } = receipt.transfer().slot();

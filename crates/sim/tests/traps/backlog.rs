@@ -56,6 +56,7 @@ fn fetches_and_finishes_after(behind: Millis) -> [Millis; 2] {
             &cluster.batch(&[cluster.founding.transfer(BOB, 0, SHOP, 10)]),
         )
         .unwrap();
+
     let times = [Event::Fetched, Event::Overdue].map(|event| {
         assert!(cluster.run_until(10_000, |cluster| cluster.count(2, event) > 0));
         cluster.now() - start
@@ -101,7 +102,8 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
 /// silent. Checks that they are within its allowance, and returns that too.
 fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
     // Its part of the postage, in bytes a millisecond, and a second's worth of debt.
-    let (rate, span) = (32_768 / usize::from(validators), 4_000);
+    let rate = 32_768 / usize::from(validators);
+    let span = 4_000;
     let allowance = rate * (span as usize + 1_000);
     let mut cluster = Cluster::new(Founding::new(
         validators.into(),
@@ -112,17 +114,18 @@ fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
     cluster.run(4_000);
     abandon(&mut cluster, 0..4_000);
     let mut costs = Vec::new();
+
     // An offer that is renewed must not renew the allowance.
     for _ in 0..span / 500 {
-        let (offer, end) = (
-            cluster.tell(cluster.client(), [0], cluster.offer_to_relay()),
-            cluster.now() + 500,
-        );
+        let offer = cluster.tell(cluster.client(), [0], cluster.offer_to_relay());
+        let end = cluster.now() + 500;
         while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
             costs.push(128 + relayed.statement.payload.len());
         }
     }
-    let (spent, dearest) = (costs.iter().sum::<usize>(), costs.iter().max().unwrap());
+
+    let spent = costs.iter().sum::<usize>();
+    let dearest = costs.iter().max().unwrap();
     assert!(spent < allowance + dearest, "{spent} bytes, of {allowance}");
     (spent, allowance)
 }
@@ -198,6 +201,7 @@ fn a_laggard_with_no_room_to_park_stops_voting_before_its_locks_pile_up() {
     cluster.isolate(0);
     let hot = |cluster: &Cluster, sequence| cluster.founding.transfer(48_000, sequence, 0, 1);
     cluster.pay(hot(&cluster, 0), &[1, 2, 3]);
+
     let receipt = cluster.pay(hot(&cluster, 1), &[1, 2, 3]);
     assert_eq!(cluster.deliver(0, receipt), Ok(Delivery::Parked));
     (0..12).for_each(|batch| abandon(&mut cluster, 4_000 * batch..4_000 * (batch + 1)));

@@ -44,6 +44,7 @@ fn no_cut_makes_a_signer_go_back_on_an_earlier_one() {
         let now = cluster.validator(0).status().checkpoint;
         assert!(now >= std::mem::replace(&mut held, now));
     }
+
     assert!(
         cluster.count(0, Event::Endorsed)
             > HONEST
@@ -105,6 +106,7 @@ fn a_restart_keeps_the_receipts_that_are_still_in_the_log() {
     let mut cluster = honest_cluster();
     cluster.conditions.pruning = None;
     prune(&mut cluster, ALL, 2);
+
     let kept = |cluster: &mut Cluster| {
         let slots: Vec<_> = (0..cluster.account(0, BOB).next)
             .map(|sequence| {
@@ -125,6 +127,7 @@ fn a_restart_keeps_the_receipts_that_are_still_in_the_log() {
             })
             .collect::<Vec<_>>()
     };
+
     let before = kept(&mut cluster);
     assert!(
         before[0].sequence < cluster.validator(0).status().checkpoint,

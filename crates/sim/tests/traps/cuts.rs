@@ -123,6 +123,7 @@ fn flood(is_proposer: bool) {
             .into_iter()
             .for_each(|receipt| _ = cluster.deliver(validator, receipt.clone()));
     }
+
     for variant in 0..600 {
         let certificate = cut_short(&cluster, &whole, [variant / 30, variant % 30]);
         cluster.tell(cluster.client(), [victim], Request::Certify(certificate));
@@ -182,6 +183,7 @@ fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
     let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
     cluster.corrupt(LIAR, None);
     cluster.crash(LIAR);
+
     for step in 0..2_400 {
         cluster.heal();
         if !(5_000..29_000).contains(&(cluster.time(0).wall % TURN)) {
@@ -189,10 +191,12 @@ fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
                 .into_iter()
                 .for_each(|peer| cluster.cut_one_way(2, peer));
         }
+
         if step % 5 == 0 {
             let next = cluster.account(0, BOB).next;
             cluster.pay(cluster.founding.transfer(BOB, next, BOB, 1), HONEST);
         }
+
         if is_fenced {
             let through = cluster.time(LIAR).wall - 3_000;
             cluster.tell(
@@ -228,6 +232,7 @@ fn runs_that_wake_together_spoil_no_cut() {
         .filter(|id| *id != proposer)
         .collect();
     run_up_to(&mut cluster, 2_000);
+
     // The proposer gets them last first, so all but one are parked.
     let mut entries = Vec::new();
     cluster.isolate(proposer);
@@ -240,6 +245,7 @@ fn runs_that_wake_together_spoil_no_cut() {
             .for_each(|&voter| _ = cluster.deliver(voter, entry.clone()));
         entries.push(entry);
     }
+
     cluster.heal();
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
     let paid = certified(&mut cluster, &batch, &voters);
@@ -263,6 +269,7 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
     for sequence in 0..20 {
         cluster.pay(cluster.founding.transfer(BOB, sequence, BOB, 1), ALL);
     }
+
     run_up_to(&mut cluster, 50);
     cluster.cut_one_way(proposer, left_out);
     assert!(
@@ -271,6 +278,7 @@ fn a_cramped_validator_installs_the_checkpoint_that_it_was_left_out_of() {
     );
     cluster.heal();
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), ALL);
+
     // The liar falls silent. With one vote too few the others' logs cannot grow, so they never sign again.
     cluster.crash(LIAR);
     cluster.cramp(left_out, DiskPressure::High);
@@ -309,6 +317,7 @@ fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote(
     const PARTS: u16 = 100;
     let (mut cluster, _) = before_a_turn(5_000);
     scatter(&mut cluster);
+
     let batch = cluster.batch(
         &RICH
             .map(|wallet| run_of(&cluster, wallet, 0..MAX_RUN as u64))
@@ -355,6 +364,7 @@ fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
             .concat(),
     );
     let whole = cluster.collect(&batch, HONEST, &[]);
+
     // All settle both runs, each from entries of its own.
     for &validator in HONEST {
         for accepted in [[3, validator], [validator, 3]] {
@@ -362,6 +372,7 @@ fn a_cut_may_name_an_entry_that_its_signers_never_fetched() {
             cluster.tell(cluster.client(), [validator], Request::Certify(certificate));
         }
     }
+
     the_turn_succeeds(&mut cluster);
     assert!(
         HONEST
@@ -383,11 +394,13 @@ fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
         &[100, 100, 0, 0, 0, 0],
         Parameters::default(),
     ));
-    let (honest, liars) = ([0, 1, 2, 3, 4, 5, 6], [7, 8, 9]);
+    let honest = [0, 1, 2, 3, 4, 5, 6];
+    let liars = [7, 8, 9];
     for liar in liars {
         cluster.corrupt(liar, None);
         cluster.crash(liar);
     }
+
     let padding = [4, 5]
         .map(|wallet| run_of(&cluster, wallet, 1..MAX_RUN as u64))
         .concat();
@@ -406,6 +419,7 @@ fn read_after_padding(large: u64, others: &[ValidatorId]) -> Millis {
         cluster.tell(cluster.client(), [source], Request::Certify(padded));
         cluster.tell(cluster.client(), honest, Request::Certify(plain));
     }
+
     let began = cluster.now();
     assert!(cluster.read(BOB, &honest).is_some(), "the read ends");
     cluster.now() - began

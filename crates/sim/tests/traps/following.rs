@@ -23,6 +23,7 @@ fn two_certificates_for_one_batch_can_cover_different_transfers() {
             &cluster.batch(&[cluster.founding.transfer(BOB, 0, RIVAL, 1)]),
         )
         .unwrap();
+
     let batch =
         cluster.batch(&[ALICE, BOB].map(|sender| cluster.founding.transfer(sender, 0, SHOP, 10)));
     for voter in [0, 1] {
@@ -67,10 +68,8 @@ fn carry(cluster: &mut Cluster, relayed: Signed<RelayedMessage>) {
 #[test]
 fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
     let (mut cluster, debit) = a_missed_credit();
-    let (offer, end) = (
-        cluster.tell(cluster.client(), [2], cluster.offer_to_relay()),
-        cluster.now() + 5_000,
-    );
+    let offer = cluster.tell(cluster.client(), [2], cluster.offer_to_relay());
+    let end = cluster.now() + 5_000;
     while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
         carry(&mut cluster, relayed);
     }

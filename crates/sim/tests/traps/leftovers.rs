@@ -211,6 +211,7 @@ fn a_byzantine_holder_cannot_have_transfers_that_are_under_way_batched_again() {
     const STEPS: usize = 60;
     let mut cluster = cluster_of(4, STEPS);
     cluster.crash(LIAR);
+
     let mut under_way = VecDeque::new();
     for sender in CROWD..CROWD + STEPS {
         // The liar claims that each transfer is stuck: to validator 0 even before the gateway's batch arrives.

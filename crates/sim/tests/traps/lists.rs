@@ -97,6 +97,7 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
                 },
             );
         }
+
         for &id in &ids {
             while let Some((from, reply)) = cluster.await_reply(id, cluster.now()) {
                 let answer = ReplyFrame { id, reply }.verified(&network).unwrap();
@@ -126,6 +127,7 @@ fn a_list_arrives_though_it_waits_twelve_seconds_in_the_validators_queues() {
                 _ => {}
             }
         }
+
         while let Some((_, to, ask)) = queued.pop_front_if(|(due, ..)| *due <= cluster.now()) {
             cluster.send(client, to, &ask);
         }
@@ -148,6 +150,7 @@ fn lists_that_a_gateway_passes_on_take_none_of_its_reads() {
             Request::Undecided(query(&cluster, RIVAL), None),
         );
     }
+
     assert_eq!(
         cluster.read(ALICE, HONEST).map(|balance| balance.amount),
         Some(100)

@@ -161,6 +161,7 @@ fn deliver_deep_receipts(victims: &[ValidatorId], is_pruned: bool, settled: usiz
             .iter()
             .all(|&id| cluster.account(id, ALICE).next >= 18)
     }));
+
     let conflicting = cluster.batch(&[cluster.founding.transfer(ALICE, 18, RIVAL, 3)]);
     assert!(!cluster.collect(&conflicting, HONEST, &[LIAR]).covers(
         &cluster.founding.network,
@@ -302,6 +303,7 @@ fn a_recovery_adopts_more_locks_than_fit_in_one_report() {
     if !cluster.run_until(20_000, |cluster| cluster.is_voting(0)) {
         lie(&mut cluster, 0, &[]);
     }
+
     joins(&mut cluster, 0);
     let locks = |wallet| {
         cluster
@@ -330,6 +332,7 @@ fn a_read_says_so_if_its_only_witness_to_a_payment_has_forgotten_it() {
     joins(&mut cluster, LIAR);
     let read = cluster.read(SHOP, &[0, 2, LIAR]).unwrap();
     assert_eq!((read.amount, read.counters.undecided), (0, true));
+
     let query = Query {
         nonce: Nonce::default(),
         account: cluster.founding.address(SHOP),
@@ -375,6 +378,7 @@ fn a_sender_casts_doubt_on_no_more_than_it_keeps_in_its_contested_account() {
     cluster
         .vote(2, &cluster.batch(&[decoys[0].signed]))
         .unwrap();
+
     let last = pocket(&mut cluster, &run, &[0, 1]);
     let first = last
         .bundle(|transfer| transfer.sequence == 0)
@@ -473,6 +477,7 @@ fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second(
                 };
             }
         }
+
         assert!(
             (1..=MOST_AT_ONCE).contains(&signatures),
             "{signatures} in {} ms",

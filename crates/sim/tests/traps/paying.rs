@@ -25,11 +25,13 @@ fn a_later_transfer_is_never_certified_past_a_contested_one() {
         }]
     );
     assert_eq!(refusals, [VoteRefusal::Conflict(Box::new(other))]);
+
     let certificate = cluster.collect(&batch, HONEST, &[LIAR]);
     assert_eq!(
         Cluster::receipt(&batch, 1, &certificate).verify(&cluster.founding.network),
         Err(Invalid::Quorum)
     );
+
     // Nor can the second start a run of its own.
     assert_eq!(
         cluster.vote(0, &cluster.batch(&[second])).unwrap().1,
@@ -87,6 +89,7 @@ fn a_receipt_from_the_middle_of_a_run_settles_it_even_after_pruning() {
     let mut cluster = cluster();
     let run = [0, 1, 2].map(|sequence| cluster.founding.transfer(ALICE, sequence, SHOP, 10));
     cluster.pay(run[0], HONEST);
+
     // Validator 2 is locked to another second transfer, so the run can never be certified again.
     cluster
         .vote(
@@ -94,6 +97,7 @@ fn a_receipt_from_the_middle_of_a_run_settles_it_even_after_pruning() {
             &cluster.batch(&[cluster.founding.transfer(ALICE, 1, RIVAL, 10)]),
         )
         .unwrap();
+
     let receipt = pocket(&mut cluster, &run, &[0, 1]);
     prune(&mut cluster, HONEST, 3);
     for &validator in HONEST {
@@ -180,6 +184,7 @@ fn a_reserve_bounds_the_accounts_that_dust_can_open() {
     );
     cluster.pay(cluster.founding.transfer(BOB, 0, SHOP, 5), ALL);
     cluster.pay(dust, ALL);
+
     // The reserve cannot move on to open another.
     let onward = cluster.batch(&[cluster.founding.transfer(SHOP, 0, BOB, 5)]);
     assert_eq!(

@@ -86,7 +86,8 @@ fn frozen_dust_is_paged() {
         nonce: Nonce::default(),
         account: cluster.founding.address(SENDERS),
     };
-    let (mut sizes, mut after) = (Vec::new(), None);
+    let mut sizes = Vec::new();
+    let mut after = None;
     while let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, after)) {
         sizes.push(page.statement.transfers.len());
         after = page
@@ -117,6 +118,7 @@ fn a_voter_that_has_not_heard_of_the_contest_gives_no_list_without_the_transfer(
     let id = cluster.tell(cluster.client(), [1], Request::Undecided(query, None));
     cluster.run(100);
     cluster.heal();
+
     let Some((_, Reply::Undecided(page))) = cluster.await_reply(id, cluster.now() + 4_000) else {
         panic!("no list")
     };
@@ -154,6 +156,7 @@ fn a_read_that_is_asked_again_is_kept_and_waits_only_for_the_locks_that_it_first
         cluster.send(cluster.client(), [0], &ask);
     }
     cluster.deliver(0, receipt).unwrap();
+
     // A barrier may be lost, so it is sent each time.
     for _ in 0..2 {
         assert!(matches!(

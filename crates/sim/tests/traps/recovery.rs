@@ -63,6 +63,7 @@ fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
         );
         cluster.crash(0);
     }
+
     // A recovering validator helps nobody to start, so the fourth joins with the other two.
     cluster.start(3);
     cluster.start(0);
@@ -126,6 +127,7 @@ fn a_second_crash_does_not_hide_an_old_disk() {
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 1), ALL);
     cluster.run(1_000);
     cluster.roll_back(0, backup, false);
+
     // Each start appends to the log, until it is longer than the one that was lost.
     cluster.isolate(0);
     for _ in 0..20 {

@@ -74,6 +74,7 @@ fn one_batch_that_is_repeated_does_not_stop_reads() {
         repeat(&mut cluster);
         cluster.run(100);
     }
+
     for nonce in [1, 2] {
         let query = Query {
             nonce: Nonce([nonce; _]),

@@ -30,11 +30,10 @@ pub fn answer_as_liar(
             break ReplyFrame { id, reply };
         }
     };
+
     let payload = encode(&RelayPayload::Reply(answer));
-    let (network, key) = (
-        &cluster.founding.network,
-        &cluster.founding.keys[usize::from(LIAR)],
-    );
+    let network = &cluster.founding.network;
+    let key = &cluster.founding.keys[usize::from(LIAR)];
     let relayed = Signed::new(
         network,
         LIAR,
@@ -56,7 +55,8 @@ fn a_checkpoint_whose_blobs_nobody_serves_does_not_stop_the_next() {
         accounts: 2,
         manifest: Digest::default(),
     };
-    let (claim, founding) = (StateClaim { time: 0, state }, &cluster.founding);
+    let claim = StateClaim { time: 0, state };
+    let founding = &cluster.founding;
     let sign = |id: u16| {
         (
             id,
@@ -100,6 +100,7 @@ fn repeating_an_old_certificate_delays_no_finishing() {
         );
         cluster.run(1);
     }
+
     cluster
         .vote(
             0,
@@ -135,6 +136,7 @@ fn a_proof_that_everyone_passed_over_blocks_no_read() {
         honest[1..].iter().copied(),
         Request::Vote(cluster.batch(&[higher.first])),
     );
+
     let began = cluster.now();
     assert!(
         cluster
@@ -156,6 +158,7 @@ fn reads_that_never_meet_do_not_crowd_out_others() {
         nonce: Nonce::default(),
         account: cluster.founding.address(ALICE),
     };
+
     // Each party is one connection. The read needs all thirteen of its validators.
     for flooder in 1..19 {
         (0..128).for_each(|_| {
@@ -168,6 +171,7 @@ fn reads_that_never_meet_do_not_crowd_out_others() {
             )
         });
     }
+
     cluster.run(100);
     assert_eq!(
         cluster
@@ -183,10 +187,9 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
     cluster.isolate(0);
     cluster.crash(0);
     cluster.start(0);
-    let (offer, end) = (
-        cluster.tell(cluster.client(), [0], cluster.offer_to_relay()),
-        cluster.now() + 3_000,
-    );
+
+    let offer = cluster.tell(cluster.client(), [0], cluster.offer_to_relay());
+    let end = cluster.now() + 3_000;
     let mut relayed_messages = std::collections::BTreeMap::new();
     while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
         if let Ok(RelayPayload::Request(RequestFrame {
@@ -197,6 +200,7 @@ fn replaying_its_letters_does_not_keep_a_validator_from_joining() {
             relayed_messages.insert(relayed.statement.to, relayed);
         }
     }
+
     assert_eq!(relayed_messages.len(), 3);
     for millisecond in 0..1_500 {
         if millisecond == 250 {
@@ -241,6 +245,7 @@ fn rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks() {
             [0],
             "validator {validator} says that the read is undecided"
         );
+
         let Some(Reply::Undecided(page)) = cluster.ask(validator, Request::Undecided(query, None))
         else {
             panic!("no list")
@@ -251,6 +256,7 @@ fn rivals_never_hide_a_pocketed_payment_in_silence_after_lost_disks() {
             "validator {validator} says how much its list may lack"
         );
     };
+
     // Both honest voters forget it in turn. The second can learn that something is missing only from the first.
     for victim in [0, 1] {
         recover_amid(&mut cluster, victim, &decoys);
@@ -273,10 +279,8 @@ fn repeating_a_batch_that_is_never_certified_blocks_no_read() {
     for turn in 0..11 {
         let mut cluster = cluster();
         cluster.run(250 * turn);
-        let (client, dust) = (
-            cluster.client(),
-            cluster.founding.transfer(ALICE, 0, SHOP, 1),
-        );
+        let client = cluster.client();
+        let dust = cluster.founding.transfer(ALICE, 0, SHOP, 1);
         let end = cluster.now() + 5_000;
         while cluster.account(0, SHOP).balance == 0 {
             assert!(
@@ -303,13 +307,15 @@ fn a_stream_of_reads_pushes_out_only_its_own() {
     let read = Request::Read(Read {
         queries: vec![query],
     });
-    let (client, everyone) = (cluster.client(), cluster.validators());
+    let client = cluster.client();
+    let everyone = cluster.validators();
     let id = cluster.tell(client, everyone.clone(), read.clone());
     let mut barriers = Vec::new();
     while let Some((_, Reply::ReadBarrier(barrier))) = cluster.await_reply(id, cluster.now() + 500)
     {
         barriers.push(barrier);
     }
+
     // Between the honest read's two rounds come more reads than there is room for.
     for flooder in 1..19 {
         (0..128).for_each(|_| _ = cluster.tell(flooder, [0], read.clone()));
@@ -337,6 +343,7 @@ fn one_account_cannot_fill_every_log_with_proofs() {
         );
         cluster.run(2);
     }
+
     cluster.run(2_000);
     for &validator in HONEST {
         assert!(cluster.count(validator, Event::Contested) <= 2);

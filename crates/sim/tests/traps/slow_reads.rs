@@ -142,12 +142,15 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
     let client = cluster.client();
     let mut gateway = Gateway::new(cluster.founding.network.clone(), Settings::default(), 1);
     ALL.iter().for_each(|&id| cluster.fall_behind(id, behind));
+
     let query = Query {
         nonce: Nonce([1; 16]),
         account: cluster.founding.address(0),
     };
-    let (start, mut sender, mut ids, mut is_asked) =
-        (cluster.now() + 4_000, 0, BTreeSet::new(), false);
+    let start = cluster.now() + 4_000;
+    let mut sender = 0;
+    let mut ids = BTreeSet::new();
+    let mut is_asked = false;
     while cluster.now() < start + 40_000 {
         if cluster.now() + 4_000 >= start + 100 * sender as Millis {
             sender += 1;
@@ -161,6 +164,7 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
                 )
                 .unwrap();
         }
+
         cluster.run(5);
         if cluster.now() >= start && !std::mem::replace(&mut is_asked, true) {
             gateway.handle(
@@ -172,6 +176,7 @@ fn read_in_a_backlog(behind: Millis) -> Option<Millis> {
                 },
             );
         }
+
         match drive(&mut gateway, &mut cluster, &mut ids) {
             Some(Ok(_)) => return Some(cluster.now() - start),
             Some(Err(_)) => is_asked = false,
@@ -198,12 +203,11 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
         let mut cluster = cluster();
         scatter(&mut cluster);
         let transfer = |from, sequence, to| cluster.founding.transfer(from, sequence, to, 10);
-        let (first, rival, paid) = (
-            transfer(ALICE, 0, BOB),
-            transfer(ALICE, 0, RIVAL),
-            transfer(ALICE, 1, SHOP),
-        );
-        let (slow, second_rival) = (transfer(BOB, 0, SHOP), transfer(ALICE, 1, RIVAL));
+        let first = transfer(ALICE, 0, BOB);
+        let rival = transfer(ALICE, 0, RIVAL);
+        let paid = transfer(ALICE, 1, SHOP);
+        let slow = transfer(BOB, 0, SHOP);
+        let second_rival = transfer(ALICE, 1, RIVAL);
         let first_receipt = pocket(&mut cluster, &[first], &[0, 1]);
         pocket(&mut cluster, &[first, paid], &[0, 1]);
         let slow_receipt = pocket(&mut cluster, &[slow], &[0, 1]);
@@ -220,6 +224,7 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
         if refreezes {
             cluster.vote(0, &cluster.batch(&[second_rival])).unwrap();
         }
+
         cluster.deliver(0, slow_receipt).unwrap();
         let reply = cluster.await_reply(id, cluster.now() + 1_000);
         assert_eq!(
@@ -227,6 +232,7 @@ fn a_list_shows_or_waits_for_a_transfer_whose_sender_thawed_meanwhile() {
             1,
             "the pocketed transfer has not settled"
         );
+
         if let Some((_, Reply::Undecided(page))) = reply {
             let listed: Vec<_> = page
                 .statement
@@ -259,12 +265,14 @@ fn a_read_cannot_be_kept_for_ever() {
         request,
     };
     cluster.run(1_000);
+
     let later = cluster.founding.transfer(BOB, 0, SHOP, 10);
     pocket(&mut cluster, &[later], &[0, 1]);
     for _ in 0..60 {
         cluster.run(5_000);
         cluster.send(cluster.client(), [0], &ask);
     }
+
     // Only a pass from five minutes ago lacks the later lock.
     cluster.deliver(0, receipt).unwrap();
     assert!(

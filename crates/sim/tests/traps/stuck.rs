@@ -28,6 +28,7 @@ fn many_stuck_transfers_become_a_few_batches() {
             lantern_protocol::wire::Request::Vote(batch),
         );
     }
+
     settles(&mut cluster, &[0, 30], SENDERS, 1 + SENDERS as u64);
     let batches: u64 = cluster
         .validators()
@@ -74,6 +75,7 @@ fn a_contested_slot_is_never_unlocked_and_settles_when_its_certificate_turns_up(
             [VoteRefusal::Conflict(Box::new(paid))]
         );
     }
+
     // Frozen, it still receives.
     cluster.pay(cluster.founding.transfer(BOB, 0, ALICE, 5), HONEST);
     assert_eq!(cluster.deliver(2, receipt), Ok(Delivery::Settled));

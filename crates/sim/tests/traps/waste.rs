@@ -122,6 +122,7 @@ fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
         .collect();
     let batch = cluster.batch(&transfers);
     cluster.tell(cluster.client(), [0, 1], Request::Vote(batch.clone()));
+
     let certify = |cluster: &mut Cluster, to, accepted| {
         let Entry::Batch(_, certificate) = certified(cluster, &batch, |_, _| accepted) else {
             unreachable!()

@@ -59,6 +59,7 @@ impl Shard {
             // Loading the system's roots is slow, and fails where there are none.
             http = http.tls_certs_only([]);
         }
+
         Ok(Self {
             http: http
                 .build()
@@ -159,6 +160,7 @@ impl Shard {
         if status.is_success() {
             return Ok(body);
         }
+
         let text = String::from_utf8_lossy(&body);
         let error = self.says(text.lines().next().unwrap_or(status.as_str()));
         let code = text

@@ -53,10 +53,8 @@ impl Report {
             spans.for_each(|span| latencies.finish(span));
             latencies
         };
-        let (confirmed, paid) = (
-            latencies(|sale| sale.confirmed),
-            latencies(|sale| sale.paid),
-        );
+        let confirmed = latencies(|sale| sale.confirmed);
+        let paid = latencies(|sale| sale.paid);
         Ok(Self {
             offered,
             confirmed: confirmed.finished,
@@ -83,11 +81,13 @@ fn violations(sales: &Sales, statement: &str, offered: usize) -> Result<Vec<Stri
     for line in csv::Reader::from_reader(statement.as_bytes()).deserialize::<Line>() {
         *lines.entry(line?.invoice).or_default() += 1;
     }
+
     let listed: Vec<_> = sales
         .by_invoice
         .keys()
         .map(|&id| lines.remove(&Some(id)).unwrap_or(0))
         .collect();
+
     let events = || sales.by_invoice.values().map(|sale| sale.events.len());
     let counts = [
         (
@@ -122,6 +122,7 @@ fn violations(sales: &Sales, statement: &str, offered: usize) -> Result<Vec<Stri
             ),
         ),
     ];
+
     Ok(counts
         .iter()
         .filter(|(count, _)| *count > 0)
@@ -154,7 +155,8 @@ mod tests {
 
     #[test]
     fn a_lost_or_doubled_payment_is_a_violation() {
-        let (id, mut sales) = (Reference([7; 16]), Sales::default());
+        let id = Reference([7; 16]);
+        let mut sales = Sales::default();
         sales.by_invoice.insert(
             id,
             Sale {
@@ -162,6 +164,7 @@ mod tests {
                 ..Sale::default()
             },
         );
+
         let judge = |sales: &Sales, lines: usize| {
             violations(
                 sales,
@@ -182,6 +185,7 @@ mod tests {
             .unwrap()
             .events
             .insert(vec![2]);
+
         assert_eq!(
             judge(&sales, 1),
             ["1 invoices were paid by two different events"]

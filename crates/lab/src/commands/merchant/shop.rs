@@ -95,7 +95,8 @@ impl Shop {
             .no_proxy()
             .timeout(Duration::from_secs(60))
             .build()?;
-        let (health, waiting) = (format!("{}/health", config.public_url), Instant::now());
+        let health = format!("{}/health", config.public_url);
+        let waiting = Instant::now();
         while !http
             .get(&health)
             .send()
@@ -108,8 +109,10 @@ impl Shop {
             );
             sleep(RETRY).await;
         }
+
         let [api_connections, gateway_connections] = [CONNECTIONS; 2].map(Semaphore::new);
-        let (clock, sales) = (Clock::starting_at(unix_ms() + 500)?, Mutex::default());
+        let clock = Clock::starting_at(unix_ms() + 500)?;
+        let sales = Mutex::default();
         Ok(Self {
             clock,
             client,
@@ -155,6 +158,7 @@ impl Shop {
             },
         );
         self.clock.reach(due).await;
+
         let (wallet, sequence) = self.customers.payer(order);
         let key = wallets::key(wallet);
         let recipient = self.config.account;
@@ -201,7 +205,8 @@ impl Shop {
         let mut payments = self.client.payments(self.config.account, None);
         loop {
             let paid = payments.next().await;
-            let (now, mut sales) = (self.clock.now(), self.sales());
+            let now = self.clock.now();
+            let mut sales = self.sales();
             for transfer in paid.transfers() {
                 sales
                     .by_invoice

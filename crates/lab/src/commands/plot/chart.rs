@@ -70,6 +70,7 @@ impl Chart {
         let mut svg = String::new();
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
         area.fill(&WHITE)?;
+
         let mut canvas = ChartBuilder::on(&area)
             .caption(&self.title, (FONT, 21))
             .margin(16)
@@ -90,6 +91,7 @@ impl Chart {
         for (series, colour) in self.series.iter().zip(COLOURS.into_iter().cycle()) {
             self.plot(&mut canvas, series, colour)?;
         }
+
         let corner = if self.dots {
             SeriesLabelPosition::UpperLeft
         } else {
@@ -106,14 +108,16 @@ impl Chart {
     }
 
     fn annotate(&self, canvas: &mut Canvas) -> Result<()> {
-        let (x, y) = (canvas.x_range(), canvas.y_range());
+        let x = canvas.x_range();
+        let y = canvas.y_range();
         for (row, span) in self
             .spans
             .iter()
             .filter(|span| span.from <= x.end)
             .enumerate()
         {
-            let (from, until) = (span.from.max(x.start), span.until.min(x.end));
+            let from = span.from.max(x.start);
+            let until = span.until.min(x.end);
             canvas.draw_series([Rectangle::new(
                 [(from, y.start), (until, y.end)],
                 GREY.mix(0.1).filled(),
@@ -129,6 +133,7 @@ impl Chart {
             );
             canvas.draw_series([EmptyElement::at((from, y.end)) + name])?;
         }
+
         if let Some(target) = self.target {
             canvas
                 .draw_series(DashedLineSeries::new(
@@ -144,8 +149,10 @@ impl Chart {
     }
 
     fn plot(&self, canvas: &mut Canvas, series: &Series, colour: RGBColor) -> Result<()> {
-        let (y, mut points) = (canvas.y_range(), series.points.clone());
+        let y = canvas.y_range();
+        let mut points = series.points.clone();
         points.sort_by(|a, b| a.x.total_cmp(&b.x));
+
         let place = |point: &Point| (point.x, point.y.clamp(y.start, y.end));
         let middle = |same: &[Point]| {
             Some(Point {
@@ -161,6 +168,7 @@ impl Chart {
             .draw_series(LineSeries::new(line, colour.stroke_width(2)))?
             .label(&series.name)
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], colour.stroke_width(2)));
+
         let (finite, infinite): (Vec<Point>, Vec<Point>) =
             points.iter().partition(|point| point.y.is_finite());
         canvas.draw_series(

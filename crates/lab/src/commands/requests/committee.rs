@@ -94,7 +94,8 @@ impl Member {
         };
 
         let frame = Frame::new(&ReplyFrame { id, reply });
-        let (outbox, delay) = (outbox.clone(), self.delay);
+        let outbox = outbox.clone();
+        let delay = self.delay;
         tokio::spawn(async move {
             sleep(delay).await;
             outbox.send(frame);

@@ -160,6 +160,7 @@ impl Evidence {
                 "units lie between the statement and the balance",
             ),
         ];
+
         let broken = counts.iter().filter(|(count, _)| *count > 0);
         broken
             .map(|(count, what)| format!("{count} {what}"))
@@ -217,6 +218,7 @@ mod tests {
             spoil(&mut evidence);
             evidence.violations().join("; ")
         };
+
         let rival = Transfer {
             reference: Reference([8; 16]),
             ..transfer

@@ -56,6 +56,7 @@ impl Service {
             configs: Vec::new(),
             processes: Vec::new(),
         };
+
         let first_port = lantern_net::reserve_ports(args.instances.into())?;
         for (index, port) in (first_port..).take(args.instances.into()).enumerate() {
             let name = format!("merchant-{index}");
@@ -132,7 +133,8 @@ impl Service {
                 run(&mut psql).await
             }
 
-            // As a snapshot of the disk would.
+            // The service is paused while its files are copied, so that they are of one moment, as
+            // in a snapshot of the disk.
             (Fault::BackUp, None) => {
                 self.pause(true)?;
                 for name in SQLITE_FILES {

@@ -46,6 +46,7 @@ impl Tap {
                 }
             });
         }
+
         Ok(Self {
             seen,
             _relays: relays,

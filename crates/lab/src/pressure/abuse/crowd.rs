@@ -98,8 +98,10 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     )
     .await
     .context("the gateway never restarted")?;
+
     let began = Instant::now();
-    let (wanted, mut links) = (scene.spec.with(Conduct::Honest).len(), 0);
+    let wanted = scene.spec.with(Conduct::Honest).len();
+    let mut links = 0;
     let relinked = tokio::select! {
         () = await_links(&scene.folder.peers.gateways[0], wanted, &mut links) => Some(began.elapsed()),
         () = sleep(RELINK_WITHIN) => None,
@@ -143,6 +145,7 @@ async fn keep_a_place(dialer: Dialer, address: Ipv4Addr, endpoint: SocketAddr) {
             sleep(ASK_EVERY).await;
         }
     };
+
     loop {
         hold().await.ok();
         sleep(PAUSE).await;
@@ -182,6 +185,7 @@ async fn await_links(url: &str, wanted: usize, links: &mut usize) {
             .filter(|validator| validator.reachable)
             .count())
     };
+
     while *links < wanted {
         sleep(PAUSE).await;
         *links = reachable().await.unwrap_or(0);
@@ -234,6 +238,7 @@ async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
                 .is_ok()
         {}
     };
+
     let write = async move {
         while let Some((arrival, bytes)) = in_flight.recv().await {
             sleep_until(arrival).await;

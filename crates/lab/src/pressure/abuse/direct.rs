@@ -4,7 +4,7 @@
 //! collect a certificate and deliver it to nobody. A third *crash* after reaching 40% of the validators. A third
 //! *equivocate*: half of the validators see one transfer and half another, which freezes the account for good.
 
-use super::{Abuse, Flood, ballot::batch, flood::sign};
+use super::{Abuse, Flood, flood::sign, voting::batch};
 use crate::{
     measure::{Micros, SECOND},
     wallets::{self, Wallet},
@@ -61,7 +61,8 @@ struct Aftermath {
 }
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
-    let (clock, span) = (flood.scene.clock, flood.scene.span);
+    let clock = flood.scene.clock;
+    let span = flood.scene.span;
     let rate = (SENDERS_PER_SECOND as f64 * flood.scene.share) as u64;
     let count = (flood.wallets.end - flood.wallets.start).min(rate * span / SECOND);
     let offences = [Offence::Withhold, Offence::Crash, Offence::Equivocate]
@@ -130,6 +131,7 @@ async fn offend(flood: Arc<Flood>, wallet: Wallet, offence: Offence) -> Sender {
             (for_one > 0 && for_other > 0, false)
         }
     };
+
     Sender {
         offence,
         transfer: signed.transfer,

@@ -116,7 +116,8 @@ impl Flood {
         request: impl Fn() -> Request + Clone + Send + 'static,
     ) {
         for validator in (0..OPEN).flat_map(|_| 0..self.lines.len()) {
-            let (flood, request) = (self.clone(), request.clone());
+            let flood = self.clone();
+            let request = request.clone();
             tasks.spawn(async move {
                 loop {
                     let request = request();
@@ -195,7 +196,8 @@ pub async fn connect_as_stranger(endpoint: &str) -> Result<TcpStream> {
 
 /// The first transfer of `wallet`: one unit, to itself.
 pub fn sign(network: &Network, wallet: Wallet) -> SignedTransfer {
-    let (key, reference) = (wallets::key(wallet), Reference::default());
+    let key = wallets::key(wallet);
+    let reference = Reference::default();
     let sender = key.address();
     Transfer {
         sender,

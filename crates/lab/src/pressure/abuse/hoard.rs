@@ -13,8 +13,8 @@
 
 use super::{
     Abuse, Flood,
-    ballot::batch,
     flood::{PAUSE, in_parallel},
+    voting::batch,
 };
 use crate::{
     measure::SECOND,
@@ -219,7 +219,8 @@ impl Hoarder {
         self.record(&runs, Act::Equivocate);
 
         let (left, right) = self.flood.honest.split_at(self.flood.honest.len() / 2);
-        let (one, other) = (batch(runs), batch(other_runs));
+        let one = batch(runs);
+        let other = batch(other_runs);
         let (at_left, at_right) = join(self.lock(&one, left), self.lock(&other, right)).await;
         self.count([at_left, at_right].concat(), 0);
         self.frozen += accounts.len() as u64;

@@ -39,7 +39,8 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
             .iter()
             .map(|endpoint| (endpoint.as_str(), false)),
     ) {
-        let (flood, endpoint) = (flood.clone(), endpoint.to_owned());
+        let flood = flood.clone();
+        let endpoint = endpoint.to_owned();
         tasks.spawn(async move {
             let (most, count) = if is_gateway {
                 (AT_A_GATEWAY, &flood.to_gateways)

@@ -2,10 +2,11 @@
 //!
 //! It takes the place of each dark validator, and sends each gateway transfers that nobody will fund. It alone votes
 //! for those, so the honest validators seem to have missed a credit, and the gateway offers to relay for them. To
-//! every other batch it answers "not ready". The run fails if none of its letters is ever answered.
+//! every other batch it answers "not ready". The run fails if none of its relayed messages is ever answered.
 //!
-//! Its letters then ask for checkpoint chunks, which are large, and begin reads, which take up places. If that
-//! work is charged to the gateway that carried the letters, the gateway's own batches and reads wait behind it.
+//! Its relayed messages then ask for checkpoint chunks, which are large, and begin reads, which
+//! hold state. If that work is charged to the gateway that relayed them, the gateway's own batches
+//! and reads wait behind it.
 
 use super::{
     Abuse, Flood,
@@ -71,7 +72,8 @@ struct Liar {
 }
 
 async fn attack(flood: Arc<Flood>) -> Result<Value> {
-    let (folder, spec) = (&flood.scene.folder, &flood.scene.spec);
+    let folder = &flood.scene.folder;
+    let spec = &flood.scene.spec;
     let dark = spec.with(Conduct::Dark);
     ensure!(
         !dark.is_empty(),
@@ -99,6 +101,7 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
         };
         tasks.spawn(Arc::new(liar).listen(listener));
     }
+
     for url in &folder.peers.gateways {
         tasks.spawn(bait(flood.clone(), stream::url(url)));
     }
@@ -160,6 +163,7 @@ impl Liar {
         else {
             return;
         };
+
         let spec = &self.flood.scene.spec;
         if !spec
             .gateways()

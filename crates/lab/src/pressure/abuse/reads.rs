@@ -1,4 +1,5 @@
-//! Quorum reads at gateways. At validators, the largest reads, never met, and exports.
+//! A flood of quorum reads at gateways. Validators get exports, and the largest reads, whose second
+//! round never comes.
 
 use super::{
     Abuse, Flood,
@@ -21,7 +22,9 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     let mut tasks = JoinSet::new();
     let http = reqwest::Client::builder().no_proxy().build()?;
     for url in (0..OPEN).flat_map(|_| &flood.scene.folder.peers.gateways) {
-        let (flood, http, url) = (flood.clone(), http.clone(), format!("{url}/v1/reads"));
+        let flood = flood.clone();
+        let http = http.clone();
+        let url = format!("{url}/v1/reads");
         tasks.spawn(async move {
             loop {
                 match async { http.post(&url).json(&query()).send().await?.bytes().await }.await {

@@ -3,7 +3,7 @@
 //! Each validator holds different ones, so every collector's batch is as large as can be, and is new to its voters. Honest
 //! validators then ask each other for much work, and it must not hold up what else they ask, on which reads depend.
 
-use super::{Abuse, Flood, ballot::batch, flood::in_parallel};
+use super::{Abuse, Flood, flood::in_parallel, voting::batch};
 use crate::{
     measure::{Micros, SECOND},
     wallets::{self, Wallet},
@@ -46,7 +46,8 @@ pub(super) async fn abandon_runs(
 ) -> Value {
     let senders: Vec<_> = flood.wallets.clone().collect();
     let times = (0..flood.scene.span).step_by(INTERVAL as usize);
-    let (network, recipient) = (&flood.scene.folder.network, recipient(flood));
+    let network = &flood.scene.folder.network;
+    let recipient = recipient(flood);
 
     let mut tasks = JoinSet::new();
     for ((at, senders), audience) in times.zip(senders.chunks(RUNS)).zip(audiences) {

@@ -75,6 +75,7 @@ async fn abandon(flood: &Flood, signed: SignedTransfer) {
         span,
         ..
     } = &*flood.scene;
+
     let mut act = Act::Stray;
     while act == Act::Stray && clock.now() < span + 10 * SECOND {
         let batch = SignedBatch::new(unix_ms(), vec![signed]).expect("one transfer is a run");

@@ -225,6 +225,7 @@ pub async fn list(merchant: &Merchant, section: &str, asked: Filter) -> Result<P
             PAYOUT_STATUSES,
         ),
     };
+
     Ok(Page {
         section: Some(section),
         title: title.into(),
@@ -407,6 +408,7 @@ fn payout_actions(
         );
         actions.push(Action::new(Verb::Approve, id, "Approve", explanation));
     }
+
     if payout.is_cancellable() && caller.needs(&[scope_of(payout), Scope::Approve]).is_ok() {
         actions.push(Action::new(
             Verb::CancelPayout,

@@ -13,7 +13,7 @@ const SIGNATURES_PER_MS: usize = 100;
 /// How long a gateway relays after it has offered to, and how long one that is silent is remembered.
 const REMEMBERED: Millis = 15_000;
 /// The least time between two rounds of relayed messages.
-const LETTERS_EVERY: Millis = 10;
+const RELAY_EVERY: Millis = 10;
 
 #[derive(Default)]
 pub struct GatewayFlood {
@@ -55,7 +55,7 @@ impl GatewayFlood {
 
     /// Has every gateway that will relay ask each of `victims` for `entries`. The request is small, and its answer
     /// takes megabytes of the link on which that victim's votes travel.
-    pub fn send_letters(
+    pub fn send_relayed(
         &mut self,
         mouth: &mut Mouth,
         victims: &[ValidatorId],
@@ -67,7 +67,7 @@ impl GatewayFlood {
         if now < self.next_letters || self.offers.is_empty() {
             return;
         }
-        self.next_letters = now + LETTERS_EVERY;
+        self.next_letters = now + RELAY_EVERY;
 
         let payload = encode(&RelayPayload::Request(RequestFrame {
             id: 0,

@@ -104,7 +104,8 @@ impl Worst {
     }
 
     fn hear(&mut self, caller: Caller, ask: &RequestFrame) {
-        let (mouth, to) = (&mut self.mouth, (caller.connection, ask.id));
+        let mouth = &mut self.mouth;
+        let to = (caller.connection, ask.id);
         match &ask.request {
             // The floods keep time with the batches of gateways, since an idle network cannot be slowed.
             Request::Vote(signed) if caller.source.validator().is_none() => {
@@ -113,7 +114,7 @@ impl Worst {
                 }
                 self.overheard.add(signed);
                 self.peer_flood.top_up(mouth, &self.overheard);
-                self.gateway_flood.send_letters(
+                self.gateway_flood.send_relayed(
                     mouth,
                     &self.peer_flood.victims(),
                     self.drip.listed(),

@@ -8,7 +8,7 @@ use lantern_protocol::{
     wire::{Request, RequestFrame},
 };
 
-/// The ids of its asks. A validator's own ids start at a random number, so they are never these.
+/// The ids of its requests. A validator's own ids start at a random number, so they are never these.
 const FINISH: u64 = u64::from_be_bytes(*b"worst:fi");
 const VOTE: u64 = u64::from_be_bytes(*b"worst:vo");
 const SCAN: u64 = u64::from_be_bytes(*b"worst:sc");
@@ -163,6 +163,7 @@ impl PeerFlood {
             .now
             .wall
             .saturating_sub(mouth.identity.network.parameters().delay_ms + FENCE_MARGIN);
+
         // After the last possible account, so that the report holds nothing for the liar to check.
         let after = Some(Slot {
             sender: Address([u8::MAX; 32]),

@@ -24,10 +24,8 @@ impl Flood {
     ) -> impl Stream<Item = Vote> + Unpin {
         let asks = FuturesUnordered::new();
         for &validator in validators {
-            let (line, request) = (
-                &self.lines[usize::from(validator)],
-                Request::Vote(batch.clone()),
-            );
+            let line = &self.lines[usize::from(validator)];
+            let request = Request::Vote(batch.clone());
             if self.honest.contains(&validator) {
                 asks.push(line.ask(request));
             } else {
