@@ -8,7 +8,7 @@ use crate::Sibling;
 use lantern_core::gateway::SiblingId;
 use lantern_net::{
     Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Places,
-    SendQueue,
+    SendQueue, widen,
 };
 use lantern_protocol::{SecretKey, decode};
 use std::{
@@ -109,6 +109,9 @@ pub async fn listen(
             inbox.clone(),
         );
         connections.spawn(async move {
+            // The link is idle until a backlog, and must then carry megabytes a second at once, perhaps across the world.
+            widen(&socket).ok()?;
+
             let connection = tokio::select! {
                 connection = acceptor.accept(socket) => connection.ok()?,
                 () = place.evicted() => return None,
