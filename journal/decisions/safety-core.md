@@ -80,5 +80,5 @@ No path in `ARCHITECTURE.md` was stale. Checkpoints (invariant 8, and catching u
 
 ## Not done
 - The gateway still has its own backoffs, caches and moving averages, and counts all time in `Millis`. So does the interface between a validator and its driver.
-- The wire's types and the other crates keep their coined names. [The glossary](../../docs/glossary.md#older-names) translates them.
+- The wire's types and the other crates kept their coined names [until later](plain-words.md).
 - The collector and the gateway still count votes in two ways.

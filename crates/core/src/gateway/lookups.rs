@@ -39,7 +39,7 @@ pub enum Asker {
 }
 
 #[derive(Default)]
-struct Wanted {
+struct WantedSlot {
     askers: Vec<Asker>,
     /// The validators that said the slot is settled, and so should have its receipt.
     hints: Vec<ValidatorId>,
@@ -58,7 +58,7 @@ struct Lookup {
 }
 
 /// How a lookup ended.
-pub struct Found {
+pub struct EndedLookup {
     pub slot: Slot,
     pub result: Result<Box<Receipt>, Code>,
     askers: Vec<Asker>,
@@ -69,7 +69,7 @@ pub struct Lookups {
     calls: Calls<(Ticket, Slot)>,
     /// How many calls have gone on from there, and are not yet answered.
     callers: usize,
-    wanted: BTreeMap<Slot, Wanted>,
+    wanted: BTreeMap<Slot, WantedSlot>,
     waiting: VecDeque<Slot>,
     open: BTreeMap<RequestId, Lookup>,
 }
@@ -155,8 +155,8 @@ impl Lookups {
         context: &mut Context,
         round_trip: Duration,
         needs: impl Fn(Slot) -> bool,
-    ) -> Vec<Found> {
-        let is_needless = |slot, wanted: &Wanted| {
+    ) -> Vec<EndedLookup> {
+        let is_needless = |slot, wanted: &WantedSlot| {
             wanted
                 .askers
                 .iter()
@@ -181,7 +181,7 @@ impl Lookups {
                 .iter()
                 .filter(|asker| matches!(asker, Asker::Caller(_)))
                 .count();
-            found.push(Found {
+            found.push(EndedLookup {
                 slot: lookup.slot,
                 result,
                 askers,
@@ -245,7 +245,7 @@ impl Lookup {
         &mut self,
         context: &mut Context,
         id: RequestId,
-        wanted: &Wanted,
+        wanted: &WantedSlot,
         wait: Duration,
     ) -> Option<Result<Box<Receipt>, Code>> {
         if let Some(receipt) = self.receipt.take() {
@@ -303,7 +303,7 @@ impl Lookup {
     }
 }
 
-impl Found {
+impl EndedLookup {
     /// Tells whoever submitted `signed` what became of its slot.
     pub fn tell(
         &self,

@@ -10,7 +10,7 @@ use super::{
     clients::Checking,
     context::{Context, RequestId},
     evidence::Evidence,
-    lookups::{Asker, Found, Lookups},
+    lookups::{Asker, EndedLookup, Lookups},
     pace::Pace,
     pool::{BatchLimits, Pool, Submitter, Unpooled},
     recent::Recent,
@@ -544,7 +544,7 @@ impl Submit {
     }
 
     /// A lookup has ended. A receipt, or the lack of one for a settled slot, ends the pooled transfer too.
-    fn resolve(&mut self, context: &mut Context, found: Found) {
+    fn resolve(&mut self, context: &mut Context, found: EndedLookup) {
         if let Ok(receipt) = &found.result {
             self.evidence.compare(context, receipt);
         }

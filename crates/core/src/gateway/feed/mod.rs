@@ -37,7 +37,7 @@ use lantern_protocol::{
     wire::{MAX_NOTICED, Reply},
 };
 use lantern_safety::Instant;
-use source::Source;
+use source::FeedSource;
 use std::collections::{BTreeMap, BTreeSet};
 use subscriber::{Audit, Subscribers};
 
@@ -47,7 +47,7 @@ pub struct Feed {
     /// Those who want payments from now on, until enough validators have said where their feeds end now.
     waiting: BTreeMap<Ticket, (Client, Address)>,
     /// One for each validator, in order, while anyone subscribes.
-    sources: Vec<Source>,
+    sources: Vec<FeedSource>,
     fast: Vec<ValidatorId>,
     /// When each subscriber is next sent its cursor.
     heartbeats: BTreeSet<(Instant, Ticket)>,
@@ -89,7 +89,7 @@ impl Feed {
         }
 
         if self.sources.is_empty() {
-            self.sources = context.network.validators().map(Source::new).collect();
+            self.sources = context.network.validators().map(FeedSource::new).collect();
         }
         self.learn_positions(context);
         if cursor.is_none() && !self.has_enough_positions(context) {
@@ -154,7 +154,7 @@ impl Feed {
         let with_new_losses: BTreeSet<_> = self
             .sources
             .iter_mut()
-            .flat_map(Source::take_new_losses)
+            .flat_map(FeedSource::take_new_losses)
             .collect();
         for ticket in with_new_losses {
             if self.has_gap(context, ticket) {

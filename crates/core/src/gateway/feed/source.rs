@@ -40,7 +40,7 @@ struct Loss {
     since: Instant,
 }
 
-pub struct Source {
+pub struct FeedSource {
     validator: ValidatorId,
     /// Unknown until the validator has said where its feed ends.
     position: Option<Position>,
@@ -61,7 +61,7 @@ pub struct Source {
     new_losses: Vec<Ticket>,
 }
 
-impl Source {
+impl FeedSource {
     pub fn new(validator: ValidatorId) -> Self {
         Self {
             validator,

@@ -45,7 +45,7 @@ impl Subscriber {
 }
 
 /// A payment in a page, with its name and the index of its bundle.
-struct Found<'a> {
+struct PagePayment<'a> {
     bundle: usize,
     name: u128,
     inclusion: &'a Inclusion,
@@ -170,10 +170,10 @@ impl Subscribers {
     /// Gives each of `tickets` the receipts in `bundles` that pay it and that it has not seen, as far as one
     /// page's bound allows. Those whose clients ask for least go first.
     pub fn share(&mut self, bundles: &[Bundle], tickets: &[Ticket]) -> Shared {
-        let mut by_recipient: BTreeMap<Address, Vec<Found<'_>>> = BTreeMap::new();
+        let mut by_recipient: BTreeMap<Address, Vec<PagePayment<'_>>> = BTreeMap::new();
         for (index, bundle) in bundles.iter().enumerate() {
             for inclusion in &bundle.inclusions {
-                let found = Found {
+                let found = PagePayment {
                     bundle: index,
                     name: Notice::of(&inclusion.transfer).name,
                     inclusion,
@@ -238,7 +238,7 @@ impl Subscribers {
 fn take_unseen(
     subscriber: &mut Subscriber,
     bundles: &[Bundle],
-    payments: &[Found<'_>],
+    payments: &[PagePayment<'_>],
 ) -> Vec<Bundle> {
     let mut unseen = Vec::new();
     for same_bundle in payments.chunk_by(|a, b| a.bundle == b.bundle) {

@@ -23,7 +23,7 @@ use super::{
 use download::Download;
 use lantern_protocol::{Checkpoint, Cut, Signed, StateClaim, wire::Request};
 use lantern_safety::{Attempt, Instant, Pending, SHARDS, WallTime};
-use schedule::{AwaitedCut, Readiness, Schedule, Timing};
+use schedule::{AwaitedCut, CutSchedule, Readiness, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Default)]
@@ -47,7 +47,7 @@ struct Candidate {
 
 #[derive(Debug, Default)]
 pub(super) struct Checkpoints {
-    schedule: Schedule,
+    schedule: CutSchedule,
     stage: Stage,
     candidate: Option<Candidate>,
     download: Option<Download>,

@@ -41,17 +41,17 @@ impl Timing {
 
 /// How good a cut is. The greater is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
+struct CutRank {
     turn: u64,
     /// How far into that turn its proposer may first speak.
     moment: Reverse<Duration>,
 }
 
 /// Who may propose at `time`, and how that cut would rank.
-fn proposer_at(network: &Network, time: WallTime) -> Option<(ValidatorId, Rank)> {
+fn proposer_at(network: &Network, time: WallTime) -> Option<(ValidatorId, CutRank)> {
     let (proposer, from) = network.proposer(time.0)?;
     let length = network.parameters().checkpoint_turn_ms;
-    let rank = Rank {
+    let rank = CutRank {
         turn: time.0 / length,
         moment: Reverse(Duration(from % length)),
     };
@@ -78,15 +78,15 @@ pub(super) struct AwaitedCut {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Schedule {
+pub(super) struct CutSchedule {
     /// The rank of the last cut that was taken up.
-    rank: Rank,
+    rank: CutRank,
     /// The first backup's cut that came before its moment, by our clock.
     early: Option<(ValidatorId, Cut)>,
     pub awaited: Option<AwaitedCut>,
 }
 
-impl Schedule {
+impl CutSchedule {
     /// Proposes a cut, if it is our moment to.
     pub fn tick(
         &mut self,
@@ -116,7 +116,7 @@ impl Schedule {
         }
     }
 
-    fn can_take_cut(&self, readiness: Readiness, rank: Rank) -> bool {
+    fn can_take_cut(&self, readiness: Readiness, rank: CutRank) -> bool {
         rank > self.rank && !readiness.is_busy
     }
 

@@ -15,7 +15,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 /// A batch that we lately voted on or settled.
 #[derive(Debug)]
-pub(super) struct Kept {
+pub(super) struct KnownBatch {
     pub batch: Arc<Batch>,
     /// The leaves that have not been seen to be settled.
     pub open: Leaves,
@@ -34,7 +34,7 @@ pub(in crate::validator) struct Unfetched {
 
 #[derive(Debug)]
 pub(super) struct CertifiedSets {
-    batches: BoundedMap<Header, Kept>,
+    batches: BoundedMap<Header, KnownBatch>,
     /// Oldest first. Each peer's certified sets are remembered at a limited rate, which bounds this.
     unfetched: VecDeque<(Instant, Unfetched)>,
 }
@@ -48,15 +48,16 @@ impl CertifiedSets {
     }
 
     /// Keeps `batch`, unless an equal one is kept already.
-    pub fn keep(&mut self, now: Instant, batch: &Arc<Batch>) -> &Kept {
+    pub fn keep(&mut self, now: Instant, batch: &Arc<Batch>) -> &KnownBatch {
         let header = batch.header();
         let weight = batch.transfers().len() + BATCH_OVERHEAD;
-        self.batches.get_or_insert_with(header, weight, || Kept {
-            batch: batch.clone(),
-            open: Leaves::all(&header),
-            record: None,
-            at: now,
-        });
+        self.batches
+            .get_or_insert_with(header, weight, || KnownBatch {
+                batch: batch.clone(),
+                open: Leaves::all(&header),
+                record: None,
+                at: now,
+            });
 
         while self.batches.pop_oldest_if(|_| false).is_some() {}
         self.batches
@@ -99,7 +100,8 @@ impl CertifiedSets {
 
     /// Whether all that `certified_set` covers is known to be settled.
     pub fn is_redundant(&mut self, ledger: &Ledger, certified_set: &CertifiedSet) -> bool {
-        let Some(Kept { batch, open, .. }) = self.batches.get_mut(&certified_set.header) else {
+        let Some(KnownBatch { batch, open, .. }) = self.batches.get_mut(&certified_set.header)
+        else {
             return false;
         };
 
