@@ -10,7 +10,9 @@ use lantern_protocol::{
 use std::time::Duration;
 use tokio::{task::JoinSet, time};
 
+/// How long one question may take. That allows for a checkpoint's chunk from a busy validator.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// The wait before the same question is asked again.
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// A connection to one validator. After an error it is of no more use.

@@ -384,7 +384,7 @@ impl<'a> Blobs<'a> {
             let fetched = self.fetch_from(validator, connection, name).await;
             *self.busy.lock() -= 1;
             if let Some((source, bytes)) = fetched {
-                // Whoever has answered is asked next, so a slow liar holds up only the one chunk that it has.
+                // Whoever has answered is asked next, so a slow Byzantine validator holds up only the one chunk that it has.
                 self.idle.lock().push_front((validator, Some(source)));
                 return Some(bytes);
             }

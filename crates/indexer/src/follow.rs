@@ -3,7 +3,7 @@
 //! Any one validator may hide an entry, so every feed is followed. A feed only lists its entries, which is cheap. Each
 //! entry is then fetched once, from the first validator to have listed it, and proves itself.
 //!
-//! Each validator has a task and a cursor of its own. So a liar can spoil the following of its own feed, and no other.
+//! Each validator has a task and a cursor of its own. So a Byzantine one can spoil the following of its own feed, and no other.
 //! It can also list an entry first and then withhold it, which delays that entry by [`LONGEST_DEFERENCE`] at most.
 //!
 //! A feed lists only its last few checkpoints' entries. If the cursor is older, the follower skips to what is listed, so
@@ -46,7 +46,7 @@ const USUAL_BATCH: u32 = 1_000;
 /// How long other followers leave an entry to the one that is fetching it: a round trip to another continent, and more.
 const CLAIM_LASTS: Duration = Duration::from_millis(700);
 
-/// Liars could claim an entry in turn. So a follower that has waited this long for others fetches it regardless.
+/// Byzantine validators could claim an entry in turn. So a follower that has waited this long for others fetches it regardless.
 const LONGEST_DEFERENCE: Duration = Duration::from_secs(2);
 const DEFERENCE_POLL: Duration = Duration::from_millis(25);
 

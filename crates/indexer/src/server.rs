@@ -6,6 +6,7 @@ use lantern_net::{FileError, NetworkFolder};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{net::TcpListener, task::JoinSet};
 
+/// The kernel's queue of connections to accept, which absorbs a burst of new clients.
 const BACKLOG: u32 = 1_024;
 
 /// Why an indexer could not start, or had to stop.

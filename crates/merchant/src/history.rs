@@ -17,6 +17,8 @@ use lantern_protocol::{
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
+/// How often an indexer that had nothing new is asked again. The feed brings payments sooner, so
+/// this need not be quick.
 const POLL: Duration = Duration::from_secs(1);
 
 /// How long an indexer is tried before the service turns to other things.

@@ -15,6 +15,7 @@ use lantern_protocol::{Millis, Reference, decimal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// An invoice may stay open for a year at most.
 const MAX_LIFETIME_SECONDS: u64 = 366 * 24 * 3600;
 
 /// What a shop asks for.

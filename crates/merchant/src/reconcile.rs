@@ -11,6 +11,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+/// The pause between quorum reads. An overdue invoice expires only after one, so this is about how
+/// late that happens.
 const INTERVAL: Duration = Duration::from_secs(2);
 /// How long the feed may bring nothing before a search starts.
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);

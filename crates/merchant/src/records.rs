@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
+/// The limits on what a caller may attach to a record, which bound its row and its webhooks.
 const MAX_TEXT_BYTES: usize = 500;
 const MAX_METADATA_ENTRIES: usize = 20;
 const MAX_METADATA_BYTES: usize = 2_000;

@@ -48,6 +48,7 @@ const POLL: Duration = Duration::from_millis(100);
 /// also the pause after a round that got nowhere.
 const IDLE_READ: Duration = Duration::from_secs(1);
 
+/// How often an instance notes that it is alive. It can miss three before another takes over.
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// How long the heartbeat waits to see that a gateway answers. It is long enough to try several.

@@ -20,6 +20,7 @@ const USUAL_EPHEMERAL: Range<u16> = 32_768..61_000;
 /// Among fewer ports than this, several networks would have trouble finding a row of free ones.
 const LEAST_CHOICE: usize = 4_000;
 
+/// How many ports are tried before giving up.
 const TRIES: usize = 1_000;
 
 /// Finds `count` free ports in a row, holds them until this process ends, and returns the first.

@@ -175,7 +175,7 @@ impl From<Code> for Failure {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each field's name and type say it")]
 pub enum Effect {
-    /// Send this to each of these validators. A link may lose asks, but keeps their order.
+    /// Send this to each of these validators. A link may lose requests, but keeps their order.
     Send {
         to: Vec<ValidatorId>,
         ask: RequestFrame,

@@ -14,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// The size of one frame of padding. A batch may have to wait behind one.
 const FRAME_KIB: usize = 256;
 /// Padding goes no faster than a frame in this time, which is about 85 MB a second.
 const PER_FRAME: Duration = Duration::from_millis(3);

@@ -16,6 +16,7 @@ use lantern_protocol::api::{Code, Problem};
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
 
+/// How long a client that may retry is told to wait.
 const RETRY_AFTER_MS: u32 = 1_000;
 
 /// A problem, as a response.

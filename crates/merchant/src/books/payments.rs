@@ -19,6 +19,7 @@ use lantern_protocol::{
 };
 use std::collections::{HashMap, HashSet};
 
+/// The longest cursor that is stored. A gateway's is under 3 KB with 100 validators.
 const MAX_CURSOR: usize = 4096;
 
 /// Whether the database will take `cursor`. It comes from an untrusted gateway or indexer, and is

@@ -21,6 +21,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
+/// The longest that a request may wait for a change. Proxies commonly cut one off after a minute.
 const MAX_WAIT_SECONDS: u64 = 60;
 
 /// An invoice, with the ways to pay it.
