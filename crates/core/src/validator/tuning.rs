@@ -252,9 +252,9 @@ pub mod finish {
     /// How long a collector waits for votes that may cover more, before sending a certificate that covers a part.
     pub const LINGER: Duration = Duration(200);
 
-    /// The most senders in a collector's batch. In a backlog nearly all that is handed over is still with its gateway,
-    /// and whatever is issued costs the slowest validator as much as a new payment.
-    pub const MAX_SENDERS: usize = 1_024;
+    /// The most transfers in a collector's batch. Whatever is issued costs the slowest validator as much as a new
+    /// payment. And peers limit what each may ask of them, so a larger batch would hold up the collector's polls.
+    pub const MAX_COLLECTED: usize = 1_024;
 }
 
 /// Quorum reads.

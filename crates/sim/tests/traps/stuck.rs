@@ -1,7 +1,8 @@
 //! Stuck and contested accounts.
 
 use super::*;
-use lantern_protocol::wire::{Delivery, VoteRefusal};
+use lantern_protocol::wire::{Delivery, Request, VoteRefusal};
+use std::iter::repeat;
 
 #[test]
 fn one_honest_lock_is_enough_even_with_the_liar_dark() {
@@ -109,4 +110,25 @@ fn an_unfunded_transfer_can_be_replayed_once_money_arrives() {
     );
     cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 10), HONEST);
     cluster.pay(early, HONEST);
+}
+
+/// Peers limit the work that each may ask of them. If senders could make a collector ask for more, its polls would wait
+/// behind its batches, and every read with them.
+#[test]
+fn senders_who_show_each_validator_different_runs_cannot_swell_a_collectors_batch() {
+    const WALLETS: usize = 256;
+    let mut cluster = Cluster::new(Founding::new(4, &[100; WALLETS], Parameters::default()));
+    for (senders, &holder) in Vec::from_iter(0..WALLETS).chunks(WALLETS / 4).zip(ALL) {
+        let slots = senders.iter().flat_map(|&sender| repeat(sender).zip(0..16));
+        let pay = |(sender, sequence)| cluster.founding.transfer(sender, sequence, sender, 1);
+        let batch = cluster.batch(&slots.map(pay).collect::<Vec<_>>());
+        cluster.tell(cluster.client(), [holder], Request::Vote(batch));
+    }
+
+    let settled = |cluster: &Cluster| cluster.validator(0).status().settled;
+    while settled(&cluster) < 16 * WALLETS as u64 {
+        let before = settled(&cluster);
+        assert!(cluster.run_until(10_000, |cluster| settled(cluster) > before));
+        assert!(settled(&cluster) - before <= 1_024);
+    }
 }

@@ -13,7 +13,7 @@ use crate::validator::{
     interface::Audience,
     net::Net,
     replica::Replica,
-    tuning::finish::{GATHER_DELAY, LINGER, MAX_SENDERS},
+    tuning::finish::{GATHER_DELAY, LINGER, MAX_COLLECTED},
 };
 use lantern_protocol::{
     Address, Certificate, Equivocation, Header, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer,
@@ -176,7 +176,7 @@ impl Collector {
             .flat_map(nth_of_each)
             .filter(|sender| seen.insert(*sender));
 
-        let most = budget(replica, MAX_SENDERS);
+        let most = budget(replica, MAX_COLLECTED);
         let mut uncontested = Vec::new();
         let mut frozen = Vec::new();
         for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
@@ -192,10 +192,7 @@ impl Collector {
         frozen.truncate(frozen_per_period(replica));
 
         let senders = uncontested.into_iter().chain(frozen).take(most);
-        senders
-            .flat_map(|sender| finishable_locks(replica, sender))
-            .take(MAX_BATCH)
-            .collect()
+        share_out(replica, senders.collect(), most)
     }
 
     /// Looks in a voter's refusals for transfers that conflict with those that we issued.
@@ -286,6 +283,20 @@ impl Collector {
         );
         replica.on_certificate(certificate);
     }
+}
+
+/// At `most` so many of the transfers that `senders` have locked. The longest runs are cut short, so that none crowds
+/// out another.
+fn share_out(replica: &Replica, mut senders: Vec<&Address>, most: usize) -> Vec<SignedTransfer> {
+    let locks = replica.safety().locks();
+    senders.sort_by_cached_key(|sender| locks.of(sender).map(|locked| locked.count()));
+
+    let mut taken = Vec::new();
+    for (nth, sender) in senders.iter().enumerate() {
+        let share = (most - taken.len()) / (senders.len() - nth);
+        taken.extend(finishable_locks(replica, sender).take(share));
+    }
+    taken
 }
 
 fn senders_of(signed: &SignedBatch) -> impl Iterator<Item = Address> {
