@@ -52,8 +52,8 @@ struct Class {
 pub(crate) struct Budgets {
     gateways: Class,
     peers: Class,
-    /// Validators' letters that listed gateways carry, and the answers to them. This is not their authors' usual
-    /// room, since a gateway can repeat a letter.
+    /// Validators' messages that listed gateways relay, and the answers to them. This is not their authors' usual
+    /// room, since a gateway can repeat such a message.
     relayed: Class,
     strangers: Class,
 }
@@ -102,7 +102,7 @@ impl Budgets {
         }
     }
 
-    /// Who pays for a relayed letter by `author`, if there is such a validator.
+    /// Who pays for a relayed message by `author`, if there is such a validator.
     pub fn author(&self, network: &Network, author: ValidatorId) -> Option<Payer> {
         Some(self.relayed.payer(Identity::key(*network.key(author)?)))
     }

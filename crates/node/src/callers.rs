@@ -74,7 +74,7 @@ impl Connected {
     /// send a flood through every gateway, and their batches would wait behind it. Any other relay
     /// is charged itself, in a lane beside its own requests, since it could be replaying an honest
     /// validator's messages to use up that validator's share.
-    pub fn bill_for_letter(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
+    pub fn bill_for_relayed(&self, hub: &Hub, author: ValidatorId) -> (Lane, Payer) {
         match hub.budgets.author(&hub.network, author) {
             Some(payer) if self.lane.class == Class::Gateway => (
                 Lane {
@@ -117,7 +117,7 @@ impl Connected {
         let Payer {
             identity, traffic, ..
         } = match &answer.reply {
-            Reply::Relayed(relayed) => &self.bill_for_letter(hub, relayed.statement.to).1,
+            Reply::Relayed(relayed) => &self.bill_for_relayed(hub, relayed.statement.to).1,
             _ => &self.payer,
         };
         let grant = match priority {
@@ -152,8 +152,8 @@ impl Callers {
     /// If `input` asks for a vote: its connection, and the request's id.
     pub fn batch_in(&self, input: &Input) -> Option<(Arc<Connected>, u64)> {
         match input {
-            Input::Request(caller, ask) if matches!(ask.request, Request::Vote(_)) => {
-                Some((self.get(caller.connection)?, ask.id))
+            Input::Request(caller, frame) if matches!(frame.request, Request::Vote(_)) => {
+                Some((self.get(caller.connection)?, frame.id))
             }
             _ => None,
         }

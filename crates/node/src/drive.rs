@@ -133,7 +133,7 @@ impl Driver<'_> {
 
     fn tick(&mut self) -> ControlFlow<Ending> {
         let began = Instant::now();
-        let queue = self.hub.headway.queue(began);
+        let queue = self.hub.verify_ahead.queue(began);
         self.hub.metrics.queue.set(queue.as_secs_f64());
         self.hub.debts.repay(began, queue, |peer| {
             self.hub.unverified.hold(Class::Peer, peer, false);
@@ -175,7 +175,7 @@ impl Driver<'_> {
         self.hub.verified.charge(lane, took);
         self.hub.debts.charge(stopwatch, &self.hub.unverified);
         self.hub
-            .ration(&self.hub.verified, lane, STRANGERS_SHARE * took);
+            .throttle_strangers(&self.hub.verified, lane, STRANGERS_SHARE * took);
         self.hub.metrics.worked("rules", lane.class, took);
         self.hub.metrics.step.observe(took.as_secs_f64());
         Continue(())
@@ -190,25 +190,28 @@ impl Driver<'_> {
                     if let (Reply::Status(status), Class::Gateway) =
                         (&mut answer.reply, connected.lane.class)
                     {
-                        let wait = self.hub.headway.wait_of(connected.lane.source as usize);
+                        let wait = self
+                            .hub
+                            .verify_ahead
+                            .wait_of(connected.lane.source as usize);
                         status.queue_ms = wait.as_millis() as u64;
                     }
                     connected.answer(self.hub, &answer, self.answers_room.take());
                 }
             }
-            Effect::Request(Audience::One(peer), ask) => {
+            Effect::Request(Audience::One(peer), request) => {
                 self.links
                     .get(&peer)
-                    .inspect(|link| link.send(Frame::new(&ask)));
+                    .inspect(|link| link.send(Frame::new(&request)));
             }
-            Effect::Request(Audience::All, ask) => {
-                if let Request::Vote(signed) = &ask.request {
+            Effect::Request(Audience::All, request) => {
+                if let Request::Vote(signed) = &request.request {
                     self.hub
                         .metrics
                         .batched
                         .inc_by(signed.batch.transfers().len() as u64);
                 }
-                let frame = Frame::new(&ask);
+                let frame = Frame::new(&request);
                 self.links
                     .values()
                     .for_each(|link| link.send(frame.clone()));

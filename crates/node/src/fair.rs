@@ -158,7 +158,7 @@ impl<T> FairQueue<T> {
     }
 
     /// Charges the source of `lane` alone: the rest of its class did nothing.
-    pub fn fine(&self, lane: Lane, time: Duration) {
+    pub fn penalise(&self, lane: Lane, time: Duration) {
         let [class, source, _] = lane.path();
         if let Some(class) = self
             .root

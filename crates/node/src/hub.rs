@@ -7,9 +7,9 @@ use crate::{
     callers::Callers,
     debts::Debts,
     fair::{Class, FairQueue, Lane},
-    headway::{Ahead, Headway},
     metrics::Metrics,
     verify::Unverified,
+    verify_ahead::{Ahead, VerifyAhead},
 };
 use lantern_core::{
     Time,
@@ -50,7 +50,7 @@ pub(crate) struct Hub {
     pub network: Arc<Network>,
     pub unverified: Arc<FairQueue<Unverified>>,
     pub verified: FairQueue<Work>,
-    pub headway: Arc<Headway>,
+    pub verify_ahead: Arc<VerifyAhead>,
     pub budgets: Budgets,
     pub debts: Debts,
     pub callers: Callers,
@@ -72,7 +72,7 @@ impl Hub {
     pub fn new(config: Config, network: Arc<Network>) -> Self {
         let unverified = Arc::new(FairQueue::new());
         Self {
-            headway: Headway::new(unverified.clone(), config.gateways.len()),
+            verify_ahead: VerifyAhead::new(unverified.clone(), config.gateways.len()),
             unverified,
             verified: FairQueue::new(),
             budgets: Budgets::new(&config, &network),
@@ -102,7 +102,7 @@ impl Hub {
     ///
     /// Fair queueing alone would give strangers every idle moment. But work is not interrupted, so the next batch
     /// would wait behind theirs, and what they leave behind, such as locks to finish, is charged to nobody.
-    pub fn ration<T>(&self, queue: &FairQueue<T>, lane: Lane, time: Duration) {
+    pub fn throttle_strangers<T>(&self, queue: &FairQueue<T>, lane: Lane, time: Duration) {
         let gateways_have_work = || {
             self.last_listed_batch
                 .lock()

@@ -113,7 +113,7 @@ impl Jobs {
             return;
         };
         let (lane, payer) = match job.relayed_for() {
-            Some(author) => connected.bill_for_letter(hub, author),
+            Some(author) => connected.bill_for_relayed(hub, author),
             None => (connected.lane, connected.payer.clone()),
         };
 
@@ -225,7 +225,7 @@ fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
         let took = started.elapsed();
         lookups.charge(lane, took.saturating_sub(LOOKUP_ESTIMATE));
         hub.debts.charge(stopwatch, lookups);
-        hub.ration(lookups, lane, STRANGERS_SHARE * took);
+        hub.throttle_strangers(lookups, lane, STRANGERS_SHARE * took);
         hub.metrics.worked("lookup", lane.class, took);
         hub.verified.push(
             lane,

@@ -23,7 +23,6 @@ mod debts;
 mod disk;
 mod drive;
 mod fair;
-mod headway;
 mod hub;
 mod jobs;
 mod listen;
@@ -35,6 +34,7 @@ mod serve;
 mod sleepers;
 mod timings;
 mod verify;
+mod verify_ahead;
 mod writer;
 
 pub use config::Config;

@@ -1,6 +1,6 @@
 //! Open connections: those that others dialled, and the links to peers.
 //!
-//! A connection is read only while its caller has room in its budget, and has paid its fines and debts. Whoever sends too
+//! A connection is read only while its caller has room in its budget, and has served its penalties and paid its debts. Whoever sends too
 //! much, or leaves its answers unread, fills its own TCP window and nothing of ours.
 
 use crate::{
@@ -9,7 +9,7 @@ use crate::{
     fair::{Class, Lane},
     hub::Hub,
     jobs::start_lookups,
-    verify::{Inlet, Origin},
+    verify::{Inbound, Origin},
 };
 use lantern_core::validator::Caller;
 use lantern_net::{
@@ -46,15 +46,15 @@ async fn receive(
     connected: &Arc<Connected>,
     place: &Place,
 ) -> Result<Infallible, Error> {
-    let inlet = Inlet::new(connected.lane, Origin::Caller(connected.clone()));
+    let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
     let Payer {
         identity, traffic, ..
     } = &connected.payer;
     loop {
         let length = reader.length().await?;
-        let fine = inlet.take_fine();
-        if !fine.is_zero() {
-            sleep(fine).await;
+        let penalty = inbound.take_penalty();
+        if !penalty.is_zero() {
+            sleep(penalty).await;
         }
 
         if connected.lane.class == Class::Peer {
@@ -70,7 +70,7 @@ async fn receive(
         };
 
         place.touch();
-        inlet.receive(hub, bytes, grant);
+        inbound.receive(hub, bytes, grant);
     }
 }
 
@@ -114,10 +114,10 @@ pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
         source: peer.into(),
         connection: u64::MAX,
     };
-    let inlet = Inlet::new(lane, Origin::Callee(peer));
+    let inbound = Inbound::new(lane, Origin::Callee(peer));
     let (mut up, mut warned) = (false, false);
     Link::spawn(dialer, LinkLimits::default(), move |event| match event {
-        LinkEvent::Received(Received { bytes, share }) => inlet.receive(&hub, bytes, share),
+        LinkEvent::Received(Received { bytes, share }) => inbound.receive(&hub, bytes, share),
         LinkEvent::Up => {
             (up, warned) = (true, false);
             hub.metrics.links.inc();

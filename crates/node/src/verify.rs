@@ -1,8 +1,8 @@
 //! The threads that decode and verify, which is most of a validator's work.
 //!
 //! One connection's messages are verified side by side, and then put back in order, so that a
-//! certificate never overtakes its batch. Only a *shortcut* jumps the queue, to join its batch if that is still
-//! waiting. A vouch spares the batch its signatures. The gateway's last certificate spares it the vote too.
+//! certificate never overtakes its batch. The exception is a message that gives a waiting batch a *fast path*, and so
+//! joins it at once. With a vouch, the batch's signatures need no check. With the gateway's last certificate, it needs no vote either.
 //! So a validator that keeps up does everything itself, and one that falls behind as much as it has time for.
 //!
 //! A last certificate whose own batch has been begun goes ahead of the later batches that wait. Its payments are final,
@@ -10,7 +10,8 @@
 //!
 //! A thread checks the signatures of all the listed gateways' messages that wait, up to a limit, in one equation.
 //!
-//! A letter is not its carrier's message, so it keeps no order with those, and waits in a lane of its own.
+//! A message that a gateway relays for a validator is not that gateway's own. So it keeps no order with those, and waits in a
+//! lane of its own.
 
 use crate::{
     callers::Connected,
@@ -38,8 +39,8 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(10);
 
 /// For each invalid message, its connection goes unread for this many times what the message took. Its
 /// source is charged as much, so dialling again wins it no time that anyone else wants.
-const FINE: u32 = 100;
-const LEAST_FINE: Duration = Duration::from_millis(50);
+const PENALTY: u32 = 100;
+const LEAST_PENALTY: Duration = Duration::from_millis(50);
 
 /// Strangers get a quarter of one thread while listed gateways have work. That is about 4,000 lone transfers a
 /// second, or 35,000 in batches.
@@ -58,11 +59,11 @@ const GROUP_MESSAGES: usize = 64;
 /// A longer message may be slow to verify, so it gets a thread of its own and does not go ahead of the next batch.
 const SHORT_BYTES: usize = 32 << 10;
 
-/// The byte after an ask's id, by which these are known without the cost of decoding them.
+/// The byte after a request's id, by which these are known without the cost of decoding them.
 const BATCH: u8 = 0;
 const CERTIFICATE: u8 = 1;
 const DELIVERY: u8 = 2;
-const LETTER: u8 = 14;
+const RELAYED: u8 = 14;
 const VOUCH: u8 = 22;
 
 /// Which way a connection was dialled, and so what comes in on it.
@@ -73,21 +74,21 @@ pub(crate) enum Origin {
     Callee(ValidatorId),
 }
 
-/// The way in from one connection.
-pub(crate) struct Inlet {
+/// The messages that have come in on one connection, and have yet to reach the rules.
+pub(crate) struct Inbound {
     pub lane: Lane,
     origin: Origin,
     order: Mutex<Order>,
-    /// The batches that no thread has begun on, by the ids of their asks. A gateway's ids rise.
+    /// The batches that no thread has begun on, by the ids of their requests. A gateway's ids rise.
     waiting: Mutex<BTreeMap<u64, Waiting>>,
-    fine: Mutex<Duration>,
+    penalty: Mutex<Duration>,
 }
 
 struct Waiting {
     place: Place,
     arrived: Instant,
-    /// The best that has come.
-    shortcut: Option<Shortcut>,
+    /// The best that has come: a certificate, or else a vouch.
+    fast_path: Option<FastPath>,
 }
 
 /// The messages being verified. Each is `None` until it is done, and then what came of it.
@@ -122,34 +123,35 @@ impl Order {
     }
 }
 
-type Shortcut = (Vec<u8>, Grant);
+/// A vouch or a certificate for a batch that waits, still encoded, and the room that it takes.
+type FastPath = (Vec<u8>, Grant);
 
 /// A message that waits to be verified.
 pub(crate) struct Unverified {
-    inlet: Arc<Inlet>,
+    inbound: Arc<Inbound>,
     lane: Lane,
-    /// Its place in its connection's order, unless it is a letter.
+    /// Its place in its connection's order, unless it is relayed.
     place: Option<Place>,
     arrived: Instant,
     bytes: Vec<u8>,
     grant: Grant,
 }
 
-impl Inlet {
+impl Inbound {
     pub fn new(lane: Lane, origin: Origin) -> Arc<Self> {
         Arc::new(Self {
             lane,
             origin,
             order: Mutex::default(),
             waiting: Mutex::default(),
-            fine: Mutex::default(),
+            penalty: Mutex::default(),
         })
     }
 
     pub fn receive(self: &Arc<Self>, hub: &Hub, bytes: Vec<u8>, grant: Grant) {
         hub.metrics.received(self.lane.class, bytes.len());
-        if let (Origin::Caller(carrier), Some(author)) = (&self.origin, author_of_letter(&bytes)) {
-            return self.receive_letter(hub, carrier, author, bytes, grant);
+        if let (Origin::Caller(relay), Some(author)) = (&self.origin, author_of_relayed(&bytes)) {
+            return self.receive_relayed(hub, relay, author, bytes, grant);
         }
 
         // Only listed gateways may vouch. If more than f validators ever lie, they still cannot forge a
@@ -158,8 +160,8 @@ impl Inlet {
         let mut waiting = self.waiting.lock();
         if let Some((id, request @ (VOUCH | CERTIFICATE))) = request {
             match waiting.get_mut(&id) {
-                Some(batch) if batch.shortcut.is_none() || request == CERTIFICATE => {
-                    return batch.shortcut = Some((bytes, grant));
+                Some(batch) if batch.fast_path.is_none() || request == CERTIFICATE => {
+                    return batch.fast_path = Some((bytes, grant));
                 }
                 _ if request == VOUCH => return,
                 _ => {}
@@ -176,7 +178,7 @@ impl Inlet {
             waiting.entry(id).or_insert(Waiting {
                 place,
                 arrived,
-                shortcut: None,
+                fast_path: None,
             });
         }
         drop(waiting);
@@ -187,7 +189,7 @@ impl Inlet {
     /// we say that their messages wait.
     fn overtake(self: &Arc<Self>, hub: &Hub, batch: &Waiting, bytes: Vec<u8>, grant: Grant) {
         let message = Unverified {
-            inlet: self.clone(),
+            inbound: self.clone(),
             lane: self.lane,
             place: Some(self.order.lock().add(Some(batch.place))),
             arrived: batch.arrived,
@@ -198,20 +200,20 @@ impl Inlet {
             .push_first(self.lane, estimate(&message.bytes), message);
     }
 
-    /// Moves a letter to the bill of whoever pays for it. To wait for that room would hold up the carrier's own
-    /// requests, so a letter that has none is dropped.
-    fn receive_letter(
+    /// Moves a relayed message to the bill of whoever pays for it. To wait for that room would hold up the relay's own
+    /// requests, so a message that has none is dropped.
+    fn receive_relayed(
         self: &Arc<Self>,
         hub: &Hub,
-        carrier: &Connected,
+        relay: &Connected,
         author: ValidatorId,
         bytes: Vec<u8>,
-        carriers: Grant,
+        relays_grant: Grant,
     ) {
-        let (lane, payer) = carrier.bill_for_letter(hub, author);
-        let is_carriers = payer.identity == carrier.payer.identity;
-        let grant = if is_carriers {
-            Some(carriers)
+        let (lane, payer) = relay.bill_for_relayed(hub, author);
+        let is_relays = payer.identity == relay.payer.identity;
+        let grant = if is_relays {
+            Some(relays_grant)
         } else {
             payer.traffic.try_take(payer.identity, bytes.len())
         };
@@ -234,7 +236,7 @@ impl Inlet {
             _ => Urgency::WithNextBatch,
         };
         let message = Unverified {
-            inlet: self.clone(),
+            inbound: self.clone(),
             lane,
             place,
             arrived: Instant::now(),
@@ -256,7 +258,7 @@ impl Inlet {
                     .waiting
                     .lock()
                     .get(&id)
-                    .is_none_or(|batch| batch.shortcut.is_none()),
+                    .is_none_or(|batch| batch.fast_path.is_none()),
                 _ => true,
             }
     }
@@ -269,8 +271,8 @@ impl Inlet {
     }
 
     /// How long the connection must now go unread, for the invalid messages that it has sent.
-    pub fn take_fine(&self) -> Duration {
-        std::mem::take(&mut self.fine.lock())
+    pub fn take_penalty(&self) -> Duration {
+        std::mem::take(&mut self.penalty.lock())
     }
 
     fn finish(&self, place: Place, outcome: Option<Work>, verified: &FairQueue<Work>) {
@@ -287,8 +289,8 @@ impl Inlet {
         }
     }
 
-    fn reject(&self, hub: &Hub, ask: &[u8], rejection: RequestError) {
-        if let (Origin::Caller(connected), Some(id)) = (&self.origin, ask.first_chunk()) {
+    fn reject(&self, hub: &Hub, frame: &[u8], rejection: RequestError) {
+        if let (Origin::Caller(connected), Some(id)) = (&self.origin, frame.first_chunk()) {
             connected.answer(
                 hub,
                 &ReplyFrame {
@@ -301,32 +303,32 @@ impl Inlet {
     }
 }
 
-/// An ask's id, and which request it is.
-fn peek(ask: &[u8]) -> Option<(u64, u8)> {
-    let (id, request) = ask.split_first_chunk()?;
+/// A request's id, and which kind it is.
+fn peek(frame: &[u8]) -> Option<(u64, u8)> {
+    let (id, request) = frame.split_first_chunk()?;
     Some((u64::from_le_bytes(*id), *request.first()?))
 }
 
-/// If `ask` is a batch, when it claims to have been issued. That is its first field.
-fn time_of_issue(ask: &[u8]) -> Option<u64> {
-    let [_, _, _, _, _, _, _, _, BATCH, ref batch @ ..] = *ask else {
+/// If `frame` is a batch, when it claims to have been issued. That is its first field.
+fn time_of_issue(frame: &[u8]) -> Option<u64> {
+    let [_, _, _, _, _, _, _, _, BATCH, ref batch @ ..] = *frame else {
         return None;
     };
     batch.first_chunk().copied().map(u64::from_le_bytes)
 }
 
-/// If `ask` is a letter, the validator that it claims to be from. The signer is the first field.
-fn author_of_letter(ask: &[u8]) -> Option<ValidatorId> {
-    let [_, _, _, _, _, _, _, _, LETTER, low, high, ..] = *ask else {
+/// If `frame` is a relayed message, the validator that it claims to be from. The signer is the first field.
+fn author_of_relayed(frame: &[u8]) -> Option<ValidatorId> {
+    let [_, _, _, _, _, _, _, _, RELAYED, low, high, ..] = *frame else {
         return None;
     };
     Some(ValidatorId::from_le_bytes([low, high]))
 }
 
-/// Whether an invalid message is a letter that a validator did sign. Its carrier need not have read it, and
-/// a fine would let a liar pause any honest gateway's link.
-fn is_writers_fault(message: &[u8], network: &Network) -> bool {
-    matches!(decode(message), Ok(RequestFrame { request: Request::Relayed(letter), .. }) if letter.verify(network).is_ok())
+/// Whether an invalid message is a relayed one that a validator did sign. Its relay need not have read it, and
+/// a penalty would let a Byzantine validator pause any honest gateway's link.
+fn is_authors_fault(message: &[u8], network: &Network) -> bool {
+    matches!(decode(message), Ok(RequestFrame { request: Request::Relayed(relayed), .. }) if relayed.verify(network).is_ok())
 }
 
 fn estimate(bytes: &[u8]) -> Duration {
@@ -339,7 +341,7 @@ fn pass_on(verified: &FairQueue<Work>, lane: Lane, mut work: Work) {
         ahead.count();
     }
 
-    let is_batch = matches!(&work, Work::Message(_, Input::Request(_, ask), ..) if matches!(ask.request, Request::Vote(_)));
+    let is_batch = matches!(&work, Work::Message(_, Input::Request(_, frame), ..) if matches!(frame.request, Request::Vote(_)));
     let urgency = if is_batch && lane.class == Class::Gateway {
         Urgency::Batch
     } else {
@@ -348,8 +350,8 @@ fn pass_on(verified: &FairQueue<Work>, lane: Lane, mut work: Work) {
     verified.push_with(urgency, lane, Duration::ZERO, work);
 }
 
-fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<WellFormed, Invalid> {
-    match (decode(batch)?, decode::<RequestFrame>(shortcut)?.request) {
+fn take_fast_path(hub: &Hub, batch: &[u8], fast_path: &[u8]) -> Result<WellFormed, Invalid> {
+    match (decode(batch)?, decode::<RequestFrame>(fast_path)?.request) {
         (
             RequestFrame {
                 id,
@@ -364,9 +366,9 @@ fn take_shortcut(hub: &Hub, batch: &[u8], shortcut: &[u8]) -> Result<WellFormed,
             }
             .well_formed(&hub.network)
         }
-        (ask, Request::Vouch(votes)) => {
+        (frame, Request::Vouch(votes)) => {
             hub.metrics.vouched.inc();
-            ask.well_formed_with_vouch(&hub.network, &votes)
+            frame.well_formed_with_vouch(&hub.network, &votes)
         }
         _ => Err(Invalid::Encoding),
     }
@@ -381,14 +383,14 @@ pub(crate) fn run(hub: &Hub) {
         let group = gather(hub, first);
         let places: Vec<_> = group
             .iter()
-            .map(|message| (message.inlet.clone(), message.lane, message.place))
+            .map(|message| (message.inbound.clone(), message.lane, message.place))
             .collect();
         let outcomes = verify_group(hub, group);
         hub.debts.charge(stopwatch, &hub.unverified);
 
-        for ((inlet, lane, place), outcome) in places.into_iter().zip(outcomes) {
+        for ((inbound, lane, place), outcome) in places.into_iter().zip(outcomes) {
             match (place, outcome) {
-                (Some(place), outcome) => inlet.finish(place, outcome, &hub.verified),
+                (Some(place), outcome) => inbound.finish(place, outcome, &hub.verified),
                 (None, Some(work)) => pass_on(&hub.verified, lane, work),
                 (None, None) => {}
             }
@@ -428,32 +430,32 @@ fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
     let started = Instant::now();
     let mut verdicts: Vec<_> = group.iter().map(|_| None).collect();
     let mut times = Vec::with_capacity(group.len());
-    let mut asks = Vec::new();
-    let mut askers = Vec::new();
+    let mut frames = Vec::new();
+    let mut callers = Vec::new();
     for (at, message) in group.iter().enumerate() {
         let began = Instant::now();
         match open(hub, message, began) {
             Opened::Dropped => {}
             Opened::Judged(verdict) => verdicts[at] = Some(*verdict),
-            Opened::Request(caller, ask) => {
-                askers.push((at, caller, ask.signatures() as u32));
-                asks.push(*ask);
+            Opened::Request(caller, frame) => {
+                callers.push((at, caller, frame.signatures() as u32));
+                frames.push(*frame);
             }
         }
         times.push(began.elapsed());
     }
 
     let began = Instant::now();
-    let signatures: usize = asks.iter().map(WellFormed::signatures).sum();
-    let checked = WellFormed::verify_all(&hub.network, asks);
+    let signatures: usize = frames.iter().map(WellFormed::signatures).sum();
+    let checked = WellFormed::verify_all(&hub.network, frames);
     let took = began.elapsed();
-    for ((at, caller, own_signatures), verdict) in askers.into_iter().zip(checked) {
+    for ((at, caller, own_signatures), verdict) in callers.into_iter().zip(checked) {
         // A forgery spoilt the joint check, so it is charged for all of that.
         times[at] += match verdict {
             Ok(_) => took * own_signatures / signatures.max(1) as u32,
             Err(_) => took,
         };
-        verdicts[at] = Some(verdict.map(|ask| Input::Request(caller, ask)));
+        verdicts[at] = Some(verdict.map(|frame| Input::Request(caller, frame)));
     }
 
     let judged = group.into_iter().zip(verdicts).zip(times);
@@ -465,26 +467,30 @@ fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
 /// Decodes `message`, and checks all but the signatures that can be checked with others'.
 fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
     let Unverified {
-        inlet, lane, bytes, ..
+        inbound,
+        lane,
+        bytes,
+        ..
     } = message;
-    if inlet.has_abandoned(bytes) {
+    if inbound.has_abandoned(bytes) {
         return Opened::Dropped;
     }
 
     let waited = now - message.arrived;
     hub.metrics.verify_wait.observe(waited.as_secs_f64());
     let batch = peek(bytes).filter(|&(_, request)| request == BATCH);
-    let shortcut = batch.and_then(|(id, _)| inlet.waiting.lock().remove(&id)?.shortcut);
+    let fast_path = batch.and_then(|(id, _)| inbound.waiting.lock().remove(&id)?.fast_path);
     // A validator that is catching up needs its cores for that.
     let rejection = batch.and_then(|_| *hub.rejects_batches.lock());
-    if let (Origin::Caller(..), Some(rejection)) = (&inlet.origin, rejection) {
-        inlet.reject(hub, bytes, rejection);
+    if let (Origin::Caller(..), Some(rejection)) = (&inbound.origin, rejection) {
+        inbound.reject(hub, bytes, rejection);
         return Opened::Dropped;
     }
 
-    // Part of the rest begins now, or strangers' large batches could take every thread at once.
-    hub.ration(&hub.unverified, *lane, STRANGERS_SHARE * estimate(bytes));
-    let caller = match &inlet.origin {
+    // Strangers must pause in proportion to the time that they take. Part of that pause begins now, or their
+    // large batches could take every thread at once.
+    hub.throttle_strangers(&hub.unverified, *lane, STRANGERS_SHARE * estimate(bytes));
+    let caller = match &inbound.origin {
         Origin::Caller(connected) => connected.caller,
         &Origin::Callee(peer) => {
             let answer =
@@ -493,22 +499,22 @@ fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
         }
     };
 
-    let ask = match shortcut {
-        Some((shortcut, _grant)) => take_shortcut(hub, bytes, &shortcut),
+    let frame = match fast_path {
+        Some((fast_path, _grant)) => take_fast_path(hub, bytes, &fast_path),
         None if batch.is_some() && lane.class != Class::Gateway && waited > SHED_AFTER => {
             hub.metrics.shed.inc();
-            inlet.reject(hub, bytes, RequestError::Busy);
+            inbound.reject(hub, bytes, RequestError::Busy);
             return Opened::Dropped;
         }
         // After an outage, Byzantine validators will have fenced off every batch that waited through it.
         None if time_of_issue(bytes).is_some_and(|issued| Some(issued) <= *hub.fence.lock()) => {
-            inlet.reject(hub, bytes, RequestError::Fenced);
+            inbound.reject(hub, bytes, RequestError::Fenced);
             return Opened::Dropped;
         }
-        None => decode::<RequestFrame>(bytes).and_then(|ask| ask.well_formed(&hub.network)),
+        None => decode::<RequestFrame>(bytes).and_then(|frame| frame.well_formed(&hub.network)),
     };
-    match ask {
-        Ok(ask) => Opened::Request(caller, Box::new(ask)),
+    match frame {
+        Ok(frame) => Opened::Request(caller, Box::new(frame)),
         Err(invalid) => Opened::Judged(Box::new(Err(invalid))),
     }
 }
@@ -525,7 +531,7 @@ fn conclude(
     let estimate = estimate(&message.bytes);
     let unforeseen = took.saturating_sub(estimate);
     hub.unverified.charge(lane, unforeseen);
-    hub.ration(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
+    hub.throttle_strangers(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
     if lane.class == Class::Stranger {
         hub.unverified
             .shorten_rest(STRANGERS_SHARE * estimate.saturating_sub(took));
@@ -535,7 +541,7 @@ fn conclude(
     let input = verdict
         .map_err(|invalid| punish(hub, &message, invalid, took))
         .ok()?;
-    if let (Some((id, BATCH)), Some(timings)) = (peek(&message.bytes), message.inlet.timings()) {
+    if let (Some((id, BATCH)), Some(timings)) = (peek(&message.bytes), message.inbound.timings()) {
         timings.verified(id, message.arrived, started);
     }
     if lane.class != Class::Gateway {
@@ -544,7 +550,7 @@ fn conclude(
 
     let located = locate(hub, &input);
     let ahead = hub
-        .headway
+        .verify_ahead
         .add(lane.source as usize, message.bytes.len(), message.arrived);
     Some(Work::Message(
         lane,
@@ -557,10 +563,10 @@ fn conclude(
 
 /// If `input` carries a batch, finds its accounts, which the rules' one thread would otherwise have to.
 fn locate(hub: &Hub, input: &Input) -> Option<Located> {
-    let Input::Request(_, ask) = input else {
+    let Input::Request(_, frame) = input else {
         return None;
     };
-    let batch = match &ask.request {
+    let batch = match &frame.request {
         Request::Vote(signed) => &signed.batch,
         Request::Deliver(Entry::Batch(batch, _)) => batch,
         _ => return None,
@@ -570,26 +576,33 @@ fn locate(hub: &Hub, input: &Input) -> Option<Located> {
     Some(Located::new(&locator, batch))
 }
 
-/// Fines whoever is to blame for an `invalid` message, which `took` this long to find out.
+/// Penalises whoever is to blame for an `invalid` message, which `took` this long to find out.
 fn punish(hub: &Hub, message: &Unverified, invalid: Invalid, took: Duration) {
     let Unverified {
-        inlet, lane, bytes, ..
+        inbound,
+        lane,
+        bytes,
+        ..
     } = message;
-    let fine = LEAST_FINE.max(FINE * took);
-    let is_writers_fault = is_writers_fault(bytes, &hub.network);
-    let culprit = if is_writers_fault { *lane } else { inlet.lane };
-    // Ever more rarely, so that a liar cannot fill the journal.
+    let penalty = LEAST_PENALTY.max(PENALTY * took);
+    let is_authors_fault = is_authors_fault(bytes, &hub.network);
+    let culprit = if is_authors_fault {
+        *lane
+    } else {
+        inbound.lane
+    };
+    // Ever more rarely, so that a Byzantine peer cannot fill the system's log.
     let is_validator = matches!(culprit.class, Class::Peer | Class::Callee);
     if hub.metrics.invalid(culprit.class).is_power_of_two() && is_validator {
         tracing::warn!(peer = culprit.source, %invalid, "a peer sent an invalid message");
     }
 
-    if !is_writers_fault {
-        *inlet.fine.lock() += fine;
-        hub.unverified.fine(inlet.lane, fine);
-        inlet.reject(hub, bytes, RequestError::Invalid(invalid));
-    } else if lane.class != inlet.lane.class {
-        hub.unverified.fine(*lane, fine);
+    if !is_authors_fault {
+        *inbound.penalty.lock() += penalty;
+        hub.unverified.penalise(inbound.lane, penalty);
+        inbound.reject(hub, bytes, RequestError::Invalid(invalid));
+    } else if lane.class != inbound.lane.class {
+        hub.unverified.penalise(*lane, penalty);
     }
 }
 

@@ -75,6 +75,6 @@ impl SignatureCache {
 
 impl std::fmt::Debug for SignatureCache {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Memo")
+        f.write_str("SignatureCache")
     }
 }

@@ -30,7 +30,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 /// Why a transfer was not pooled.
 pub enum Unpooled {
     /// This other transfer has its slot.
-    Rival(Box<SignedTransfer>),
+    Conflicting(Box<SignedTransfer>),
     /// Its slot is settled, and a later transfer of the sender is waiting.
     Replayed,
     Crowded,
@@ -104,7 +104,7 @@ impl Pool {
         let index = sender.find(signed.transfer.sequence).ok()?;
         let pooled = &mut sender.transfers[index];
         if pooled.signed.transfer != signed.transfer {
-            return Some(Err(Unpooled::Rival(Box::new(pooled.signed))));
+            return Some(Err(Unpooled::Conflicting(Box::new(pooled.signed))));
         }
         if !pooled.add_ticket(by.ticket) {
             return Some(Err(Unpooled::Crowded));
@@ -435,7 +435,7 @@ impl Pool {
     }
 
     /// The sender's run is a straggler in `round`. If that is its latest run, it now takes `count` stuck places.
-    pub fn barrier_straggler(
+    pub fn mark_straggler(
         &mut self,
         context: &Context,
         round: RequestId,

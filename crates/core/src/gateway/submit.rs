@@ -296,7 +296,7 @@ impl Submit {
                 return context.unconfirm(by.ticket, slot, &Code::Overloaded.into());
             }
             Unpooled::Replayed => Code::Pending.into(),
-            Unpooled::Rival(first) => {
+            Unpooled::Conflicting(first) => {
                 let proof = Equivocation {
                     first: *first,
                     second: signed,
@@ -369,7 +369,7 @@ impl Submit {
                 self.send_back(context, round, hopeless);
                 round.places().for_each(|(slot, places)| {
                     self.pool
-                        .barrier_straggler(context, round.id, &slot.sender, places)
+                        .mark_straggler(context, round.id, &slot.sender, places)
                 });
             }
             if was_waiting && !round.is_waiting() {

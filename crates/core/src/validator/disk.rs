@@ -55,14 +55,14 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The state of `base`, or of the genesis if there is none.
+    /// The state of `snapshot`, or of the genesis if there is none.
     pub(super) fn state_of(snapshot: Option<&Self>, network: &Network) -> State {
         snapshot.map_or(network.genesis().state, |snapshot| {
             snapshot.checkpoint.claim.state
         })
     }
 
-    /// The first record that is replayed on `base`, or on the genesis if there is none.
+    /// The first record that is replayed on `snapshot`, or on the genesis if there is none.
     pub(super) fn index_of(snapshot: Option<&Self>) -> LogIndex {
         LogIndex(snapshot.map_or(0, |snapshot| snapshot.covered))
     }

@@ -60,7 +60,7 @@ pub struct Restore {
 }
 
 impl Restore {
-    /// Begins on `base`, or on the genesis if there is none.
+    /// Begins on `snapshot`, or on the genesis if there is none.
     pub fn new(identity: Identity, snapshot: Option<Snapshot>) -> Self {
         let secret = |purpose: &[u8]| Digest::of(&[purpose, &identity.entropy]).0;
         let [a, b, c, d] = decode(&secret(b"tables")).expect("32 bytes are four numbers");

@@ -33,7 +33,7 @@ fn hub() -> Hub {
             manifest: Digest::default(),
         },
     };
-    let gateways = [7, 8].map(|it| key(it).address()).into();
+    let gateways = [7, 8].map(|seed| key(seed).address()).into();
     Hub::new(
         Config {
             gateways,
@@ -44,26 +44,26 @@ fn hub() -> Hub {
 }
 
 /// A connection that stays open.
-fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inlet> {
+fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inbound> {
     let (connected, open) = Connected::new(hub, Caller { connection, source }, anyone());
     std::mem::forget(open);
-    Inlet::new(connected.lane, Origin::Caller(connected))
+    Inbound::new(connected.lane, Origin::Caller(connected))
 }
 
 fn anyone() -> Identity {
     Identity::address([127, 0, 0, 1].into())
 }
 
-fn dial(hub: &Hub, source: u64, connection: u64) -> Arc<Inlet> {
+fn dial(hub: &Hub, source: u64, connection: u64) -> Arc<Inbound> {
     connect(hub, Source::Stranger(source), connection)
 }
 
-fn send(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) {
-    let Origin::Caller(connected) = &inlet.origin else {
+fn send(hub: &Hub, inbound: &Arc<Inbound>, bytes: Vec<u8>) {
+    let Origin::Caller(connected) = &inbound.origin else {
         unreachable!()
     };
     let grant = connected.payer.traffic.charge(anyone(), bytes.len());
-    inlet.receive(hub, bytes, grant);
+    inbound.receive(hub, bytes, grant);
 }
 
 fn next(hub: &Hub) -> Unverified {
@@ -74,18 +74,18 @@ fn verify(hub: &Hub, message: Unverified) -> Option<Work> {
     verify_group(hub, vec![message]).remove(0)
 }
 
-/// The fine for an invalid message.
-fn fine_for(hub: &Hub, inlet: &Arc<Inlet>, bytes: Vec<u8>) -> Duration {
-    send(hub, inlet, bytes);
+/// The penalty for an invalid message.
+fn penalty_for(hub: &Hub, inbound: &Arc<Inbound>, bytes: Vec<u8>) -> Duration {
+    send(hub, inbound, bytes);
     assert!(verify(hub, next(hub)).is_none());
-    inlet.take_fine()
+    inbound.take_penalty()
 }
 
 #[test]
-fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
+fn a_relay_is_not_penalised_for_what_a_messages_author_put_in_it() {
     let hub = hub();
-    let carrier = dial(&hub, 0, 0);
-    let letter = Signed::new(
+    let relay = dial(&hub, 0, 0);
+    let relayed = Signed::new(
         &hub.network,
         3,
         &key(3),
@@ -96,27 +96,27 @@ fn a_carrier_is_not_fined_for_what_a_letters_writer_put_in_it() {
     );
     let forged = Signed {
         signer: 2,
-        ..letter.clone()
+        ..relayed.clone()
     };
-    let ask = |letter| {
+    let frame = |relayed| {
         encode(&RequestFrame {
             id: 0,
-            request: Request::Relayed(letter),
+            request: Request::Relayed(relayed),
         })
     };
-    assert_eq!(fine_for(&hub, &carrier, ask(letter)), Duration::ZERO);
-    assert!(fine_for(&hub, &carrier, ask(forged)) >= LEAST_FINE);
+    assert_eq!(penalty_for(&hub, &relay, frame(relayed)), Duration::ZERO);
+    assert!(penalty_for(&hub, &relay, frame(forged)) >= LEAST_PENALTY);
 }
 
 #[test]
 fn a_forger_that_dials_again_still_goes_last() {
     let (hub, forger, other) = (hub(), 0, 1);
-    fine_for(&hub, &dial(&hub, forger, 0), vec![0xff]);
+    penalty_for(&hub, &dial(&hub, forger, 0), vec![0xff]);
     send(&hub, &dial(&hub, forger, 1), vec![0xff]);
-    // Together these are charged far more than the forgery took, and less than its fine.
-    let inlet = dial(&hub, other, 2);
-    (0..100).for_each(|_| send(&hub, &inlet, vec![0; 40_000]));
-    assert!((0..100).all(|_| next(&hub).inlet.lane.source == other));
+    // Together these are charged far more than the forgery took, and less than its penalty.
+    let inbound = dial(&hub, other, 2);
+    (0..100).for_each(|_| send(&hub, &inbound, vec![0; 40_000]));
+    assert!((0..100).all(|_| next(&hub).inbound.lane.source == other));
 }
 
 /// A batch with a forged signature, and a vouch for it. Only too many liars could make that, but it shows
@@ -151,17 +151,17 @@ fn forgery(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
     [Request::Vote(signed), vouch].map(|request| encode(&RequestFrame { id, request }))
 }
 
-fn listed() -> (Hub, Arc<Inlet>) {
+fn listed() -> (Hub, Arc<Inbound>) {
     let hub = hub();
     let gateway = connect(&hub, Source::Gateway(0), 0);
     (hub, gateway)
 }
 
 /// Whether the first of `messages` reaches the rules, if all arrive before any is begun.
-fn passes(hub: &Hub, inlet: &Arc<Inlet>, messages: impl IntoIterator<Item = Vec<u8>>) -> bool {
+fn passes(hub: &Hub, inbound: &Arc<Inbound>, messages: impl IntoIterator<Item = Vec<u8>>) -> bool {
     messages
         .into_iter()
-        .for_each(|bytes| send(hub, inlet, bytes));
+        .for_each(|bytes| send(hub, inbound, bytes));
     verify(hub, next(hub)).is_some()
 }
 
@@ -183,17 +183,17 @@ fn a_vouch_spares_a_waiting_batch_its_signatures_however_long_it_waited() {
 fn a_short_vouch_is_refused_and_fined() {
     let (hub, gateway) = listed();
     assert!(!passes(&hub, &gateway, forgery(&hub, 7, 1)));
-    assert!(gateway.take_fine() >= LEAST_FINE);
+    assert!(gateway.take_penalty() >= LEAST_PENALTY);
 }
 
 #[test]
 fn a_batch_that_is_fenced_off_is_refused_before_its_signatures_are_checked() {
     let (hub, gateway) = listed();
     let [batch, _] = forgery(&hub, 7, 2);
-    assert!(fine_for(&hub, &gateway, batch.clone()) >= LEAST_FINE);
+    assert!(penalty_for(&hub, &gateway, batch.clone()) >= LEAST_PENALTY);
 
     *hub.fence.lock() = Some(0);
-    assert_eq!(fine_for(&hub, &gateway, batch), Duration::ZERO);
+    assert_eq!(penalty_for(&hub, &gateway, batch), Duration::ZERO);
 }
 
 #[test]
@@ -215,7 +215,7 @@ fn a_vouch_for_no_waiting_batch_is_not_kept() {
 fn certified(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
     let [batch, vouch] = forgery(hub, 7, voters);
     let [Request::Vote(signed), Request::Vouch(votes)] =
-        [&batch, &vouch].map(|it| decode::<RequestFrame>(it).unwrap().request)
+        [&batch, &vouch].map(|bytes| decode::<RequestFrame>(bytes).unwrap().request)
     else {
         unreachable!()
     };
@@ -233,10 +233,10 @@ fn certified(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {
 
 /// The next request that reaches the rules.
 fn next_request(hub: &Hub) -> Option<Request> {
-    let Work::Message(_, Input::Request(_, ask), ..) = verify(hub, next(hub))? else {
+    let Work::Message(_, Input::Request(_, frame), ..) = verify(hub, next(hub))? else {
         unreachable!()
     };
-    Some(ask.into_inner().request)
+    Some(frame.into_inner().request)
 }
 
 #[test]
@@ -256,7 +256,7 @@ fn a_waiting_batch_and_its_last_certificate_are_settled_with_no_vote() {
 fn that_certificate_is_checked() {
     let (hub, gateway) = listed();
     assert!(!passes(&hub, &gateway, certified(&hub, 7, 2)));
-    assert!(gateway.take_fine() >= LEAST_FINE);
+    assert!(gateway.take_penalty() >= LEAST_PENALTY);
 }
 
 #[test]
@@ -300,8 +300,8 @@ fn a_last_certificate_overtakes_later_batches_but_never_its_own() {
     }
 
     let next_ask = || match hub.verified.pop(Some(Instant::now())).ok()?? {
-        Work::Message(_, Input::Request(_, ask), ..) => {
-            Some((ask.id, matches!(ask.request, Request::Vote(_))))
+        Work::Message(_, Input::Request(_, frame), ..) => {
+            Some((frame.id, matches!(frame.request, Request::Vote(_))))
         }
         _ => None,
     };
@@ -336,17 +336,18 @@ fn messages_that_a_certificate_has_overtaken_never_hold_it_back() {
 fn a_gateway_that_the_rules_are_behind_on_holds_up_only_itself() {
     let hub = hub();
     let [liar, honest] = [0, 1].map(|gateway| connect(&hub, Source::Gateway(gateway), 0));
-    let send =
-        |inlet: &Arc<Inlet>, request| send(&hub, inlet, encode(&RequestFrame { id: 0, request }));
+    let send = |inbound: &Arc<Inbound>, request| {
+        send(&hub, inbound, encode(&RequestFrame { id: 0, request }))
+    };
     let waiting = || {
         hub.unverified
             .pop(Some(Instant::now()))
             .ok()
             .flatten()
-            .map(|it| it.inlet.lane)
+            .map(|message| message.inbound.lane)
     };
 
-    // Behind asks that are slow to answer, this can wait for the rules as long as its sender likes.
+    // Behind requests that are slow to answer, this can wait for the rules as long as its sender likes.
     send(&liar, Request::Padding(vec![0; 2 << 20]));
     let padding = next(&hub);
     liar.finish(padding.place.unwrap(), verify(&hub, padding), &hub.verified);
@@ -367,8 +368,8 @@ fn status() -> Vec<u8> {
     })
 }
 
-fn letter_by(hub: &Hub, author: u8, payload: Vec<u8>) -> Vec<u8> {
-    let letter = Signed::new(
+fn relayed_by(hub: &Hub, author: u8, payload: Vec<u8>) -> Vec<u8> {
+    let relayed = Signed::new(
         &hub.network,
         author.into(),
         &key(author),
@@ -376,7 +377,7 @@ fn letter_by(hub: &Hub, author: u8, payload: Vec<u8>) -> Vec<u8> {
     );
     encode(&RequestFrame {
         id: 0,
-        request: Request::Relayed(letter),
+        request: Request::Relayed(relayed),
     })
 }
 
@@ -385,11 +386,11 @@ fn try_next(hub: &Hub) -> Option<Unverified> {
 }
 
 #[test]
-fn letters_take_their_authors_time_and_room_and_not_a_listed_gateways() {
+fn relayed_messages_take_their_authors_time_and_room_and_not_a_listed_gateways() {
     let (hub, gateway) = listed();
-    let letter = letter_by(&hub, 3, vec![0; 100_000]);
+    let relayed = relayed_by(&hub, 3, vec![0; 100_000]);
     for _ in 0..1_000 {
-        send(&hub, &gateway, letter.clone());
+        send(&hub, &gateway, relayed.clone());
     }
     let [(_, gateways), _, (_, relayed), _] = hub.budgets.held();
     assert!(
@@ -397,7 +398,7 @@ fn letters_take_their_authors_time_and_room_and_not_a_listed_gateways() {
         "{gateways} and {relayed}"
     );
 
-    send(&hub, &gateway, letter_by(&hub, 2, Vec::new()));
+    send(&hub, &gateway, relayed_by(&hub, 2, Vec::new()));
     send(&hub, &gateway, status());
     let first = [(); 3]
         .map(|()| next(&hub).lane)
@@ -409,9 +410,9 @@ fn letters_take_their_authors_time_and_room_and_not_a_listed_gateways() {
 }
 
 #[test]
-fn a_stranger_that_repeats_a_validators_letter_pays_for_it() {
+fn a_stranger_that_repeats_a_validators_relayed_message_pays_for_it() {
     let hub = hub();
-    send(&hub, &dial(&hub, 0, 0), letter_by(&hub, 3, Vec::new()));
+    send(&hub, &dial(&hub, 0, 0), relayed_by(&hub, 3, Vec::new()));
 
     let [.., (_, relayed), (_, strangers)] = hub.budgets.held();
     assert!(relayed == 0 && strangers > 0);
@@ -447,10 +448,10 @@ fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificate
         },
         anyone(),
     );
-    let inlet = Inlet::new(connected.lane, Origin::Caller(connected));
+    let inbound = Inbound::new(connected.lane, Origin::Caller(connected));
     let [_, certificate] = certified(&hub, 7, 3);
-    send(&hub, &inlet, status());
-    send(&hub, &inlet, certificate);
+    send(&hub, &inbound, status());
+    send(&hub, &inbound, certificate);
 
     drop(open);
     assert_eq!(next_request(&hub), None);
@@ -463,7 +464,7 @@ fn strangers_rest_only_while_a_listed_gateway_has_work_and_never_for_good() {
     let stranger = dial(&hub, 0, 1);
     let [hour, rest] = [Duration::from_secs(3600), Duration::from_millis(500)];
 
-    hub.ration(&hub.unverified, stranger.lane, hour);
+    hub.throttle_strangers(&hub.unverified, stranger.lane, hour);
     send(&hub, &stranger, status());
     assert!(try_next(&hub).is_some());
 
@@ -472,7 +473,7 @@ fn strangers_rest_only_while_a_listed_gateway_has_work_and_never_for_good() {
     // The batch keeps the gateway busy for as long as this test may take.
     *hub.last_listed_batch.lock().as_mut().unwrap() += hour;
     let began = Instant::now();
-    hub.ration(&hub.unverified, stranger.lane, rest);
+    hub.throttle_strangers(&hub.unverified, stranger.lane, rest);
     send(&hub, &stranger, status());
 
     let lanes = [(); 2].map(|()| next(&hub).lane);
@@ -535,7 +536,7 @@ fn a_forgery_in_a_group_fines_only_its_own_gateway_and_strangers_are_never_group
         .map(Option::is_some)
         .collect();
     assert_eq!((sources, passed), (vec![0, 1], vec![false, true]));
-    assert!(liar.take_fine() >= LEAST_FINE && honest.take_fine().is_zero());
+    assert!(liar.take_penalty() >= LEAST_PENALTY && honest.take_penalty().is_zero());
 
     let strangers = next(&hub);
     send(&hub, &honest, certificate);

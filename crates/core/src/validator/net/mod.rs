@@ -264,7 +264,7 @@ impl Net {
             return None;
         }
 
-        match decode(&relayed.statement.payload).expect("a verified letter decodes") {
+        match decode(&relayed.statement.payload).expect("a verified relayed message decodes") {
             RelayPayload::Request(RequestFrame { id, request }) => {
                 // An answer that could not be paid for is not worth reading from the disk.
                 let reads_disk = matches!(request, Request::Fetch(_) | Request::Blob(_));

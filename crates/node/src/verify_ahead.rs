@@ -29,7 +29,7 @@ const MOST_BYTES: usize = 1 << 20;
 /// A gateway polls every second, so one that has been silent for this long is gone.
 const GONE_AFTER: Duration = Duration::from_secs(2);
 
-pub(crate) struct Headway {
+pub(crate) struct VerifyAhead {
     unverified: Arc<FairQueue<Unverified>>,
     gateways: Mutex<Vec<Gateway>>,
 }
@@ -43,16 +43,16 @@ struct Gateway {
     handled: Option<(Instant, Duration)>,
 }
 
-/// One verified message's part in the headway, from [`Ahead::count`] until it is dropped.
+/// One verified message's part of the limit, from [`Ahead::count`] until it is dropped.
 pub(crate) struct Ahead {
-    headway: Arc<Headway>,
+    verify_ahead: Arc<VerifyAhead>,
     gateway: usize,
     bytes: usize,
     is_counted: bool,
     arrived: Instant,
 }
 
-impl Headway {
+impl VerifyAhead {
     pub fn new(unverified: Arc<FairQueue<Unverified>>, gateways: usize) -> Arc<Self> {
         Arc::new(Self {
             unverified,
@@ -62,7 +62,7 @@ impl Headway {
 
     pub fn add(self: &Arc<Self>, gateway: usize, bytes: usize, arrived: Instant) -> Ahead {
         Ahead {
-            headway: self.clone(),
+            verify_ahead: self.clone(),
             gateway,
             bytes,
             is_counted: false,
@@ -114,7 +114,7 @@ impl Ahead {
     pub fn count(&mut self) {
         assert!(!self.is_counted, "a message is queued once");
         self.is_counted = true;
-        self.headway
+        self.verify_ahead
             .change(self.gateway, |gateway| gateway.bytes += self.bytes);
     }
 }
@@ -126,7 +126,7 @@ impl Drop for Ahead {
         }
 
         let now = Instant::now();
-        self.headway.change(self.gateway, |gateway| {
+        self.verify_ahead.change(self.gateway, |gateway| {
             gateway.bytes -= self.bytes;
             gateway.handled = Some((now, now - self.arrived));
         });
@@ -135,19 +135,19 @@ impl Drop for Ahead {
 
 #[test]
 fn a_minority_of_gateways_cannot_make_the_rules_seem_behind() {
-    let headway = Headway::new(Arc::new(FairQueue::new()), 5);
+    let verify_ahead = VerifyAhead::new(Arc::new(FairQueue::new()), 5);
     let hour = Duration::from_secs(3600);
     let now = Instant::now();
     let wait = Duration::from_secs(1);
     let waited =
-        |gateway: usize, wait| headway.gateways.lock()[gateway].handled = Some((now, wait));
-    assert_eq!(headway.queue(now), Duration::ZERO);
+        |gateway: usize, wait| verify_ahead.gateways.lock()[gateway].handled = Some((now, wait));
+    assert_eq!(verify_ahead.queue(now), Duration::ZERO);
     [hour, Duration::ZERO]
         .into_iter()
         .enumerate()
         .for_each(|(gateway, wait)| waited(gateway, wait));
-    assert_eq!(headway.queue(now), Duration::ZERO);
+    assert_eq!(verify_ahead.queue(now), Duration::ZERO);
     waited(2, wait);
-    assert_eq!(headway.queue(now), wait);
-    assert_eq!(headway.queue(now + GONE_AFTER), Duration::ZERO);
+    assert_eq!(verify_ahead.queue(now), wait);
+    assert_eq!(verify_ahead.queue(now + GONE_AFTER), Duration::ZERO);
 }
