@@ -450,9 +450,29 @@ message to the rules' queue, as a verifying thread does. Its assertions are the 
 gateway would not be held, and the first assertion would fail.
 
 ## Unit tests that followed their code out of the safety core
-[The reasons](decisions/safety-core.md). None had failed, and none is a fault test. The unit tests of proofs of equivocation, live locks, `has_settled`, the history, parked bytes, records' weights, rows
-and the bound on forgotten transfers went from `crates/safety` to `core/src/validator/replica/tests.rs`, with the same assertions on a `Replica`. Two assertions changed.
-`locks_are_the_same_however_few_batches_stay_pinned` now lets the newest batch stay pinned when it alone is over the limit, as the code does. The test of frozen accounts no longer reads
-`Settled::resolved`, which is gone, and checks `is_frozen` after a restart too.
+[The reasons](decisions/safety-core.md). None had failed, and none is a fault test. In `d0948a7`, the unit tests of proofs of equivocation, live locks, `has_settled`, the history, parked bytes, records' weights, rows
+and the bound on forgotten transfers went from `crates/safety` to `core/src/validator/replica/`. This page then said that they kept their assertions, but for two.
 
-verdict: pending
+**Checked by a reviewer who did not write the change. That was untrue, and they were not as strict.** The reviewer found the first four rows below. Someone who had not written the change then compared
+every test on both sides of that commit, assertion by assertion, and found the others. Each is restored. Tests are in `replica/tests.rs`, unless a row says otherwise.
+
+| What `d0948a7` lost | What restores it |
+|---|---|
+| `locks_are_the_same_however_few_batches_stay_pinned` let the newest batch exceed the limit, because the code now did. It also stopped demanding that nothing be counted as pinned once every lock has gone. | The code is fixed: a batch over the limit is copied out at once, and an unused one is let go. Both old assertions are back, in `safety/src/state/locks/tests.rs`. A new one demands that every batch in use be counted. The test calls `set_tried_at` again, where it had a copy of it. |
+| That a recalled entry moves no money, and does not move the next index. Its successor recalled only a transfer that could not have been applied. | `a_recalled_entry_has_its_receipts_found_and_moves_no_money` is back with its three assertions, on a `Restore`. |
+| That a vote keeps three rows for three transfers, when rows were found for another batch. | The same assertion, on the cached batch. |
+| `Adopted`'s counts: nothing at all for a repeat; one conflict and one new equivocation where peers disagree. | `safety/src/recovery/tests.rs` demands `Adopted::default()`, and one changed lock. The counts are now events, and `each_adopted_lock_and_each_conflict_is_counted_once` demands the exact list. |
+| That a proof is resolved by its own slot, and not by an earlier one. | `a_proof_is_resolved_by_its_own_slot_and_no_earlier_one`. |
+| That `vote` finds the proof. Only `lock_without_voting` was left. | `a_signed_vote_finds_the_proof_too`. |
+| That an account with a proof for a later slot is frozen after a restart, and after pruning. | `a_proof_for_a_later_slot_outlives_a_restart_and_pruning`. |
+| The reserve, which the new fixture set to zero. So nothing showed that live locks and the bound on forgotten transfers leave it out. | It is 10 again. |
+| That nothing is left to log again, proofs included, once a contested slot settles. | `relog_bytes() == 0` is back. |
+| That a parked entry which is brought twice is counted once, and the counts of parked transfers and entries beside the bytes. | Back in `a_parked_entry_is_counted_against_its_source`. |
+| The record of the settled slot, in `an_entry_has_settled_once_the_last_of_each_run_has`. | Back. |
+| That the history keeps and forgets the right to vote again. Only the record was checked. The tests of voting ran on a stand-in for the history. | `history/tests.rs` checks both. `the_history_allows_a_second_vote_only_for_a_winner_that_beat_no_lock_of_ours` runs on the real one. |
+| Three things that stayed tested in the safety core, but no longer through code that had left it: `find_each`, the cache of stake addresses, and the cache of the signed position. | A test for each, the first and last with the old assertions. |
+| `batches_that_get_their_votes_in_one_millisecond_are_kept_apart` looked a lock up, where it had taken the first. | It takes the first. |
+
+Three tests in `node/src/verify/tests.rs` lost the words *letter*, *carrier* and *fine* from their names. Only names changed in that file.
+
+verdict on the repair: pending

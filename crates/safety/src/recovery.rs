@@ -71,7 +71,7 @@ pub(crate) struct Recovery {
 }
 
 /// What came of one page of a peer's report.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Adopted {
     /// The locks that changed, as they now stand.
     pub changed: Vec<Lock>,

@@ -196,8 +196,10 @@ fn an_adopted_lock_binds_outlives_a_crash_and_is_passed_on() {
     let mut node = Node::wiped();
     let adopted = node.adopt(1, &report([alice(0, 1)])).unwrap();
     assert_eq!(adopted.changed, [ReportedLock::from(alice(0, 1)).into()]);
-    let again = node.adopt(2, &report([alice(0, 1)])).unwrap();
-    assert_eq!(again.changed, []);
+    assert_eq!(
+        node.adopt(2, &report([alice(0, 1)])),
+        Ok(Adopted::default())
+    );
     node.sync();
 
     let mut node = node.crash().joined();
@@ -215,6 +217,7 @@ fn where_peers_disagree_no_transfer_gets_a_vote() {
     node.adopt(1, &report([alice(0, 1)])).unwrap();
     let adopted = node.adopt(2, &report([alice(0, 2)])).unwrap();
     let [first, second] = [alice(0, 1), alice(0, 2)];
+    assert_eq!(adopted.changed.len(), 1);
     let proof = adopted.changed[0].equivocation();
     assert_eq!(proof, Some(Equivocation { first, second }));
     assert!(!adopted.changed[0].has_more);

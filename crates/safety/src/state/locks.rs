@@ -4,7 +4,7 @@
 //! locked: this vote, with others that we have not seen, may be in a certificate that a merchant already holds.
 //!
 //! Recovery also takes locks, on what peers report, since a forgotten vote may have been for any of that. If they report
-//! a second transfer for a slot, it is added as the lock's *rival*, and then neither gets a vote.
+//! a second transfer for a slot, the lock keeps that too, as [`Lock::conflicting`], and then neither gets a vote.
 //!
 //! Since locks can last for ever, their number needs a bound. An account's locks lie within its depth (see `vote.rs`) of
 //! its next sequence, and each holds at most two transfers. Opening an account, or raising its depth, costs money in
@@ -27,9 +27,6 @@ use std::{
     sync::{Arc, Weak},
 };
 use table::{Place, Table};
-
-/// What a pinned batch costs beyond its transfers, counted in transfers.
-const PIN_OVERHEAD: usize = 8;
 
 /// What locking one run did.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -135,21 +132,25 @@ impl Locks {
     /// Prepares to [lock](Self::lock) some of `signed`. One lock that lasts would keep its whole batch in memory, so this
     /// also copies out the locks that still refer into the oldest batches.
     pub(crate) fn pin(&mut self, signed: &SignedBatch, voted_at: Instant) -> Arc<Pin> {
-        let cost = signed.signatures.len() + PIN_OVERHEAD;
-        self.pinned += cost;
-        while self.pinned > self.max_pinned
-            && let Some((oldest, oldest_cost)) = self.pins.pop_front()
+        let signed = signed.clone();
+        let pin = Arc::new(Pin { signed, voted_at });
+        self.pins.push_back((Arc::downgrade(&pin), pin.cost()));
+        self.pinned += pin.cost();
+        self.unpin_oldest();
+        pin
+    }
+
+    /// Lets go of the oldest batches, for as long as no lock refers into them, or too much is pinned.
+    fn unpin_oldest(&mut self) {
+        while let Some((oldest, cost)) = self
+            .pins
+            .pop_front_if(|(pin, _)| pin.strong_count() == 0 || self.pinned > self.max_pinned)
         {
-            self.pinned -= oldest_cost;
+            self.pinned -= cost;
             if let Some(oldest) = oldest.upgrade() {
                 self.copy_out_of(&oldest);
             }
         }
-
-        let signed = signed.clone();
-        let pin = Arc::new(Pin { signed, voted_at });
-        self.pins.push_back((Arc::downgrade(&pin), cost));
-        pin
     }
 
     fn copy_out_of(&mut self, old: &Arc<Pin>) {
@@ -179,8 +180,8 @@ impl Locks {
     /// Locks the `leaves` of a batch, which are one or more of one run.
     pub(crate) fn lock(&mut self, pin: &Arc<Pin>, leaves: Range<usize>) -> Locking {
         let sender = &pin.signed.batch.transfers()[leaves.start].sender;
-        if self.find(sender).is_some() {
-            return self.lock_beside_others(pin, leaves);
+        if self.find(sender).is_some() || pin.cost() > self.max_pinned {
+            return self.lock_copies(pin, leaves);
         }
 
         let form = Form::InBatch(pin.clone(), leaves.start as u16..leaves.end as u16);
@@ -193,8 +194,8 @@ impl Locks {
         }
     }
 
-    /// As [`Self::lock`], for an account that has locks already.
-    fn lock_beside_others(&mut self, pin: &Pin, leaves: Range<usize>) -> Locking {
+    /// As [`Self::lock`], for an account that has locks already, or a batch that is too large to stay pinned.
+    fn lock_copies(&mut self, pin: &Pin, leaves: Range<usize>) -> Locking {
         let signed = &pin.signed;
         let transfers = signed.batch.transfers();
         let (copies, bytes) = self.open(transfers[leaves.start].sender);
@@ -272,17 +273,22 @@ impl Locks {
         self.bytes -= bytes;
         if locked.count() == 0 {
             self.accounts.remove(place);
+            self.unpin_oldest();
         }
         is_beaten
+    }
+
+    fn set_tried_at(&mut self, sender: &Address, at: Instant) {
+        if let Some(place) = self.find(sender) {
+            self.accounts.get_mut(place).copies().tried_at = at;
+        }
     }
 }
 
 impl Safety {
     /// Sets the [`Locked::tried_at`] of `sender`'s locks. No rule here reads it.
     pub fn set_tried_at(&mut self, sender: &Address, at: Instant) {
-        if let Some(place) = self.locks.find(sender) {
-            self.locks.accounts.get_mut(place).copies().tried_at = at;
-        }
+        self.locks.set_tried_at(sender, at);
     }
 }
 

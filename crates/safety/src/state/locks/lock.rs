@@ -4,7 +4,7 @@ use crate::WallTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Equivocation, SignedBatch, SignedTransfer, Transfer, wire::ReportedLock};
 
-/// What a signed transfer takes in the log, and what a lock with no rival takes.
+/// What a signed transfer takes in the log, and what a lock on one transfer takes.
 const SIGNED_BYTES: usize = Transfer::SIZE + 64;
 pub(super) const PLAIN_LOCK_BYTES: usize = SIGNED_BYTES + 10;
 
@@ -39,7 +39,7 @@ impl Lock {
         self.signed.transfer.sequence
     }
 
-    /// The locked transfer, and its rival.
+    /// The locked transfer, and the conflicting one if there is one.
     pub fn candidates(&self) -> impl Iterator<Item = &SignedTransfer> {
         std::iter::once(&self.signed).chain(self.conflicting.as_deref())
     }
@@ -50,7 +50,7 @@ impl Lock {
             .find(|candidate| candidate.transfer != *transfer)
     }
 
-    /// The proof that its sender equivocated, if it has a rival.
+    /// The proof that its sender equivocated, if it holds a conflicting transfer.
     pub fn equivocation(&self) -> Option<Equivocation> {
         Some(Equivocation {
             first: self.signed,

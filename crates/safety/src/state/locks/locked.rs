@@ -27,6 +27,14 @@ pub(crate) struct Pin {
     pub voted_at: Instant,
 }
 
+impl Pin {
+    /// What it costs to keep in memory, counted in transfers.
+    pub fn cost(&self) -> usize {
+        const OVERHEAD: usize = 8;
+        self.signed.signatures.len() + OVERHEAD
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Copies {
     pub sender: Address,

@@ -108,6 +108,18 @@ fn compare(locks: &Locks, model: &Model) {
     }
 }
 
+/// Or the limit on what is pinned would not bound the memory.
+fn assert_counts_every_pinned_batch(locks: &Locks) {
+    for locked in locks.iter() {
+        if let Form::InBatch(pin, _) = &locked.0 {
+            let mut counted = locks.pins.iter();
+            assert!(counted.any(|(counted, _)| counted.as_ptr() == Arc::as_ptr(pin)));
+        }
+    }
+    let costs = locks.pins.iter().map(|(_, cost)| cost);
+    assert_eq!(locks.pinned, costs.sum::<usize>());
+}
+
 #[test]
 fn locks_are_the_same_however_few_batches_stay_pinned() {
     for max_pinned in [0, 40, 200, 1 << 18] {
@@ -122,22 +134,20 @@ fn locks_are_the_same_however_few_batches_stay_pinned() {
                 0 => vote(&mut locks, &mut model, now, &mut random),
                 1 => {
                     let sender = transfer(random(SENDERS), 0).transfer.sender;
-                    if let Some(place) = locks.find(&sender) {
-                        locks.accounts.get_mut(place).copies().tried_at = now;
-                    }
+                    locks.set_tried_at(&sender, now);
                     model.tried_at.insert(sender, now);
                 }
                 _ => settle(&mut locks, &mut model, random(SENDERS), 1 + random(2)),
             }
             compare(&locks, &model);
-            assert!(locks.pinned <= max_pinned || locks.pins.len() == 1);
+            assert!(locks.pinned <= max_pinned);
+            assert_counts_every_pinned_batch(&locks);
         }
 
         for sender in (0..SENDERS).flat_map(|sender| [sender; 4]) {
             settle(&mut locks, &mut model, sender, 1);
         }
-        assert_eq!(locks.accounts(), 0);
-        assert!(locks.pins.iter().all(|(pin, _)| pin.strong_count() == 0));
+        assert_eq!((locks.accounts(), locks.pinned), (0, 0));
     }
 }
 
@@ -153,7 +163,7 @@ fn batches_that_get_their_votes_in_one_millisecond_are_kept_apart() {
     for sender in [0, 1] {
         let locked = locks.of(&transfer(sender, 0).transfer.sender).unwrap();
         assert_eq!(
-            (locked.count(), locked.get(0).unwrap().signed),
+            (locked.count(), locked.iter().next().unwrap().signed),
             (2, transfer(sender, 0))
         );
     }

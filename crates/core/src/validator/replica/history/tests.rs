@@ -1,4 +1,5 @@
 use super::*;
+use crate::validator::replica::tests::a_permit;
 
 #[test]
 fn a_generation_finds_every_slot_whether_or_not_it_is_indexed_yet() {
@@ -26,12 +27,19 @@ fn generations_double_and_the_oldest_is_forgotten() {
         sequence: sequence as u64,
     };
     let mut history = History::new(Hasher::with_seeds(1, 2, 3, 4), 2);
+    let permit = Some(a_permit());
     for sequence in 0..7 * FIRST_GENERATION - 1 {
-        history.push(slot(sequence), LogIndex(0), None);
+        history.push(slot(sequence), LogIndex(0), permit);
     }
 
     // The second generation is full, and the third nearly so.
-    let is_kept = |sequence| history.record(slot(sequence)).is_some();
-    assert!(!(0..FIRST_GENERATION).any(is_kept));
-    assert!((FIRST_GENERATION..7 * FIRST_GENERATION - 1).all(is_kept));
+    let kept = |sequence| {
+        (
+            history.record(slot(sequence)),
+            history.permit(slot(sequence)),
+        )
+    };
+    assert!((0..FIRST_GENERATION).all(|sequence| kept(sequence) == (None, None)));
+    let mut later = FIRST_GENERATION..7 * FIRST_GENERATION - 1;
+    assert!(later.all(|sequence| kept(sequence) == (Some(LogIndex(0)), permit)));
 }
