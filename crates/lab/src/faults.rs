@@ -281,7 +281,12 @@ impl Fault {
         matches!(self, Self::SlowDisk | Self::Skew | Self::Lossy)
     }
 
-    /// Whether it is a long absence, after which the validator is timed as it catches up.
+    /// Whether it cuts validators off, so that they are timed as they catch up.
+    pub fn is_timed(self) -> bool {
+        self.is_absence() || matches!(self, Self::Unheard | Self::Split)
+    }
+
+    /// Whether it is a long absence, during which the others go on.
     pub fn is_absence(self) -> bool {
         matches!(self, Self::Outage | Self::Isolate)
     }

@@ -360,7 +360,7 @@ impl Merged {
             rules_cpu_us: median(honest.iter().filter_map(rules_cpu_us)).map(round),
             validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
             validator_disk_mib: history::peak_mib(&honest, |sample| sample.disk_kib),
-            catch_up_s: self.current_after(Fault::is_absence).map(round),
+            catch_up_s: self.current_after(Fault::is_timed).map(round),
             missed_in_absence: self.missed_in_absence(),
             rebuild_s: self.current_after(|fault| fault == Fault::Wipe).map(round),
             faults: self.spec.faulty() + self.marks.iter().filter(|mark| !mark.undone).count(),
@@ -477,16 +477,28 @@ impl Merged {
             .collect()
     }
 
-    /// The longest time from the end of a fault that is `wanted` until its validator was within a second of the others.
+    /// The longest time from the end of a fault that is `wanted` until its validators were within a second of the others.
     fn current_after(&self, wanted: impl Fn(Fault) -> bool) -> Option<f64> {
         let ends = self
             .marks
             .iter()
             .filter(|mark| mark.undone && wanted(mark.fault));
-        ends.map(|end| self.seconds_until_current(end))
+        ends.flat_map(|end| self.victims(end))
+            .map(|end| self.seconds_until_current(&end))
             .collect::<Option<Vec<_>>>()?
             .into_iter()
             .reduce(f64::max)
+    }
+
+    /// A copy of `mark` for each honest validator that it struck. A split strikes both sides, whichever it names.
+    fn victims(&self, mark: &Mark) -> Vec<Mark> {
+        let honest = self.spec.with(Conduct::Honest);
+        honest
+            .into_iter()
+            .map(Node::Validator)
+            .filter(|&node| node == mark.node || mark.fault == Fault::Split)
+            .map(|node| Mark { node, ..*mark })
+            .collect()
     }
 
     /// The time from `end` until its validator had settled as much as the median had a second before.
