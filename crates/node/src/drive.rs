@@ -229,7 +229,8 @@ impl Driver<'_> {
         match event {
             Event::OldDisk => tracing::error!("a peer has shown that this disk is an old one"),
             Event::Recovering => tracing::warn!(
-                "recovering: no vote until a quorum of peers has been caught up with \
+                "recovering: no vote until a quorum of peers has been caught up with. \
+                 If the clock is behind, correct it and run `lantern recover` \
                  (on a new network, run `lantern init` on an empty store instead)"
             ),
             Event::Joined => tracing::info!(settled = settled(), "voting"),

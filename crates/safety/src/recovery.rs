@@ -68,6 +68,8 @@ pub(crate) struct Recovery {
     reported: BTreeSet<ValidatorId>,
     /// The record that says that it has *joined*: caught up since this start. Until there is one, it does not vote.
     joined_at: Option<LogIndex>,
+    /// If this log is whole, no position that was signed before this start or this recovery lies beyond here.
+    signed_until: Position,
 }
 
 /// What came of one page of a peer's report.
@@ -149,9 +151,13 @@ impl Safety {
     /// Starts on a log that can be trusted. If a recovery was under way, it goes on with the same fence.
     pub(crate) fn begin_restart(&mut self) {
         let state = &mut self.recovery.state;
-        if !state.is_recovering {
-            state.end_at_restart.get_or_insert(self.wal.end());
-        }
+        let end = if state.is_recovering {
+            // No position of an incarnation is signed until its recovery has ended.
+            LogIndex(0)
+        } else {
+            *state.end_at_restart.get_or_insert(self.wal.end())
+        };
+        self.recovery.signed_until = self.position_at(end);
         self.log_recovery_state();
     }
 
@@ -165,6 +171,7 @@ impl Safety {
             is_recovering: true,
             end_at_restart: None,
         };
+        self.recovery.signed_until = self.position_at(LogIndex(0));
         self.log_recovery_state();
     }
 
@@ -315,19 +322,29 @@ impl Safety {
         self.chain.advance_horizon(now);
     }
 
-    /// Begins a recovery if `shown` is a position that we signed, beyond where our log ended at this restart. Returns
-    /// whether it did. A peer passes these on unchecked, so this one signature is verified here.
+    /// Begins a recovery if `shown` is a position that we signed, and that this log cannot account for. Returns whether it
+    /// did. A peer passes these on unchecked, so this one signature is verified here.
+    ///
+    /// This is the one way for a validator to stop voting. The caller must then drop all work that it began as a voter.
     pub fn check_for_old_disk(&mut self, now: WallTime, shown: &Signed<Position>) -> bool {
-        let Some(end) = self.recovery.state.end_at_restart else {
-            return false;
-        };
-        let is_old = shown.statement > self.position_at(end)
+        let is_old = !self.may_have_signed(shown.statement)
             && shown.signer == self.me
             && shown.verify(&self.network).is_ok();
         if is_old {
+            // The new incarnation must follow the one shown, whatever our clock says. Otherwise the same position could
+            // begin one recovery after another.
+            self.recovery.state.fence = self.fence().max(WallTime(shown.statement.incarnation));
             self.begin_recovery(now);
         }
         is_old
+    }
+
+    /// Whether [`Self::sign_end`] can have signed `position` on this log: before this start, or since joining.
+    fn may_have_signed(&self, position: Position) -> bool {
+        let is_since = |joined_at| {
+            self.position_at(joined_at) < position && position <= self.synced_position()
+        };
+        position <= self.recovery.signed_until || self.recovery.joined_at.is_some_and(is_since)
     }
 
     /// Signs the end of the durable log, for peers to keep and show to [`Self::check_for_old_disk`].

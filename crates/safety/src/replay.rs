@@ -119,7 +119,9 @@ impl Replay {
                 }
             }
             Record::Certified(batch_record, certificate) => {
-                let batch = batch_at(batch_record).ok_or(MissingBatch)?;
+                let batch = batch_at(batch_record)
+                    .filter(|batch| batch.header() == certificate.header)
+                    .ok_or(MissingBatch)?;
                 entry = Some(Arc::new(Entry::Batch(batch, certificate)));
             }
             Record::Learnt(learnt) => entry = Some(learnt),

@@ -40,7 +40,7 @@ impl Progress {
     }
 }
 
-/// Our own rejoining. It is idle once we vote.
+/// Our own rejoining. Once we vote, it asks for nothing more.
 #[derive(Debug)]
 pub(super) struct Rejoin {
     /// When recovering, the fence that we ask for. Otherwise it is when we started, and peers ignore it.
@@ -71,17 +71,25 @@ impl Rejoin {
         id: u64,
         report: Box<Report>,
     ) {
-        if let Some(ours) = &report.yours
-            && replica.check_for_old_disk(ours)
-        {
-            // The restart has become a recovery, so the reports so far are of no use.
-            *self = Self::new(replica, net);
+        let progress = &mut self.peers[usize::from(peer)];
+        if !matches!(progress, Progress::Asking { id: asked, .. } if *asked == id) {
             return;
         }
 
-        let progress = &mut self.peers[usize::from(peer)];
-        let is_awaited = matches!(progress, Progress::Asking { id: asked, .. } if *asked == id);
-        if is_awaited && !replica.is_voting() {
+        let has_joined = replica.is_voting();
+        if let Some(ours) = &report.yours
+            && replica.check_for_old_disk(ours)
+        {
+            // A new recovery has begun, so the reports so far are of no use.
+            *self = Self::new(replica, net);
+
+            // Reads and checkpoints may be under way, on a state that we now know to be incomplete.
+            if has_joined {
+                net.reload(replica);
+            }
+        } else if has_joined {
+            *progress = Progress::Complete;
+        } else {
             let since = replica.now().steady;
             *progress = Progress::Following { report, since };
         }
@@ -89,7 +97,12 @@ impl Rejoin {
 
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
         if replica.is_voting() {
-            self.peers.fill_with(|| Progress::Complete);
+            // A report that is still on its way may yet show that our disk is old.
+            for progress in &mut self.peers {
+                if let Progress::Following { .. } = progress {
+                    *progress = Progress::Complete;
+                }
+            }
             return;
         }
 

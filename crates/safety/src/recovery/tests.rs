@@ -374,3 +374,68 @@ fn the_recovery_state_keeps_its_bytes() {
     };
     assert_eq!(encode(&state), encode(&(1u64, 2u64, false, Some(3u64))));
 }
+
+#[test]
+fn a_backup_from_the_middle_of_a_recovery_is_shown_to_be_old() {
+    let earlier_life = Node::voting().safety.sign_end().unwrap();
+    let mut node = Node::wiped();
+    node.sync();
+    let backup = node.disk.clone();
+    let later = node.joined().safety.sign_end().unwrap();
+
+    let mut old = Node::start(backup);
+    old.wait(Duration(60_000));
+    old.adopt(1, &no_locks()).unwrap();
+    assert!(!old.safety.check_for_old_disk(old.now.wall, &earlier_life));
+    assert!(old.safety.check_for_old_disk(old.now.wall, &later));
+    assert_eq!(old.safety.fence_to_request(), Some(old.now.wall + SKEW));
+    assert_eq!(old.safety.peers_reported(), 0);
+}
+
+/// Otherwise a Byzantine peer could show it again and again, and the recovery would never end.
+#[test]
+fn no_position_begins_a_recovery_twice_even_if_the_clock_has_gone_back() {
+    let mut node = Node::wiped();
+    node.safety.begin_recovery(node.now.wall + Duration(60_000));
+    let later = node.joined().safety.sign_end().unwrap();
+
+    let mut node = Node::wiped();
+    assert!(node.safety.check_for_old_disk(node.now.wall, &later));
+    assert!(node.safety.position().incarnation > later.statement.incarnation);
+    assert!(!node.safety.check_for_old_disk(node.now.wall, &later));
+}
+
+#[test]
+fn after_joining_only_a_position_that_this_log_cannot_have_signed_shows_an_old_disk() {
+    let restarted = || {
+        let mut node = Node::voting().crash();
+        let end = node.disk.len() as u64;
+        node = node.joined();
+        let first_signed = node.safety.sign_end().unwrap().statement.index;
+        node.vote(&[alice(0, 1)]);
+        node.sync();
+        node.vote(&[alice(1, 1)]);
+        (node, end, first_signed)
+    };
+    let (node, end, first_signed) = restarted();
+    let synced = node.disk.len() as u64;
+    assert!(end + 1 < first_signed && first_signed < synced);
+
+    for (incarnation, index) in (0..2).flat_map(|life| (0..synced + 3).map(move |at| (life, at))) {
+        let (mut node, ..) = restarted();
+        let shown = Signed::new(&network(), 0, &key(0), Position { incarnation, index });
+        let is_ours =
+            incarnation == 0 && (index <= end || (first_signed..=synced).contains(&index));
+
+        assert_eq!(
+            node.safety.check_for_old_disk(node.now.wall, &shown),
+            !is_ours
+        );
+        let phase = if is_ours {
+            Phase::Voting
+        } else {
+            Phase::Recovering
+        };
+        assert_eq!(node.safety.phase(), phase);
+    }
+}

@@ -117,3 +117,24 @@ fn a_certificate_without_its_batch_is_damage() {
     );
     assert_eq!(replayed.unwrap_err(), MissingBatch);
 }
+
+#[test]
+fn a_certificate_is_never_replayed_on_another_batch() {
+    let mut node = Node::voting();
+    let other = node.vote(&[bob(0, 7)]).record;
+    let known = Known {
+        batch_record: other,
+        ..Known::default()
+    };
+    node.settle_entry(entry(&batch(node.now.wall, &[alice(0, 5)]), &[]), known);
+    let [voted, certified] = node.sync().try_into().unwrap();
+
+    let mut replay = replay(&opening_accounts(), LogIndex(0));
+    let replayed = replay.record(
+        certified,
+        |_| voted.batch().cloned(),
+        &mut Permits::default(),
+    );
+    assert_eq!(replayed.unwrap_err(), MissingBatch);
+    assert_eq!(replay.ledger().transfers(), 0);
+}

@@ -140,3 +140,51 @@ fn a_second_crash_does_not_hide_an_old_disk() {
     joins(&mut cluster, 0);
     assert_eq!(cluster.count(0, Event::OldDisk), 1);
 }
+
+#[test]
+fn a_backup_from_the_middle_of_a_recovery_does_not_resume_with_its_old_fence() {
+    let mut cluster = honest_cluster();
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.run(1_000);
+    let backup = cluster.disk(0).clone();
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+
+    // Two votes each, so both stay locked for ever.
+    let [own, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 10));
+    cluster.collect(&cluster.batch(&[own]), &[0, 1], &[]);
+    cluster.collect(&cluster.batch(&[other]), &[2, 3], &[]);
+    cluster.roll_back(0, backup, false);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+
+    let refusals = cluster.vote(0, &cluster.batch(&[other])).unwrap().1;
+    assert!(matches!(refusals[..], [VoteRefusal::Conflict(_)]));
+    assert_eq!(cluster.count(0, Event::OldDisk), 1);
+}
+
+#[test]
+fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
+    let mut cluster = honest_cluster();
+    cluster.run(1_000);
+    let backup = cluster.disk(0).clone();
+
+    // Only validator 3 sees it get any further.
+    cluster.crash(1);
+    cluster.crash(2);
+    let [own, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 10));
+    cluster.collect(&cluster.batch(&[own]), &[0, 3], &[]);
+    cluster.run(500);
+    cluster.roll_back(0, backup, false);
+
+    cluster.pause(3, 3_000);
+    (0..3).for_each(|validator| cluster.start(validator));
+    assert!(cluster.run_until(2_500, |cluster| cluster.is_voting(0)));
+    assert_eq!(cluster.count(0, Event::OldDisk), 0);
+
+    assert!(cluster.run_until(5_000, |cluster| !cluster.is_voting(0)));
+    assert_eq!(cluster.count(0, Event::OldDisk), 1);
+    joins(&mut cluster, 0);
+    assert_ne!(cluster.vote(0, &cluster.batch(&[other])).unwrap().1, []);
+}
