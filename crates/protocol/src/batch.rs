@@ -64,7 +64,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// The batch of `transfers`, which are already in order, and whose signatures have that `seal`.
+    /// The batch of `transfers`, which are already in order, and whose signatures have that hash.
     pub fn new(
         issued: Millis,
         transfers: Vec<Transfer>,

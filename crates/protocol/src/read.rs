@@ -89,11 +89,12 @@ pub struct ReadBarrier {
     pub read: Digest,
     /// The position.
     pub position: Position,
-    /// The queries, by index, for which it skipped a lock as contested, or may have forgotten one.
+    /// The queries, by index, for which it skipped a lock as contested, or may have dropped one in a recovery.
     pub skipped: Vec<u16>,
 }
 
 impl Statement for ReadBarrier {
+    // A barrier was once called a mark, and signed bytes never change for the sake of a name.
     const DOMAIN: &'static str = "lantern/mark";
 }
 

@@ -123,7 +123,7 @@ pub enum Request {
     /// Validators only: the caller is joining, and must learn the end of this validator's feed and,
     /// if it has lost its disk, this validator's locks. Gets [`Reply::Report`].
     Report {
-        /// Only locks from batches issued up to this time matter.
+        /// The time to fence at. Only locks that got a vote in a batch issued by then are reported.
         through: Millis,
         /// Whether to fence at `through` first. Without a fence, no locks are reported.
         fence: bool,

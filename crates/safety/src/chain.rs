@@ -4,7 +4,8 @@
 //! validator that is far behind replaces its ledger by one. That is safe only if, of any two checkpoints, one contains
 //! every transfer of the other.
 //!
-//! Transfers have no global order, so validators agree on a state by each undoing the last few that it settled. The
+//! Transfers have no global order. So one validator proposes a *cut*: a dated list of the entries that it lately settled. Each
+//! signer works out the state without those of its own latest transfers that the cut leaves out, which *undoes* them. The
 //! *undo horizon* limits that: nothing that settled at or before it is ever undone. Signing a state moves the horizon to
 //! the moment at which work on that state began, and so past all that the state holds. So each state that a validator
 //! signs contains all that it signed before. Any two quorums share an honest signer, which makes the chain.

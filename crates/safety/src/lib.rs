@@ -11,19 +11,23 @@
 //! A *slot* is a sender and a sequence number. A *vote* is a signature on a batch of transfers, and *covers* those that
 //! the validator accepts. A transfer is *certified*, which is final, once a quorum of votes on one batch covers it. A
 //! validator *settles* it on seeing that certificate, by applying it to its own ledger. From its vote until then, it
-//! holds a *lock*: a promise to vote for no other transfer in that slot. `docs/glossary.md` has the other words, and the
-//! promises P1 to P10 that comments cite.
+//! holds a *lock*: a promise to vote for no other transfer in that slot.
+//!
+//! A *leaf* is a transfer's index in its batch. An *entry* is a certificate with the transfers that it is for: a whole
+//! batch, or a receipt. A validator *holds* an entry once each of its certified transfers has settled, or is *parked* to
+//! wait for a predecessor or a credit. `docs/glossary.md` has the other words. The promises P1 to P10, which comments cite,
+//! are there and in `crates/checker/src/verdict.rs`.
 //!
 //! # Invariants
 //!
 //! | | Invariant | Kept by |
 //! |---|---|---|
-//! | 1 | A vote covers an unsettled transfer only if its slot is locked to that transfer, and to no other. It covers a settled one only if that is the transfer that settled, and the slot was not locked to another. | `vote.rs`, `permit.rs` |
+//! | 1 | A vote covers an unsettled transfer only if its slot is locked to that transfer, and to no other. It covers a settled one only if that is the transfer that settled, and the slot was not then locked to another. | `vote.rs`, `permit.rs` |
 //! | 2 | A lock never moves to another transfer. It goes only when its slot settles. | `state/locks.rs` |
 //! | 3 | A vote covers only transfers that continue their account's sequence, and that its settled balance pays for. | `vote.rs` |
 //! | 4 | A vote, or any other claim about the log, leaves only after the log has been synced up to that point. | `wal.rs` |
 //! | 5 | A restart restores every lock and every certified transfer, even once the log has been pruned. | `replay.rs` |
-//! | 6 | A balance changes only by a certified transfer, once, in its sender's order, and never goes below zero. The debit and the credit are one step. | `settle.rs`, `state/ledger.rs` |
+//! | 6 | Once a checkpoint is loaded, a balance changes only by a certified transfer, once, in its sender's order, and never goes below zero. The debit and the credit are one step. | `settle.rs`, `state/ledger.rs` |
 //! | 7 | A validator that knows that it may have forgotten votes gives no more, until `n - f` others have stopped voting on the old batches, and it has their locks and all that they had settled. | `recovery.rs` |
 //! | 8 | Each ledger state that it signs for a checkpoint contains every one that it signed before. | `chain.rs` |
 //!
@@ -39,6 +43,10 @@
 //! or covered it in the same vote, and its balance paid for them all. A vote covers a prefix of a sender's transfers, so
 //! the earlier ones are certified too, and no others can take their slots. By 6, that balance held only certified credits.
 //!
+//! Pruning the log, or replacing the ledger by a peer's checkpoint, must not reopen a slot that has settled, since no lock
+//! guards it any more. So the caller drops only records whose transfers the checkpoint holds. By 8, every later checkpoint
+//! holds those too.
+//!
 //! `ARCHITECTURE.md` goes through this step by step. It also shows why a quorum read is fresh, which is outside this crate.
 //!
 //! # What the caller must do
@@ -47,17 +55,26 @@
 //!
 //! - Pass in only what `lantern-protocol` has verified. The validator's inputs are all of the type `Verified<T>`.
 //! - Write each [record](Safety::take_record) in order, and call [`Safety::on_synced`] only once they are durable.
+//! - [Load](Replay::load_accounts) only the genesis or a verified checkpoint, which holds every transfer that settled before
+//!   the first replayed record.
 //! - Prune records only after writing again what they alone hold: see [`Safety::relog_locks`].
 //! - List every logged certificate in the *feed*, from which peers catch up. A recovering peer relies on that to learn of
 //!   the slots that have settled here, and so have no lock to report.
 //! - Give [`Safety::adopt_report`] only replies to a request for [`Safety::fence_to_request`], since a report does not say
 //!   whether its sender fenced. Give it every page in order, and the true position up to which we hold that peer's feed.
+//! - Drop every [`Attempt`] and every read under way, if [`Safety::check_for_old_disk`] stops it from voting.
 //! - Call [`Safety::resume`] only in a process that has held the disk since it last voted.
 //! - Sign nothing else with the key. The driver has a copy, for TLS.
 //! - Work out a checkpoint's state by undoing nothing before [`Attempt::undo_after`].
 //!
-//! Invariant 7 also needs two things of the operator: a clock that has not gone back when a recovery begins, and
-//! `lantern recover` after restoring a backup. `recovery.rs` says why.
+//! # What the operator must do
+//!
+//! No code can be sure of these. A validator that breaks one may vote twice without knowing, and so is one of the `f`.
+//!
+//! - Have the clock right when the process first starts on an empty or restored disk. `recovery.rs` says why.
+//! - Run `lantern recover` after restoring a backup.
+//! - Run `lantern init` once in a key's life, since it declares that the key has never voted. Keep the key in one process.
+//! - Use a disk that keeps what it has synced. `lantern-store` says which damage it cannot notice.
 
 mod chain;
 mod hints;

@@ -9,9 +9,10 @@ use crate::Safety;
 use lantern_protocol::Transfer;
 use std::num::NonZeroU64;
 
-/// Says that a transfer has settled, and that this validator voted for no other in its slot.
+/// Says that a transfer has settled, and that this validator held no lock on another in its slot. It may have
+/// voted for another before it lost a disk, but that one has lost, so the vote is harmless.
 ///
-/// It is a hash of the transfer, keyed with a secret. So 64 bits are enough: a sender cannot search for a second transfer
+/// It is a hash of the transfer, keyed with a secret. So its 63 bits are enough: a sender cannot search for a second transfer
 /// that matches, but only guess, one request at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Permit(NonZeroU64);

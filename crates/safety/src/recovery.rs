@@ -10,10 +10,15 @@
 //!
 //! 1. sets its fence to `t = now + Δ`, so that every batch that it can have voted on was issued by `t`
 //!    ([`Safety::begin_recovery`]);
-//! 2. asks its peers to fence at `t` too, and to report their locks and the ends of their feeds
-//!    ([`Safety::report_locks`]);
-//! 3. follows each one's feed to that end, and adopts its locks ([`Safety::adopt_report`]);
-//! 4. votes again once that is done for a quorum of the *others* ([`Safety::try_join`]).
+//! 2. asks its peers to fence at `t` too, and to report their locks and their positions ([`Safety::report_locks`]);
+//! 3. follows each one's feed to that position, and adopts its locks ([`Safety::adopt_report`]);
+//! 4. *joins*, that is votes again, once that is done for a quorum of the *others* ([`Safety::try_join`]).
+//!
+//! Until then its phase is `Recovering`. A *position* is an index in a validator's log, and its *feed* is the entries in that
+//! log. Each recovery begins a new *incarnation*, named by its `t`, whose indexes have nothing to do with the last one's.
+//!
+//! A report holds every lock that got a vote in a batch issued by `t`, even if it was first taken in a later batch. It also
+//! holds every lock that the peer itself adopted, since nobody knows when those got their votes. `Lock::issued` tracks both.
 //!
 //! # Why that is safe
 //!
@@ -23,22 +28,32 @@
 //! lock, which we adopted, or it had settled the slot, and by following its feed so have we. Either way we will vote for
 //! no other transfer there. We cannot tell which peer that is, so where reports conflict we vote for neither transfer.
 //!
-//! That peer may have lost a disk too. If it did so before it reported, it had finished its own recovery, since only a
-//! voting validator reports locks. So by the same argument it had the lock again. If it does so afterwards, it forgets
-//! our fence. But it accepts only a fence that is in its past, and its new one will be in its future, and so higher.
+//! That peer may have lost a disk too. If it did so before it reported, its recovery ended before ours, since only a voting
+//! validator reports locks. So by induction on the order in which recoveries end, it again had the lock or had settled the
+//! slot. If it does so afterwards, it forgets our fence. But no validator's fence is ever more than Δ ahead of the latest time
+//! that its clock has shown, and its new one will be Δ ahead of that clock, so no lower.
 //!
-//! All this assumes that a validator's clock, at step 1, reads no earlier than at any vote or fence that it has forgotten.
+//! # The clock must be right at step 1
+//!
+//! All this assumes that the clock, at step 1, reads no earlier than at any vote or fence that the validator has forgotten.
+//! **Nothing checks that.** If a new machine boots an hour slow, `t` is an hour too low. Peers accept it, leave out the last
+//! hour's locks, and the validator joins without them. To correct the clock does not help, since `t` is kept, even over a
+//! restart. The operator must correct it and then run `lantern recover`. Until then the validator is one of the `f`.
 //!
 //! # Restarts, and old disks
 //!
 //! An ordinary restart has its own locks on its own disk. It raises no fence, adopts nothing, and counts itself
-//! towards the quorum that it catches up with.
+//! towards the quorum that it catches up with. Until it has, its phase is `Joining`.
 //!
 //! A restored backup looks just like that, but has forgotten votes. So a running validator signs the end of its log for
-//! its peers, and at a restart each shows it the latest that it has. If that lies beyond the end of its log, the disk is
-//! old, and it recovers in full ([`Safety::check_for_old_disk`]). This is only a safety net, since the peers that answer
-//! may have seen nothing later than the backup. An operator who restores a disk must run `lantern recover`, which forces
-//! a recovery ([`Record::Suspect`]). A validator that votes from an old disk is one of the `f`.
+//! its peers, and at a restart each shows it the latest that it has. If this log cannot have signed that, the disk is
+//! old, and it recovers in full ([`Safety::check_for_old_disk`]). That holds for a backup from the middle of a recovery too,
+//! and for an answer that comes after it has joined.
+//!
+//! This is only a safety net. The peers that answer may have seen nothing later than the backup. And by the time of a late
+//! answer the validator may have voted, or its log may have grown past the position shown. So an operator who restores a disk
+//! must run `lantern recover`, which forces a recovery ([`Record::Suspect`]). A validator that votes from an old disk is one
+//! of the `f`.
 
 use crate::{Duration, Instant, Lock, LogIndex, Pending, Record, Safety, WallTime};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -130,7 +145,7 @@ impl Safety {
         state.is_recovering.then_some(state.incarnation)
     }
 
-    /// Whether it may sign for a batch, or a cut, that was `issued` at that time.
+    /// Whether it may sign for a batch, or a proposed checkpoint, that was `issued` at that time.
     pub fn check_may_vote(&self, now: WallTime, issued: WallTime) -> Result<(), RequestError> {
         if self.phase() != Phase::Voting {
             Err(RequestError::NotReady)
@@ -210,8 +225,8 @@ impl Safety {
             return Ok(());
         }
 
-        // Any validator can ask for a fence. So it may cover only batches that have had time to arrive, or a
-        // Byzantine one could stop every payment.
+        // Any validator can ask for a fence. So it may reach only batches that have had time to arrive (`delay_ms` in the
+        // genesis), or a Byzantine one could stop every payment. That bound matters only to liveness.
         if fence > now - Duration(self.network.parameters().delay_ms) {
             return Err(RequestError::Early);
         }

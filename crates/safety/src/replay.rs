@@ -84,7 +84,7 @@ impl Replay {
         &self.safety.ledger
     }
 
-    /// Loads some of the checkpoint's accounts. All of them come before any record.
+    /// Loads some of the checkpoint's accounts, on the caller's word that it is verified. All of them come before any record.
     pub fn load_accounts(&mut self, accounts: &[Account]) {
         for account in accounts {
             self.safety.ledger.insert(*account);

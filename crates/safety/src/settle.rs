@@ -1,11 +1,12 @@
 //! Settling: applying certified transfers to the ledger (invariant 6, P4 and P7).
 //!
-//! A certified transfer is applied when it is next in its account and the balance covers it. Otherwise it is *parked*,
+//! A certified transfer is applied when it is next in its account and the balance pays for it. Otherwise it is *parked*,
 //! and wakes when its predecessor or a credit arrives. A repeat does nothing. A certificate wins over this validator's
 //! own lock on a conflicting transfer, since that other transfer can then never be certified.
 //!
-//! So the ledger is a function of the *set* of certified transfers, and a certificate may be delivered however late,
-//! often or out of order. An entry is logged only if it adds to that set.
+//! A slot has one certified transfer, and only an account's own transfers lower its balance, in their order. So to apply one
+//! transfer never stops another from being applied, and the ledger is a function of the *set* of certified transfers. A
+//! certificate may be delivered however late, often or out of order. An entry is logged only if it adds to that set.
 
 use crate::{Hints, LogIndex, Permit, Record, Row, Rows, Safety, state::Applied};
 use lantern_protocol::{Address, Batch, Entry, EntryId, Leaves, Listing, Network, Transfer};
@@ -66,7 +67,8 @@ pub struct IndexedEntry {
     pub index: LogIndex,
 }
 
-/// What the caller knows of an entry already. It saves work, and none of it can make an uncertified transfer settle.
+/// What the caller knows of an entry already. It saves work, and none of it can make an uncertified transfer settle. If
+/// `open` leaves out too much, those transfers are not taken in. If `batch_record` is wrong, replay finds the log damaged.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Known<'a> {
     /// The leaves that may not have settled yet. The others are passed over.
@@ -187,8 +189,8 @@ impl Safety {
         }
 
         // The slot's lock goes, and a permit takes over. We vote for one transfer in a slot at most, so we may
-        // vote for the winner again only if we never voted for another. In a replay we cannot tell, since the record
-        // of a lock that lost may have been pruned.
+        // vote for the winner again only if our lock was on no other. In a replay we cannot tell, since the record
+        // of a lock that lost may have been pruned. So no permit outlives a restart.
         let is_beaten = self.locks.release(transfer);
         let is_votable = !is_beaten && !settling.is_replay;
         let permit = is_votable.then(|| self.permit_for(transfer));

@@ -1,7 +1,7 @@
 //! The key's other uses. Votes are signed in `vote.rs`, positions in `recovery.rs`, and states in `chain.rs`.
 //!
 //! Each kind of statement is signed under a domain of its own, and only the kinds named here can be asked for from
-//! outside. So no caller can get a vote, a position or a state signed without passing its rule.
+//! outside. So this crate signs no vote, position or state without passing its rule.
 
 use crate::{Pending, Safety};
 use lantern_protocol::{
@@ -9,7 +9,7 @@ use lantern_protocol::{
     wire::{Phase, RelayedMessage},
 };
 
-/// A statement about what the log holds: one of a read's replies, or a proposed cut.
+/// A statement about what the log holds: one of a read's replies, or a proposal for a checkpoint (see `chain.rs`).
 pub trait LogClaim: Statement + sealed::Sealed {}
 
 impl<T: Statement + sealed::Sealed> LogClaim for T {}

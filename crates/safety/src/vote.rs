@@ -1,11 +1,12 @@
 //! Voting: check, lock, persist, sign (invariants 1 and 3, P3).
 //!
-//! A *run* is one sender's consecutive transfers in a batch. Of each run, a validator accepts the longest prefix that:
+//! A *run* is one sender's consecutive transfers in a batch. Of each run, a validator accepts the longest prefix that has:
 //!
-//! 1. continues the account's sequence,
-//! 2. is no longer than the account's depth,
-//! 3. meets no lock on a different transfer, and
-//! 4. is covered by the account's settled balance.
+//! - **no gap:** it continues the account's sequence;
+//! - **no excess:** it is no longer than the account's depth;
+//! - **no conflict:** no different transfer has settled or is locked in any of its slots;
+//! - **no overdraft:** the account's settled balance, less the reserve, pays for it; and
+//! - **no free account:** each recipient exists, or is paid at least the reserve.
 //!
 //! It locks those slots, and signs one vote for the whole batch. The vote's *shortfalls* say which runs it cut short.
 //!
@@ -118,7 +119,7 @@ impl Safety {
         let next = spendable.next_sequence;
         let mut available = spendable.amount;
 
-        // Rule 1. The transfers of a run are consecutive, so only the first can leave a gap.
+        // No gap. The transfers of a run are consecutive, so only the first can leave a gap.
         if transfers[run.start].sequence > next {
             return Err((run.start, VoteRefusal::Gap { next }));
         }
@@ -134,13 +135,13 @@ impl Safety {
         for (offset, leaf) in run.enumerate() {
             let transfer = &transfers[leaf];
 
-            // Rule 2.
+            // No excess.
             if offset >= depth.into() {
                 return Err((leaf, VoteRefusal::TooDeep { depth }));
             }
 
-            // A settled slot has no lock any more. But a vote certifies the whole prefix, so to accept a different
-            // transfer here would help to certify a second one for the slot.
+            // No conflict, in a settled slot. It has no lock any more. But a vote certifies the whole prefix, so to accept
+            // a different transfer here would help to certify a second one for the slot.
             if transfer.sequence < next {
                 if hints.permit(transfer.slot()) != Some(self.permit_for(transfer)) {
                     return Err((leaf, VoteRefusal::Settled));
@@ -148,14 +149,14 @@ impl Safety {
                 continue;
             }
 
-            // Rule 3.
+            // No conflict, in an open slot.
             if let Some(lock) = locked.and_then(|locked| locked.get(transfer.sequence))
                 && let Some(other) = lock.against(transfer)
             {
                 return Err((leaf, VoteRefusal::Conflict(Box::new(*other))));
             }
 
-            // Rule 4.
+            // No overdraft, and no free account.
             let [_, recipient] = hints.rows(self, transfers, leaf);
             self.spend(&mut available, transfer, recipient)
                 .map_err(|refusal| (leaf, refusal))?;
@@ -163,7 +164,7 @@ impl Safety {
         Ok(())
     }
 
-    /// Takes the amount of `transfer` from `available`, if that covers it and its recipient can be paid.
+    /// Takes the amount of `transfer` from `available`, if that is enough and its recipient can be paid.
     pub fn spend(
         &self,
         available: &mut u64,

@@ -1,8 +1,9 @@
 //! The write-ahead log, and the gate that keeps a vote inside until its record is on the disk (invariant 4, P2).
 //!
 //! A validator that sent a vote, crashed, and came back without the lock could vote for a conflicting transfer. So
-//! whatever is signed comes out as a [`Pending`], whose contents are private. Only [`Wal::release`] opens one, and only
-//! once the log has been synced past the point at which it was made.
+//! whatever is signed about records that may not be durable yet comes out as a [`Pending`], whose contents are private. Only
+//! [`Wal::release`] opens one, and only once the log has been synced past the point at which it was made. That guards against
+//! mistakes, and not against a caller that means to get round it.
 //!
 //! The rule is blunt on purpose. A value waits for *every* earlier record, so no caller has to work out which ones it
 //! relies on.
@@ -42,7 +43,7 @@ impl<T> Pending<T> {
         }
     }
 
-    /// As [`Self::map`], for a message that has other `parts`.
+    /// As [`Self::map`], for a message that has other `parts`. They must be plain data, and not a channel or a shared cell.
     pub fn map_with<P: 'static, U>(self, parts: P, wrap: fn(T, P) -> U) -> Pending<U> {
         Pending {
             value: wrap(self.value, parts),

@@ -10,6 +10,10 @@
 //! The store knows nothing of what the bytes mean. It keeps one promise: what was synced is either
 //! read back exactly, or reported as [`Error::Damaged`]. A validator that forgot a vote without
 //! knowing could vote twice, and would count as one more Byzantine validator.
+//!
+//! The promise has one gap, which takes two faults at once. After a power cut, the count of synced records
+//! may be 250 ms old (see `log.rs`). If the disk has also spoilt a record that it synced in that time, this
+//! looks like a torn write, and the log is cut there in silence. That validator is one of the `f`.
 
 mod blobs;
 mod error;

@@ -1,7 +1,8 @@
 //! A validator's rules.
 //!
-//! All that could lose money is in [`lantern_safety`]. Around it are components that each own their state. Calls go only
-//! down this table, and components in one row never call each other. `tests/layers.rs` checks that.
+//! They vote and settle only through [`lantern_safety`], whose first page lists what it must trust them to do. Around it
+//! are components that each own their state. Calls go only down this table,
+//! and components in one row never call each other. `tests/layers.rs` checks that.
 //!
 //! | Module | What it does |
 //! |---|---|

@@ -1,7 +1,11 @@
 //! Rejoining after a start: asking each peer for its report, and following its feed to the position that it names.
 //!
 //! The rules of recovery, and why they are safe, are in `recovery.rs` of `lantern-safety`. That decides when the
-//! validator may vote. This component only carries the messages, and tries again.
+//! validator may vote. This component carries the messages, and tries again. Safety rests on three things here:
+//!
+//! - A reply counts only for the request that it answers, since a report does not say whether its sender fenced.
+//! - A peer's pages are adopted in order, each once we hold its feed up to that page's position.
+//! - When a new recovery begins, every peer is asked afresh.
 
 use super::{
     caller::Return,

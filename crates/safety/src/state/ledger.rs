@@ -1,5 +1,5 @@
-//! The accounts. Supply never changes, and no balance goes below zero (invariant 6, P4): [`Ledger::apply`] is the
-//! only way to change one, and it debits and credits in one step.
+//! The accounts. Supply never changes, and no balance goes below zero (invariant 6, P4): once a checkpoint's
+//! accounts are loaded, [`Ledger::apply`] is the only way to change one, and it debits and credits in one step.
 //!
 //! Accounts are split into shards by their first bits. Growing an index then never stalls a vote, and a
 //! checkpoint can walk the accounts in order of address, a shard at a time.
@@ -75,7 +75,7 @@ impl Ledger {
         }
     }
 
-    /// Applies a certified transfer, if it is next in its account and the balance covers it.
+    /// Applies a certified transfer, if it is next in its account and the balance pays for it.
     pub(crate) fn apply(&mut self, transfer: &Transfer, rows: Rows) -> Applied {
         let [senders_row, recipients_row] = rows;
         let Some(sender) = self.get_mut(&transfer.sender, senders_row) else {

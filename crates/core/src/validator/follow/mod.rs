@@ -1,5 +1,15 @@
 //! Catching up: every validator follows every other's feed, and fetches only the entries that it lacks.
 //!
+//! **Our cursor in a peer's feed passes a position only when we hold every certified transfer that the peer held there.**
+//! Reads and recovery both rest on that. There are three ways to hold one:
+//!
+//! - We have its entry. The cursor stops at the first listed entry that we lack (`Peer::cursor`).
+//! - We have it from other entries. One is passed over unfetched only if all that it certifies has settled here.
+//! - It is in our checkpoint. A peer that has pruned entries says how large a checkpoint holds them (`serve::on_follow`), and
+//!   the cursor waits until ours is as large (`Peer::on_page`). Checkpoints form a chain, so ours then contains that one.
+//!
+//! What the peer had settled needs no transfer outside that set, so it has settled here too, and is not merely parked.
+//!
 //! Each entry proves itself, so no peer is trusted (P9). A peer that lists what it cannot deliver only holds back our
 //! cursor in its own feed. What it was asked for is soon asked of another, and we back off from it.
 //!

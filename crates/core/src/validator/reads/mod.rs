@@ -5,20 +5,28 @@
 //!
 //! 1. Each validator waits until the transfers from or to the account that it has locked have settled (`waits.rs`). A
 //!    lock holds its signed transfer, so if no certificate comes, the validators make one (`finish`). It then signs the
-//!    end of its feed. That is a *barrier*, and it acts as a read barrier.
+//!    position of the end of its log, which is its *read barrier*. It finds every such lock, since each is in one of two
+//!    indexes (`replica/mod.rs`).
 //! 2. The reader passes the barriers on. A validator answers once it has followed the feeds of a quorum to their barriers.
 //!
 //! Take any transfer that was certified before the read began. Its voters and the signers of those barriers are two
 //! quorums, so they share an honest validator. A barrier names the read's id, which hashes the reader's nonce, so that
 //! validator made its barrier after it voted. It had the lock or had settled the transfer, so its barrier lies after the
-//! transfer. (If it lost its disk in between, recovery gave it one or the other back before it took any read.)
+//! transfer. (If it lost its disk in between, recovery gave it one or the other back before it took any read, but for
+//! the second exception below.)
 //!
-//! A ledger depends only on the set of certified transfers, so whoever has followed that feed has settled the transfer
-//! too. So every honest answer includes it, and so does the median of a quorum of answers, of which most are honest.
+//! Whoever has followed that feed to the barrier has settled the transfer too: `follow/mod.rs` says why.
+//! So every honest answer includes it, and so does the median of a quorum of answers, of which most are honest.
 //!
-//! The exception is a sender that has signed two transfers for its next slot. Its locks may never settle, so they are
-//! skipped. The barrier says so, and the answer is flagged *undecided*: it may lack such a transfer. The reader can then ask
-//! for the list of them (`undecided.rs`).
+//! There are two exceptions. In each, the answer is flagged *undecided*: it may lack a certified transfer.
+//!
+//! - A sender has signed two transfers for its next slot. That slot is *contested*, which leaves the account *frozen*, so round
+//!   one *skips* its locks, which may never settle. The barrier says so, and that flags the answer. The reader can then ask
+//!   for the list of those transfers (`undecided.rs`).
+//! - A recovering validator was told of more than two transfers for one slot, and dropped the rest. It cannot say whom they
+//!   pay, so it flags every read until that slot settles. Its list gives only a bound on the amount (`replica/dropped.rs`).
+//!
+//! Any one validator can set the flag, so only its absence proves anything.
 
 mod undecided;
 mod waits;

@@ -64,7 +64,7 @@ pub(super) fn page(
         after,
         transfers,
         more: first_left_out.is_some(),
-        unlisted: replica.largest_forgotten_amount(),
+        unlisted: replica.largest_dropped_amount(),
     }
 }
 

@@ -164,19 +164,23 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
     };
 
     // A transfer that recovery dropped may pay any account.
-    let may_have_forgotten = replica.largest_forgotten_amount() > 0;
+    let may_have_dropped = replica.largest_dropped_amount() > 0;
     Wait {
         slots: senders.filter_map(last_lock).collect(),
-        has_skipped: paying(Contest::Frozen).next().is_some() || may_have_forgotten,
+        has_skipped: paying(Contest::Frozen).next().is_some() || may_have_dropped,
     }
 }
 
 /// Whether the sender's first lock will settle or be found contested, and so is worth waiting for.
 ///
-/// If not, its locks are all dormant: they follow a gap, or its balance does not cover them. To pass over those is safe,
-/// because a read relies on us only for the certified transfers that we voted for, and none of those is dormant here.
-/// When we voted, our balance paid for it and for the unsettled transfers before it in its run. Those are certified with
-/// it, so no others can take their slots, and nothing else lowers that balance.
+/// If not, its locks are all dormant: they follow a gap, or are unfunded, or pay too little to open their recipient's
+/// account. To pass over those is safe, because a read relies on us only for the certified transfers that we voted for, and
+/// none of those is dormant here:
+///
+/// - When we voted, our balance paid for it and for the unsettled transfers before it in its run. Those are certified with
+///   it, so no others can take their slots. Nothing else lowers that balance, and no account is ever closed.
+/// - If we have since lost our disk, we adopted the lock from another honest voter, and first followed that one's feed. So
+///   we have settled all that it had, and the same holds.
 fn may_be_certified(replica: &Replica, sender: &Address) -> bool {
     let safety = replica.safety();
     let locked = safety.locks().of(sender);

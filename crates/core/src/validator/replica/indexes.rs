@@ -1,6 +1,6 @@
 //! What a replica derives from its log, beside the safety core. Replay builds it, and the replica then keeps it up to date.
 
-use super::{contests::Contests, forgotten::Forgotten, hints::Caches, parking::ParkedBytes};
+use super::{contests::Contests, dropped::Dropped, hints::Caches, parking::ParkedBytes};
 use crate::validator::weight::record_weight;
 use lantern_protocol::{Batch, Entry, Equivocation, Network, Transfer, ValidatorId};
 use lantern_safety::{Hasher, LogIndex, MissingBatch, Record, Replay, Settled};
@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub(in crate::validator) struct Indexes {
     pub(super) caches: Caches,
     pub(super) contests: Contests,
-    pub(super) forgotten: Forgotten,
+    pub(super) dropped: Dropped,
     pub(super) parked_bytes: ParkedBytes,
     /// Roughly the bytes of the records that have been replayed, or taken by the driver.
     pub(super) log_weight: u64,
@@ -21,7 +21,7 @@ impl Indexes {
         Self {
             caches: Caches::new(hasher.clone()),
             contests: Contests::new(hasher),
-            forgotten: Forgotten::default(),
+            dropped: Dropped::default(),
             parked_bytes: ParkedBytes::default(),
             log_weight: 0,
         }

@@ -5,7 +5,7 @@
 //! knows of no peer.
 //!
 //! What only saves the core time is in `hints`, with `history`, `locator` and `prefetch`. What only reads need is in
-//! `contests` and `forgotten`.
+//! `contests` and `dropped`.
 //!
 //! **Every open lock is indexed**, so that a read can find all that pay an account (P8). A lock is *recent*, and listed
 //! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
@@ -15,8 +15,8 @@ mod batches;
 mod certified_sets;
 mod contests;
 mod delay;
+mod dropped;
 mod feed;
-mod forgotten;
 mod hints;
 mod history;
 mod indexes;
@@ -128,7 +128,7 @@ impl Replica {
 
         let locked = replica.safety.locks().iter().map(|locked| *locked.sender());
         for sender in locked.collect::<Vec<_>>() {
-            replica.indexes.forgotten.bound(&replica.safety, sender);
+            replica.indexes.dropped.bound(&replica.safety, sender);
             replica.make_overdue(sender);
         }
         replica
@@ -434,7 +434,7 @@ impl Replica {
         if self.safety.phase() == Phase::Recovering {
             for held in (report.held).chunk_by(|a, b| a.slot().sender == b.slot().sender) {
                 self.indexes
-                    .forgotten
+                    .dropped
                     .bound(&self.safety, held[0].slot().sender);
             }
         }

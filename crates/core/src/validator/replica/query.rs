@@ -13,8 +13,9 @@ pub(in crate::validator) fn candidates(locked: &Locked) -> impl Iterator<Item = 
 }
 
 impl Replica {
-    /// An account's locks that could be certified as things stand. The rest are *dormant*: they come after a gap, or
-    /// after the settled balance runs out. A credit can change that, so it is worked out afresh each time.
+    /// An account's locks that could be certified as things stand. The rest are *dormant*: they come after a gap, after
+    /// the settled balance runs out, or from a transfer that pays too little to open an account. A credit can change that, so
+    /// it is worked out afresh each time.
     pub fn live_locks(&self, sender: &Address) -> impl Iterator<Item = SignedTransfer> {
         let spendable = self.safety.spendable(sender);
         let mut available = spendable.amount;
@@ -68,8 +69,8 @@ impl Replica {
     }
 
     /// The most that a transfer can be for, of those that recovery was told of and did not keep. Usually zero.
-    pub fn largest_forgotten_amount(&self) -> u64 {
-        self.indexes.forgotten.largest()
+    pub fn largest_dropped_amount(&self) -> u64 {
+        self.indexes.dropped.largest()
     }
 
     /// A copy of the ledger's shards from `start` on, until it has `accounts` or all. Also returns where it stopped.

@@ -141,8 +141,8 @@ impl Replica {
             self.overdue.thaw(proof, now);
         }
         for (_, transfer) in newly_settled(settled) {
-            if self.indexes.forgotten.has(&transfer.sender) {
-                self.indexes.forgotten.bound(&self.safety, transfer.sender);
+            if self.indexes.dropped.has(&transfer.sender) {
+                self.indexes.dropped.bound(&self.safety, transfer.sender);
             }
         }
 

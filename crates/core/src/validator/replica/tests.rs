@@ -353,20 +353,20 @@ fn a_transfer_that_recovery_dropped_is_bounded_by_its_senders_funds() {
         adopt(&mut replica, 1, [pay(ALICE, 0, 1)]);
         adopt(&mut replica, 2, [pay(ALICE, 0, 2)]);
         assert!(replica.is_frozen(&ALICE));
-        assert_eq!(replica.largest_forgotten_amount(), 0);
+        assert_eq!(replica.largest_dropped_amount(), 0);
 
         adopt(&mut replica, 3, [last]);
-        assert_eq!(replica.largest_forgotten_amount(), FUNDS);
+        assert_eq!(replica.largest_dropped_amount(), FUNDS);
 
         let mut replica = restart(replica);
-        assert_eq!(replica.largest_forgotten_amount(), FUNDS);
+        assert_eq!(replica.largest_dropped_amount(), FUNDS);
         settle(&mut replica, &[pay(BOB, 0, 5)]);
-        assert_eq!(replica.largest_forgotten_amount(), FUNDS);
+        assert_eq!(replica.largest_dropped_amount(), FUNDS);
         adopt(&mut replica, 1, [pay(ALICE, 0, 1)]);
-        assert_eq!(replica.largest_forgotten_amount(), FUNDS + 5);
+        assert_eq!(replica.largest_dropped_amount(), FUNDS + 5);
 
         settle(&mut replica, &[pay(ALICE, 0, 3)]);
-        assert_eq!(replica.largest_forgotten_amount(), 0);
+        assert_eq!(replica.largest_dropped_amount(), 0);
         assert_eq!(replica.relog_bytes(), 0);
     }
 }

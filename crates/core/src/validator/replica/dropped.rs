@@ -1,7 +1,4 @@
-//! How large a payment this validator may have forgotten.
-//!
-//! This is about transfers that peers reported and recovery did not keep. It matters only to reads. The votes that a lost
-//! disk forgets, which matter to double spends, are in the safety core's `recovery.rs`.
+//! How large a payment recovery may have *dropped*: been told of by a peer, and not kept. It matters only to reads.
 //!
 //! Recovery keeps at most two conflicting transfers for a slot, and a third that it dropped may be the certified one.
 //! Nothing then says whom that pays, so every reader is warned (P8). Anyone can bring this about with one account, and
@@ -17,17 +14,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Each account with an open slot that had more candidates than were kept, and the most that those can be for.
 #[derive(Debug, Default)]
-pub(super) struct Forgotten {
+pub(super) struct Dropped {
     by_sender: BTreeMap<Address, u64>,
     by_amount: BTreeSet<(u64, Address)>,
 }
 
-impl Forgotten {
+impl Dropped {
     pub fn has(&self, sender: &Address) -> bool {
         self.by_sender.contains_key(sender)
     }
 
-    /// The most that any forgotten transfer can be for. It is zero if none can be certified.
+    /// The most that any dropped transfer can be for. It is zero if none can be certified.
     pub fn largest(&self) -> u64 {
         self.by_amount.last().map_or(0, |(amount, _)| *amount)
     }
