@@ -44,7 +44,7 @@ pub mod replica {
     pub const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
 
     /// An older batch gets no vote, which bounds how far a payer can backdate a receipt. No gateway waits this long for
-    /// votes, and the rest of it allows for clocks that are wrong.
+    /// votes, and the rest of it allows for clocks that are wrong. A genesis that allows a longer delay overrides it.
     pub const MAX_BATCH_AGE: Duration = Duration(60_000);
 
     /// A batch whose locks have all settled is forgotten after this long, when no gateway waits for its votes any more.

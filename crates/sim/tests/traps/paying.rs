@@ -204,3 +204,18 @@ fn a_payer_cannot_have_a_payment_certified_under_an_old_date() {
     cluster.run(10_000);
     assert_eq!(cluster.vote(0, &backdated), Err(RequestError::Fenced));
 }
+
+#[test]
+fn a_batch_is_not_too_old_while_it_is_within_the_genesis_bound_on_delay() {
+    let parameters = Parameters {
+        delay_ms: 90_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 4], parameters));
+    let slow = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 10)]);
+
+    cluster.run(85_000);
+    assert!(cluster.vote(0, &slow).is_ok());
+    cluster.run(10_000);
+    assert_eq!(cluster.vote(1, &slow), Err(RequestError::Fenced));
+}

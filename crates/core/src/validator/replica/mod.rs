@@ -255,7 +255,8 @@ impl Replica {
         signed: &SignedBatch,
         from: Source,
     ) -> Result<(Pending<Vote>, Vec<VoteRefusal>), RequestError> {
-        if WallTime(signed.batch.header().issued) < self.now.wall - MAX_BATCH_AGE {
+        let max_age = MAX_BATCH_AGE.max(Duration(self.network.parameters().delay_ms));
+        if WallTime(signed.batch.header().issued) < self.now.wall - max_age {
             return Err(RequestError::Fenced);
         }
         self.check_capacity(signed)?;
