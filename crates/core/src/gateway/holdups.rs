@@ -5,8 +5,9 @@
 //! lasted. So when a read is asked again, each validator says which queries it still waits for. A query
 //! that a quorum does *not* wait for is *released*: it goes again, in a read without the others.
 //!
-//! These hints prove nothing, and need not. The honest validators are a quorum, so Byzantine ones
-//! cannot keep a query from being released. One that they have released too soon is only asked twice.
+//! These hints prove nothing. The honest validators are a quorum, so Byzantine ones cannot keep a
+//! query from being released. They can have a slow one released with it, if only a few honest
+//! validators wait for that. The new read is then as slow as the old.
 
 use lantern_protocol::ValidatorId;
 use std::collections::BTreeSet;

@@ -35,7 +35,7 @@ use lantern_protocol::{
 };
 use lantern_safety::{Duration, Instant};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     iter,
 };
 
@@ -83,14 +83,16 @@ struct OpenRead {
 
 pub struct Reads {
     waiting: Calls<(Query, Reader)>,
-    /// The queries that slow reads have released (see `holdups`). They go in the next read, by themselves.
-    released: VecDeque<(Query, Reader)>,
+    /// The queries that slow reads have released (see `holdups`). They go in a read by themselves.
+    released: Vec<(Query, Reader)>,
     open: BTreeMap<RequestId, OpenRead>,
     /// Who is owed an answer. The first read to prove the query gives it.
     callers: BTreeSet<(Query, Ticket)>,
     /// The queries that were proved after their callers timed out, each with its read and its leaf.
     late: BTreeMap<Query, (RequestId, usize)>,
     pace: Pace,
+    /// Released queries have a pace of their own. Attackers decide when those come, and must not put off the others.
+    released_pace: Pace,
 }
 
 impl Reads {
@@ -98,11 +100,12 @@ impl Reads {
         let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
             waiting: Calls::new(tuning::MAX_WAITING),
-            released: VecDeque::new(),
+            released: Vec::new(),
             open: BTreeMap::new(),
             callers: BTreeSet::new(),
             late: BTreeMap::new(),
             pace: Pace::new(interval, tuning::FULL_RATE),
+            released_pace: Pace::new(interval, tuning::FULL_RATE),
         }
     }
 
@@ -147,8 +150,15 @@ impl Reads {
         match reply {
             Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
             Reply::ReadWaiting(waiting) => {
+                // A query may be released from one read after another, so that must end when its reader stops waiting.
+                let is_wanted = |&(query, reader): &(Query, Reader)| match reader {
+                    Reader::Caller(ticket) => self.callers.contains(&(query, ticket)),
+                    Reader::Audit(audit) => context.now < audit.started + tuning::CALLER_TIMEOUT,
+                };
+                let released = open.release(context, from, &waiting);
+                self.released.extend(released.into_iter().filter(is_wanted));
+
                 // One that does not fit is not lost, since it is still in its first read.
-                self.released.extend(open.release(context, from, &waiting));
                 self.released.truncate(MAX_QUERIES);
             }
             Reply::ReadResult(counters, result) if result.signer == from => {
@@ -211,23 +221,32 @@ impl Reads {
             self.fail(context, query, reader, Code::Unavailable);
         }
 
-        let is_due = context.now >= self.due(context) && context.peers.has_quorum();
-        let has_queries = !self.waiting.is_empty() || !self.released.is_empty();
-        if is_due && has_queries && self.make_room() {
-            self.start(context);
+        if context.peers.has_quorum() {
+            self.start_what_is_due(context);
         }
     }
 
-    /// Sends a read of the queries that were released, or else of those that wait.
-    fn start(&mut self, context: &mut Context) {
-        let (queries, readers): (Vec<_>, _) = if self.released.is_empty() {
+    /// Starts a read of the queries that wait, and one of those that were released, if each is due and has room.
+    fn start_what_is_due(&mut self, context: &mut Context) {
+        let now = context.now;
+        if !self.waiting.is_empty() && now >= self.due(context) && self.make_room() {
             let waiting = iter::from_fn(|| self.waiting.pop());
-            waiting.take(MAX_QUERIES).unzip()
-        } else {
-            self.released.drain(..).unzip()
-        };
-        self.pace.sent(context.now, queries.len());
+            let queries: Vec<_> = waiting.take(MAX_QUERIES).collect();
+            self.pace.sent(now, queries.len());
+            self.start(context, queries);
+        }
 
+        // These have waited once already, and are thought to be quick, so unanswered reads do not hold them back.
+        let is_due = now >= self.released_pace.due_after(Duration::ZERO);
+        if !self.released.is_empty() && is_due && self.make_room() {
+            let queries = std::mem::take(&mut self.released);
+            self.released_pace.sent(now, queries.len());
+            self.start(context, queries);
+        }
+    }
+
+    fn start(&mut self, context: &mut Context, queries: Vec<(Query, Reader)>) {
+        let (queries, readers) = queries.into_iter().unzip();
         let read = Read { queries };
         let id = context.ask_all(Request::Read(read.clone()));
         let open = OpenRead {
@@ -266,17 +285,12 @@ impl Reads {
         }
     }
 
-    /// When the next read may start.
+    /// When the next read of the queries that wait may start.
     ///
     /// A read costs every validator a quorum of signature checks, however few its queries. So when
     /// validators are behind, reads should be fewer and fuller: each unanswered one adds to the
     /// interval. Over a wide area a few are always unanswered, so those that are slow add most.
-    /// Released queries have waited once already, and are known to be quick.
     fn due(&self, context: &Context) -> Instant {
-        if !self.released.is_empty() {
-            return self.pace.due_after(Duration::ZERO);
-        }
-
         let quorum = context.network.quorum();
         let mut interval = Duration::ZERO;
         for open in self

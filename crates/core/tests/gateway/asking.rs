@@ -6,7 +6,7 @@ use crate::{
 };
 use lantern_core::{
     Time,
-    gateway::{Call, Effect, Input, Response},
+    gateway::{Call, Effect, Input, Response, Settings},
 };
 use lantern_protocol::{
     Batch, Certificate, Digest, InclusionBuilder, MAX_RUN, Nonce, Query, Receipt, Slot, Transfer,
@@ -293,6 +293,75 @@ fn a_validator_whose_clock_is_far_behind_does_not_count_as_voting() {
     // A scripted validator's clock stands at zero.
     let views = paid().gateways[0].validators();
     assert!(views.iter().all(|view| view.reachable && !view.voting));
+}
+
+/// Otherwise a gateway would call itself ready, and the network safe to upgrade, while validators' disks are full.
+#[test]
+fn a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again() {
+    let mut world = World::new(4, 40);
+    for validator in &mut world.validators {
+        validator.clock = 1 << 50;
+    }
+    let voting = |world: &World| {
+        let views = world.gateways[0].validators();
+        views.iter().filter(|view| view.voting).count()
+    };
+
+    world.cast(0..2, Role::Busy);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
+    world.run(2_000);
+    assert_eq!(voting(&world), 2);
+
+    world.cast(0..2, Role::Honest);
+    world.submit(0, 1, vec![world.transfer(3, 0, 2, 7)]);
+    world.run(100);
+    assert_eq!(voting(&world), 4);
+}
+
+/// One honest validator waits for an account, and a Byzantine one withholds the barrier that could replace its own. The
+/// liar's hints release that account's query from every read, although the next read will be just as slow.
+#[test]
+fn queries_that_are_released_too_soon_keep_no_later_read_from_starting() {
+    let settings = Settings {
+        batch_interval_ms: Some(Settings::default().batch_interval(100)),
+        ..Settings::default()
+    };
+    let mut world = World::with_settings(4, 40, settings);
+    world.validators[0].waits_for = Some(wallet(0).address());
+    world.cast(3..4, Role::Stalling);
+    let read = |account, nonce| {
+        Call::Read(Query {
+            nonce: Nonce([nonce; 16]),
+            account: wallet(account).address(),
+        })
+    };
+
+    for ticket in 1..=90 {
+        let call = read(0, ticket);
+        let (client, ticket) = (1, ticket.into());
+        world.input(
+            0,
+            Input::Call {
+                client,
+                ticket,
+                call,
+            },
+        );
+        world.run(50);
+    }
+
+    // The attacker's callers time out, and it asks no more.
+    for nonce in 0..3 {
+        world.run(10_000);
+        world.effects.clear();
+        assert!(matches!(world.call(read(1, nonce)), Ok(Response::Read(_))));
+    }
+
+    world.run(40_000);
+    world.effects.clear();
+    world.run(5_000);
+    let is_read = |(_, request)| matches!(request, &Request::Read(_));
+    assert!(!world.requests().any(is_read), "nobody waits for these");
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub enum Role {
     CriesGap,
     /// Takes no certificates.
     Deaf,
+    /// Signs no barrier, and says that it waits for nothing.
+    Stalling,
 }
 
 pub struct Scripted {
@@ -44,6 +46,10 @@ pub struct Scripted {
     pub depth: u16,
     /// How long it says that its queue is.
     pub queue_ms: Millis,
+    /// What it says that the time is.
+    pub clock: Millis,
+    /// An account whose locks never settle here, so that no read of it gets a barrier.
+    pub waits_for: Option<Address>,
     /// Receipts that it adds to every page of payments.
     pub stuffing: Vec<Bundle>,
     incarnation: Millis,
@@ -72,6 +78,8 @@ impl Scripted {
             reads_out: true,
             depth: MAX_DEPTH,
             queue_ms: 0,
+            clock: 0,
+            waits_for: None,
             stuffing: Vec::new(),
             incarnation: 0,
             installed: 0,
@@ -131,6 +139,14 @@ impl Scripted {
                 })))
             }
             Request::Read(read) => {
+                let waiting: Vec<u16> = (read.queries.iter().zip(0..))
+                    .filter(|(query, _)| Some(query.account) == self.waits_for)
+                    .map(|(_, index)| index)
+                    .collect();
+                if !waiting.is_empty() || self.role == Role::Stalling {
+                    return Some(Reply::ReadWaiting(waiting));
+                }
+
                 let barrier = ReadBarrier {
                     read: read.id(),
                     position: self.end(),
@@ -163,7 +179,7 @@ impl Scripted {
             }
             Request::Status => Some(Reply::Status(Status {
                 phase: Phase::Voting,
-                clock: 0,
+                clock: self.clock,
                 position: self.end(),
                 settled: 0,
                 accounts: 0,
