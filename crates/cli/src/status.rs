@@ -184,7 +184,7 @@ fn cells(network: &Network, view: &ValidatorView) -> [String; 9] {
         Some(Phase::Joining) => "joining",
         Some(Phase::Recovering) => "recovering",
         Some(Phase::Voting) if view.voting => "voting",
-        Some(Phase::Voting) => "wrong clock",
+        Some(Phase::Voting) => "refusing",
     };
 
     let member = network.genesis().validators.get(usize::from(view.id));

@@ -30,7 +30,7 @@ async function amount(units) {
 
 function state({ reachable, voting, status }) {
   if (!reachable || !status) return ["Unreachable", "bad"];
-  if (status.phase === "voting") return voting ? ["Voting", "good"] : ["Wrong clock", "bad"];
+  if (status.phase === "voting") return voting ? ["Voting", "good"] : ["Refusing", "bad"];
   return [status.phase === "joining" ? "Joining" : "Recovering", "warn"];
 }
 

@@ -13,7 +13,7 @@ use axum::{
     routing::get,
 };
 use futures_util::stream;
-use lantern_protocol::wire::{Phase, Status};
+use lantern_protocol::wire::{Phase, RequestError, Status};
 use std::{io, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::oneshot};
 
@@ -49,6 +49,9 @@ async fn health(State(hub): Shared) -> Result<&'static str, Unavailable> {
 async fn ready(State(hub): Shared) -> Result<&'static str, Unavailable> {
     health(State(hub.clone())).await?;
     match hub.status().ok_or(LOADING)?.phase {
+        Phase::Voting if *hub.rejects_batches.lock() == Some(RequestError::Busy) => {
+            Err((StatusCode::SERVICE_UNAVAILABLE, "full\n"))
+        }
         Phase::Voting => Ok("voting\n"),
         Phase::Joining => Err((StatusCode::SERVICE_UNAVAILABLE, "joining\n")),
         Phase::Recovering => Err((StatusCode::SERVICE_UNAVAILABLE, "recovering\n")),

@@ -248,7 +248,7 @@ pub struct ValidatorView {
     pub name: String,
     /// Whether it has answered in the last few seconds.
     pub reachable: bool,
-    /// Whether it is reachable, has caught up, and has a clock close enough to take this gateway's batches.
+    /// Whether it is reachable, has caught up, and takes this gateway's batches. A wrong clock or a full disk makes it refuse them.
     pub voting: bool,
     /// How long it took to answer the last status request.
     #[schema(value_type = Option<u64>)]

@@ -201,6 +201,7 @@ async fn near_the_budget_it_stops_voting_until_a_checkpoint_comes() {
             == Some(Reply::Rejected(RequestError::Busy))
     };
     eventually("a refusal", async || is_refused().await.then_some(())).await;
+    assert_eq!(cluster.get(0, "/ready").await, None);
 
     cluster.restart(&[2, 3]).await;
     cluster.pay(&ALL, &run).await;

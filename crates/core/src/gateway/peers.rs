@@ -36,8 +36,8 @@ struct Peer {
     status: Option<Status>,
     /// How far its clock was ahead of ours.
     clock_offset: i64,
-    /// When it last turned a batch down for its time of issue, unless it has voted since.
-    mistimed: Option<Instant>,
+    /// When it last turned a batch down, for its time of issue or for lack of room, unless it has voted since.
+    refused: Option<Instant>,
     /// When it was last offered a relay.
     relayed: Option<Instant>,
     relay_limit: RelayLimit,
@@ -51,6 +51,9 @@ pub struct Peers {
     /// The latest status polls, and when each was sent.
     polls: VecDeque<(RequestId, Instant)>,
     next_poll: Instant,
+    /// The ids of the latest batches. Only a "busy" in reply to one of those says that a validator does not vote: any
+    /// client can draw one with too many questions.
+    batches: VecDeque<RequestId>,
 }
 
 impl Peers {
@@ -62,6 +65,7 @@ impl Peers {
             no_quorum_since: None,
             polls: VecDeque::new(),
             next_poll: Instant::ZERO,
+            batches: VecDeque::new(),
         }
     }
 
@@ -168,6 +172,12 @@ impl Peers {
         self.next_poll = now + interval;
     }
 
+    /// Notes that all have been sent a batch, under this `id`.
+    pub fn sent_batch(&mut self, id: RequestId) {
+        self.batches.push_front(id);
+        self.batches.truncate(tuning::LATEST_BATCHES);
+    }
+
     /// Notes a reply. Returns false if there is no such validator.
     pub fn hear(
         &mut self,
@@ -184,8 +194,9 @@ impl Peers {
 
         match reply {
             Reply::Vote { header, .. } => peer.time_vote(wall, WallTime(header.issued)),
-            Reply::Rejected(RequestError::Early | RequestError::Fenced) => {
-                peer.mistimed = Some(now)
+            Reply::Rejected(RequestError::Early | RequestError::Fenced) => peer.refused = Some(now),
+            Reply::Rejected(RequestError::Busy) if self.batches.contains(&id) => {
+                peer.refused = Some(now)
             }
             Reply::Status(status) => {
                 if let Some(&(_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
@@ -282,7 +293,7 @@ impl Peers {
 impl Peer {
     /// Notes that its vote on the batch that was `issued` then has come.
     fn time_vote(&mut self, wall: WallTime, issued: WallTime) {
-        self.mistimed = None;
+        self.refused = None;
 
         let took = Duration(wall.0.saturating_sub(issued.0)).min(tuning::LONGEST_VOTE);
         let smoothed = |old: Duration| Duration((3 * old.0 + took.0 + 2) / 4);
@@ -328,11 +339,11 @@ impl Peer {
                 .is_some_and(|status| status.phase == Phase::Voting)
     }
 
-    /// A validator whose clock is wrong says that it votes, and turns every batch down.
+    /// A validator whose clock is wrong, or whose disk is full, says that it votes, and turns every batch down.
     fn takes_batches(&self, now: Instant, skew: Millis) -> bool {
         self.clock_offset > -(skew as i64)
             && self
-                .mistimed
+                .refused
                 .is_none_or(|at| now >= at + tuning::SILENT_AFTER)
     }
 

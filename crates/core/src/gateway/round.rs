@@ -87,6 +87,7 @@ impl Round {
             context.peers.up().collect(),
             Request::Vote(batch.clone()),
         );
+        context.peers.sent_batch(id);
         context.meter.batches += 1;
         context.meter.batched += batch.signatures.len() as u64;
 

@@ -254,6 +254,9 @@ pub mod peers {
     /// How many polls' answers are still taken: eight seconds of urgent ones.
     pub const OPEN_POLLS: usize = 32;
 
+    /// How many batches' refusals are still recognised: over a second of them, at the full load.
+    pub const LATEST_BATCHES: usize = 64;
+
     /// A validator that is not overloaded answers within this, from anywhere in the world.
     pub const PROMPT: Duration = Duration(1_000);
 
