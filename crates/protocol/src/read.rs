@@ -183,7 +183,8 @@ pub struct ReadProof {
 pub struct Balance {
     /// The median of each counter. `undecided` is set if any witness set it.
     pub counters: Counters,
-    /// Credited less debited.
+    /// The median of the witnesses' own balances, so it lies between two that honest validators held
+    /// during the read. If the account moved meanwhile, it may differ from credited less debited.
     pub amount: u128,
 }
 
@@ -222,6 +223,11 @@ impl ReadProof {
             .witnesses
             .iter()
             .any(|witness| witness.counters.undecided);
+
+        // Subtracting the two medians would let one Byzantine witness pair late credits with early
+        // debits. An owner who paid itself in a circle during the read could then prove any balance.
+        let amount = self.median(|counters| counters.credited.saturating_sub(counters.debited));
+
         Ok(Balance {
             counters: Counters {
                 next,
@@ -229,7 +235,7 @@ impl ReadProof {
                 debited,
                 undecided,
             },
-            amount: credited - debited,
+            amount,
         })
     }
 

@@ -31,7 +31,10 @@ export interface ReadProof {
 
 /** Each counter is at least what was certified before the read began, and at most what was by its end. */
 export interface Balance {
-  /** Credited less debited, in the smallest unit. */
+  /**
+   * In the smallest unit. It lies between two balances that honest validators held during the read.
+   * If the account moved meanwhile, it may differ from credited less debited.
+   */
   amount: bigint;
   credited: bigint;
   debited: bigint;
@@ -79,13 +82,18 @@ export function verifyRead(network: Network, query: Query, proof: ReadProof): Ba
     network.verifyQuorum("lantern/readout", claims);
 
     const all = proof.witnesses.map(({ counters }) => counters);
-    const median = (counter: "next" | "credited" | "debited") =>
-      all.map((it) => BigInt(it[counter])).sort((a, b) => Number(a - b))[all.length >> 1]!;
-    const debited = median("debited");
+    const median = (figure: (counters: Counters) => bigint) =>
+      all.map(figure).sort((a, b) => Number(a - b))[all.length >> 1]!;
+    const next = Number(median((it) => BigInt(it.next)));
+    const debited = median((it) => BigInt(it.debited));
+    const received = median((it) => BigInt(it.credited));
     // Medians can come from different moments. Whatever was spent must have been received.
-    const credited = median("credited") > debited ? median("credited") : debited;
+    const credited = received > debited ? received : debited;
+
+    // Subtracting the two medians would let one Byzantine witness pair late credits with early debits.
+    const left = median((it) => BigInt(it.credited) - BigInt(it.debited));
     const undecided = all.some((it) => it.undecided);
-    return { amount: credited - debited, credited, debited, next: Number(median("next")), undecided };
+    return { amount: left > 0n ? left : 0n, credited, debited, next, undecided };
   });
 }
 

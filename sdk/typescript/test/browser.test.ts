@@ -326,6 +326,7 @@ test("with an indexer, a restored wallet shows all its history, and never follow
   await page.goto(url);
   const phrase = await create(page);
   await press(page, "Get test funds");
+  await balance(page, "100.00");
   await page.goto(`${url}/#${encodeURIComponent(`web+${link(1)}`)}`);
   await press(page, "Pay 12.50");
   await heading(page, "Paid");

@@ -141,11 +141,11 @@ test("a receipt that validators could not parse does not verify", () => {
 });
 
 test("reads", () => {
-  for (const { name, json, result } of vectors.reads) {
+  for (const { name, json, result, balance } of vectors.reads) {
     const [credited, debited] = [BigInt(result.credited), BigInt(result.debited)];
     assert.deepEqual(
       verifyRead(network, vectors.query, json),
-      { ...result, credited, debited, amount: credited - debited },
+      { ...result, credited, debited, amount: BigInt(balance) },
       name,
     );
     assert.throws(() => verifyRead(network, { ...vectors.query, nonce: "00".repeat(16) }, json), INVALID);

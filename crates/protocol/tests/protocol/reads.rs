@@ -55,7 +55,7 @@ fn proof(network: &Network, said: &[Counters]) -> ReadProof {
     }
 }
 
-pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
+pub fn good() -> Vec<(&'static str, ReadProof, Balance)> {
     let honest = counters(2, 1000, 300);
     let liar = counters((1 << 53) - 1, u128::MAX, 0);
     let flagged = Counters {
@@ -63,11 +63,12 @@ pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
         ..honest
     };
     let cases = [
-        ("all agree", vec![honest; 3], honest),
+        ("all agree", vec![honest; 3], honest, 700),
         (
             "one lies",
             vec![honest, liar, counters(3, 90, 400)],
             counters(3, 1000, 300),
+            700,
         ),
         (
             "four witnesses",
@@ -75,21 +76,36 @@ pub fn good() -> Vec<(&'static str, ReadProof, Counters)> {
                 .map(|number| counters(number, 9, number.into()))
                 .collect(),
             counters(3, 9, 3),
+            7,
         ),
         (
             "credited is raised",
             vec![counters(0, 5, 0), counters(1, 9, 8), counters(1, 0, 8)],
             counters(1, 8, 8),
+            1,
         ),
         (
             "one skipped a contested lock",
             vec![honest, honest, flagged],
             flagged,
+            700,
+        ),
+        (
+            "100 go round in a circle, and one pairs late credits with early debits",
+            vec![
+                counters(0, 100, 0),
+                counters(50, 5100, 5000),
+                counters(0, 5100, 0),
+            ],
+            counters(0, 5100, 0),
+            100,
         ),
     ];
 
     cases
-        .map(|(name, said, expected)| (name, proof(&network(), &said), expected))
+        .map(|(name, said, counters, amount)| {
+            (name, proof(&network(), &said), Balance { counters, amount })
+        })
         .into()
 }
 
@@ -162,14 +178,9 @@ pub fn pages() -> Vec<Signed<UndecidedPage>> {
 }
 
 #[test]
-fn each_counter_is_the_median() {
-    for (name, proof, counters) in good() {
-        let amount = counters.credited - counters.debited;
-        assert_eq!(
-            proof.verify(&network(), &query()),
-            Ok(Balance { counters, amount }),
-            "{name}"
-        );
+fn each_counter_is_the_median_and_so_is_the_balance() {
+    for (name, proof, balance) in good() {
+        assert_eq!(proof.verify(&network(), &query()), Ok(balance), "{name}");
     }
 }
 
@@ -216,12 +227,19 @@ fn liars_cannot_move_a_counter_outside_the_honest_range() {
         for lie in [
             counters(0, 0, 0),
             counters((1 << 53) - 1, u128::MAX, u128::MAX),
+            counters(0, u128::MAX, 0),
+            counters(0, 0, u128::MAX),
         ] {
             let said = [honest.clone(), vec![lie; network.faults()]].concat();
-            let read = proof(&network, &said)
-                .verify(&network, &query())
-                .unwrap()
-                .counters;
+            let Balance {
+                counters: read,
+                amount,
+            } = proof(&network, &said).verify(&network, &query()).unwrap();
+
+            let held = || honest.iter().map(|result| result.credited - result.debited);
+            assert!(held().any(|balance| balance <= amount));
+            assert!(held().any(|balance| balance >= amount));
+
             for counter in [
                 |result: &Counters| result.next.into(),
                 |result: &Counters| result.credited,

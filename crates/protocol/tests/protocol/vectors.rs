@@ -45,7 +45,7 @@ fn good_transfers() -> Value {
 }
 
 fn good_reads() -> Value {
-    let case = |(name, proof, counters)| json!({ "name": name, "json": proof, "result": counters });
+    let case = |(name, proof, Balance { counters, amount })| json!({ "name": name, "json": proof, "result": counters, "balance": amount.to_string() });
     reads::good().into_iter().map(case).collect()
 }
 
