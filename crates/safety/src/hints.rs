@@ -25,7 +25,7 @@ pub trait Hints {
     /// The permit that was issued when `slot` settled, if it is still known.
     fn permit(&self, slot: Slot) -> Option<Permit>;
 
-    /// [`Address::stake_address`], which is slow enough to be worth a cache. It decides only the sender's depth, and no
-    /// invariant rests on that.
+    /// [`Address::stake_address`], which is slow enough to be worth a cache. This answer is not checked. It decides only the
+    /// sender's depth, which bounds memory, and no invariant rests on that.
     fn stake_address(&mut self, sender: &Address) -> Address;
 }

@@ -1,5 +1,5 @@
-//! The caches that the safety core consults as it votes and settles. It checks what they say, so a mistake here costs
-//! time or a vote, and never money.
+//! The caches that the safety core consults as it votes and settles. It checks the rows and the permits, so a mistake in those
+//! costs time or a vote. It does not check a stake address: a wrong one gives a sender the wrong depth. No mistake here costs money.
 
 use super::{
     history::History,

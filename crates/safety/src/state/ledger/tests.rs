@@ -64,3 +64,13 @@ fn a_shared_locator_finds_later_accounts_until_their_shard_outgrows_its_index() 
     );
     assert_eq!(ledger.peek(&account(0).address, Row(5)), Some(&account(5)));
 }
+
+/// A checkpoint lists accounts in order of address, and is built a shard at a time.
+#[test]
+fn shards_divide_the_addresses_equally_and_in_order() {
+    for prefix in 0..=u16::MAX {
+        let mut address = Address([0xff; 32]);
+        address.0[..2].copy_from_slice(&prefix.to_be_bytes());
+        assert_eq!(shard_of(&address), usize::from(prefix) * SHARDS / (1 << 16));
+    }
+}

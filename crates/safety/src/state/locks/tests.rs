@@ -212,3 +212,36 @@ fn a_lock_takes_the_bytes_that_it_says() {
     let lock = Lock::from(held);
     assert_eq!(lock.bytes(), lantern_protocol::encode(&lock).len());
 }
+
+/// The disk keeps this much free, so that the locks can always be logged again.
+#[test]
+fn adopted_locks_are_counted_at_their_present_size() {
+    let mut locks = Locks::new(Hasher::with_seeds(1, 2, 3, 4), 100);
+    let first = transfer(0, 0);
+    let mut second = first;
+    second.transfer.amount += 1;
+
+    for signed in [first, second, second] {
+        locks.adopt(&signed.into());
+        let lock = locks.of(&first.transfer.sender).unwrap().get(0).unwrap();
+        assert_eq!(locks.bytes(), lock.bytes());
+    }
+    assert!(locks.bytes() > PLAIN_LOCK_BYTES);
+}
+
+#[test]
+fn a_batch_stays_pinned_only_if_it_fits_the_limit() {
+    for (max_pinned, pinned, holders) in [(8, 0, 1), (9, 9, 2)] {
+        let mut locks = Locks::new(Hasher::with_seeds(1, 2, 3, 4), max_pinned);
+        let signed = SignedBatch::new(1, vec![transfer(0, 0)]).unwrap();
+        let pin = locks.pin(&signed, Instant(5));
+        locks.lock(&pin, 0..1);
+        drop(pin);
+
+        assert!(locks.has(transfer(0, 0).transfer.slot()));
+        assert_eq!(
+            (locks.pinned, Arc::strong_count(&signed.batch)),
+            (pinned, holders)
+        );
+    }
+}
