@@ -73,18 +73,33 @@ impl Drop for Deposit<'_> {
     }
 }
 
-/// Times one piece of work, if it is a peer's request. It reads this thread's processor time, or an honest peer would
-/// owe for every pause of the process.
+/// Times one piece of work, unless it is the validator's own, which is free. It reads this thread's processor time.
+/// Otherwise a pause of the process would be charged to whoever was being served, who would then wait as long again.
 pub(crate) struct Stopwatch {
     lane: Lane,
     started: Option<Duration>,
+}
+
+/// The processor time of one piece of work.
+#[derive(Clone, Copy)]
+pub(crate) struct Spent {
+    lane: Lane,
+    pub time: Duration,
 }
 
 impl Stopwatch {
     pub fn start(lane: Lane) -> Self {
         Self {
             lane,
-            started: (lane.class == Class::Peer).then(thread_time),
+            started: (lane.class != Class::Own).then(thread_time),
+        }
+    }
+
+    pub fn stop(self) -> Spent {
+        let time = self.started.map(|started| thread_time() - started);
+        Spent {
+            lane: self.lane,
+            time: time.unwrap_or_default(),
         }
     }
 }
@@ -125,10 +140,11 @@ impl Debts {
         self.books.lock().debts[peer].time += RECEIVING_PER_BYTE * length as u32;
     }
 
-    /// Adds the work that `stopwatch` timed to its peer's debt. If that is too much, the peer is held in `queue`.
-    pub fn charge<T>(&self, stopwatch: Stopwatch, queue: &FairQueue<T>) {
-        if let Some(started) = stopwatch.started {
-            self.add(stopwatch.lane.source, thread_time() - started, queue);
+    /// If the time was `spent` on a peer's request, adds it to that peer's debt. If that is too much, the peer is held in
+    /// `queue`.
+    pub fn charge<T>(&self, spent: Spent, queue: &FairQueue<T>) {
+        if spent.lane.class == Class::Peer {
+            self.add(spent.lane.source, spent.time, queue);
         }
     }
 

@@ -172,8 +172,9 @@ impl Driver<'_> {
             self.carry_out(effect)?;
         }
         let took = started.elapsed();
-        self.hub.verified.charge(lane, took);
-        self.hub.debts.charge(stopwatch, &self.hub.unverified);
+        let spent = stopwatch.stop();
+        self.hub.verified.charge(lane, spent.time);
+        self.hub.debts.charge(spent, &self.hub.unverified);
         self.hub
             .throttle_strangers(&self.hub.verified, lane, STRANGERS_SHARE * took);
         self.hub.metrics.worked("rules", lane.class, took);

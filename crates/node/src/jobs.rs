@@ -224,7 +224,7 @@ fn look_up(lookups: &FairQueue<Ready>, storage: &Storage) {
 
         let took = started.elapsed();
         lookups.charge(lane, took.saturating_sub(LOOKUP_ESTIMATE));
-        hub.debts.charge(stopwatch, lookups);
+        hub.debts.charge(stopwatch.stop(), lookups);
         hub.throttle_strangers(lookups, lane, STRANGERS_SHARE * took);
         hub.metrics.worked("lookup", lane.class, took);
         hub.verified.push(

@@ -386,7 +386,7 @@ pub(crate) fn run(hub: &Hub) {
             .map(|message| (message.inbound.clone(), message.lane, message.place))
             .collect();
         let outcomes = verify_group(hub, group);
-        hub.debts.charge(stopwatch, &hub.unverified);
+        hub.debts.charge(stopwatch.stop(), &hub.unverified);
 
         for ((inbound, lane, place), outcome) in places.into_iter().zip(outcomes) {
             match (place, outcome) {
@@ -428,6 +428,7 @@ enum Opened {
 /// Verifies each of `group`, and returns what the rules are to get of each.
 fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
     let started = Instant::now();
+    let stopwatch = Stopwatch::start(group[0].lane);
     let mut verdicts: Vec<_> = group.iter().map(|_| None).collect();
     let mut times = Vec::with_capacity(group.len());
     let mut frames = Vec::new();
@@ -458,9 +459,17 @@ fn verify_group(hub: &Hub, group: Vec<Unverified>) -> Vec<Option<Work>> {
         verdicts[at] = Some(verdict.map(|frame| Input::Request(caller, frame)));
     }
 
+    // The thread may have been paused, or kept off its core. No message is to blame for that.
+    let running = stopwatch.stop().time.div_duration_f64(started.elapsed());
     let judged = group.into_iter().zip(verdicts).zip(times);
     judged
-        .map(|((message, verdict), took)| conclude(hub, message, verdict?, started, took))
+        .map(|((message, verdict), took)| {
+            let verdict = verdict?;
+            let spent = took.mul_f64(running.min(1.0));
+            let unforeseen = spent.saturating_sub(estimate(&message.bytes));
+            hub.unverified.charge(message.lane, unforeseen);
+            conclude(hub, message, verdict, started, took)
+        })
         .collect()
 }
 
@@ -519,7 +528,7 @@ fn open(hub: &Hub, message: &Unverified, now: Instant) -> Opened {
     }
 }
 
-/// Charges `message` the time that it `took`, and makes it work for the rules if it is valid.
+/// Counts the time that `message` `took` against strangers' share, and makes it work for the rules if it is valid.
 fn conclude(
     hub: &Hub,
     message: Unverified,
@@ -530,7 +539,6 @@ fn conclude(
     let lane = message.lane;
     let estimate = estimate(&message.bytes);
     let unforeseen = took.saturating_sub(estimate);
-    hub.unverified.charge(lane, unforeseen);
     hub.throttle_strangers(&hub.unverified, lane, STRANGERS_SHARE * unforeseen);
     if lane.class == Class::Stranger {
         hub.unverified

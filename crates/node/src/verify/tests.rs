@@ -542,3 +542,26 @@ fn a_forgery_in_a_group_fines_only_its_own_gateway_and_strangers_are_never_group
     send(&hub, &honest, certificate);
     assert_eq!(gather(&hub, strangers).len(), 1);
 }
+
+#[test]
+fn a_pause_is_not_charged_to_the_gateway_whose_batch_was_being_verified() {
+    let (hub, unlucky) = listed();
+    let other = connect(&hub, Source::Gateway(1), 1);
+
+    // The thread stops at this lock, as it would if the process were paused.
+    let (locked, is_locked) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let _pause = hub.rejects_batches.lock();
+            locked.send(()).unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+        });
+        is_locked.recv().unwrap();
+        assert!(passes(&hub, &unlucky, forgery(&hub, 7, 2)));
+    });
+
+    // Each of these is charged a hundredth of the pause.
+    (0..10).for_each(|_| send(&hub, &other, vec![0xff; 1_000_000]));
+    send(&hub, &unlucky, vec![0xff]);
+    assert!((0..10).any(|_| next(&hub).lane == unlucky.lane));
+}
