@@ -155,9 +155,9 @@ pub async fn run_wrapped(
     );
     let hub = Arc::new(Hub::new(config, files.identity.network.clone()));
     tokio::spawn(admin::serve(hub.clone(), admin));
-    for _ in 0..hub.config.threads().verify {
+    for nth in 0..hub.config.threads().verify {
         let hub = hub.clone();
-        spawn("verify", move || verify::run(&hub));
+        spawn("verify", move || verify::run(&hub, nth));
     }
 
     let ((sender, mut ended), theirs) = (oneshot::channel(), hub.clone());

@@ -16,7 +16,7 @@
 use crate::{
     callers::Connected,
     debts::Stopwatch,
-    fair::{Class, FairQueue, Lane},
+    fair::{Class, Closed, FairQueue, Lane},
     hub::{Hub, Work, give_way},
     sleepers::Urgency,
     timings::Timings,
@@ -58,6 +58,9 @@ const GROUP_MESSAGES: usize = 64;
 
 /// A longer message may be slow to verify, so it gets a thread of its own and does not go ahead of the next batch.
 const SHORT_BYTES: usize = 32 << 10;
+
+/// How often a thread looks at how many cores the process may use. That reads a few of the kernel's files.
+const COUNT_CORES_EVERY: Duration = Duration::from_secs(1);
 
 /// The byte after a request's id, by which these are known without the cost of decoding them.
 const BATCH: u8 = 0;
@@ -374,11 +377,27 @@ fn take_fast_path(hub: &Hub, batch: &[u8], fast_path: &[u8]) -> Result<WellForme
     }
 }
 
-/// The life of one verifying thread.
-pub(crate) fn run(hub: &Hub) {
+/// The life of the `nth` verifying thread.
+///
+/// It stands aside while the process has too few cores for it, as when its container has been made smaller. Threads that
+/// share a core would begin on every batch as it came. None would then be waiting when its vouch arrived, and all would
+/// end together, so the work would be greater and the votes would come in bursts.
+pub(crate) fn run(hub: &Hub, nth: usize) {
     // When cores are short the queue must form here, where vouches shorten it, and not before the rules.
     give_way(5);
-    while let Ok(Some(first)) = hub.unverified.pop(None) {
+    loop {
+        if nth >= hub.config.threads().verify {
+            std::thread::sleep(COUNT_CORES_EVERY);
+        } else if work_until(hub, Instant::now() + COUNT_CORES_EVERY).is_err() {
+            return;
+        }
+    }
+}
+
+fn work_until(hub: &Hub, end: Instant) -> Result<(), Closed> {
+    while Instant::now() < end
+        && let Some(first) = hub.unverified.pop(Some(end))?
+    {
         let stopwatch = Stopwatch::start(first.lane);
         let group = gather(hub, first);
         let places: Vec<_> = group
@@ -396,6 +415,7 @@ pub(crate) fn run(hub: &Hub) {
             }
         }
     }
+    Ok(())
 }
 
 /// The messages to verify together with `first`. One forgery makes a group cost twice as much, so only listed
