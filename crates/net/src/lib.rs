@@ -37,7 +37,8 @@ pub use link::{Link, LinkEvent, LinkLimits};
 pub use places::{Place, Places};
 pub use ports::{hold_port, reserve_ports};
 pub use process::{
-    bind, keep_send_queue_short, may_widen, narrow, stop_signal, thread_time, widen,
+    bind, keep_send_queue_short, limit_strangers_window, may_widen, narrow, stop_signal,
+    thread_time, widen,
 };
 pub use send_queue::{SendQueue, Writer};
 pub use socket::check_bbr;

@@ -42,6 +42,8 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
 const WIDE_WINDOW: usize = 4 << 20;
 /// One that holds a collector's largest batch.
 const NARROW_WINDOW: usize = 128 << 10;
+/// One that carries an unlisted gateway's batches across the world, at over 10,000 transfers a second.
+const STRANGERS_WINDOW: usize = 512 << 10;
 
 /// Whether the kernel lets [`widen`] have its way.
 pub fn may_widen() -> io::Result<bool> {
@@ -87,6 +89,12 @@ mod window_clamp {
 /// kernel would otherwise widen it for whoever sends much.
 pub fn narrow(socket: &tokio::net::TcpStream) -> io::Result<()> {
     socket2::SockRef::from(socket).set_recv_buffer_size(NARROW_WINDOW)
+}
+
+/// Fixes the receive window of a caller that has not said who it is. No budget counts the kernel's buffers, and the kernel
+/// would let each grow to tens of megabytes.
+pub fn limit_strangers_window(socket: &tokio::net::TcpStream) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_recv_buffer_size(STRANGERS_WINDOW)
 }
 
 /// Sets `TCP_NOTSENT_LOWAT`, so that the kernel buffers little that it cannot send at once. A

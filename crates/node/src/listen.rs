@@ -16,7 +16,8 @@ use crate::{
 };
 use lantern_core::validator::{Caller, Connection, Source};
 use lantern_net::{
-    Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short, narrow, widen,
+    Acceptor, Error, Identity, Knock, Place, Places, keep_send_queue_short, limit_strangers_window,
+    narrow, widen,
 };
 use lantern_protocol::{Address, SecretKey};
 use std::{
@@ -260,11 +261,10 @@ impl Listener {
         address: Identity,
         handshake: Place,
     ) -> Result<Infallible, Error> {
+        let socket = TcpStream::from_std(socket)?;
+        limit_strangers_window(&socket)?;
         let opened = self
-            .holding(
-                &handshake,
-                self.acceptor.accept(TcpStream::from_std(socket)?),
-            )
+            .holding(&handshake, self.acceptor.accept(socket))
             .await?;
         drop(handshake);
 

@@ -161,3 +161,39 @@ async fn crowd_in_mid_handshake(cluster: &Cluster, proxy: &TcpListener) {
 
     copy_bidirectional(&mut near, &mut far).await.ok();
 }
+
+/// No budget counts the kernel's buffers, and left to itself the kernel lets one grow to `tcp_rmem` for whoever sends much.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_stranger_that_has_sent_much_can_leave_little_in_the_kernel() {
+    let cluster = Cluster::new().await;
+    let padding = [frame(Request::Padding(vec![0; 1 << 20]))];
+    let mut connection = cluster.connect(0).await.unwrap();
+    for _ in 0..300 {
+        connection.writer.write(&padding).await.unwrap();
+    }
+
+    cluster.signal(0, rustix::process::Signal::STOP);
+    let wait = Duration::from_millis(500);
+    while let Ok(written) = timeout(wait, connection.writer.write(&padding)).await {
+        written.unwrap();
+    }
+
+    // The columns are the socket's number, its own address, its peer's, its state, and the bytes unsent and unread.
+    let port = format!(":{:04X}", cluster.config(0).listen.port());
+    let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let unread = |line: &str| {
+        let columns: Vec<_> = line.split_whitespace().collect();
+        let (_, unread) = columns[4].split_once(':')?;
+        usize::from_str_radix(unread, 16)
+            .ok()
+            .filter(|_| columns[1].ends_with(&port))
+    };
+    let most = sockets.lines().filter_map(unread).max().unwrap();
+
+    // The kernel doubles what it is asked for, and may take one segment beyond that.
+    assert!(
+        (64 << 10..=(1024 + 64) << 10).contains(&most),
+        "{most} bytes"
+    );
+}
