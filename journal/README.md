@@ -150,6 +150,7 @@ These are in order of time.
 | [Attacking the queue](incidents/attacking-the-queue.md) | Seven holes in the flow control. | Holds |
 | [Attacking the budgets](incidents/attacking-the-budgets.md) | Memory held, but questions and empty frames stopped a gateway's payments. | Holds |
 | [Attacking the treasury and the history](incidents/attacking-the-treasury.md) | Five holes, of which one paid twice. | Holds |
+| [Attacking the last changes](incidents/attacking-the-last-changes.md) | Eleven holes, of which three stopped reads. Why a gateway hung up on browsers. | Holds |
 
 ## Runs
 

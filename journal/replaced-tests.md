@@ -475,4 +475,26 @@ every test on both sides of that commit, assertion by assertion, and found the o
 
 Three tests in `node/src/verify/tests.rs` lost the words *letter*, *carrier* and *fine* from their names. Only names changed in that file.
 
-verdict on the repair: pending
+**The repair was checked by a reviewer who wrote none of it. It is as strict.** The reviewer extracted all 86 tests of the safety core from before `d0948a7`, and compared each with its successor, by
+reading. 46 are the same text. In the other 40, every assertion is still made: in that test, or in one that took over the part whose code moved. No seed, count or limit differs. The tests were not run against planted bugs.
+
+## A read's balance is a median of its own
+`db3dcf3`. Two of the protocol's vectors now expect another balance: 7 for 6 with "four witnesses", and 1 for 0 with "credited is raised". Neither had failed.
+
+**Checked by a reviewer who did not write the change. Stricter.** Both figures were worked out by hand from the new rule, and are still demanded exactly, as are the counters. There is one more vector, and the test of liars has
+two more lies and bounds the balance too.
+
+## The scenarios of the last checks
+Three changes were made to `scenarios/full-size.toml` and `upgrade.toml` before the check at full size first ran. **Each was checked by a reviewer who did not write it,** by reading the difference.
+
+| Change | Verdict |
+|---|---|
+| `a955f2f` limits every read to 30 s, in both | Stricter. |
+| `a955f2f` also times catching up after `unheard` and `split` | Stricter. The figure is the longest over more validators, and its limit is the same. |
+| `afe7ab9` copies validator 38's disk from 44 to 58 s, and not from 120 to 140 | Different, and not only stricter. The disk that comes back at 230 s is about 80 s older. But that validator is frozen for 14 s and not 20, and no longer during the power cut at 135 s. No time that was recorded from the earlier runs changed. |
+
+## A validator with a spent budget is not ready
+[The reasons](incidents/attacking-the-last-changes.md#the-second-round). `near_the_budget_it_stops_voting_until_a_checkpoint_comes` had not failed. It gained one assertion, that `/ready` does not answer 200 while batches are refused.
+The gateway's scripted validators gained a role and two settings, which are off in every older test.
+
+verdict: pending
