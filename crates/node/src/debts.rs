@@ -8,6 +8,10 @@
 //! more slowly the longer that gateways' messages wait. Debts are each peer's own, so finishing and reads, which ask
 //! for little, never wait for a liar's. Answers are not counted, since they are how this validator catches up.
 //!
+//! Honest peers ask for much when senders abandon many transfers, since all of them then help to finish those. To hold
+//! them would also hold their polls, and so every read. A third of the committee cannot raise the median peer's debt, so
+//! what that peer owes beyond a little is forgiven to everyone. Byzantine peers then get about what honest ones need.
+//!
 //! A debt that grew only after the work would let a third of the committee each send one huge request, all at once. So a
 //! frame's likely cost is added before the frame is read, and a peer that cannot afford it waits in its own socket.
 
@@ -20,6 +24,9 @@ use tokio::sync::Notify;
 
 /// What a peer may owe without waiting: a collector's largest batch, twice. A third of the committee can spend it at once.
 const CREDIT: Duration = Duration::from_millis(20);
+
+/// What the median peer may owe. The rest of its credit is room for a collector's batch and a hand-over.
+const MEDIAN_DEBT: Duration = Duration::from_millis(2);
 
 /// What a byte costs to receive, in the kernel and on the threads that read sockets, where no stopwatch runs.
 const RECEIVING_PER_BYTE: Duration = Duration::from_nanos(15);
@@ -171,8 +178,9 @@ impl Debts {
         let cores = CORES_IN_CALM * SHORTEST_WAIT.div_duration_f64(books.wait);
         let half = elapsed.mul_f64(cores / 2.0);
 
+        let fixed_part = (half / self.faults).max(books.median().saturating_sub(MEDIAN_DEBT));
         for debt in &mut books.debts {
-            debt.time = debt.time.saturating_sub(half / self.faults);
+            debt.time = debt.time.saturating_sub(fixed_part);
         }
 
         let mut shared = half;
@@ -198,6 +206,15 @@ impl Debts {
     }
 }
 
+impl Books {
+    /// The debt that over half of the committee has reached.
+    fn median(&self) -> Duration {
+        let mut times: Vec<_> = self.debts.iter().map(|debt| debt.time).collect();
+        let middle = (times.len() - 1) / 2;
+        *times.select_nth_unstable(middle).1
+    }
+}
+
 impl Debt {
     /// Adds `time`. Returns whether the peer must now wait.
     fn add(&mut self, time: Duration) -> bool {
@@ -210,6 +227,7 @@ impl Debt {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
     use std::{
         pin::Pin,
         task::{Context, Waker},
@@ -282,6 +300,49 @@ mod tests {
     #[test]
     fn in_calm_a_lone_peer_gets_half_of_that() {
         assert!(share_of(0..1, Duration::from_millis(10)) >= 6);
+    }
+
+    /// While finishing runs at its cap, each honest peer sends a batch of 7 ms about every three seconds. That is twice
+    /// what a backlog's fixed parts repay. Returns the longest that one was held in a minute, and the percent of a core that
+    /// the `greedy` got.
+    fn while_all_finish(greedy: std::ops::Range<u64>) -> (Duration, u64) {
+        let began = Instant::now();
+        let debts = Debts::among(100, 33, began);
+        let mut held_since = [None; 100];
+        let mut waiting = [0; 100];
+        let mut rng = StdRng::seed_from_u64(1);
+        let (mut longest, mut spent) = (Duration::ZERO, Duration::ZERO);
+
+        for step in 1..=6_000 {
+            let now = began + step * STEP;
+            for peer in 0..HONEST as usize {
+                let is_greedy = greedy.contains(&(peer as u64));
+                let is_honest = !LIARS.contains(&(peer as u64));
+                waiting[peer] += u32::from(is_greedy || (is_honest && rng.random_ratio(1, 300)));
+                if waiting[peer] > 0 && held_since[peer].is_none() {
+                    let batch = Duration::from_millis(7);
+                    waiting[peer] -= 1;
+                    spent += batch * u32::from(is_greedy);
+                    held_since[peer] = debts.books.lock().debts[peer].add(batch).then_some(now);
+                }
+                if is_honest && let Some(since) = held_since[peer] {
+                    longest = longest.max(now - since);
+                }
+            }
+            debts.repay(now, LONGEST_WAIT, |peer| held_since[peer as usize] = None);
+        }
+        let percent = 100.0 * spent.div_duration_f64(6_000 * STEP);
+        (longest, percent.round() as u64)
+    }
+
+    #[test]
+    fn honest_peers_that_all_finish_at_once_do_not_fall_behind() {
+        let (held, _) = while_all_finish(0..0);
+        assert!(held < Duration::from_secs(3), "{held:?}");
+
+        let (held, percent) = while_all_finish(LIARS);
+        assert!(held < Duration::from_secs(3), "{held:?}");
+        assert!(percent <= 30, "{percent}");
     }
 
     /// Whether `future` is done, without waiting for it.
