@@ -35,7 +35,7 @@ pub struct Config {
     pub max_strangers: NonZeroU16,
     /// How many threads move bytes. By default, one for every twelve cores, and at most four.
     pub io_threads: Option<NonZeroU16>,
-    /// How many threads check signatures. By default, one for each core.
+    /// The most threads that check signatures. No more work at once than there are cores, which is also the default.
     pub verify_threads: Option<NonZeroU16>,
 }
 
@@ -64,6 +64,11 @@ impl Default for Config {
     }
 }
 
+/// How many cores this thread may use now.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 impl Config {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -75,7 +80,7 @@ impl Config {
     }
 
     pub(crate) fn threads(&self) -> Threads {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = cores();
         let chosen =
             |count: Option<NonZeroU16>, default| count.map_or(default, |count| count.get().into());
         let verify = chosen(self.verify_threads, cores);

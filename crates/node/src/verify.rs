@@ -15,6 +15,7 @@
 
 use crate::{
     callers::Connected,
+    config::cores,
     debts::Stopwatch,
     fair::{Class, Closed, FairQueue, Lane},
     hub::{Hub, Work, give_way},
@@ -386,7 +387,7 @@ pub(crate) fn run(hub: &Hub, nth: usize) {
     // When cores are short the queue must form here, where vouches shorten it, and not before the rules.
     give_way(5);
     loop {
-        if nth >= hub.config.threads().verify {
+        if nth >= cores() {
             std::thread::sleep(COUNT_CORES_EVERY);
         } else if work_until(hub, Instant::now() + COUNT_CORES_EVERY).is_err() {
             return;
