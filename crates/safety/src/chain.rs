@@ -11,6 +11,14 @@
 //! signs contains all that it signed before. Any two quorums share an honest signer, which makes the chain.
 //!
 //! The horizon is not logged. A validator that starts moves it to the moment at which it joins, which is later still.
+//!
+//! # Across a lost disk
+//!
+//! A validator may forget a state that it signed. That matters only if the state ever becomes a checkpoint. Then, by the count
+//! in `recovery.rs`, one of its other honest signers reported during the recovery. The cut is dated at or before the fence,
+//! and no attempt on such a cut begins after fencing. So that signer's attempt began before it reported, even if it signed later.
+//! A state holds nothing that settled after its attempt began, so all of it was in that signer's feed by then. The recovered
+//! validator followed that feed, and joining moved its horizon past all that it had so settled.
 
 use crate::{Instant, Now, Pending, Safety, WallTime};
 use lantern_protocol::{Checkpoint, Signed, State, StateClaim, ValidatorId, wire::RequestError};
@@ -69,7 +77,7 @@ impl Safety {
         cut_time: WallTime,
         wanted: Instant,
     ) -> Result<Attempt, RequestError> {
-        // A signature on a state can be forgotten with a disk, as a vote can, and is fenced off in the same way.
+        // A signature on a state can be forgotten with a disk, as a vote can, so the fence applies to cuts too.
         self.check_may_vote(now.wall, cut_time)?;
 
         Ok(Attempt {

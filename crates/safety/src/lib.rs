@@ -29,7 +29,7 @@
 //! | 5 | A restart restores every lock and every certified transfer, even once the log has been pruned. | `replay.rs` |
 //! | 6 | Once a checkpoint is loaded, a balance changes only by a certified transfer, once, in its sender's order, and never goes below zero. The debit and the credit are one step. | `settle.rs`, `state/ledger.rs` |
 //! | 7 | A validator that knows that it may have forgotten votes gives no more, until `n - f` others have stopped voting on the old batches, and it has their locks and all that they had settled. | `recovery.rs` |
-//! | 8 | Each ledger state that it signs for a checkpoint contains every one that it signed before. | `chain.rs` |
+//! | 8 | Each ledger state that it signs for a checkpoint contains every one that it signed before. Across a lost disk, it contains each of those that ever becomes a checkpoint. | `chain.rs` |
 //!
 //! # Why a double spend is impossible
 //!
@@ -44,8 +44,8 @@
 //! the earlier ones are certified too, and no others can take their slots. By 6, that balance held only certified credits.
 //!
 //! Pruning the log, or replacing the ledger by a peer's checkpoint, must not reopen a slot that has settled, since no lock
-//! guards it any more. So the caller drops only records whose transfers the checkpoint holds. By 8, every later checkpoint
-//! holds those too.
+//! guards it any more. So the caller drops only records whose transfers the checkpoint holds. By 8, of any two checkpoints
+//! one contains the other. The caller moves only to the larger, which holds those too.
 //!
 //! `ARCHITECTURE.md` goes through this step by step. It also shows why a quorum read is fresh, which is outside this crate.
 //!
@@ -65,13 +65,17 @@
 //! - Drop every [`Attempt`] and every read under way, if [`Safety::check_for_old_disk`] stops it from voting.
 //! - Call [`Safety::resume`] only in a process that has held the disk since it last voted.
 //! - Sign nothing else with the key. The driver has a copy, for TLS.
-//! - Work out a checkpoint's state by undoing nothing before [`Attempt::undo_after`].
+//! - Ask for no report until its own clock has passed [`Safety::fence_to_request`].
+//! - Work out a checkpoint's state so that it holds all that settled at or before [`Attempt::undo_after`], nothing that settled
+//!   after [`Attempt::began`], and no negative balance.
+//! - Replace its checkpoint only by a larger one. If others made it, either replay on it or call [`Safety::adopt_checkpoint`].
 //!
 //! # What the operator must do
 //!
 //! No code can be sure of these. A validator that breaks one may vote twice without knowing, and so is one of the `f`.
 //!
-//! - Have the clock right when the process first starts on an empty or restored disk. `recovery.rs` says why.
+//! - See that whenever a recovery begins, the clock reads no earlier than it ever has. So it must not be slow now, and if it
+//!   was ever fast, the true time must have passed its highest reading. `recovery.rs` says why.
 //! - Run `lantern recover` after restoring a backup.
 //! - Run `lantern init` once in a key's life, since it declares that the key has never voted. Keep the key in one process.
 //! - Use a disk that keeps what it has synced. `lantern-store` says which damage it cannot notice.

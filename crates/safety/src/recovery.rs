@@ -8,7 +8,7 @@
 //! batch carries the time at which it was issued. A validator refuses a batch from more than Δ ahead of its clock
 //! (`skew_ms` in the genesis), or from at or before its *fence*, which is a time that only rises. To recover, it:
 //!
-//! 1. sets its fence to `t = now + Δ`, so that every batch that it can have voted on was issued by `t`
+//! 1. sets its fence to `t = now + Δ`, so that every batch that it can have voted on was issued at or before `t`
 //!    ([`Safety::begin_recovery`]);
 //! 2. asks its peers to fence at `t` too, and to report their locks and their positions ([`Safety::report_locks`]);
 //! 3. follows each one's feed to that position, and adopts its locks ([`Safety::adopt_report`]);
@@ -17,7 +17,7 @@
 //! Until then its phase is `Recovering`. A *position* is an index in a validator's log, and its *feed* is the entries in that
 //! log. Each recovery begins a new *incarnation*, named by its `t`, whose indexes have nothing to do with the last one's.
 //!
-//! A report holds every lock that got a vote in a batch issued by `t`, even if it was first taken in a later batch. It also
+//! A report holds every lock that got a vote in a batch issued at or before `t`, even if it was first taken in a later batch. It also
 //! holds every lock that the peer itself adopted, since nobody knows when those got their votes. `Lock::issued` tracks both.
 //!
 //! # Why that is safe
@@ -30,15 +30,22 @@
 //!
 //! That peer may have lost a disk too. If it did so before it reported, its recovery ended before ours, since only a voting
 //! validator reports locks. So by induction on the order in which recoveries end, it again had the lock or had settled the
-//! slot. If it does so afterwards, it forgets our fence. But no validator's fence is ever more than Δ ahead of the latest time
-//! that its clock has shown, and its new one will be Δ ahead of that clock, so no lower.
+//! slot. If it does so afterwards, it forgets our fence. But a validator reports only with a fence that its own clock has
+//! passed. `raise_fence` sees to that for a peer's fence, and the caller for its own, by asking for no report until then. Its
+//! new fence is taken from that clock, so is no lower.
 //!
-//! # The clock must be right at step 1
+//! `chain.rs` makes the same argument for a forgotten signature on a checkpoint.
 //!
-//! All this assumes that the clock, at step 1, reads no earlier than at any vote or fence that the validator has forgotten.
-//! **Nothing checks that.** If a new machine boots an hour slow, `t` is an hour too low. Peers accept it, leave out the last
-//! hour's locks, and the validator joins without them. To correct the clock does not help, since `t` is kept, even over a
-//! restart. The operator must correct it and then run `lantern recover`. Until then the validator is one of the `f`.
+//! # The clock must not have gone back
+//!
+//! Whenever a recovery begins, the clock must read no earlier than it did at any vote or fence that the validator has
+//! forgotten. **Nothing checks that**, and a validator that breaks it is one of the `f`. There are two ways to:
+//!
+//! - The clock is slow now. If a new machine boots an hour slow, `t` is an hour too low. Peers accept it, leave out the last
+//!   hour's locks, and the validator joins without them. To correct the clock does not help, since `t` is kept, even over a
+//!   restart. The operator must correct it and then run `lantern recover`.
+//! - The clock was fast, and has been corrected. The validator may have voted on batches that are still in the future, and so
+//!   beyond `t`. The operator must wait until the true time has passed the clock's highest reading, and only then recover.
 //!
 //! # Restarts, and old disks
 //!
@@ -50,7 +57,9 @@
 //! old, and it recovers in full ([`Safety::check_for_old_disk`]). That holds for a backup from the middle of a recovery too,
 //! and for an answer that comes after it has joined.
 //!
-//! This is only a safety net. The peers that answer may have seen nothing later than the backup. And by the time of a late
+//! Such a recovery keeps what the old disk has. That is harmless: its certificates are true, and its locks can only refuse more.
+//!
+//! The check is only a safety net. The peers that answer may have seen nothing later than the backup. And by the time of a late
 //! answer the validator may have voted, or its log may have grown past the position shown. So an operator who restores a disk
 //! must run `lantern recover`, which forces a recovery ([`Record::Suspect`]). A validator that votes from an old disk is one
 //! of the `f`.
@@ -226,7 +235,10 @@ impl Safety {
         }
 
         // Any validator can ask for a fence. So it may reach only batches that have had time to arrive (`delay_ms` in the
-        // genesis), or a Byzantine one could stop every payment. That bound matters only to liveness.
+        // genesis), or a Byzantine one could stop every payment.
+        //
+        // The size of that delay matters only to liveness. But safety needs our clock to have passed the fence: if we lose
+        // this disk, we forget the fence, and the new one that we take from our clock must be no lower.
         if fence > now - Duration(self.network.parameters().delay_ms) {
             return Err(RequestError::Early);
         }

@@ -1,10 +1,12 @@
 //! Rejoining after a start: asking each peer for its report, and following its feed to the position that it names.
 //!
 //! The rules of recovery, and why they are safe, are in `recovery.rs` of `lantern-safety`. That decides when the
-//! validator may vote. This component carries the messages, and tries again. Safety rests on three things here:
+//! validator may vote. This component carries the messages, and tries again. Safety rests on four things here:
 //!
 //! - A reply counts only for the request that it answers, since a report does not say whether its sender fenced.
 //! - A peer's pages are adopted in order, each once we hold its feed up to that page's position.
+//! - No report is asked for until our clock has passed our fence. Otherwise we could join, report to a peer, lose our disk
+//!   again, and take a lower fence than the one that the peer relied on.
 //! - When a new recovery begins, every peer is asked afresh.
 
 use super::{
@@ -139,7 +141,7 @@ impl Rejoin {
 
         match progress {
             Progress::Asking { id, after, ask_at } => {
-                // A peer refuses a fence until the batches before it have had time to arrive.
+                // A peer refuses a fence until the batches before it have had time to arrive. Safety needs this wait too: see above.
                 let delay = Duration(replica.network().parameters().delay_ms);
                 let is_too_soon = fence.is_some_and(|fence| replica.now().wall < fence + delay);
                 if now >= *ask_at && !is_too_soon {

@@ -24,9 +24,11 @@
 //!   one *skips* its locks, which may never settle. The barrier says so, and that flags the answer. The reader can then ask
 //!   for the list of those transfers (`undecided.rs`).
 //! - A recovering validator was told of more than two transfers for one slot, and dropped the rest. It cannot say whom they
-//!   pay, so it flags every read until that slot settles. Its list gives only a bound on the amount (`replica/dropped.rs`).
+//!   pay, so it flags every read until that slot settles, unless the sender has nothing to spend, when none of them can be
+//!   certified. Its list gives only a bound on the amount (`replica/dropped.rs`).
 //!
-//! Any one validator can set the flag, so only its absence proves anything.
+//! An answer is flagged if any barrier that it followed was, and a read if any of its answers is. An honest answer followed an
+//! honest voter's barrier, so a read with no flag misses nothing. But any one validator can set the flag, so it proves nothing.
 
 mod undecided;
 mod waits;
