@@ -12,7 +12,7 @@ mod gateway;
 mod peer;
 
 pub use audit::Audit;
-pub use bare::bare_verify_us;
+pub use bare::{BareCheck, BareTimes};
 pub use gateway::{Gateway, Outcome};
 pub use peer::Peers;
 

@@ -6,7 +6,7 @@ use crate::{
     line::Line,
     measure::{Clock, SECOND, Timeline, unix_ms},
     report::{Measured, Report, round},
-    solo::{Gateway, Outcome, Peers, REAL, Stage, bare_verify_us},
+    solo::{BareCheck, BareTimes, Gateway, Outcome, Peers, REAL, Stage},
     testnet::{
         Cores, Files, HOST, Host, Node, Note, PLAYED, Scratch, Shape, Spec, Usage, final_state,
         opening_ledger,
@@ -81,6 +81,7 @@ struct Played {
     outcomes: Vec<Outcome>,
     killed_ms: Option<Millis>,
     cpu_ms: u64,
+    bare: BareTimes,
 }
 
 /// Starts the validator, plays the rest, and checks what it ends with.
@@ -96,14 +97,9 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
     let folder = files.folder()?;
     let cores = Cores::take_first(args.cores)?;
-    let bare_us = cores.run(|| {
-        bare_verify_us(
-            &folder
-                .network
-                .clone()
-                .with_backend(args.signatures.unwrap_or_default()),
-        )
-    })?;
+    let backend = args.signatures.unwrap_or_default();
+    let bare = BareCheck::new(folder.network.clone().with_backend(backend));
+    let bare_us = cores.run(|| bare.time_now())?;
 
     let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
     let stage = Arc::new(stage);
@@ -112,7 +108,7 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let mut host = cores.run(|| Host::start(files, &args.out.join("logs")))?;
     host.files.clone().ready(|| host.check()).await?;
     let gateways = args.arm(&stage, &spec, &folder.network).await?;
-    let played = args.play(gateways, &stage, &mut host, &cores).await?;
+    let played = args.play(gateways, &stage, &mut host, &cores, bare).await?;
 
     save_metrics(&host.files, &args.out).await?;
 
@@ -228,10 +224,14 @@ impl Args {
         stage: &Stage,
         host: &mut Host,
         cores: &Cores,
+        bare: BareCheck,
     ) -> Result<Played> {
         let cpu_ms = || Usage::of(std::process::id()).unwrap_or_default().cpu_ms;
         let clock = Clock::starting_at(unix_ms() + 500)?;
         let before = cpu_ms();
+        let (its_cores, end) = (cores.clone(), self.seconds * SECOND);
+        let bare = std::thread::spawn(move || its_cores.run(|| bare.time_until(clock, end)));
+
         let interval = self.batch_ms * 1_000;
         let deadline = (self.seconds + self.patience) * SECOND;
         let play = |(gateway, nth): (Gateway, u64)| {
@@ -249,7 +249,8 @@ impl Args {
             tokio::select! {
                 outcomes = &mut all => {
                     let outcomes = outcomes?.into_iter().collect::<Result<_>>()?;
-                    return Ok(Played { clock, outcomes, killed_ms, cpu_ms: cpu_ms() - before });
+                    let bare = bare.join().expect("timing a check does not panic")?;
+                    return Ok(Played { clock, outcomes, killed_ms, cpu_ms: cpu_ms() - before, bare });
                 }
                 () = clock.reach(second * SECOND) => host.check()?,
             }
@@ -311,6 +312,7 @@ impl Args {
             "cores": cores.count(),
             "signatures": self.signatures.unwrap_or_default(),
             "bare_verify_us": round(bare_us),
+            "bare_during_load_us": played.bare,
             "batches": sum(|outcome| outcome.batches),
             "held_back": round(sum(|outcome| outcome.turns.1) as f64 / sum(|outcome| outcome.turns.0).max(1) as f64),
             "restart_s": since_kill(back(0).flatten().min()),
