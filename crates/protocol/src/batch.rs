@@ -121,12 +121,26 @@ impl Batch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (header, transfers): (Header, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let header = Header::deserialize_reader(reader)?;
+        let transfers = read_exactly(reader)?;
         let batch = Self::new(header.issued, transfers, header.signatures_hash)
             .map_err(io::Error::other)?;
         require(batch.header == header, Invalid::Root).map_err(io::Error::other)?;
         Ok(batch)
     }
+}
+
+/// Reads a list with an item for each transfer, into just the memory that it needs. Borsh would double the room as it
+/// went, and validators keep a batch for many seconds.
+fn read_exactly<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    require(length <= MAX_BATCH, Invalid::Size).map_err(io::Error::other)?;
+
+    let mut items = Vec::with_capacity(length);
+    for _ in 0..length {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items)
 }
 
 fn runs(transfers: &[Transfer]) -> impl Iterator<Item = &[Transfer]> {

@@ -93,6 +93,7 @@ impl Batches {
     pub fn retain_recent_runs(&mut self, header: &Header, is_open: impl Fn(usize) -> bool) {
         if let Some(seen) = self.by_header.get_mut(header) {
             seen.recent.retain(|run| is_open(run.end - 1));
+            seen.recent.shrink_to_fit();
         }
     }
 
