@@ -29,8 +29,10 @@ struct Peer {
     vote_time: Option<Duration>,
     /// How long its latest vote took, until its next status says how much of that was its queue.
     last_vote_time: Option<Duration>,
-    /// How long its votes took apart from its queue, at each of the last few polls.
+    /// How long its votes took apart from its queue, at each of the latest polls.
     delays: VecDeque<Duration>,
+    /// The quickest that it has answered a poll. No vote takes less.
+    least_round_trip: Option<Duration>,
     /// The time of issue of the newest batch that it was sent twice.
     resent: WallTime,
     status: Option<Status>,
@@ -321,12 +323,15 @@ impl Peer {
             .checked_signed_diff(answered.0)
             .unwrap_or(i64::MAX);
         self.round_trip = Some(round_trip);
+        let least = self.least_round_trip.get_or_insert(round_trip);
+        *least = round_trip.min(*least);
         self.status = Some(status.clone());
         self.polled = sent;
 
         if let Some(vote_time) = self.last_vote_time.take() {
-            self.delays
-                .push_front(vote_time - Duration(status.queue_ms));
+            // The vote may have met a shorter queue than the status tells of, and the least sample is the one that counts.
+            let delay = vote_time - Duration(status.queue_ms);
+            self.delays.push_front(delay.max(*least));
             self.delays.truncate(tuning::DELAY_SAMPLES);
         }
     }
@@ -352,5 +357,57 @@ impl Peer {
             && self
                 .heard
                 .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lantern_protocol::{Build, Position};
+
+    /// Has `peer` vote, and answer a poll, so many `times`. Returns its delay in ms.
+    fn delay_after(peer: &mut Peer, times: u64, vote_ms: u64, poll_ms: u64, queue_ms: u64) -> u64 {
+        let status = Status {
+            phase: Phase::Voting,
+            clock: 0,
+            position: Position::default(),
+            settled: 0,
+            accounts: 0,
+            locked: 0,
+            lock_bytes: 0,
+            parked: 0,
+            contested: 0,
+            checkpoint: 0,
+            fetching: None,
+            peers: 0,
+            queue_ms,
+            build: Build::default(),
+        };
+
+        for _ in 0..times {
+            let wall = WallTime(10_000 + vote_ms);
+            peer.time_vote(wall, WallTime(10_000));
+            peer.take_status(&status, Instant::ZERO, Duration(poll_ms), wall);
+        }
+        peer.delays.iter().min().expect("it has voted").0
+    }
+
+    #[test]
+    fn the_wait_for_our_own_link_in_a_backlog_is_not_taken_for_the_networks_delay() {
+        let mut peer = Peer::default();
+        assert_eq!(delay_after(&mut peer, 10, 230, 220, 0), 230);
+
+        // Twenty-five seconds of urgent polls, which wait behind the batches.
+        assert_eq!(delay_after(&mut peer, 100, 900, 890, 0), 230);
+
+        // If it goes on, the route itself may have changed.
+        assert_eq!(delay_after(&mut peer, 100, 900, 890, 0), 900);
+    }
+
+    #[test]
+    fn a_queue_that_a_vote_did_not_meet_does_not_hide_the_round_trip() {
+        let mut peer = Peer::default();
+        delay_after(&mut peer, 10, 230, 220, 0);
+        assert_eq!(delay_after(&mut peer, 1, 230, 600, 400), 220);
     }
 }

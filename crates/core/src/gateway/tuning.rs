@@ -260,9 +260,10 @@ pub mod peers {
     /// A validator that is not overloaded answers within this, from anywhere in the world.
     pub const PROMPT: Duration = Duration(1_000);
 
-    /// A validator's delay is the least of this many samples. A vote and a status meet queues of different lengths, and
-    /// one sample that is too long would widen the window, which lengthens the queue.
-    pub const DELAY_SAMPLES: usize = 8;
+    /// A validator's delay is the least of this many samples, which take half a minute in a backlog. Samples include the
+    /// wait for our own network link. If that counted as delay it would widen the window, which would lengthen that
+    /// wait until the link lost packets. So they must reach back to before the backlog.
+    pub const DELAY_SAMPLES: usize = 128;
 
     /// A vote's time counts as this at most. It is reckoned from a date that the validator chooses.
     pub const LONGEST_VOTE: Duration = Duration(60_000);
