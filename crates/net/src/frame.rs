@@ -62,7 +62,7 @@ impl Frame {
         Self(bytes.into())
     }
 
-    /// The same, but packed if that is allowed. Only for a validator: a client need not know how to unpack.
+    /// The same, but packed if that is allowed. Only for the end that was dialled: a client need not know how to unpack.
     pub fn packed(message: &impl BorshSerialize) -> Self {
         let plain = Self::new(message);
         let length = plain.size() - 4;

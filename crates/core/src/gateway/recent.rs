@@ -1,4 +1,4 @@
-//! The receipts of the last few seconds of a backlog.
+//! The latest receipts of a backlog.
 //!
 //! In a backlog wallets send copies, and some cross their receipt on the way. Such a copy no longer finds its transfer in
 //! the pool, so validators would vote on it again, just when they have least to spare. It gets the same receipt instead.
@@ -16,7 +16,6 @@ use std::{
 struct Kept {
     /// Counts the bundles that were ever kept.
     number: u64,
-    made: Instant,
     bundle: Bundle,
 }
 
@@ -46,11 +45,10 @@ impl Recent {
         self.copies > 0
     }
 
-    pub fn keep(&mut self, now: Instant, bundle: Bundle) {
+    pub fn keep(&mut self, bundle: Bundle) {
         self.bundles += 1;
         let kept = Arc::new(Kept {
             number: self.bundles,
-            made: now,
             bundle,
         });
         for (index, inclusion) in kept.bundle.inclusions.iter().enumerate() {
@@ -79,14 +77,15 @@ impl Recent {
         true
     }
 
-    /// Forgets what is old, and sends what is owed if that is due.
+    /// Forgets what there is no room or no more need for, and sends what is owed if that is due.
     pub fn tick(&mut self, context: &mut Context) {
         let now = context.now;
-        while self
-            .receipts
-            .pop_oldest_if(|(kept, _)| now >= kept.made + tuning::KEEP_FOR)
-            .is_some()
-        {}
+        while self.receipts.pop_oldest_if(|_| false).is_some() {}
+        if now >= context.siblings.backlog_at().unwrap_or_default() + tuning::KEEP_FOR {
+            std::iter::from_fn(|| self.receipts.pop_oldest_if(|_| true))
+                .take(tuning::FORGOTTEN_AT_ONCE)
+                .for_each(drop);
+        }
 
         if now < self.next_answer {
             return;

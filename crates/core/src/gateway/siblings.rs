@@ -12,6 +12,10 @@
 //! To change homes moves much of a backlog, which keeps every sibling busy, and a busy sibling can seem silent. So
 //! silence counts only while a quorum of validators is heard. Otherwise the delay may be our own, and we could do
 //! nothing with the transfers anyway. Homes therefore outlast a partition in which neither side has a quorum.
+//!
+//! A backlog can also fill the network, so that a live sibling's link stalls for seconds. To move its share each time
+//! would put more bytes on that network, and have most transfers voted on twice. So, as TCP does with its timeout, we
+//! allow a sibling a multiple of the longest silence that it has come back from, until the backlog is over.
 
 use super::{Effect, Failure, Ticket, clients::Owner, peers::Peers, tuning::siblings as tuning};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -68,6 +72,8 @@ struct Sibling {
     heard: Option<Instant>,
     /// How much more silence it is allowed before it stops being a home.
     grace: Duration,
+    /// The longest time between two of its messages, in this backlog.
+    longest_silence: Duration,
     status: SiblingStatus,
     /// Since when it has had a quorum while we have had none.
     better_off_since: Option<Instant>,
@@ -76,6 +82,21 @@ struct Sibling {
 }
 
 impl Sibling {
+    /// Notes a message, which renews its grace.
+    fn hear(&mut self, now: Instant) {
+        let silence = self.heard.map_or(Duration::ZERO, |heard| now - heard);
+        self.longest_silence = self.longest_silence.max(silence);
+        self.heard = Some(now);
+        if self.is_linked {
+            self.grace = self.patience();
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        (self.longest_silence * tuning::SILENCE_MARGIN)
+            .clamp(tuning::SILENT_AFTER, tuning::LONGEST_SILENCE)
+    }
+
     fn is_live(&self, now: Instant) -> bool {
         self.is_linked
             && self
@@ -172,8 +193,9 @@ impl Siblings {
     pub fn set_link(&mut self, now: Instant, sibling: SiblingId, is_up: bool) {
         let sibling = &mut self.all[sibling];
         if !is_up && sibling.is_live(now) {
-            // The link was closed, and did not time out, so the sibling has most likely stopped.
-            sibling.grace = Duration::ZERO;
+            // The link was closed, and did not time out, so the sibling has most likely stopped. But it also closes
+            // a link that has stalled, so it keeps the grace that its silences have earned.
+            sibling.grace = sibling.grace - tuning::SILENT_AFTER;
         }
         sibling.is_linked = is_up;
     }
@@ -182,14 +204,13 @@ impl Siblings {
     pub fn hear(&mut self, now: Instant, from: SiblingId) {
         let sibling = &mut self.all[from];
         if sibling.is_linked && sibling.heard.is_some() {
-            sibling.heard = Some(now);
-            sibling.grace = tuning::SILENT_AFTER;
+            sibling.hear(now);
         }
     }
 
     pub fn set_status(&mut self, now: Instant, from: SiblingId, status: SiblingStatus) {
         let sibling = &mut self.all[from];
-        sibling.heard = Some(now);
+        sibling.hear(now);
         sibling.status = status;
         if status.has_backlog {
             self.backlog_at = Some(now);
@@ -206,8 +227,14 @@ impl Siblings {
         }
 
         let has_quorum = peers.has_quorum();
+        let is_backlog = self.is_backlog(now);
         let mut is_cut_off = false;
         for sibling in &mut self.all {
+            if !is_backlog {
+                sibling.longest_silence = Duration::ZERO;
+                sibling.grace = sibling.grace.min(sibling.patience());
+            }
+
             let is_better_off = !has_quorum && sibling.status.has_quorum && sibling.is_live(now);
             let since = sibling.better_off_since.unwrap_or(now);
             sibling.better_off_since = is_better_off.then_some(since);
@@ -234,7 +261,7 @@ impl Siblings {
             .chain([(None, self.own)])
             .filter(|(_, status)| !status.is_cut_off);
         let homes: Homes = able.map(|(home, status)| (home, status.salt)).collect();
-        let is_passing = is_cut_off || self.is_backlog(now);
+        let is_passing = is_cut_off || is_backlog;
 
         let has_changed = homes != self.homes || (is_passing && !self.is_passing);
         self.homes = homes;

@@ -457,13 +457,10 @@ impl Submit {
 
         if context.siblings.is_backlog(context.now) {
             let inclusions = gained.iter().map(|&leaf| builder.inclusion(leaf)).collect();
-            self.recent.keep(
-                context.now,
-                Bundle {
-                    inclusions,
-                    certificate,
-                },
-            );
+            self.recent.keep(Bundle {
+                inclusions,
+                certificate,
+            });
         }
     }
 

@@ -226,9 +226,12 @@ pub mod round {
 pub mod recent {
     use super::Duration;
 
-    /// Long enough for a receipt to reach a wallet and its copy to come back. When machines are short of cores, both
-    /// wait in sockets for seconds, and voting on those copies would make the shortage last.
+    /// They are kept through a backlog, and this long after it, for a receipt to reach a wallet and its copy to come back.
+    /// When cores or links are short, both wait in sockets for seconds, and voting on those copies would make the shortage last.
     pub const KEEP_FOR: Duration = Duration(12_000);
+
+    /// How many are forgotten in one tick. To free them all at once would hold up a batch.
+    pub const FORGOTTEN_AT_ONCE: usize = 2_048;
 
     /// The most receipts that are kept, which take about 160 MB, and the most copies that wait for them.
     pub const MAX_RECEIPTS: usize = 1 << 18;
@@ -284,6 +287,13 @@ pub mod siblings {
 
     /// After this much silence, a sibling stops being a home. A frozen one delays its senders by as much.
     pub const SILENT_AFTER: Duration = Duration(1_000);
+
+    /// In a backlog, it is allowed this many times its longest silence so far, if that is more. TCP doubles its wait with
+    /// each loss in a row, so this covers a stall of two more losses than any before.
+    pub const SILENCE_MARGIN: u64 = 4;
+
+    /// But no more than this, which is twice the silence that closes a link. A sibling that dies then delays its senders by as much.
+    pub const LONGEST_SILENCE: Duration = Duration(8_000);
 
     /// In a backlog validators are polled this often. A longer gap in their answers adds no more to a sibling's silence.
     pub const LONGEST_STEP: Duration = super::peers::URGENT_POLL_INTERVAL;

@@ -7,7 +7,7 @@ use crate::{
     world::World,
 };
 use lantern_core::gateway::{Input, Settings};
-use lantern_protocol::api::Code;
+use lantern_protocol::{SignedTransfer, api::Code};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Two gateways of one operator, 75 ms apart, before validators that take 2,500 transfers a second.
@@ -249,4 +249,86 @@ fn the_last_gateway_to_notice_an_outage_is_not_handed_the_whole_backlog() {
 
     let passed = world.gateways[1].load().0;
     assert!((400..600).contains(&passed), "{passed} of 1,000");
+}
+
+/// Cuts the link between the siblings for a `span`, and then has both dial again.
+fn stall_siblings(world: &mut World, span: u64) {
+    world.are_siblings_cut = true;
+    world.run(span);
+    world.are_siblings_cut = false;
+    for gateway in 0..2 {
+        let reconnected = Input::SiblingLink {
+            sibling: 0,
+            up: true,
+        };
+        world.input(gateway, reconnected);
+    }
+    world.run(500);
+}
+
+/// A backlog fills the network, and links then stall. To take back a sibling's share each time would fill it further.
+#[test]
+fn a_sibling_whose_link_has_stalled_before_is_not_taken_for_dead_when_it_stalls_for_longer() {
+    let mut world = siblings();
+    world.submit(0, 1, pay(&world, 0..40_000, 1));
+    world.run(2_000);
+
+    stall_siblings(&mut world, 600);
+    stall_siblings(&mut world, 2_000);
+    stall_siblings(&mut world, 5_000);
+    world.run(12_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (40_000, vec![]));
+    assert_eq!(batched(&world), 40_000);
+}
+
+#[test]
+fn a_sibling_that_dies_is_taken_for_dead_however_long_its_link_stalled_before() {
+    let mut world = siblings();
+    set_links(&mut world, 0..2, 0..2, false);
+    world.submit(0, 1, pay(&world, 0..500, 1));
+    world.run(1_000);
+    stall_siblings(&mut world, 10_000);
+
+    world.are_siblings_cut = true;
+    set_links(&mut world, 0..1, 0..2, true);
+    world.run(8_500);
+    assert_eq!((world.confirmed.len(), world.codes()), (500, vec![]));
+}
+
+#[test]
+fn after_a_backlog_a_sibling_is_again_taken_for_dead_in_a_second() {
+    let mut world = siblings();
+    world.submit(0, 1, pay(&world, 0..20_000, 1));
+    world.run(2_000);
+    stall_siblings(&mut world, 3_000);
+    world.run(15_000);
+    assert_eq!(world.confirmed.len(), 20_000);
+
+    set_links(&mut world, 0..2, 0..2, false);
+    world.submit(0, 1, pay(&world, 20_000..20_500, 1));
+    world.run(1_000);
+    world.are_siblings_cut = true;
+    set_links(&mut world, 0..1, 0..2, true);
+    world.run(1_500);
+    assert_eq!(world.confirmed.len(), 20_500);
+}
+
+#[test]
+fn a_copy_is_not_voted_on_again_however_late_in_the_backlog_it_comes() {
+    let mut world = siblings();
+    let transfers = pay(&world, 0..60_000, 1);
+    world.submit(0, 1, transfers.clone());
+    world.run(4_000);
+    let before = world.confirmed.len();
+    world.run(1_000);
+    let early = world.confirmed[before..].iter();
+    let early: BTreeSet<_> = early.map(|(transfer, _)| transfer.slot()).collect();
+    world.run(15_000);
+
+    let is_early = |signed: &&SignedTransfer| early.contains(&signed.transfer.slot());
+    world.submit(1, 2, transfers.iter().filter(is_early).copied().collect());
+    world.run(10_000);
+    assert!(early.len() >= 2_000);
+    assert_eq!(world.confirmed.len(), 60_000 + early.len());
+    assert_eq!(batched(&world), 60_000);
 }

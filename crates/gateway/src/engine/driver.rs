@@ -391,7 +391,11 @@ impl Driver {
                         send(&self.links[usize::from(validator)], frame.clone())
                     });
                 }
-                Effect::Tell { to, message } => self.siblings[to].send(Frame::new(&message)),
+                Effect::Tell { to, message } => self.siblings[to].send(match message {
+                    // Receipts are most of what siblings send, and those of one batch share most of their Merkle paths.
+                    SiblingMessage::Confirmed(_) => Frame::packed(&message),
+                    _ => Frame::new(&message),
+                }),
                 Effect::Confirmed { ticket, bundle } => self.confirmed(ticket, bundle),
                 Effect::Unconfirmed {
                     ticket,
