@@ -49,7 +49,10 @@ impl Submit {
             recent: Recent::new(context),
             lookups: Lookups::default(),
             evidence: Evidence::new(context),
-            pace: Pace::new(context.batch_interval(), tuning::FULL_RATE),
+            pace: Pace::new(
+                context.batch_interval(),
+                tuning::full_rate(context.network.size()),
+            ),
             window: Window::new(Duration(context.settings.queueing_ms)),
             arrived: 0,
             emptied: Instant::ZERO,
@@ -233,7 +236,8 @@ impl Submit {
         let least = if self.has_backlog(context) {
             in_a_backlog
         } else {
-            Duration::ZERO
+            // While validators have a queue, a batch that left sooner would only wait there, and add to it.
+            (self.window.time_queued() / 2).min(context.batch_interval())
         };
         self.pace.due_after(least)
     }

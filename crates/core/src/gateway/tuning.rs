@@ -13,8 +13,11 @@ pub const TICK: Duration = Duration(5);
 pub mod submit {
     use super::Duration;
 
-    /// The transfers a second at which batches are furthest apart. It is two thirds of a gateway's part of the full load.
-    pub const FULL_RATE: u64 = 8_000;
+    /// The transfers a second at which batches are furthest apart. With 100 `validators` it is two thirds of a gateway's
+    /// part of the full load. A smaller committee has cheaper certificates, so the wait pays only under a heavier load.
+    pub fn full_rate(validators: usize) -> u64 {
+        (500_000 / validators as u64).clamp(8_000, 50_000)
+    }
 
     /// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
     pub const FULL_BATCH: usize = 2_048;
