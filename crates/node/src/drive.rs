@@ -115,6 +115,7 @@ impl Driver<'_> {
                 }
                 self.handle(lane, input)
             }
+            Ok(Some(Work::Answer(lane, input, _grant, _unread))) => self.handle(lane, input),
             Ok(Some(Work::Disk(load, input))) if load == self.load => self.handle(Lane::OWN, input),
             Ok(Some(Work::Found(load, lane, done, room))) if load == self.load => {
                 self.answers_room = Some(room);
@@ -140,6 +141,7 @@ impl Driver<'_> {
             self.jobs.release(peer);
         });
         self.handle(Lane::OWN, Input::Queue(queue.as_millis() as u64))?;
+        self.handle(Lane::OWN, Input::Unread(self.hub.unread.list()))?;
         self.handle(Lane::OWN, Input::Tick)?;
         let now = Instant::now();
         let rest =

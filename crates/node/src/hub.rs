@@ -8,6 +8,7 @@ use crate::{
     debts::Debts,
     fair::{Class, FairQueue, Lane},
     metrics::Metrics,
+    unread::{Unread, UnreadAnswers},
     verify::Unverified,
     verify_ahead::{Ahead, VerifyAhead},
 };
@@ -36,6 +37,8 @@ pub(crate) enum Work {
     /// A request or a reply. One from a listed gateway also counts towards the limit on verifying
     /// ahead and, if it is a batch, says where its accounts are in the ledger.
     Message(Lane, Input, Grant, Option<Ahead>, Option<Located>),
+    /// A peer's long answer.
+    Answer(Lane, Input, Grant, Unread),
     /// An event from the disk, with the number of the ledger's load. It is ignored if the ledger
     /// has been reloaded since.
     Disk(u64, Input),
@@ -51,6 +54,7 @@ pub(crate) struct Hub {
     pub unverified: Arc<FairQueue<Unverified>>,
     pub verified: FairQueue<Work>,
     pub verify_ahead: Arc<VerifyAhead>,
+    pub unread: UnreadAnswers,
     pub budgets: Budgets,
     pub debts: Debts,
     pub callers: Callers,
@@ -73,6 +77,7 @@ impl Hub {
         let unverified = Arc::new(FairQueue::new());
         Self {
             verify_ahead: VerifyAhead::new(unverified.clone(), config.gateways.len()),
+            unread: UnreadAnswers::default(),
             unverified,
             verified: FairQueue::new(),
             budgets: Budgets::new(&config, &network),

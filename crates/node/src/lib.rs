@@ -33,6 +33,7 @@ mod restore;
 mod serve;
 mod sleepers;
 mod timings;
+mod unread;
 mod verify;
 mod verify_ahead;
 mod writer;

@@ -21,6 +21,7 @@ use crate::{
     hub::{Hub, Work, give_way},
     sleepers::Urgency,
     timings::Timings,
+    unread::Unread,
 };
 use lantern_core::validator::{Caller, Input, Located};
 use lantern_net::Grant;
@@ -139,6 +140,8 @@ pub(crate) struct Unverified {
     arrived: Instant,
     bytes: Vec<u8>,
     grant: Grant,
+    /// Set if it is a peer's long answer. A short one costs little to fetch twice.
+    unread: Option<Unread>,
 }
 
 impl Inbound {
@@ -199,6 +202,7 @@ impl Inbound {
             arrived: batch.arrived,
             bytes,
             grant,
+            unread: None,
         };
         hub.unverified
             .push_first(self.lane, estimate(&message.bytes), message);
@@ -239,6 +243,13 @@ impl Inbound {
             _ if bytes.len() > SHORT_BYTES => Urgency::Now,
             _ => Urgency::WithNextBatch,
         };
+        let unread = match (&self.origin, peek(&bytes)) {
+            (&Origin::Callee(peer), Some((id, _))) if bytes.len() > SHORT_BYTES => {
+                Some(hub.unread.add(peer, id))
+            }
+            _ => None,
+        };
+
         let message = Unverified {
             inbound: self.clone(),
             lane,
@@ -246,6 +257,7 @@ impl Inbound {
             arrived: Instant::now(),
             bytes,
             grant,
+            unread,
         };
         hub.unverified
             .push_with(urgency, lane, estimate(&message.bytes), message);
@@ -572,6 +584,9 @@ fn conclude(
         .ok()?;
     if let (Some((id, BATCH)), Some(timings)) = (peek(&message.bytes), message.inbound.timings()) {
         timings.verified(id, message.arrived, started);
+    }
+    if let Some(unread) = message.unread {
+        return Some(Work::Answer(lane, input, message.grant, unread));
     }
     if lane.class != Class::Gateway {
         return Some(Work::Message(lane, input, message.grant, None, None));

@@ -106,6 +106,7 @@ impl Machine for Validator {
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
             Input::DiskPressure(disk_pressure) => self.replica.set_disk_pressure(disk_pressure),
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
+            Input::Unread(answers) => self.net.set_unread(answers),
             Input::Located(located) => self.replica.expect(located),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),

@@ -166,6 +166,10 @@ pub mod follow {
     /// After this long, what a fetch asked for may be asked of another peer. A late answer is still taken.
     pub const FETCH_TIMEOUT: Duration = Duration(2_000);
 
+    /// Or after this long, while the answer waits in our own queue. It has a limit since a Byzantine peer can lengthen its
+    /// own answers' wait, by sending much else.
+    pub const UNREAD_TIMEOUT: Duration = Duration(10_000);
+
     /// How long a peer that delivered nothing is left alone.
     pub const FETCH_BACKOFF: Backoff = Backoff {
         first: Duration(500),

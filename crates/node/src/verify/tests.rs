@@ -565,3 +565,31 @@ fn a_pause_is_not_charged_to_the_gateway_whose_batch_was_being_verified() {
     send(&hub, &unlucky, vec![0xff]);
     assert!((0..10).any(|_| next(&hub).lane == unlucky.lane));
 }
+
+#[test]
+fn a_peers_long_answer_is_unread_until_the_rules_have_had_it_or_it_proves_invalid() {
+    let hub = hub();
+    let lane = Lane {
+        class: Class::Callee,
+        source: 2,
+        connection: 0,
+    };
+    let peer = Inbound::new(lane, Origin::Callee(2));
+    let budget = lantern_net::Budget::new(1 << 30, 1 << 30);
+    let receive = |bytes: Vec<u8>| peer.receive(&hub, bytes, budget.charge(anyone(), 0));
+    let answer = encode(&ReplyFrame {
+        id: 7,
+        reply: Reply::Blob(vec![0; SHORT_BYTES]),
+    });
+
+    receive(answer.clone());
+    let work = verify(&hub, next(&hub));
+    assert_eq!(hub.unread.list(), [(2, 7)]);
+    drop(work);
+    assert_eq!(hub.unread.list(), []);
+
+    receive(answer[..answer.len() - 1].to_vec());
+    assert_eq!(hub.unread.list(), [(2, 7)]);
+    assert!(verify(&hub, next(&hub)).is_none());
+    assert_eq!(hub.unread.list(), []);
+}

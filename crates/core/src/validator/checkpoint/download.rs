@@ -68,8 +68,8 @@ impl Download {
     /// Gives up on the fetches that have timed out, and begins as many new ones as there is room for.
     pub fn fetch_blobs(&mut self, replica: &mut Replica, net: &mut Net, follower: &Follower) {
         let now = replica.now().steady;
-        for fetcher in &mut self.fetchers {
-            if fetcher.expire(now) {
+        for (fetcher, peer) in self.fetchers.iter_mut().zip(0..) {
+            if fetcher.expire(now, |id| net.is_unread(peer, id)) {
                 replica.count(Event::Stalled);
             }
         }

@@ -7,6 +7,7 @@ use crate::validator::{
     replica::Replica,
     tuning::follow::{
         FETCH_BACKOFF, FETCH_TIMEOUT, FETCH_WINDOW, IDLE_FETCH_FACTOR, MAX_FAILURES, SLOW_FETCH,
+        UNREAD_TIMEOUT,
     },
 };
 use lantern_protocol::Digest;
@@ -81,15 +82,24 @@ impl Fetcher {
     }
 
     /// Withdraws a claim that has timed out. Returns whether it did.
-    pub fn expire(&mut self, now: Instant) -> bool {
-        match &mut self.fetch {
-            Some(fetch) if !fetch.is_late && now >= fetch.at + FETCH_TIMEOUT => {
-                fetch.is_late = true;
-                self.record_delivery(1, 0, now);
-                true
-            }
-            _ => false,
+    pub fn expire(&mut self, now: Instant, is_unread: impl Fn(u64) -> bool) -> bool {
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| !fetch.is_late) else {
+            return false;
+        };
+
+        // If the answer is in our own queue, the peer has done its part, and a second copy would only wait behind it.
+        let timeout = if is_unread(fetch.id) {
+            UNREAD_TIMEOUT
+        } else {
+            FETCH_TIMEOUT
+        };
+        if now < fetch.at + timeout {
+            return false;
         }
+
+        fetch.is_late = true;
+        self.record_delivery(1, 0, now);
+        true
     }
 
     pub fn record_delivery(&mut self, asked: usize, delivered: usize, now: Instant) {
@@ -110,4 +120,18 @@ impl Fetcher {
     pub fn pause_until(&mut self, until: Instant) {
         self.paused_until = self.paused_until.max(until);
     }
+}
+
+#[test]
+fn a_claim_lasts_longer_while_its_answer_is_unread_but_not_for_ever() {
+    let begun = || {
+        let mut fetcher = Fetcher::default();
+        fetcher.begin(7, vec![Digest::default()], Instant::ZERO);
+        fetcher
+    };
+    let expires = |after, unread| begun().expire(Instant::ZERO + after, |id| id == unread);
+
+    assert!(expires(FETCH_TIMEOUT, 6));
+    assert!(!expires(FETCH_TIMEOUT, 7));
+    assert!(expires(UNREAD_TIMEOUT, 7));
 }

@@ -181,7 +181,8 @@ impl Follower {
     pub fn fetch_lacking(&mut self, replica: &mut Replica, net: &mut Net, policy: &FetchPolicy) {
         let now = replica.now().steady;
         for peer in replica.others() {
-            if self.peer_mut(peer).fetcher.expire(now) {
+            let fetcher = &mut self.peer_mut(peer).fetcher;
+            if fetcher.expire(now, |id| net.is_unread(peer, id)) {
                 replica.count(Event::Stalled);
                 self.peer_mut(peer).list_again();
             }

@@ -118,7 +118,8 @@ impl Peer {
             .pop_front_if(|oldest| feed.knows(&oldest.id))
             .is_some()
         {}
-        if !self.is_poll_due(replica, peer) {
+        // A poll whose answer is in our own queue was not lost. To repeat it would only add a second page to that queue.
+        if !self.is_poll_due(replica, peer) || self.poll.is_some_and(|id| net.is_unread(peer, id)) {
             return;
         }
 

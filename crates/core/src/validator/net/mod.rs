@@ -45,6 +45,8 @@ pub(super) struct Net {
     last_id: u64,
     /// When each peer last answered on its own link.
     heard_at: Vec<Instant>,
+    /// The answers that have arrived and wait in the driver's queue, by peer and id.
+    unread: Vec<(ValidatorId, u64)>,
     relays: Relays,
     long_answers: LongAnswers,
 }
@@ -58,6 +60,7 @@ impl Net {
             last_id: first_id,
             // This gives every link time to come up.
             heard_at: vec![replica.now().steady; replica.network().size()],
+            unread: Vec::new(),
             relays: Relays::default(),
             long_answers: LongAnswers::default(),
         }
@@ -100,6 +103,15 @@ impl Net {
 
     pub fn on_heard(&mut self, peer: ValidatorId, now: Instant) {
         self.heard_at[usize::from(peer)] = now;
+    }
+
+    pub fn set_unread(&mut self, answers: Vec<(ValidatorId, u64)>) {
+        self.unread = answers;
+    }
+
+    /// Whether `peer`'s answer to the request with this `id` has arrived, and waits for us.
+    pub fn is_unread(&self, peer: ValidatorId, id: u64) -> bool {
+        self.unread.contains(&(peer, id))
     }
 
     /// Whether `peer` has lately answered on its own link.
