@@ -160,3 +160,24 @@ fn a_receipt_yields_the_very_receipts_that_its_batch_would_wherever_its_run_lies
         }
     }
 }
+
+/// Neighbours from one run share the hashing of its earlier transfers. The first of those has a path of its own, so
+/// only a forgery in the middle of the run shows whether too much is shared.
+#[test]
+fn a_forgery_in_the_middle_of_a_run_cannot_borrow_its_neighbours_hash() {
+    let network = network();
+    let run = (7..12).map(|sequence| transfer(ALICE, sequence, sequence));
+    let batch = Batch::new(ISSUED, run.collect(), Digest::default()).unwrap();
+    for leaves in [[2, 4], [4, 2], [3, 3]] {
+        let good = bundle(&batch, leaves);
+        assert_eq!(good.verify(&network), Ok(()));
+
+        let mut forged = good.clone();
+        let earlier = spoilt(&good.inclusions[1].earlier.to_vec(), |list| {
+            list[1].amount += 1
+        });
+        forged.inclusions[1].earlier = earlier.try_into().unwrap();
+        assert_ne!(forged, good);
+        assert_eq!(forged.verify(&network), Err(Invalid::Root));
+    }
+}

@@ -140,3 +140,12 @@ fn a_liars_account_overflows_nothing() {
         u128::MAX
     );
 }
+
+#[test]
+fn a_writer_sums_the_balances_that_it_is_given() {
+    let mut writer = ChunkWriter::new(1);
+    for account in opening_accounts() {
+        writer.push(&account, &mut |_, _: &[u8]| {});
+    }
+    assert_eq!(writer.supply(), 1_000_000);
+}

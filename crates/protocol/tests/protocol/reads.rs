@@ -277,3 +277,22 @@ fn a_transfer_is_undecided_only_at_or_behind_its_senders_contested_slot() {
         ),
     ]);
 }
+
+/// A barrier signs only this id, so one from an earlier read must not match.
+#[test]
+fn a_reads_id_depends_on_each_nonce_and_each_account() {
+    let id = |second| {
+        Read {
+            queries: vec![query(), second],
+        }
+        .id()
+    };
+    assert_ne!(
+        id(spoilt(&query(), |query| query.nonce.0[0] ^= 1)),
+        id(query())
+    );
+    assert_ne!(
+        id(spoilt(&query(), |query| query.account.0[0] ^= 1)),
+        id(query())
+    );
+}

@@ -217,3 +217,14 @@ fn remembering_good_signatures_changes_no_verdict() {
         }
     }
 }
+
+#[test]
+fn a_list_of_transfers_is_verified_only_if_each_is() {
+    let list = |second| vec![signed(BOB, 0, 1), second];
+    assert_eq!(list(signed(ALICE, 0, 1)).verify(&network()), Ok(()));
+
+    let cases = bad()
+        .into_iter()
+        .map(|(name, bad, reason)| (name, list(bad), reason));
+    assert_refused(cases.collect());
+}

@@ -181,3 +181,92 @@ fn mangled_messages_never_panic_and_have_one_encoding() {
         }
     }
 }
+
+#[test]
+fn a_report_must_name_each_slot_once_and_prove_each_conflict() {
+    let report = |held: &[ReportedLock]| {
+        answer(Reply::Report(Box::new(Report {
+            position: Position::default(),
+            held: held.to_vec(),
+            more: false,
+            yours: None,
+        })))
+    };
+    let plain = ReportedLock::from(signed(ALICE, 0, 1));
+    let lock = |conflicting, has_more| {
+        report(&[ReportedLock {
+            conflicting,
+            has_more,
+            ..plain.clone()
+        }])
+    };
+
+    let other = Some(signed(ALICE, 0, 2));
+    for good in [lock(None, false), lock(other, false), lock(other, true)] {
+        assert_eq!(good.verify(&network()), Ok(()));
+    }
+    assert_refused(vec![
+        (
+            "a slot twice",
+            report(&[plain.clone(), plain.clone()]),
+            Order,
+        ),
+        (
+            "a conflict with itself",
+            lock(Some(plain.signed), false),
+            NoConflict,
+        ),
+        (
+            "a conflict in another slot",
+            lock(Some(signed(ALICE, 1, 2)), false),
+            NoConflict,
+        ),
+        (
+            "a third transfer with no second",
+            lock(None, true),
+            NoConflict,
+        ),
+    ]);
+}
+
+#[test]
+fn only_replies_to_validators_requests_may_be_relayed() {
+    let relayed_back = |reply| ask(relayed(&RelayPayload::Reply(answer(reply)))).verify(&network());
+    assert_eq!(relayed_back(Reply::Entries(Vec::new())), Ok(()));
+    assert_eq!(relayed_back(Reply::Checkpoint(None)), Err(Encoding));
+}
+
+#[test]
+fn a_page_may_hold_half_a_megabyte_of_certified_sets_and_no_more() {
+    let set = CertifiedSet {
+        header: batch().batch.header(),
+        left_out: Leaves(vec![1; 128]),
+    };
+    let most = (512 << 10) / (size_of::<CertifiedSet>() + 1024);
+    let page = |sets| {
+        answer(Reply::Page(Box::new(Page {
+            entries: vec![(0, Listing::CertifiedSet(set.clone())); sets],
+            until: Position::default(),
+            needs: 0,
+            checkpoint: None,
+            end: None,
+        })))
+    };
+    assert_eq!(page(most).verify(&network()), Ok(()));
+    assert_eq!(page(most + 1).verify(&network()), Err(Size));
+}
+
+#[test]
+fn a_replys_id_and_kind_can_be_read_without_decoding_it() {
+    let reply = Reply::Entries(Vec::new());
+    let kind = encode(&reply)[0];
+    let bytes = encode(&ReplyFrame { id: 77, reply });
+    assert_eq!(ReplyFrame::peek(&bytes), Some((77, kind)));
+    assert_eq!(ReplyFrame::peek(&bytes[..8]), None);
+}
+
+#[test]
+fn a_notice_names_an_account_by_its_first_eight_bytes() {
+    let account = Address(std::array::from_fn(|at| at as u8));
+    assert_eq!(Notices::prefix(&account), 0x0706_0504_0302_0100);
+}
