@@ -54,3 +54,22 @@ where 16 were planned. The other 79 honest validators all ended with the same co
 Twenty honest validators and four gateways took 20,000 transfers a second from impatient wallets, with an 8 s split. Each gateway's machine was capped at 280 Mbit/s, twice what it needs in calm.
 Of 1,188,010 payments, 250,627 took over 30 s or were never confirmed. From the end of the split every link between siblings was full, with up to 128 MB queued behind it.
 Thirty seconds after the wallets had gone, gateways were still batching stale copies from those queues.
+
+### At third size again, and it passed
+
+The first file was not kept, so [`third-size.toml`](../../scenarios/third-size.toml) was derived again from the account above, and committed before it ran. Its budgets, checkpoints and cheats may differ from the first one's.
+The scripts were lost too. They were written a third time, and tried on 14 one-core machines with a light load, on `8cd3987`. No trial broke a promise. In the first, the witnesses showed faults up to 7 s late. That was mended, and the other two passed.
+
+The rehearsal ran once, on `c9c473b`, which has fixes for the full links and for slow catching up. **No promise was broken, and every limit was met.** The witnesses saw every fault, within half a second of its time.
+
+| | |
+|---|---|
+| Payments confirmed | All 18,314,644 |
+| The slowest payment, and read | 23.5 s and 15.7 s, against a limit of 30 |
+| The backlog after the split | 435,404 at its peak. It drained in 24 s, at 63,000 a second, while the load went on |
+| Transfers batched for each one confirmed | 1.19 |
+| The longest time to catch up | 35 s, after missing 7.8 million transfers |
+| Ledgers compared | All 84 |
+| Audits of the supply | All seven finished, and were exact |
+
+**The audits were slow.** They took 34 to 104 s for 6 million accounts, and 50 s once the load had ended. Full size has nearly seven times the accounts, and allows 180 s.
