@@ -73,3 +73,16 @@ The rehearsal ran once, on `c9c473b`, which has fixes for the full links and for
 | Audits of the supply | All seven finished, and were exact |
 
 **The audits were slow.** They took 34 to 104 s for 6 million accounts, and 50 s once the load had ended. Full size has nearly seven times the accounts, and allows 180 s.
+
+## The rolling upgrade
+
+[`upgrade.toml`](../../scenarios/upgrade.toml) ran on ten two-core machines for validators, and three of three or four cores for gateways. It went from `8cd3987` to `c9c473b`. **It passed.** The witnesses saw the cut and the split,
+and the final metrics of all nine honest validators and three gateways named the new build.
+
+| | |
+|---|---|
+| Payments confirmed | All 1,336,418. The slowest took 9.4 s, across a split of 8 s |
+| The longest time to catch up | 5.2 s |
+| Ledgers compared, and audits | All nine. Three audits, all exact, in 6 to 23 s |
+| The merchant service | All 18,000 invoices were paid, each once |
+| The indexer | It held all 1,373,196 transfers, each once, and they added up to the validators' ledger |
