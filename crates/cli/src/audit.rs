@@ -5,6 +5,7 @@
 //! newer checkpoint.
 
 use crate::{
+    blobs::{Download, Missing, Source},
     options::FolderOptions,
     output::{Incomplete, Output},
     outsider::Outsider,
@@ -19,14 +20,8 @@ use lantern_protocol::{
     wire::{Reply, Request},
 };
 use serde_json::json;
-use std::{pin::pin, time::Duration};
-use tokio::{
-    sync::Mutex,
-    time::{Instant, timeout_at},
-};
-
-/// How many chunks are fetched at once.
-const CHUNKS_AT_ONCE: usize = 16;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
 
 /// How long the others may take, once a quorum has shown its checkpoints.
 const GRACE: Duration = Duration::from_millis(300);
@@ -36,15 +31,6 @@ pub struct Args {
     #[command(flatten)]
     folder: FolderOptions,
 }
-
-/// A validator that may hold the blobs. One that fails to send one is not asked again.
-type Source<'a> = Mutex<Option<Outsider<'a>>>;
-
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "no validator sent the blob {0}; a newer checkpoint may have replaced this one, so try again"
-)]
-struct Missing(Digest);
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let folder = args.folder.load()?;
@@ -87,19 +73,22 @@ async fn audit(folder: &NetworkFolder, out: Output) -> Result<(Option<Checkpoint
         .map_or(folder.network.genesis().state, |checkpoint| {
             checkpoint.claim.state
         });
-    let manifest: Manifest = decode(&fetch(&sources, 0, state.manifest).await?)?;
+    let mut download = Download::new(sources, folder.network.size() - folder.network.quorum());
+
+    let mut manifest = Manifest::default();
+    let read = |bytes: Vec<u8>| {
+        manifest = decode(&bytes)?;
+        Ok(())
+    };
+    download.fetch([state.manifest], read).await?;
+
     let bar = out.progress("adding up", manifest.len() as u64);
     let mut sums = Sums::default();
-    let chunks = manifest
-        .into_iter()
-        .enumerate()
-        .map(|(index, name)| fetch(&sources, index, name));
-    let mut chunks = pin!(stream::iter(chunks).buffered(CHUNKS_AT_ONCE));
-    while let Some(chunk) = chunks.next().await {
-        sums.add(&decode_chunk(&chunk?)?)
-            .context("the audit FAILED")?;
+    let add = |chunk: Vec<u8>| {
         bar.inc(1);
-    }
+        sums.add(&decode_chunk(&chunk)?).context("the audit FAILED")
+    };
+    download.fetch(manifest, add).await?;
 
     sums.check(&folder.network, &state)
         .context("the audit FAILED")?;
@@ -107,7 +96,7 @@ async fn audit(folder: &NetworkFolder, out: Output) -> Result<(Option<Checkpoint
 }
 
 /// The newest checkpoint that any validator shows, and the validators that answered.
-async fn newest(folder: &NetworkFolder) -> Result<(Option<Checkpoint>, Vec<Source<'_>>)> {
+async fn newest(folder: &NetworkFolder) -> Result<(Option<Checkpoint>, Vec<Outsider<'_>>)> {
     let ask = |validator| async move {
         let mut outsider = Outsider::connect(folder, validator).await?;
         match outsider.ask(Request::Checkpoint).await? {
@@ -134,25 +123,15 @@ async fn newest(folder: &NetworkFolder) -> Result<(Option<Checkpoint>, Vec<Sourc
         .iter()
         .filter_map(|(checkpoint, _)| checkpoint.clone());
     let newest = checkpoints.max_by_key(|checkpoint| checkpoint.claim.state.transfers);
-    Ok((
-        newest,
-        answers
-            .into_iter()
-            .map(|(_, outsider)| Mutex::new(Some(outsider)))
-            .collect(),
-    ))
+    let outsiders = answers.into_iter().map(|(_, outsider)| outsider);
+    Ok((newest, outsiders.collect()))
 }
 
-async fn fetch(sources: &[Source<'_>], first: usize, name: Digest) -> Result<Vec<u8>> {
-    for turn in 0..sources.len() {
-        let mut source = sources[(first + turn) % sources.len()].lock().await;
-        let Some(outsider) = source.as_mut() else {
-            continue;
-        };
-        match outsider.ask(Request::Blob(name)).await {
-            Ok(Reply::Blob(bytes)) if Digest::of(&[&bytes]) == name => return Ok(bytes),
-            _ => *source = None,
+impl Source for Outsider<'_> {
+    async fn blob(&mut self, name: Digest) -> Option<Vec<u8>> {
+        match self.ask(Request::Blob(name)).await {
+            Ok(Reply::Blob(bytes)) => Some(bytes),
+            _ => None,
         }
     }
-    bail!(Missing(name))
 }

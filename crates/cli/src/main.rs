@@ -30,6 +30,7 @@ mod watch;
 
 // Founding and checking a network.
 mod audit;
+mod blobs;
 mod genesis;
 mod localnet;
 
