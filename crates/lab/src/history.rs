@@ -18,6 +18,7 @@ use crate::{
 use anyhow::{Result, bail};
 use database::Database;
 use futures_util::future::join_all;
+use lantern_checker::Ledger;
 use lantern_client::History;
 use lantern_protocol::{
     Address, Transfer,
@@ -29,6 +30,7 @@ use serde_json::{Value, json};
 use std::{
     collections::{HashMap, HashSet, VecDeque},
     ffi::OsString,
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
@@ -48,6 +50,9 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// The histories of some accounts are listed through the API at the end, unless they have more transfers than this.
 const LONGEST_LISTED: u64 = 50_000;
+
+/// In the network's folder, a link to the build that the indexer last ran as.
+const LAST_BUILD: &str = "indexer-build";
 
 /// The arguments of `history`.
 #[derive(Debug, clap::Args)]
@@ -106,10 +111,19 @@ pub struct Findings {
 impl Indexer {
     /// Starts one beside the network of `files`, and waits until it follows the validators.
     pub async fn start(files: &Files, clickhouse: &[String], logs: &Path) -> Result<Self> {
+        Self::start_as(lantern()?, files, clickhouse, logs).await
+    }
+
+    async fn start_as(
+        program: PathBuf,
+        files: &Files,
+        clickhouse: &[String],
+        logs: &Path,
+    ) -> Result<Self> {
         let database = Database::new(clickhouse, files.root.join("history"))?;
         let address = format!("{HOST}:{}", lantern_net::reserve_ports(1)?);
         let mut command = vec![
-            lantern()?.into(),
+            program.into(),
             "indexer".into(),
             "--listen".into(),
             (&address).into(),
@@ -278,11 +292,6 @@ impl Trial {
 
     /// Judges the indexer, once the network has settled. The validators must still be running.
     pub async fn end(self) -> Result<Findings> {
-        self.end_with(|_| {}).await
-    }
-
-    /// The same, and shows each row of the database to `visit`.
-    pub async fn end_with(self, mut visit: impl FnMut(&Transfer)) -> Result<Findings> {
         let Kill {
             mut indexer,
             at,
@@ -312,7 +321,6 @@ impl Trial {
             .map(|account| (account, 0))
             .collect();
         let read = indexer.database.each_transfer(|transfer| {
-            visit(transfer);
             stored.push(self.probes.hash(transfer));
             let other = Some(transfer.recipient).filter(|&recipient| recipient != transfer.sender);
             for account in other.into_iter().chain([transfer.sender]) {
@@ -357,6 +365,33 @@ impl Trial {
             violations,
         })
     }
+}
+
+/// Notes that the indexer of `files` last ran as `program`, so that [`final_rows`] can start it again.
+pub fn keep_for_final_rows(files: &Files, program: &Path) -> Result<()> {
+    Ok(symlink(
+        program.canonicalize()?,
+        files.root.join(LAST_BUILD),
+    )?)
+}
+
+/// What the indexer's rows add to the opening ledger, once it has caught up. `None` if this machine has no indexer.
+///
+/// Validators may finish an equivocator's transfer after any length of quiet. So these rows can be compared with a
+/// ledger only if both are read in the same step, and the indexer is started again for that.
+pub async fn final_rows(files: &Files) -> Result<Option<Ledger>> {
+    let Ok(program) = files.root.join(LAST_BUILD).read_link() else {
+        return Ok(None);
+    };
+    let mut indexer = Indexer::start_as(program, files, &[], &files.root.join("logs")).await?;
+    let settled = settled(files).await?;
+    let is_whole = |status: &IndexerStatus| status.transfers >= settled && status.missing == 0;
+    indexer.wait_for("store all that settled", is_whole).await?;
+
+    let mut rows = Ledger::new(files.spec.fingerprint());
+    let add = |transfer: &Transfer| rows.apply(&transfer.to_bytes());
+    indexer.database.each_transfer(add).await?;
+    Ok(Some(rows))
 }
 
 /// How many transfers the furthest honest validator has settled.

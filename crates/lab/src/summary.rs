@@ -50,6 +50,8 @@ pub struct StateSummary {
     pub notes: Vec<Note>,
     /// The final state of each honest validator that gave one.
     pub ledgers: Vec<(ValidatorId, Ledger)>,
+    /// If the machine has an indexer, what its rows add to the opening ledger.
+    pub indexed: Option<Ledger>,
 }
 
 /// What became of the indexer and the merchant service that ran beside the examiner.
@@ -57,8 +59,6 @@ pub struct StateSummary {
 pub struct ServicesSummary {
     /// The keys that they add to the result, as JSON.
     pub figures: String,
-    /// What the indexer's rows add to the opening ledger.
-    pub indexed: Ledger,
 }
 
 /// One file of a run's results.

@@ -85,6 +85,7 @@ pub fn run(args: Args, json: bool) -> Result<ExitCode> {
         spec: first.spec.id(),
         notes,
         ledgers: Vec::new(),
+        indexed: None,
     });
     let scratch = Scratch::create(&args.out)?;
     let opening = first.spec.opening(&args.cache, scratch.path())?;
@@ -112,7 +113,8 @@ fn judge_services(
     states: &mut [StateSummary],
 ) -> Result<Value> {
     let mut replayed = opening_ledger(opening, comparison)?;
-    replayed.absorb(&services.indexed);
+    let indexed = states.iter().find_map(|state| state.indexed.as_ref());
+    replayed.absorb(indexed.context("no final state has the indexer's rows")?);
 
     // Whether the validators agree with each other is for the checker to say.
     let mut ledgers = states.iter().flat_map(|state| &state.ledgers);

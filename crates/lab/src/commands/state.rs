@@ -1,10 +1,12 @@
 //! `lantern-lab state`: sums up one machine's nodes, after the load has ended and while they are still up.
 
 use crate::{
+    history::final_rows,
     summary::Summary,
     testnet::{Files, final_state, whole_network_at_rest},
 };
 use anyhow::Result;
+use lantern_checker::Ledger;
 use std::{path::PathBuf, process::ExitCode};
 
 /// The arguments of `state`.
@@ -28,12 +30,17 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
         whole_network_at_rest(&files).await?;
     }
 
-    let state = final_state(&files, files.spec.fingerprint()).await?;
+    let mut state = final_state(&files, files.spec.fingerprint()).await?;
+    state.indexed = final_rows(&files).await?;
+
+    // The indexer's count comes last. It too must agree with every machine's, or the step is repeated.
     let validators: Vec<_> = state.ledgers.iter().map(|&(id, _)| id).collect();
     let settled: Vec<_> = state
         .ledgers
         .iter()
-        .map(|(_, ledger)| ledger.transfers())
+        .map(|(_, ledger)| ledger)
+        .chain(&state.indexed)
+        .map(Ledger::transfers)
         .collect();
     Summary::State(state).save(&args.out)?;
     if json {

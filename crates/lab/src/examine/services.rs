@@ -1,19 +1,19 @@
 //! The indexer and the merchant service, run beside the examiner on the network that it examines.
 //!
 //! Each is killed half way, and comes back as the new build if there is one. They are judged as `lantern-lab history` and
-//! `lantern-lab merchant` judge them. The indexer's rows are also summed up as a ledger, which `merge` compares with a validator's.
+//! `lantern-lab merchant` judge them. `state` later sums up the indexer's rows as a ledger, which `merge` compares with a validator's.
 
 use super::{Exam, PRIVATE, pocket};
 use crate::{
     commands::merchant::{self, Customers, Report, Shop},
-    history::Indexer,
+    history::{Indexer, keep_for_final_rows},
     measure::{Micros, SECOND},
     summary::ServicesSummary,
     testnet::{Files, Process, lantern, whole_network_at_rest},
     wallets::{self, Wallet},
 };
 use anyhow::{Result, ensure};
-use lantern_checker::{Act, Event, Ledger};
+use lantern_checker::{Act, Event};
 use lantern_protocol::{Receipt, Transfer, encode};
 use serde_json::json;
 use std::{
@@ -91,10 +91,9 @@ impl Services {
         let sold = sold?;
 
         whole_network_at_rest(&self.files).await?;
-        let mut indexed = Ledger::new(exam.spec.fingerprint());
-        let found = trial
-            .end_with(|transfer| indexed.apply(&transfer.to_bytes()))
-            .await?;
+        let found = trial.end().await?;
+        let last_build = self.upgrade_to.clone().map_or_else(lantern, Ok)?;
+        keep_for_final_rows(&self.files, &last_build)?;
 
         for (name, violations) in [
             ("a merchant counts each payment once", &sold.violations),
@@ -105,7 +104,6 @@ impl Services {
         let figures = json!({ "merchant": sold, "indexer": found.figures });
         Ok(ServicesSummary {
             figures: figures.to_string(),
-            indexed,
         })
     }
 

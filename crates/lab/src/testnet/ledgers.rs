@@ -116,6 +116,7 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
         spec: files.spec.id(),
         notes,
         ledgers,
+        indexed: None,
     })
 }
 
