@@ -31,6 +31,7 @@ limiters changed their rounding, so it is a commit of its own.
 ## Size
 We aimed at 2,000 lines without tests. The rules are 2,000, with their comments. The tables under `state/` bring it to 3,760, of which 2,670 are
 code. Much of that is there for speed: the index, the pages, prefetching, and locks that refer into their batches.
+After later moves and deletions, the crate has about 1,900 lines of code, or 2,850 with its comments and blank lines.
 
 ## Speed
 The rules alone, voting on and settling 300,000 transfers among 4.3 million accounts, on a busy machine. Each figure is a median of seven passes.
@@ -57,7 +58,26 @@ pointed into the wrong one. An earlier, partial run had found one more that matt
 | 4 | `entry_weight`, for a receipt | It is an estimate of memory. The test bounds it only for a receipt with no earlier transfers. |
 | 1 | `Index::push` | It has `^` for `\|`, on bits that do not overlap. |
 
-None is in voting, settling, recovery, replay, the chain or the gate. Verification and the store have not been mutated.
+None is in voting, settling, recovery, replay, the chain or the gate.
+
+After the crate had shrunk, a second run had 654 mutants, of which 33 survived. New tests catch six (`38c7dc0`), and the other 27 change no answer.
+
+### Verification and the log
+
+    cargo mutants -p lantern-store -f crates/store/src/log.rs -f crates/store/src/file.rs
+    cargo mutants -p lantern-protocol --all-features -f crates/protocol/src/receipt.rs ...
+
+The second command names the 18 files that verify transfers, batches, votes, receipts, reads and checkpoints. A first run led to the tests of `fae26b9`. With those, there were 569 mutants.
+Of them 109 did not compile, 436 failed a test, and five made a test run for ever.
+
+| The 19 that survived | Where | Why they change no verdict |
+|---|---|---|
+| 5 | `Inclusion::extends`, `Earlier::extends` and `check_all` | They decide whether a receipt's hash continues from its neighbour's, or is computed afresh. A wrong hash matches no leaf. No test bounds this cost. |
+| 5 | `WellFormed::signatures` and `verify_all` | They decide whether messages are checked together, and size a buffer. |
+| 3 | `Claims::with_capacity`, `InclusionBuilder::inclusion` and `restore` | They allocate more often, or treat a list of one as any other. |
+| 3 | `Debug`, for a secret key, the cache and `Earlier` | They print nothing. |
+| 2 | `Address::hash` and `SignatureCache::fingerprint` | Every key collides, or the cache never hits. Both are only slower. |
+| 1 | The log's `uncache` | It drops a hint to the kernel. |
 
 ## A newcomer's reading
 

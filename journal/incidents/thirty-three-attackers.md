@@ -4,6 +4,7 @@
 
 The target allows a p99 of 1,000 ms while 33 validators attack. [The first runs](../runs/half-a-second.md#floods-that-three-liars-could-not-show) at third size gave 3.0 s, and 6.9 s when senders joined in.
 This page has what we tried next. Each row is one run at third size, and times are in ms. We did not reach the aim at that size.
+[At full size](../runs/the-last-check.md) the validators alone later did less harm, since their machines are larger and the flood is not.
 
 ## Validators alone
 
