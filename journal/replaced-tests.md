@@ -498,3 +498,10 @@ Three changes were made to `scenarios/full-size.toml` and `upgrade.toml` before 
 The gateway's scripted validators gained a role and two settings, which are off in every older test.
 
 **Checked by a reviewer who did not write the change. Stricter.** No line of an older test was removed or altered, and the new settings default to what was fixed before.
+
+## The indexer's rows are read with the final ledgers
+[`upgrade.toml` failed](runs/the-last-check.md#on-the-last-code-it-failed-and-the-test-was-wrong) because the lab summed the indexer's rows, stopped it, and compared the sum with ledgers that it read later. Validators had settled 25 more transfers
+meanwhile. Since `26f5920`, `state` starts the indexer again on the same database, and reads its rows in the same step as the ledgers.
+
+**Checked by an examiner who did not write the change,** by reading it, and then ran once. As strict. No limit, time, workload or seed changed. The sum must still equal a validator's ledger exactly, and a run without the rows fails.
+The extra start could let an indexer fill a hole. But before it, the indexer must still hold as many transfers as had settled, with no confirmed one missing, and none twice. That count can still fail wrongly, if a transfer settles just as it is taken.
