@@ -2,7 +2,6 @@
 
 use super::Fetcher;
 use crate::validator::{
-    disk::DiskPressure,
     event::Event,
     net::Net,
     replica::Replica,
@@ -131,8 +130,7 @@ impl Peer {
             self.sweep_at = now + SWEEP_INTERVAL;
         }
 
-        // With a full disk we fetch nothing, so the list stays full. But only a page tells of the checkpoint that frees it.
-        if self.has_room() || replica.disk_pressure() == DiskPressure::Full {
+        if self.has_room() {
             self.polled_at = now.max(Instant(1));
             self.is_urgent = false;
             let id = *self.poll.get_or_insert_with(|| net.new_id());
@@ -178,7 +176,7 @@ impl Peer {
         // If it has pruned transfers that our checkpoint lacks, its entries would not bring us to its position.
         self.checkpoint = page.checkpoint;
         self.needs_checkpoint = page.needs > replica.snapshot_state().transfers;
-        if self.needs_checkpoint || !self.has_room() {
+        if self.needs_checkpoint {
             return;
         }
 
