@@ -52,3 +52,9 @@ Liars that refuse at random make every late vote cover a little more. Receipts g
 The certificate for the validators waits until it covers nine tenths of the batch, or half a round trip has passed,
 or another batch leaves. Votes with the most shortfalls are dropped first. With three instant liars among ten, 300
 payments took one batch and one round trip, and the last certificate held no liar's vote.
+
+## Later: small committees in calm
+
+[Larger batches](cheaper-gateways.md) saved processor time, and we had not checked what that cost elsewhere. With ten validators at 15,000 transfers a second, p99 had risen to 65 to 75 ms, from 32 to 43 on `0a79fc8`.
+A small committee's certificates are cheap, so at that load the wait bought little. `f5d1401` lets its batches reach their longest interval only under a heavier load, or while validators have a queue.
+In alternating runs p99 was then 38, 45 and 41 ms, against 58, 41 and 36. The pace of 100 validators with no queue is unchanged.

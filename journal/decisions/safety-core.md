@@ -79,6 +79,11 @@ Of them 109 did not compile, 436 failed a test, and five made a test run for eve
 | 2 | `Address::hash` and `SignatureCache::fingerprint` | Every key collides, or the cache never hits. Both are only slower. |
 | 1 | The log's `uncache` | It drops a hint to the kernel. |
 
+## On the code that ships
+
+All 47 planted bugs were caught, and 100,000 seeds of `2efc42b` were clean. The script that plants them had itself been broken for some commits, unnoticed because earlier steps of the test suite failed first.
+[Alternating runs](../../docs/performance-one-machine.md#what-a-transfer-costs) against `0a79fc8` show a cheaper validator, and the same p99 in calm.
+
 ## A newcomer's reading
 
 An engineer new to the project worked through the three arguments from `ARCHITECTURE.md` and the code alone, by reading and
