@@ -133,7 +133,7 @@ These are in order of time.
 | [An overload that liars hide](incidents/hidden-overload.md) | Byzantine validators that vote for most of each batch can hide an overload. | Superseded |
 | [Reads that outlast their callers](incidents/slow-reads.md) | A read that began again for ever, and a list that gave a wrong answer. | Partly holds |
 | [Draining beside the worst](incidents/draining-beside-the-worst.md) | Goodput collapsed when gateways were short of cores. | Holds |
-| [Thirty-three attackers](incidents/thirty-three-attackers.md) | What we tried against their floods, and debts that held up honest peers. | Holds |
+| [Thirty-three attackers](incidents/thirty-three-attackers.md) | What we tried against their floods, debts that held up honest peers, and a queue that lost its order. With hostile senders they still break P5. | Holds |
 | [A backlog that filled the gateways' links](incidents/full-links.md) | Gateways and laggards each took their own queue for someone else's delay. | Holds |
 
 ### Found by reviews, attacks and the simulator
