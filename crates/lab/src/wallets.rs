@@ -6,8 +6,8 @@
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Account, Address, ChunkWriter, Digest, Manifest, Parameters, SecretKey, State, decode,
-    decode_chunk,
+    Account, Address, ChunkWriter, Digest, Manifest, Network, Parameters, Reference, SecretKey,
+    SignedTransfer, State, Transfer, decode, decode_chunk,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,21 @@ pub const ACCOMPLICES: [Wallet; 2] = [u64::MAX, u64::MAX - 1];
 /// The key of `wallet`.
 pub fn key(wallet: Wallet) -> SecretKey {
     SecretKey::from_public_seed(&Digest::of(&[b"lantern-lab/wallet", &wallet.to_le_bytes()]).0)
+}
+
+/// The first transfer of `wallet`: one unit, to itself.
+pub fn self_payment(network: &Network, wallet: Wallet) -> SignedTransfer {
+    let key = key(wallet);
+    let reference = Reference::default();
+    let sender = key.address();
+    Transfer {
+        sender,
+        sequence: 0,
+        recipient: sender,
+        amount: 1,
+        reference,
+    }
+    .sign(network, &key)
 }
 
 /// Who holds what in the genesis.

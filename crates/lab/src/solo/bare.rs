@@ -9,8 +9,8 @@ use crate::{
     wallets,
 };
 use anyhow::Result;
-use lantern_protocol::{Network, Reference, SignedTransfer, Transfer};
-use rustix::time::{ClockId, clock_gettime};
+use lantern_net::thread_time;
+use lantern_protocol::{Network, SignedTransfer};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -37,19 +37,7 @@ pub struct BareTimes {
 impl BareCheck {
     /// Signs the batch.
     pub fn new(network: Network) -> Self {
-        let sign = |wallet| {
-            let key = wallets::key(wallet);
-            let reference = Reference::default();
-            let sender = key.address();
-            Transfer {
-                sender,
-                sequence: 0,
-                recipient: sender,
-                amount: 1,
-                reference,
-            }
-            .sign(&network, &key)
-        };
+        let sign = |wallet| wallets::self_payment(&network, wallet);
         let batch = (0..BATCH).map(sign).collect();
         Self { network, batch }
     }
@@ -78,9 +66,8 @@ impl BareCheck {
     }
 
     fn time_once(&self) -> Result<f64> {
-        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-        let before = used()?;
+        let before = thread_time();
         SignedTransfer::verify_all(&self.network, &self.batch)?;
-        Ok((used()? - before).as_secs_f64() * 1e6 / BATCH as f64)
+        Ok((thread_time() - before).as_secs_f64() * 1e6 / BATCH as f64)
     }
 }

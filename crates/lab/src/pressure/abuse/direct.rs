@@ -4,7 +4,7 @@
 //! collect a certificate and deliver it to nobody. A third *crash* after reaching 40% of the validators. A third
 //! *equivocate*: half of the validators see one transfer and half another, which freezes the account for good.
 
-use super::{Abuse, Flood, flood::sign, voting::batch};
+use super::{Abuse, Flood, voting::batch};
 use crate::{
     measure::{Micros, SECOND},
     wallets::{self, Wallet},
@@ -100,7 +100,7 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 
 async fn offend(flood: Arc<Flood>, wallet: Wallet, offence: Offence) -> Sender {
     let network = &flood.scene.folder.network;
-    let signed = sign(network, wallet);
+    let signed = wallets::self_payment(network, wallet);
     let mut validators: Vec<_> = network.validators().collect();
     validators.shuffle(&mut rand::rng());
 

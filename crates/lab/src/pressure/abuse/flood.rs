@@ -6,13 +6,13 @@ use crate::{
     measure::{SECOND, unix_ms},
     pressure::Scene,
     testnet::Conduct,
-    wallets::{self, Wallet},
+    wallets::Wallet,
 };
 use anyhow::Result;
 use futures_util::{SinkExt, StreamExt};
 use lantern_net::Frame;
 use lantern_protocol::{
-    Network, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, encode,
+    SignedBatch, SignedTransfer, ValidatorId, encode,
     wire::{Request, RequestFrame},
 };
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
@@ -192,19 +192,4 @@ pub async fn connect_as_stranger(endpoint: &str) -> Result<TcpStream> {
     Ok(socket
         .connect(lookup_host(endpoint).await?.next().ok_or(std::fmt::Error)?)
         .await?)
-}
-
-/// The first transfer of `wallet`: one unit, to itself.
-pub fn sign(network: &Network, wallet: Wallet) -> SignedTransfer {
-    let key = wallets::key(wallet);
-    let reference = Reference::default();
-    let sender = key.address();
-    Transfer {
-        sender,
-        sequence: 0,
-        recipient: sender,
-        amount: 1,
-        reference,
-    }
-    .sign(network, &key)
 }

@@ -8,14 +8,11 @@
 //! hold state. If that work is charged to the gateway that relayed them, the gateway's own batches
 //! and reads wait behind it.
 
-use super::{
-    Abuse, Flood,
-    flood::{PAUSE, sign},
-};
+use super::{Abuse, Flood, flood::PAUSE};
 use crate::{
     load::stream,
     testnet::{Conduct, Node},
-    wallets::Wallet,
+    wallets::{self, Wallet},
 };
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt as _;
@@ -134,7 +131,7 @@ fn first_chunk(flood: &Flood) -> Result<Digest> {
 async fn bait(flood: Arc<Flood>, url: String) {
     let signer = flood.clone();
     let transfers = futures_util::stream::iter(UNFUNDED..).then(move |wallet| {
-        let transfer = sign(&signer.scene.folder.network, wallet);
+        let transfer = wallets::self_payment(&signer.scene.folder.network, wallet);
         async move {
             if wallet > UNFUNDED {
                 sleep(BAIT_EVERY).await;

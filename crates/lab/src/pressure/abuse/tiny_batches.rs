@@ -1,13 +1,11 @@
 //! Funded transfers, one to a batch, which the attacker leaves for others to finish.
 
-use super::{
-    Abuse, Flood,
-    flood::{PAUSE, sign},
-};
+use super::{Abuse, Flood, flood::PAUSE};
 use crate::{
     load::stream,
     measure::{SECOND, unix_ms},
     pressure::Scene,
+    wallets,
 };
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -53,7 +51,7 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
                 .cycle()
                 .take_while(|_| clock.now() < span)
             {
-                let signed = sign(&flood.scene.folder.network, wallet);
+                let signed = wallets::self_payment(&flood.scene.folder.network, wallet);
                 abandon(&flood, signed).await;
                 if wallet % 2 == 0 {
                     _ = voted.send(vec![signed]);

@@ -1,7 +1,7 @@
 //! Well-signed transfers from wallets that hold nothing, to every gateway and every validator.
 
-use super::{Abuse, Flood, flood::sign};
-use crate::wallets::Wallet;
+use super::{Abuse, Flood};
+use crate::wallets::{self, Wallet};
 use anyhow::Result;
 use lantern_protocol::{Network, SignedTransfer};
 use rayon::prelude::*;
@@ -33,7 +33,7 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
 pub fn lists(network: &Network) -> Vec<Vec<SignedTransfer>> {
     let list = |nth| {
         (0..LIST)
-            .map(|at| sign(network, PENNILESS + nth * LIST + at))
+            .map(|at| wallets::self_payment(network, PENNILESS + nth * LIST + at))
             .collect()
     };
     (0..LISTS).into_par_iter().map(list).collect()
