@@ -454,7 +454,7 @@ gateway would not be held, and the first assertion would fail.
 and the bound on forgotten transfers went from `crates/safety` to `core/src/validator/replica/`. This page then said that they kept their assertions, but for two.
 
 **Checked by a reviewer who did not write the change. That was untrue, and they were not as strict.** The reviewer found the first four rows below. Someone who had not written the change then compared
-every test on both sides of that commit, assertion by assertion, and found the others. Each is restored. Tests are in `replica/tests.rs`, unless a row says otherwise.
+every test on both sides of that commit, assertion by assertion, and found the others. Each is restored. Tests are in `replica/tests/`, unless a row says otherwise.
 
 | What `d0948a7` lost | What restores it |
 |---|---|

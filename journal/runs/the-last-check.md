@@ -162,4 +162,4 @@ Other tenants took at most 0.22% of the median machine's time, but 20 to 44% of 
 One more run began with 100 honest validators, and lasted 40 s, with seed 20270422. At second 15, 33 of them and a gateway were killed for the rest of the load. All 5,940,207 payments were confirmed, with a p50 of 256 ms and a p99 of 483.
 The p99 of the worst ten seconds was 647, and the slowest took 1,630. All 100 ledgers were compared.
 
-**Not run at full size:** hostile senders in league with the 33 attackers, which [broke P5 at third size](../incidents/thirty-three-attackers.md#with-hostile-senders) on older code, and a split with nothing else going on. Too little machine time was left.
+**Not run at full size:** hostile senders in league with the 33 attackers, which [broke P5 at third size](../incidents/thirty-three-attackers.md#with-hostile-senders) on older code and [again on this](../incidents/thirty-three-attackers.md#the-run-again), and a split with nothing else going on. Too little machine time was left.
