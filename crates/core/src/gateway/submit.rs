@@ -46,7 +46,7 @@ impl Submit {
         Self {
             pool: Pool::new(context),
             rounds: BTreeMap::new(),
-            recent: Recent::new(context),
+            recent: Recent::new(context.hasher()),
             lookups: Lookups::default(),
             evidence: Evidence::new(context),
             pace: Pace::new(
@@ -461,10 +461,11 @@ impl Submit {
 
         if context.siblings.is_backlog(context.now) {
             let inclusions = gained.iter().map(|&leaf| builder.inclusion(leaf)).collect();
-            self.recent.keep(Bundle {
+            let bundle = Bundle {
                 inclusions,
                 certificate,
-            });
+            };
+            self.recent.keep(bundle, batch.transfers().len());
         }
     }
 

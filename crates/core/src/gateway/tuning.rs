@@ -236,8 +236,14 @@ pub mod recent {
     /// How many are forgotten in one tick. To free them all at once would hold up a batch.
     pub const FORGOTTEN_AT_ONCE: usize = 2_048;
 
-    /// The most receipts that are kept, which take about 160 MB, and the most copies that wait for them.
-    pub const MAX_RECEIPTS: usize = 1 << 18;
+    /// The most memory that they take. It holds about 280,000 receipts of full batches.
+    pub const MAX_BYTES: usize = 192 << 20;
+
+    /// About what each takes, beyond its share of its batch and its certificate.
+    pub const RECEIPT_BYTES: usize = 600;
+
+    /// The most copies that wait for them.
+    pub const MAX_COPIES: usize = 1 << 18;
 
     /// Copies are answered together, this often, since each bundle carries a certificate that its client must check.
     pub const ANSWER_INTERVAL: Duration = Duration(100);

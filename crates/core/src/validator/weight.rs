@@ -17,7 +17,8 @@ pub fn record_weight(record: &Record) -> u64 {
     bytes as u64 + 64
 }
 
-fn certificate_weight(certificate: &Certificate) -> usize {
+/// Roughly how many bytes a certificate takes.
+pub(crate) fn certificate_weight(certificate: &Certificate) -> usize {
     let votes = certificate.votes.iter();
     votes.map(|vote| 70 + 4 * vote.shortfalls.len()).sum()
 }
