@@ -206,3 +206,21 @@ fn a_parked_transfer_that_settles_at_any_moment_of_an_install_is_kept() {
         assert_eq!(cluster.violations(), [""; 0]);
     }
 }
+
+#[test]
+fn with_a_full_disk_it_hears_of_a_checkpoint_though_its_lists_of_entries_are_full() {
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        checkpoint_bytes: 1_500_000,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100], parameters));
+    cluster.cramp(3, DiskPressure::Full);
+
+    while cluster.count(0, Event::Checkpointed) == 0 {
+        let next = cluster.account(0, 0).next;
+        cluster.pay(cluster.founding.transfer(0, next, 0, 1), &OTHERS);
+    }
+    assert!(cluster.account(0, 0).next > 2 * lantern_protocol::wire::MAX_PAGE as u64);
+    assert!(cluster.run_until(20_000, |cluster| cluster.count(3, Event::Installed) > 0));
+}

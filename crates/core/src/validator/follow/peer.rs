@@ -2,6 +2,7 @@
 
 use super::Fetcher;
 use crate::validator::{
+    disk::DiskPressure,
     event::Event,
     net::Net,
     replica::Replica,
@@ -130,7 +131,8 @@ impl Peer {
             self.sweep_at = now + SWEEP_INTERVAL;
         }
 
-        if self.has_room() {
+        // With a full disk we fetch nothing, so the list stays full. But only a page tells of the checkpoint that frees it.
+        if self.has_room() || replica.disk_pressure() == DiskPressure::Full {
             self.polled_at = now.max(Instant(1));
             self.is_urgent = false;
             let id = *self.poll.get_or_insert_with(|| net.new_id());
@@ -176,7 +178,7 @@ impl Peer {
         // If it has pruned transfers that our checkpoint lacks, its entries would not bring us to its position.
         self.checkpoint = page.checkpoint;
         self.needs_checkpoint = page.needs > replica.snapshot_state().transfers;
-        if self.needs_checkpoint {
+        if self.needs_checkpoint || !self.has_room() {
             return;
         }
 
