@@ -6,7 +6,6 @@ use lantern_net::{Budget, Identity, Places};
 use lantern_protocol::{Address, Digest};
 use std::{
     collections::HashMap,
-    hash::{BuildHasher as _, RandomState},
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
@@ -110,9 +109,6 @@ pub(crate) struct Directory {
     strangers: Arc<Class>,
     tokens: HashMap<Digest, Payer>,
     proxies: Vec<IpAddr>,
-    /// Hashes an address to its client number. It has a secret key, so that nobody can choose an
-    /// address whose number is another client's.
-    numbers: RandomState,
 }
 
 impl Directory {
@@ -136,7 +132,6 @@ impl Directory {
             strangers: Class::new(limits, limits.bytes, share),
             tokens: access.tokens.iter().zip(0..).map(payer).collect(),
             proxies: access.proxies.iter().map(IpAddr::to_canonical).collect(),
-            numbers: RandomState::new(),
         }
     }
 
@@ -170,12 +165,13 @@ impl Directory {
         let identity = Identity::address(address);
 
         // Many clients share a loopback or a proxy's address, so each connection counts as a client
-        // of its own. Memory is still charged to the address.
+        // of its own. Memory is still charged to the address. Any other must have one number at all of an operator's
+        // gateways, since they pass transfers to each other, and a second number would be a second line in the queue.
         let is_shared = address.to_canonical().is_loopback() || self.is_proxy(address);
         let client = if is_shared {
             connection
         } else {
-            self.numbers.hash_one(identity)
+            identity.number()
         };
         Payer {
             class: self.strangers.clone(),
@@ -242,4 +238,17 @@ fn a_forwarded_address_is_believed_only_as_far_as_trusted_proxies_wrote_it() {
     );
     assert_eq!(origin("10.0.0.1", &["198.51.100.1, nonsense"]), "10.0.0.1");
     assert_eq!(origin("10.0.0.1", &[]), "10.0.0.1");
+}
+
+#[test]
+fn an_address_is_the_same_client_at_every_server() {
+    let client = |peer: &str, connection| {
+        let directory = Directory::new(&Limits::default(), &Access::default());
+        directory
+            .by_address(peer.parse().unwrap(), connection, &HeaderMap::new())
+            .client
+    };
+
+    assert_eq!(client("192.0.2.1", 1), client("192.0.2.1", 2));
+    assert_ne!(client("192.0.2.1", 1), client("192.0.2.2", 1));
 }

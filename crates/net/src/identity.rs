@@ -1,6 +1,6 @@
 //! Whom a server charges.
 
-use lantern_protocol::Address;
+use lantern_protocol::{Address, Digest};
 use std::net::{IpAddr, Ipv6Addr};
 
 /// The bits of an IPv6 address that its provider chooses. A subscriber gets a /64, and picks the rest freely.
@@ -31,6 +31,18 @@ impl Identity {
             address => address,
         };
         Self(Kind::Address(subscriber))
+    }
+
+    /// A number that every server gives it alike. To match a victim's number, an attacker would have to find it among
+    /// the addresses that it holds, and those are far too few.
+    pub fn number(self) -> u64 {
+        let bytes: &[u8] = match self.0 {
+            Kind::Key(ref key) => key,
+            Kind::Address(IpAddr::V4(address)) => &address.octets(),
+            Kind::Address(IpAddr::V6(address)) => &address.octets(),
+        };
+        let digest = Digest::of(&[b"lantern/identity", bytes]);
+        u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 }
 
