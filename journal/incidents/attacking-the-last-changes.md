@@ -68,3 +68,24 @@ The lab's wallets never send twice. A real one would, and a transfer that was ou
   We could rank a connection with a request under way above a new one. But then whoever keeps 3,072 requests open shuts out every newcomer, so we left it. Raise `max_connections`.
 - **Byzantine validators can still have a slow query released with the quick ones,** if only a few honest validators wait for it. Whoever shares a batch with that account then waits as long as it does.
 - **Byzantine validators can take the shared half of the time that peers get,** by always owing a little less than an honest peer does. That peer keeps its fixed part.
+
+## A third round
+
+Five changes to flow control came after the second round, and [the last check](../runs/the-last-check.md) passed with them. Only then did a reviewer who had written none of them attack them, at `94ff365`. That was the wrong order.
+It found four faults. None gives a wrong answer.
+
+| Since | What it found | Shown by | Mended? |
+|---|---|---|---|
+| `8cd3987` | **Outsiders could exhaust a gateway's memory.** Receipts were kept for as long as a backlog lasted, and only their number was capped. Unfunded transfers prolong a backlog, and each vote in a receipt lists them | The gateway's rules with 100 scripted validators, and 12,000 unfunded transfers a second. Kept receipts grew by 1.3 MB a second, towards about 17 GB | Yes, `510111e`. The cap is in bytes, 192 MiB |
+| `c9c473b` | A liar keeps a fetch "unread" by sending junk under its id, so its claim lasts 10 s. With 40 receipts that only one honest validator has seen, reads wait for that | The simulator, with the unread answers injected. Reads took 10, 9.8 and 61 s among 4, 16 and 31 validators. With claims of 2 s they took 2.0, 1.8 and 21 to 26 s | No |
+| `c9c473b` | Such a claim on a blob outlasts the 6 s after which a download starts again. Stored chunks survive, so it does end | The same. Up to 36 s and seven starts, against 2.3 s and one | No |
+| `5292f89` | After half a minute of backlog, every sample of the delay includes the gateway's own link, so the window widens again | A model of that link, with no loss. Batches took 551 ms at first, and 2,263 after 105 s | No |
+
+The simulator never tells a validator of unread answers, so none of its seeds has tried `c9c473b`. By reading only, one silent peer of four also turns off the forgiving of debts (`3958b66`), and a hostile listed gateway could raise it.
+
+For the second and third, we thought of ending a fetch on any reply that bears its id. But an invalid reply never reaches the rules, and still waits in the queue. So that closes only the cheaper way, and we did not build it.
+
+We had held back two fixes, so that the release would be the code that was checked at full size. But a hole that lets an outsider kill a gateway could not ship. So the code changed after all, and those two went back in:
+polling with a full disk (`8cc6a40`), and one number for each address (`6562336`). No check at full size could follow.
+
+We ran the reviewer's attack on the mend, with the cap lowered to 16 MiB so as to reach it soon. The votes in kept receipts then stayed at 11.5 to 11.7 MB, where they had reached 77 in the same minute.

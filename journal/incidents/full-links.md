@@ -55,7 +55,7 @@ Its laggard has too little processor to catch up at all while it is starved, so 
 At first we mended only the fetches, and the bytes hardly fell: most of the waste was repeated polls. With one busy loop and not three, the old code caught up in 14 s and the new in 17, so this gains nothing
 unless the queue is seconds long. When the rehearsal was repeated, the longest catching up took 35 s, and the slowest payment 23.5 s.
 
-A Byzantine peer can now hold an entry for 10 s and not 2, if it floods a validator that is far behind. Reads and cuts do not wait for such a claim.
+A Byzantine peer can now hold an entry for 10 s and not 2, if it floods a validator that is far behind. We thought that reads would not wait for such a claim, and [they can](attacking-the-last-changes.md#a-third-round).
 
 ## The audit waited for each silent validator
 

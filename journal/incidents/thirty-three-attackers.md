@@ -79,5 +79,5 @@ Seven validators, two of them dark, shared two cores behind four gateways. They 
 
 At 50,000 a second the queues did not fill, and one run of each gave a p99 of 13.9 and 14.7 s.
 
-So the change restores the order, at the cost of a longer median wait. It does not keep P5, since no order can make up for a lasting overload. **We reverted it, and the bug ships.** The machine time that was left could not pay for
-another check at full size, and the release is the code that the last check ran. Apply it with the next change that gets one.
+So the change restores the order, at the cost of a longer median wait. It does not keep P5, since no order can make up for a lasting overload. At first we reverted it, since the machine time that was left could not pay for
+another check at full size. It [went back in](attacking-the-last-changes.md#a-third-round) when the code had to change anyway.

@@ -136,9 +136,9 @@ Validator 46 has a disk budget of 5,000 MiB, on purpose about half of the least 
 At second 533 it had installed one, and was out of room again at once. **It then neither settled nor fetched a checkpoint for 120 s,** although the others made two in the first 32 s.
 [The guide](../../docs/operating.md#the-disk-is-full-or-failing) says that it installs their next. It went on only when its wait for a checkpoint ran out, and it was allowed beyond its budget, to at least 6,299 MiB.
 
-That is the 161 s above, so the limit was met with only 19 s to spare. **It is not fixed.** By reading, the cause is in `validator/follow/`. A validator that is out of room fetches no entries, so its list of each peer's entries fills. It then stops
+That is the 161 s above, so the limit was met with only 19 s to spare. By reading, the cause is in `validator/follow/`. A validator that is out of room fetches no entries, so its list of each peer's entries fills. It then stops
 polling, and only a poll's answer tells it of a newer checkpoint. A test in the simulator has since shown that, and `ad04375` has it with a fix of three lines.
-We took that commit out again. No fix may follow the last check, and there was no machine time for another. The fault costs one validator two minutes, and ends by itself. Apply it first, with `git cherry-pick ad04375`, before the next check.
+We took that commit out again. No fix may follow the last check, and there was no machine time for another. The fault costs one validator two minutes, and ends by itself. It [went back in](../incidents/attacking-the-last-changes.md#a-third-round) when the code had to change anyway.
 
 The load times each abandoned transfer at one validator, drawn at random. For 1,028 of 855,697 it had no time when it ended, and likewise for some of its samples of settling. We put that down to the same validator. All of them are in every final ledger.
 
