@@ -89,3 +89,4 @@ We had held back two fixes, so that the release would be the code that was check
 polling with a full disk (`8cc6a40`), and one number for each address (`6562336`). No check at full size could follow.
 
 We ran the reviewer's attack on the mend, with the cap lowered to 16 MiB so as to reach it soon. The votes in kept receipts then stayed at 11.5 to 11.7 MB, where they had reached 77 in the same minute.
+All that the gateway's rules held came to 214 MB after one minute, 236 after two, and 236 after five. We have not run this attack on real processes for that long.

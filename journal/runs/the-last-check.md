@@ -163,3 +163,11 @@ One more run began with 100 honest validators, and lasted 40 s, with seed 202704
 The p99 of the worst ten seconds was 647, and the slowest took 1,630. All 100 ledgers were compared.
 
 **Not run at full size:** hostile senders in league with the 33 attackers, which [broke P5 at third size](../incidents/thirty-three-attackers.md#with-hostile-senders) on older code and [again on this](../incidents/thirty-three-attackers.md#the-run-again), and a split with nothing else going on. Too little machine time was left.
+
+## Once more, after three fixes
+
+[A late attack](../incidents/attacking-the-last-changes.md#a-third-round) made us change the code again. Another examiner then ran `third-size.toml` once, unchanged, on `6562336`. Too little machine time was left for full size.
+
+It passed. All 18,314,644 payments were confirmed, and the slowest took 17.2 s. All 84 honest ledgers matched, seven audits were exact, and the longest catching up took 42 s. Witnesses saw all fourteen faults of whole machines, each within half a second of its time.
+
+That shows that the fixes broke nothing which the scenario tries. It does not show that they work: no validator ran out of its disk budget, and there was no flood. Nor does it clear [33 attackers with hostile senders](../incidents/thirty-three-attackers.md#the-run-again).
