@@ -5,6 +5,7 @@ was written, in the words of that day. For the system as it is now, read [the de
 
 - [Decisions](#decisions) are choices between designs.
 - [Incidents](#incidents) are failures and attacks, with their causes and fixes.
+- [Bugs](bugs/README.md) are what outside testing found in `8fbde3f`, and what we found while mending that: one page each, fixed or not.
 - [Runs](#runs) are measurements and checks, the failed ones too.
 - [Proposals](#proposals) were never built.
 - [Tests that were changed after they failed](replaced-tests.md) are listed apart, each with a verdict from someone who did not make the change.
