@@ -11,8 +11,10 @@
 
 mod abridged;
 mod earlier;
+mod longest;
 
 pub use earlier::{Earlier, Predecessor};
+pub use longest::Longest;
 
 use crate::{
     Batch, Certificate, Digest, Header, Invalid, Network, Transfer, Verified, Verify,

@@ -9,6 +9,7 @@ mod double_votes;
 mod entries;
 mod fixture;
 mod forgeries;
+mod longest;
 mod merkle;
 mod reads;
 mod receipts;
