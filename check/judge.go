@@ -256,7 +256,10 @@ func (t Transfer) String() string {
 
 // beforeTheEnd are the checks that still mean something if the network stopped, so that there are no last reads.
 var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit", "D6/hung", "D17/slow-read", "D23/blackout",
-	"D24/damage", "D27/over-budget", "D27/stays-full"}
+	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory"}
+
+// ofNamedActs are the checks that the default timetable does not put to the test.
+var ofNamedActs = []string{"D86/delivered"}
 
 // Report judges a record, prints the verdict, and returns the exit code.
 func Report(path string) int {
@@ -283,7 +286,9 @@ func Report(path string) int {
 		t := tallies[i]
 		id, _, _ := strings.Cut(check.name, "/")
 		promises[id] = Tally{Tested: promises[id].Tested + t.Tested, Broken: promises[id].Broken + t.Broken}
-		if t.Tested == 0 {
+		if t.Tested == 0 && slices.Contains(ofNamedActs, check.name) {
+			continue
+		} else if t.Tested == 0 {
 			untested = append(untested, check.name)
 		} else if !controls[i] {
 			cannotFail, ok = append(cannotFail, check.name), false

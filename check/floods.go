@@ -1,0 +1,88 @@
+package main
+
+// Floods of a gateway over HTTP/2, from one address that has no key and no money. Each stops once the gateway holds more
+// than docs/gateway.md asks for, so that the machine is spared.
+
+import (
+	"encoding/binary"
+	"net"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	gatewayMemory = 2_000_000_000
+	h2Streams     = 1024 // On each connection.
+
+	h2Data, h2Headers, h2Settings = 0, 1, 4
+	h2End, h2Whole                = 1, 4 // Of a stream, and of its headers. The first also acknowledges settings.
+)
+
+var h2Preface = append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), h2Frame(h2Settings, 0, 0, nil)...)
+
+func h2Frame(kind, flags byte, stream uint32, payload []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(payload)))[1:], []byte{kind, flags},
+		binary.BigEndian.AppendUint32(nil, stream), payload)
+}
+
+// onEveryStream is the same frame, once for each stream.
+func onEveryStream(kind, flags byte, payload []byte) (frames []byte) {
+	for i := range uint32(h2Streams) {
+		frames = append(frames, h2Frame(kind, flags, 2*i+1, payload)...)
+	}
+	return frames
+}
+
+// hpack writes the headers of a request for the root, with no compression. More come as names and values in turn.
+func hpack(method string, more ...string) (block []byte) {
+	for i, text := range append([]string{":method", method, ":scheme", "http", ":path", "/", ":authority", "x"}, more...) {
+		if i%2 == 0 {
+			block = append(block, 0)
+		}
+		if block = append(block, byte(min(len(text), 127))); len(text) >= 127 {
+			block = binary.AppendUvarint(block, uint64(len(text)-127))
+		}
+		block = append(block, text...)
+	}
+	return block
+}
+
+// besiege opens connections to a gateway, uses each once, and holds them all while somebody else pays there.
+func (s *Scene) besiege(connections int, use func(*net.TCPConn)) {
+	g, at := s.Gateways[2], now()
+	for ; connections > 0 && now() < at+comeback && g.memory() <= gatewayMemory; connections-- {
+		if conn, err := dialerFrom("127.0.0.69").Dial("tcp", g.listen); err == nil {
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(2 * time.Second))
+			use(conn.(*net.TCPConn))
+		}
+	}
+	g.weigh()
+	s.PayAt(g, "pay", s.sign(s.spare(), s.shop.Address, 1))
+	s.note(at, "flood", g, nil)
+}
+
+// preflights asks for answers that are all headers, and reads none.
+func (s *Scene) preflights() {
+	block := hpack("OPTIONS", "origin", "x", "access-control-request-method", "GET", "access-control-request-headers", strings.Repeat("~", 7000))
+	requests := append(h2Frame(h2Settings, h2End, 0, nil), onEveryStream(h2Headers, h2End|h2Whole, block)...)
+	s.besiege(1000, func(conn *net.TCPConn) {
+		conn.SetReadBuffer(1024)
+		conn.Write(h2Preface)
+		time.Sleep(2 * time.Millisecond)
+		conn.Write(requests)
+		time.Sleep(20 * time.Millisecond)
+	})
+}
+
+// bursts has every stream of a connection open at once, reads the answers, and stays idle.
+func (s *Scene) bursts() {
+	requests := slices.Concat(h2Preface, onEveryStream(h2Headers, h2Whole, hpack("HEAD")), onEveryStream(h2Data, h2End, nil))
+	answers := make([]byte, 1<<20)
+	s.besiege(3000, func(conn *net.TCPConn) {
+		conn.Write(requests)
+		time.Sleep(12 * time.Millisecond)
+		conn.Read(answers)
+	})
+}
