@@ -10,7 +10,7 @@ use crate::{
     ledger::Term,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// The most combinations tried in one cell. A cell with more waits until others have narrowed them.
 const COMBINATIONS: usize = 1 << 13;
@@ -111,9 +111,20 @@ fn solve(
             &mut live.iter().map(|options| vec![options[0]]).collect(),
         )
     {
-        live = search(&cells, &live, &mut { GUESSES }, ROOM)?.unwrap_or(live);
+        live = match with_few_exceptions(&cells, &live) {
+            Some(solution) => solution,
+            None => search(&cells, &live, &mut { GUESSES }, ROOM)?.unwrap_or(live),
+        };
     }
     Some(live.iter().map(|options| options[0]).collect())
+}
+
+/// Looks for a solution in which nearly every unknown takes its first option, as when a few of many thousands of
+/// equivocations have ended. That finds one in cells that have far too many combinations to try.
+fn with_few_exceptions(cells: &[Cell], live: &Live) -> Option<Live> {
+    let mut guess = live.clone();
+    cells.iter().for_each(|cell| cell.guess(&mut guess));
+    narrow(cells, &mut guess).then(|| search(cells, &guess, &mut { GUESSES }, ROOM))??
 }
 
 /// Whether there is a solution, and which, unless the guesses or the room run out first.
@@ -149,6 +160,42 @@ fn narrow(cells: &[Cell], live: &mut Live) -> bool {
 }
 
 impl Cell {
+    /// Decides every unknown here, if the cell adds up once at most four of them leave their first options.
+    fn guess(&self, live: &mut Live) {
+        let mut lacking = self.target;
+        let mut exceptions = Vec::new();
+        for (unknown, amounts) in &self.unknowns {
+            let (first, others) = live[*unknown].split_first().expect("an option is left");
+            lacking = lacking.wrapping_sub(amounts[*first]);
+            for &option in others {
+                let adds = amounts[option].wrapping_sub(amounts[*first]);
+                exceptions.push((*unknown, option, adds));
+            }
+        }
+
+        // Four are two pairs, so they are found by looking each pair's remainder up. The smaller sets come first.
+        let singles = exceptions.iter().map(|&one| vec![one]);
+        let pairs = exceptions.iter().enumerate().flat_map(|(at, &one)| {
+            let earlier = exceptions[..at].iter();
+            earlier.map(move |&other| vec![other, one])
+        });
+        let halves = std::iter::once(Vec::new()).chain(singles).chain(pairs);
+        let mut seen = HashMap::new();
+        let found = halves.take(COMBINATIONS).find_map(|half| {
+            let sum = half.iter().fold(0u128, |sum, one| sum.wrapping_add(one.2));
+            seen.entry(sum).or_insert_with(|| half.clone());
+            let whole = [&half[..], seen.get(&lacking.wrapping_sub(sum))?].concat();
+            let chosen: HashMap<_, _> = whole.iter().map(|one| (one.0, one.1)).collect();
+            (chosen.len() == whole.len()).then_some(chosen)
+        });
+
+        if let Some(chosen) = found {
+            for (unknown, _) in &self.unknowns {
+                live[*unknown] = vec![*chosen.get(unknown).unwrap_or(&live[*unknown][0])];
+            }
+        }
+    }
+
     fn narrow(&self, live: &mut Live) -> bool {
         let sizes = self
             .unknowns

@@ -73,6 +73,32 @@ fn hundreds_of_equivocations_that_ended_unseen_are_worked_out() {
 }
 
 #[test]
+fn a_few_that_settled_among_many_thousands_in_doubt_are_found() {
+    let mut run = Run::new(Setup {
+        comparison: FINGERPRINT,
+        ..setup()
+    });
+    let paid = run.pay(transfer(0, 0, 1, 5));
+    let strays: Vec<_> = (100..26_100)
+        .map(|n| run.send(transfer(n, 0, 20, 0), Act::Stray))
+        .collect();
+    let summary = run.summary();
+    let judged = |settled: &[Transfer]| judge(&summary, FINGERPRINT, &[accounts(settled)]);
+
+    for count in [7, 500] {
+        let mut settled = vec![paid];
+        settled.extend(strays.iter().step_by(51).take(count));
+        assert_broken(&judged(&settled), &[]);
+
+        // The ledger is really held to the record: the same number of transfers does not pass if one is another.
+        settled[0].recipient = wallet(2);
+        assert!(!judged(&settled).violations().is_empty());
+        settled[0] = transfer(1, 0, 2, 5);
+        assert!(!judged(&settled).violations().is_empty());
+    }
+}
+
+#[test]
 fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
     let mut run = Run::new(Setup {
         comparison: FINGERPRINT,
