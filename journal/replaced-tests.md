@@ -505,3 +505,9 @@ meanwhile. Since `26f5920`, `state` starts the indexer again on the same databas
 
 **Checked by an examiner who did not write the change,** by reading it, and then ran once. As strict. No limit, time, workload or seed changed. The sum must still equal a validator's ledger exactly, and a run without the rows fails.
 The extra start could let an indexer fill a hole. But before it, the indexer must still hold as many transfers as had settled, with no confirmed one missing, and none twice. That count can still fail wrongly, if a transfer settles just as it is taken.
+
+## The indexer's rows lie between two counts
+[The reasons](bugs/J18-three-faults-of-the-tests.md). The lab's trial of an indexer required its rows to equal what validators had settled before the rows were read. Now it asks validators again afterwards, and the rows must lie
+between the two counts. If nothing settles meanwhile, that is the old rule. No confirmed transfer may be missing and none repeated, as before, and `merge` still compares the rows with a ledger exactly.
+
+Verdict: awaited.

@@ -30,6 +30,7 @@ use serde_json::{Value, json};
 use std::{
     collections::{HashMap, HashSet, VecDeque},
     ffi::OsString,
+    ops::RangeInclusive,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -345,11 +346,8 @@ impl Trial {
         let (indexed, missing) =
             compare(stored, std::mem::take(&mut lock(&self.probes.seen).hashes));
         let repeated = rows - indexed;
-        if missing > 0 || repeated > 0 || indexed != settled {
-            violations.push(format!(
-                "the history has {indexed} of {settled} settled transfers: {missing} confirmed are missing, {repeated} repeated"
-            ));
-        }
+        let settled = settled..=self::settled(&self.files).await?;
+        violations.extend(miscount(indexed, settled, missing, repeated));
 
         let per_transfer = |total: u64| round(total as f64 / indexed.max(1) as f64);
         figures["indexed"] = json!(indexed);
@@ -416,6 +414,23 @@ async fn settled(files: &Files) -> Result<u64> {
     bail!("no honest validator says how far it has settled")
 }
 
+/// What is wrong with a history of `indexed` distinct transfers, if anything.
+///
+/// Validators may finish an equivocator's transfer at any time. So `settled` runs from their count before the rows were
+/// read to their count afterwards. On a network at rest, those are the same.
+fn miscount(
+    indexed: u64,
+    settled: RangeInclusive<u64>,
+    missing: u64,
+    repeated: u64,
+) -> Option<String> {
+    (missing > 0 || repeated > 0 || !settled.contains(&indexed)).then(|| {
+        format!(
+            "the history has {indexed} of {settled:?} settled transfers: {missing} confirmed are missing, {repeated} repeated"
+        )
+    })
+}
+
 /// How many distinct transfers are `stored`, and how many of the `confirmed` are not among them.
 fn compare(mut stored: Vec<u64>, mut confirmed: Vec<u64>) -> (u64, u64) {
     stored.par_sort_unstable();
@@ -430,4 +445,12 @@ fn compare(mut stored: Vec<u64>, mut confirmed: Vec<u64>) -> (u64, u64) {
 #[test]
 fn a_repeat_does_not_make_up_for_a_transfer_that_is_missing() {
     assert_eq!(compare(vec![3, 1, 1], vec![1, 2, 3]), (2, 1));
+}
+
+#[test]
+fn a_transfer_that_settles_while_the_rows_are_read_may_be_among_them() {
+    let is_right = |indexed, settled| miscount(indexed, settled, 0, 0).is_none();
+    assert!(is_right(10, 10..=10) && is_right(10, 10..=11) && is_right(11, 10..=11));
+    assert!(!is_right(9, 10..=11) && !is_right(12, 10..=11) && !is_right(11, 10..=10));
+    assert!(miscount(10, 10..=10, 1, 0).is_some() && miscount(10, 10..=10, 0, 1).is_some());
 }

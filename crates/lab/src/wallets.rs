@@ -96,10 +96,16 @@ impl Funds {
     }
 
     /// Finds the state of the funded wallets alone in `cache`, or derives it there: on every core, in 32 bytes a wallet.
+    ///
+    /// Runs that share a cache take turns here, so none writes a blob that another is reading.
     pub fn opening(&self, cache: &Path) -> Result<Opening> {
         let folder = cache.join(format!("{}-wallets-of-{}", self.wallets, self.balance));
         let blobs = folder.join("state");
         let index = folder.join("state.json");
+        fs::create_dir_all(&blobs).with_context(|| format!("creating {}", blobs.display()))?;
+        let turn = fs::File::open(&folder)?;
+        turn.lock().context("waiting for a turn at the cache")?;
+
         if let Some(state) = fs::read(&index)
             .ok()
             .and_then(|bytes| serde_json::from_slice(&bytes).ok())
@@ -107,7 +113,6 @@ impl Funds {
             return Ok(Opening { state, blobs });
         }
 
-        fs::create_dir_all(&blobs).with_context(|| format!("creating {}", blobs.display()))?;
         let state = write_state(&blobs, std::iter::once(Ok(self.accounts())))
             .context("writing the opening state")?;
         // Written last, so that an interrupted derivation is never taken for a whole one.
@@ -191,4 +196,32 @@ fn write_state(
     }
     let state = writer.finish(&mut put);
     Ok(written.map(|()| state)?)
+}
+
+#[test]
+fn runs_that_share_a_cache_never_write_a_blob_that_one_of_them_may_be_reading() {
+    let cache = tempfile::tempdir().unwrap();
+    let funds = Funds {
+        wallets: 5_000,
+        balance: 100,
+        reserve: None,
+    };
+    let together = std::sync::Barrier::new(8);
+    let run = || {
+        together.wait();
+        let opening = funds.opening(cache.path()).unwrap();
+        let manifest = opening.blobs.join(opening.state.manifest.to_string());
+        let written = fs::metadata(&manifest).unwrap().modified().unwrap();
+        assert_eq!(
+            Digest::of(&[&fs::read(manifest).unwrap()]),
+            opening.state.manifest
+        );
+        (opening.state.accounts, written)
+    };
+
+    let found = std::thread::scope(|scope| {
+        let runs = [(); 8].map(|()| scope.spawn(run));
+        runs.map(|run| run.join().unwrap())
+    });
+    assert_eq!(found, [(funds.wallets, found[0].1); 8]);
 }

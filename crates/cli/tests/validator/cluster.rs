@@ -219,7 +219,11 @@ impl Cluster {
     }
 
     pub fn signal(&self, id: ValidatorId, signal: Signal) {
-        kill_process(Pid::from_child(&self.running[&id]), signal).unwrap();
+        kill_process(self.pid(id), signal).unwrap();
+    }
+
+    pub fn pid(&self, id: ValidatorId) -> Pid {
+        Pid::from_child(&self.running[&id])
     }
 
     /// The most memory that it has had.

@@ -197,3 +197,35 @@ async fn a_stranger_that_has_sent_much_can_leave_little_in_the_kernel() {
         "{most} bytes"
     );
 }
+
+/// How far the kernel grows a buffer varies, so the test above can pass by luck. This one asks for the size that was fixed.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_strangers_buffer_in_the_kernel_has_a_fixed_size() {
+    use rustix::{
+        io::Errno,
+        process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+    };
+    use tokio::net::TcpSocket;
+
+    let cluster = Cluster::new().await;
+    let own = TcpSocket::new_v4().unwrap();
+    own.set_recv_buffer_size(512 << 10).unwrap();
+    let fixed = own.recv_buffer_size().unwrap();
+    let mut stranger = own.connect(cluster.config(0).listen).await.unwrap();
+    // This is how a TLS handshake begins.
+    stranger.write_all(&[22]).await.unwrap();
+    let address = stranger.local_addr().unwrap();
+
+    let validator = pidfd_open(cluster.pid(0), PidfdFlags::empty()).unwrap();
+    let borrow = |number| pidfd_getfd(&validator, number, PidfdGetfdFlags::empty());
+    if matches!(borrow(2), Err(Errno::PERM | Errno::NOSYS)) {
+        return eprintln!("Skipped: this system does not let a test look at its child's sockets.");
+    }
+    let is_fixed = |number| {
+        let socket = std::net::TcpStream::from(borrow(number).ok()?);
+        (socket.peer_addr().ok()? == address).then_some(())?;
+        (TcpSocket::from_std_stream(socket).recv_buffer_size().ok()? == fixed).then_some(())
+    };
+    eventually("a fixed buffer", async || (3..1_024).find_map(is_fixed)).await;
+}
