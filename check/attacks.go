@@ -27,7 +27,7 @@ var attackActs = []Act{
 
 // Some acts show nothing with small disks and frequent checkpoints. They set these flags, unless those were given.
 var actNeeds = map[string]map[string]string{
-	"download-interrupted": {"budget-mib": "64"},                             // Peers must still list what the laggard missed.
+	"download-interrupted": {"budget-mib": "256", "checkpoint-kib": "4096"},  // Peers must still list what the laggard missed.
 	"replaying-gateway":    {"budget-mib": "512", "checkpoint-kib": "65536"}, // Validators must still vote for old transfers.
 }
 
@@ -107,16 +107,16 @@ func (s *Scene) certifyAmong(voters []*Node, funded, padding []SignedTransfer) (
 		})
 	})
 	votes = append(slices.DeleteFunc(votes, func(v Vote) bool { return v.Signature == Signature{} }), s.secretVotes(b)...)
-	certificate, whole := b.Certificate(votes), true
-	for leaf, signed := range b.Transfers {
-		if slices.Contains(funded, signed) {
-			proven, err := s.Open(Bundle{[]Inclusion{b.Inclusion(leaf)}, certificate})
-			if whole = whole && err == nil; err == nil {
-				record.Add(Confirmed{now(), "padded", proven[0]})
-			}
-		}
+	bundle := Bundle{Certificate: b.Certificate(votes)}
+	for _, signed := range funded {
+		leaf, _ := slices.BinarySearchFunc(b.Transfers, signed.Slot, func(t SignedTransfer, slot Slot) int { return t.compare(slot) })
+		bundle.Inclusions = append(bundle.Inclusions, b.Inclusion(leaf))
 	}
-	return b, certificate, whole
+	proven, err := s.Open(bundle)
+	for _, p := range proven {
+		record.Add(Confirmed{now(), "padded", p})
+	}
+	return b, bundle.Certificate, err == nil
 }
 
 // lopsided fills only some validators' logs, on a network that is otherwise quiet. Each payment is certified twice: alone,
@@ -177,7 +177,7 @@ func (s *Scene) downloadInterrupted() {
 	checkpoint := func() {
 		before, _ := s.y.status()
 		await(comeback, func() bool {
-			s.turnLogsOver(1, 1500, 500*time.Millisecond)
+			s.turnLogsOver(1, 2500, 500*time.Millisecond)
 			status, _ := s.y.status()
 			return status.Checkpoint > before.Checkpoint
 		})
@@ -193,13 +193,12 @@ func (s *Scene) downloadInterrupted() {
 			}
 		}
 	})
-	s.turnLogsOver(3, 4000, 0)
-	checkpoint()
 	checkpoint()
 
-	quicken := s.slow(itsOwn, 100*time.Millisecond)
+	quicken := s.slow(itsOwn, 200*time.Millisecond)
 	s.x.start()
 	fetching := await(patience, func() bool { status, _ := s.x.status(); return status.Fetching != nil })
+	time.Sleep(500 * time.Millisecond) // By now every peer has listed its feed.
 	resume := s.x.pause()
 	heal := s.cut(itsOwn)
 	if quicken(); !fetching {

@@ -14,6 +14,8 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -78,55 +80,56 @@ func (s *Scene) silentGateways() {
 	s.guestPays(s.lineUp(s.guest(), silent, silent))
 }
 
-// replayingGateway passes on a wallet's first payments. It sits on the next, and keeps sending every other old one to the honest gateway.
+// replayingGateway passes on a wallet's first payments. It sits on the next, and keeps sending that to the honest gateway
+// behind every other old one.
 func (s *Scene) replayingGateway() {
-	const honestFor = 40
-	seen := make(chan SignedTransfer, 1000)
-	holding, hold := context.WithCancel(context.Background())
+	const honestFor = 20
+	replaying, stop := context.WithCancel(context.Background())
+	defer stop()
+	var mu sync.Mutex
+	var kept []SignedTransfer
+	var holding atomic.Bool
+	var once sync.Once
 	gateways := s.lineUp(s.guest(), func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path != "/v1/transfers" {
+		var signed SignedTransfer
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); r.URL.Path != "/v1/transfers" || json.Unmarshal(body, &signed) != nil {
 			return false
 		}
-		body, _ := io.ReadAll(r.Body)
-		if holding.Err() != nil {
-			<-r.Context().Done()
-			return true
+		mu.Lock()
+		old := slices.Clone(kept)
+		if signed.Sequence%2 == 0 && !slices.Contains(kept, signed) {
+			kept = append(kept, signed)
 		}
-		var signed SignedTransfer
-		if json.Unmarshal(body, &signed) == nil {
-			seen <- signed
+		if mu.Unlock(); !holding.Load() {
+			return false
 		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		return false
+		once.Do(func() { go s.resend(replaying, s.Gateways[2], append(old, signed)) })
+		<-r.Context().Done()
+		return true
 	})
 	for range honestFor {
 		s.guestPays(gateways)
 	}
-	hold()
-	var old []SignedTransfer
-	for len(seen) > 0 {
-		if signed := <-seen; signed.Sequence%2 == 0 && !slices.Contains(old, signed) {
-			old = append(old, signed)
-		}
-	}
-	if len(old) == 0 {
-		must(fmt.Errorf("the wallet sent nothing to its first gateway"))
-	}
-	replaying, stop := context.WithCancel(context.Background())
-	defer stop()
-	s.tasks.Go(func() {
-		for ; replaying.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			conn, _, err := websocket.Dial(replaying, s.Gateways[2].url()+"/v1/stream", &websocket.DialOptions{HTTPClient: s.hostile.http})
-			if err != nil {
-				continue
-			}
-			for conn.SetReadLimit(32 << 20); err == nil; _, _, err = conn.Read(replaying) {
-				conn.Write(replaying, websocket.MessageBinary, borsh(old))
-			}
-			conn.CloseNow()
-		}
-	})
+	holding.Store(true)
 	s.guestPays(gateways)
+}
+
+// resend streams the same transfers again at every outcome, until ctx ends.
+func (s *Scene) resend(ctx context.Context, g *Node, transfers []SignedTransfer) {
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		conn, _, err := websocket.Dial(ctx, g.url()+"/v1/stream", &websocket.DialOptions{HTTPClient: s.hostile.http})
+		if err != nil {
+			continue
+		}
+		conn.SetReadLimit(32 << 20)
+		// The newest is sent once, since it waits behind the others.
+		for sent := transfers; err == nil; sent = transfers[:len(transfers)-1] {
+			conn.Write(ctx, websocket.MessageBinary, borsh(sent))
+			_, _, err = conn.Read(ctx)
+		}
+		conn.CloseNow()
+	}
 }
 
 // babblingGateway answers a payout's stream with 100 KB a second of empty frames.
