@@ -1,0 +1,53 @@
+# Checks while the bugs of `8fbde3f` were mended
+
+> 2027-01-02, `c8c5713`. **A record.**
+
+These are all the runs of [the outside check](../../check/README.md), by an examiner who wrote none of the fixes. Each had four cores of a machine on which seven others were building and testing, and often shared those
+with a second run. The seed is 1 unless a row says otherwise. The tables leave out `P8/undecided` and `P3/signed-twice-after-loss`, which no design can keep (J21 and J22, in [the list of bugs](../bugs/README.md)).
+Every run but the first excused them, and the short run excuses only the former.
+
+## The baseline
+
+`8fbde3f` failed the default timetable, as it had in outside testing. The run took 210 s and certified 109,747 transfers, with no stall.
+
+| Broken | How often | Bug |
+|---|---|---|
+| `P3/certified-twice`, `P2/reversed`, `P10/voted-against-a-receipt` | 4, 4 and 5 | V1 and V2: **money was spent twice** |
+| `D3/invoice-forgotten`, `D2/merchant-goes-back` | 42 and 109 | K5 and K6 |
+| `D2/indexer-denies` | 98 | I9 |
+| `D40/false-gap` | 1 | K11 |
+
+## The new attacks, on the old code
+
+An attack is worth keeping only if it catches its bug. One that missed was changed and played again.
+
+| Commit | Flags | Seconds | Certified | Stalls | Broken, and how often | Note |
+|---|---|---|---|---|---|---|
+| `8fbde3f` | `-acts false-delivery -faulty dark` | 11 | 940 | None | `D86/delivered` 1 | Caught C9 |
+| `8fbde3f` | `-acts silent-gateways -faulty dark` | 55 | 16,035 | None | `P5/late` 1 | Caught C11 |
+| `8fbde3f` | `-acts preflights -faulty dark` | 37 | 12,490 | None | `D83/memory` 6 | Caught G5, the first way |
+| `8fbde3f` | `-acts reboot-old-disk` | 114 | 21,020 | None | `P10/voted-against-a-receipt` 8, `P2/reversed` 2, `P3/certified-twice` 2 | Caught V1 |
+| `8fbde3f` | `-acts replaying-gateway -faulty dark` | 18 | 5,579 | None | Passed | Missed G9 |
+| `8fbde3f` | `-acts babbling-gateway -faulty dark` | 70 | 22,870 | None | `P5/late` 1 | Caught C14 |
+| `8fbde3f` | `-acts bursts -faulty dark` | 33 | 11,261 | None | `D83/memory` 4 | Caught G5, the second way |
+| `8fbde3f` | `-acts replaying-gateway -faulty dark` | 33 | 10,735 | None | Passed | Missed G9, with more old transfers |
+| `8fbde3f` | `-acts lopsided -faulty dark` | 203 | 1,180 | None | `D17/slow-read` 4, `D27/over-budget` 3, `D27/stays-full` 342, `D6/hung` 1, `P5/late` 40 | Caught V4: the network stopped for good |
+| `8fbde3f` | `-acts reboot,reboot-all -lesser=false` | 23 | 4,219 | None | Passed | As expected, since that build has no witness |
+| `8fbde3f` | `-acts padded -faulty dark` | 51 | 42,152 | None | `D2/indexer-denies` 33 | Missed I1: the attacker was so slow that validators finished its transfers first. The denials are I9 |
+| `8fbde3f` | `-acts replaying-gateway -faulty dark` | 42 | 12,176 | None | Passed | Missed G9, with no checkpoints: the wallet was still first with its new transfer |
+| `8fbde3f` | `-acts download-interrupted -budget-mib 64` | 69 | 107,373 | None | Passed | Missed V5: peers no longer listed what it lacked |
+| `8fbde3f` | `-acts download-interrupted -faulty dark` | 67 | 97,922 | None | Passed | |
+| `8fbde3f` | `-acts padded -faulty dark` | 49 | 36,506 | None | `D2/indexer-denies` 37 | |
+
+## The short run
+
+This is `scripts/test-promises`, on debug builds.
+
+| Commit | Seconds | Certified | Stalls | Broken, and how often | Note |
+|---|---|---|---|---|---|
+| `c8c5713` | 38 | 5,520 | None | Passed | |
+| `c8c5713` | 37 | 5,025 | None | Passed | |
+
+## The mended code
+
+None has run yet.
