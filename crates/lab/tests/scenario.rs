@@ -62,6 +62,16 @@ fn every_scenario_in_the_repository_is_sound() {
 }
 
 #[test]
+fn every_attack_on_one_machine_can_be_read() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios");
+    for file in fs::read_dir(&folder).unwrap() {
+        let name = file.unwrap().file_name();
+        let error = steps(&folder, name.to_str().unwrap(), "a,b").unwrap_err();
+        assert!(error.contains("only on one machine"), "{error}");
+    }
+}
+
+#[test]
 fn a_mistake_in_a_scenario_is_refused() {
     let folder = tempdir().unwrap();
     for (right, wrong, complaint) in [

@@ -5,9 +5,10 @@
 //! If what they need nears the budget, the validator stops voting. Nearer still, it stops settling
 //! too, and waits for a checkpoint without writing more.
 //!
-//! But the next checkpoint may need this validator's signature, which it cannot give until it has caught up. So if none
-//! comes, it settles again, beyond its budget, for as long as the file system has room. That excess is bounded, since the
-//! other validators stop voting at their own budgets. No budget ever ends the process.
+//! But the next checkpoint may need this validator's signature, which it cannot give until it has caught up. So it settles
+//! again, beyond its budget: at once if the others are too few to go on without it, and otherwise if no checkpoint comes
+//! in a turn. On a file system that is no larger than the budget, it stops early enough to leave room for that. No budget
+//! ever ends the process.
 
 use crate::{
     disk::{Storage, or_halt},
@@ -18,7 +19,7 @@ use lantern_core::validator::{DiskPressure, Input};
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread::JoinHandle,
@@ -30,10 +31,14 @@ use std::{
 const PERIOD_MS: u64 = 100;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
-/// For how many checkpoint turns a full validator waits, before it concludes that the next
-/// checkpoint needs its signature. That is long enough for the others to make one without it, even
-/// if a turn is wasted, and for it to download that.
-const TURNS_BEFORE_OVERDRAFT: u64 = 4;
+/// For how many checkpoint turns a full validator waits, before it concludes that the next checkpoint needs its signature
+/// though its peers seem able. Byzantine ones may answer, and never sign.
+const TURNS_BEFORE_OVERDRAFT: u32 = 1;
+/// The same while it downloads a checkpoint, which will free the disk unless a liar offers it.
+const TURNS_BEFORE_OVERDRAFT_IN_DOWNLOAD: u32 = 4;
+
+/// One part in so many of the file system is kept for going beyond the budget.
+const OVERDRAFT_SHARE: u64 = 8;
 
 /// What an account takes in a state, once its counters have grown.
 const ACCOUNT_BYTES: u64 = 44;
@@ -42,9 +47,15 @@ const ACCOUNT_BYTES: u64 = 44;
 const SPARE_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Pruner {
-    keep_from: Arc<AtomicU64>,
+    told: Arc<Told>,
     stop: mpsc::Sender<()>,
     thread: JoinHandle<()>,
+}
+
+/// What the rules last said.
+struct Told {
+    keep_from: AtomicU64,
+    is_indispensable: AtomicBool,
 }
 
 #[derive(Default)]
@@ -65,25 +76,45 @@ fn pressure_within(limit: u64, needed: u64) -> DiskPressure {
     }
 }
 
-impl Watch {
-    /// Tells the rules and the operator how much room `needed` leaves, if that has changed. `available` is all that the
-    /// file system could give the store.
-    fn note_pressure(&mut self, storage: &Storage, needed: u64, budget: u64, available: u64) {
-        let mut in_budget = pressure_within(budget, needed);
-        self.spent_since = (in_budget == DiskPressure::Full)
-            .then(|| self.spent_since.unwrap_or_else(Instant::now));
-
-        let longest_wait = Duration::from_millis(
-            TURNS_BEFORE_OVERDRAFT * storage.hub.network.parameters().checkpoint_turn_ms,
-        );
-        let is_overdrawing = self
-            .spent_since
-            .is_some_and(|since| since.elapsed() > longest_wait);
-        if is_overdrawing {
-            in_budget = DiskPressure::High;
+/// The pressure when `needed` bytes are taken. `available` is all that the file system could give the store.
+fn pressure(needed: u64, budget: u64, available: u64, may_overdraw: bool) -> DiskPressure {
+    match pressure_within(budget.min(available - available / OVERDRAFT_SHARE), needed) {
+        DiskPressure::Full if may_overdraw => {
+            pressure_within(available, needed).max(DiskPressure::High)
         }
+        pressure => pressure,
+    }
+}
 
-        let room = in_budget.max(pressure_within(available, needed));
+impl Watch {
+    /// Whether the budget has been spent for so long that the next checkpoint must be waiting for us.
+    fn has_waited(&self, storage: &Storage, told: &Told) -> bool {
+        let turns = if told.is_indispensable.load(Relaxed) {
+            0
+        } else if (storage.hub.status()).is_some_and(|status| status.fetching.is_some()) {
+            TURNS_BEFORE_OVERDRAFT_IN_DOWNLOAD
+        } else {
+            TURNS_BEFORE_OVERDRAFT
+        };
+        let turn = Duration::from_millis(storage.hub.network.parameters().checkpoint_turn_ms);
+        self.spent_since
+            .is_some_and(|since| since.elapsed() >= turn * turns)
+    }
+
+    /// Tells the rules and the operator how much room `needed` leaves, if that has changed.
+    fn note_pressure(
+        &mut self,
+        storage: &Storage,
+        told: &Told,
+        needed: u64,
+        budget: u64,
+        available: u64,
+    ) {
+        let is_spent = pressure(needed, budget, available, false) == DiskPressure::Full;
+        let is_overdrawing = is_spent && self.has_waited(storage, told);
+        self.spent_since = is_spent.then(|| self.spent_since.unwrap_or_else(Instant::now));
+
+        let room = pressure(needed, budget, available, is_overdrawing);
         let news = match room {
             DiskPressure::Full => {
                 "no more votes, and no settling, until a checkpoint frees the disk"
@@ -118,8 +149,12 @@ impl Watch {
 
 impl Pruner {
     pub fn start(storage: Arc<Storage>, keep_from: u64) -> Self {
-        let ((stop, stopped), keep_from) = (mpsc::channel(), Arc::new(AtomicU64::new(keep_from)));
-        let permitted = keep_from.clone();
+        let (stop, stopped) = mpsc::channel();
+        let told = Arc::new(Told {
+            keep_from: keep_from.into(),
+            is_indispensable: false.into(),
+        });
+        let heard = told.clone();
         let thread = spawn("pruner", move || {
             let mut watch = Watch::default();
             let period = storage
@@ -130,19 +165,20 @@ impl Pruner {
             while stopped.recv_timeout(Duration::from_millis(period))
                 == Err(RecvTimeoutError::Timeout)
             {
-                keep_to_budget(&storage, permitted.load(Relaxed), &mut watch);
+                keep_to_budget(&storage, &heard, &mut watch);
             }
         });
-        Self {
-            keep_from,
-            stop,
-            thread,
-        }
+        Self { told, stop, thread }
     }
 
     /// Lets the records before `keep_from` go, when their room is wanted.
     pub fn permit(&self, keep_from: u64) {
-        self.keep_from.store(keep_from, Relaxed);
+        self.told.keep_from.store(keep_from, Relaxed);
+    }
+
+    /// Says whether the others are too few to make a checkpoint without this validator.
+    pub fn set_indispensable(&self, is_indispensable: bool) {
+        self.told.is_indispensable.store(is_indispensable, Relaxed);
     }
 
     pub fn finish(self) {
@@ -151,7 +187,8 @@ impl Pruner {
     }
 }
 
-fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
+fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
+    let keep_from = told.keep_from.load(Relaxed);
     let Storage {
         hub, store, log, ..
     } = storage;
@@ -186,7 +223,7 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
 
     let budget_mib = budget >> 20;
     let needed_mib = needed >> 20;
-    watch.note_pressure(storage, needed, budget, used + free);
+    watch.note_pressure(storage, told, needed, budget, used + free);
     if needed > budget / 5 * 4 && watch.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
         watch.warned_at = Some(Instant::now());
         tracing::warn!(
@@ -195,4 +232,20 @@ fn keep_to_budget(storage: &Storage, keep_from: u64, watch: &mut Watch) {
             "the disk budget is nearly spent; raise disk_budget_mib"
         );
     }
+}
+
+#[test]
+fn a_file_system_no_larger_than_the_budget_keeps_room_to_help_make_a_checkpoint() {
+    const BUDGET: u64 = 1 << 30;
+    let first = |available, may_overdraw, level| {
+        let mut sizes = (0..=available).step_by(1 << 20);
+        sizes.find(|&needed| pressure(needed, BUDGET, available, may_overdraw) >= level)
+    };
+
+    let stops = first(BUDGET, false, DiskPressure::Full).unwrap();
+    let must_stop = first(BUDGET, true, DiskPressure::Full).unwrap();
+    assert!(must_stop - stops > BUDGET / 10 && must_stop < BUDGET);
+
+    // With room to spare, the whole budget is used.
+    assert!(first(2 * BUDGET, false, DiskPressure::High) > Some(BUDGET / 16 * 15));
 }

@@ -45,7 +45,7 @@ impl Blobs {
     pub fn get(&self, name: &Digest) -> Result<Option<Vec<u8>>, Error> {
         for folder in [&self.folder, &self.genesis] {
             let path = folder.join(name.to_string());
-            match fs::read(&path) {
+            match file::patiently(|| fs::read(&path)) {
                 Ok(bytes) if Digest::of(&[&bytes]) == *name => return Ok(Some(bytes)),
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     return Err(error).at(&path);

@@ -1,11 +1,16 @@
 //! Small steps on files, each either done and durable or not done at all.
 
 use crate::{Error, error::At as _};
+use rustix::io::Errno;
 use std::{
     fs::{self, File},
     io::{self, Write as _},
     path::Path,
+    time::Duration,
 };
+
+/// How long to wait for a file descriptor before trying again.
+const DESCRIPTOR_RETRY: Duration = Duration::from_millis(10);
 
 /// `bytes`, followed by their checksum. A file of zeros, as a crash can leave, never has a valid
 /// one.
@@ -13,9 +18,26 @@ pub(crate) fn checked(bytes: &[u8]) -> Vec<u8> {
     [bytes, &(!crc32fast::hash(bytes)).to_le_bytes()].concat()
 }
 
+/// Runs `open` until there is a file descriptor for it. To have none says nothing of the disk, and nothing has been written.
+pub(crate) fn patiently<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(error)
+                if matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::MFILE | Errno::NFILE)
+                ) =>
+            {
+                std::thread::sleep(DESCRIPTOR_RETRY)
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Reads a file that holds [`checked`] bytes.
 pub(crate) fn read_checked(path: &Path) -> Result<Vec<u8>, Error> {
-    let mut bytes = fs::read(path).at(path)?;
+    let mut bytes = patiently(|| fs::read(path)).at(path)?;
     match bytes.split_last_chunk() {
         Some((body, sum)) if !crc32fast::hash(body) == u32::from_le_bytes(*sum) => {
             bytes.truncate(body.len())
@@ -27,7 +49,7 @@ pub(crate) fn read_checked(path: &Path) -> Result<Vec<u8>, Error> {
 
 /// Puts `bytes` at `path` whole or not at all. The name lasts only once its folder is synced.
 pub(crate) fn put(path: &Path, draft: &Path, bytes: &[u8]) -> Result<File, Error> {
-    let mut file = File::create(draft).at(draft)?;
+    let mut file = patiently(|| File::create(draft)).at(draft)?;
     file.write_all(bytes)
         .and_then(|()| file.sync_data())
         .at(draft)?;
@@ -42,7 +64,7 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
 }
 
 pub(crate) fn sync_folder(path: &Path) -> Result<(), Error> {
-    File::open(path)
+    patiently(|| File::open(path))
         .and_then(|folder| folder.sync_all())
         .at(path)
 }
@@ -56,7 +78,7 @@ pub(crate) fn list(folder: &Path) -> Result<Vec<(String, u64)>, Error> {
             entry.metadata()?.len(),
         ))
     };
-    fs::read_dir(folder)
+    patiently(|| fs::read_dir(folder))
         .and_then(|entries| entries.map(describe).collect())
         .at(folder)
 }

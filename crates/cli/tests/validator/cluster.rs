@@ -121,14 +121,20 @@ impl Cluster {
         checkpoint_bytes: u64,
         adjust: impl Fn(&mut Config),
     ) -> Self {
+        Self::with_parameters(reserve, checkpoint_bytes, |_| {}, adjust).await
+    }
+
+    pub async fn with_parameters(
+        reserve: u64,
+        checkpoint_bytes: u64,
+        choose: impl Fn(&mut Parameters),
+        adjust: impl Fn(&mut Config),
+    ) -> Self {
         let root = TempDir::new().unwrap();
         let path = root.path().join("network");
-        let network = Network::new(genesis(
-            &NetworkFolder::state(&path),
-            checkpoint_bytes,
-            reserve,
-        ))
-        .unwrap();
+        let mut genesis = genesis(&NetworkFolder::state(&path), checkpoint_bytes, reserve);
+        choose(&mut genesis.parameters);
+        let network = Network::new(genesis).unwrap();
         let folder = NetworkFolder {
             network,
             peers: Peers::default(),

@@ -7,7 +7,7 @@
 //!
 //! Since the index is in the checksum, neither a misplaced record nor a wrong table can pass.
 
-use crate::{Error, error::At as _};
+use crate::{Error, error::At as _, file::patiently};
 use std::{
     fs::File,
     ops::Range,
@@ -84,7 +84,7 @@ pub(super) struct Segment {
 impl Segment {
     pub fn open(folder: &Path, first: u64) -> Result<Self, Error> {
         let path = path(folder, first);
-        let file = File::open(&path).at(&path)?;
+        let file = patiently(|| File::open(&path)).at(&path)?;
         Ok(Self {
             size: file.metadata().at(&path)?.len(),
             file,

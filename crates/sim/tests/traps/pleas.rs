@@ -1,0 +1,168 @@
+//! One log can fill while the others stay small. Its validator must get a checkpoint all the same.
+
+use super::*;
+use lantern_core::validator::{Disk, DiskPressure};
+use lantern_protocol::{Cut, Entry, Millis, Position, Signed, SignedBatch, wire::Request};
+
+const TURN: Millis = 3_000;
+
+/// The bytes of log that a validator may not prune.
+fn log_bytes(cluster: &Cluster, validator: ValidatorId) -> usize {
+    let snapshot = cluster.validator(validator).snapshot();
+    let disk = cluster.disk(validator);
+    (snapshot.map_or(0, |snapshot| snapshot.keep_from)..disk.end())
+        .filter_map(|index| disk.record(index))
+        .map(|record| record.len())
+        .sum()
+}
+
+fn certified(cluster: &mut Cluster, batch: &SignedBatch) -> Entry {
+    Entry::Batch(batch.batch.clone(), cluster.collect(batch, ALL, &[]))
+}
+
+/// A sender has each payment certified twice: alone, and in a batch that is padded with unfunded transfers. It
+/// delivers the padded batch to two validators, and the small one to the other two. No validator lies.
+#[test]
+fn a_sender_cannot_fill_some_logs_while_the_others_see_no_need_for_a_checkpoint() {
+    const CHECKPOINT_BYTES: usize = 400_000;
+    // The least that the operator's guide allows, which is also what the default budget leaves.
+    const BUDGET: usize = CHECKPOINT_BYTES * 9 / 2;
+
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        checkpoint_bytes: CHECKPOINT_BYTES as u64,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100, 0, 0], parameters));
+    let padding: Vec<_> = (0..1_000)
+        .map(|sequence| cluster.founding.transfer(RIVAL, sequence, SHOP, 1))
+        .collect();
+
+    while log_bytes(&cluster, 0) < BUDGET * 15 / 16 {
+        let next = cluster.account(0, ALICE).next;
+        let payment = cluster.founding.transfer(ALICE, next, ALICE, 1);
+        let small = cluster.batch(&[payment]);
+        let padded = cluster.batch(&[&padding[..], &[payment]].concat());
+        let [small, padded] = [small, padded].map(|batch| certified(&mut cluster, &batch));
+        for (validator, entry) in [(0, &padded), (1, &padded), (2, &small), (3, &small)] {
+            cluster.deliver(validator, entry.clone()).unwrap();
+        }
+    }
+
+    // The sender goes away. Two validators are near their budgets, so there is no quorum until they prune.
+    for validator in [0, 1] {
+        cluster.cramp(validator, DiskPressure::High);
+    }
+    let has_room = |cluster: &Cluster| cluster.validator(0).snapshot().is_some();
+    assert!(
+        cluster.run_until(200 * TURN, has_room),
+        "no checkpoint in 200 turns, from {} cuts; the logs hold {:?} bytes",
+        cluster.count(0, Event::Proposed) + cluster.count(1, Event::Proposed),
+        [0, 1, 2, 3].map(|validator| log_bytes(&cluster, validator)),
+    );
+}
+
+/// Nobody lies. Validator 0 misses one transfer while it cannot reach its peers, parks the next, and fills its disk. Just
+/// after the others' next checkpoint, it reaches them again and validator 3 goes down.
+#[test]
+fn a_validator_that_a_checkpoint_did_not_free_gets_another() {
+    const BUDGET: usize = 10 << 20;
+    let parameters = Parameters {
+        checkpoint_bytes: 1_536 << 10,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000, 100], parameters));
+    let founding = cluster.founding.clone();
+    cluster.isolate(0);
+    cluster.pay(founding.transfer(BOB, 0, BOB, 1), &[1, 2, 3]);
+    let receipt = cluster.pay(founding.transfer(BOB, 1, BOB, 1), &[1, 2, 3]);
+    cluster.deliver(0, receipt).unwrap();
+
+    for first in (0..).step_by(2_000) {
+        let made = cluster.count(1, Event::Checkpointed);
+        let run: Vec<_> = (first..first + 2_000)
+            .map(|sequence| founding.transfer(ALICE, sequence, ALICE, 1))
+            .collect();
+        let certificate = cluster.collect(&cluster.batch(&run), ALL, &[]);
+        cluster.tell(cluster.client(), 0..4, Request::Certify(certificate));
+        cluster.run(30_000);
+        if log_bytes(&cluster, 0) > BUDGET - BUDGET / 32 {
+            cluster.cramp(0, DiskPressure::Full);
+            if cluster.count(1, Event::Checkpointed) > made {
+                break;
+            }
+        }
+    }
+    cluster.crash(3);
+    cluster.heal();
+    assert!(cluster.run_until(60_000, |cluster| cluster.validator(0).snapshot().is_some()));
+
+    // It is indispensable, so its driver lets it settle beyond its budget.
+    assert!(log_bytes(&cluster, 0) > BUDGET - BUDGET / 16);
+    assert!(cluster.run_until(60_000, |cluster| cluster.is_voting(0)));
+    cluster.cramp(0, DiskPressure::High);
+    assert!(
+        cluster.run_until(600_000, |cluster| log_bytes(cluster, 0) < BUDGET / 2),
+        "after ten minutes its log holds {} bytes",
+        log_bytes(&cluster, 0)
+    );
+}
+
+/// Ten validators, of which `down` are, that have just made a checkpoint. Nothing that they log will make another due.
+fn just_after_a_checkpoint(down: ValidatorId) -> Cluster {
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        checkpoint_bytes: 100_000,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(10, &[100, 10_000], parameters));
+    let voters: Vec<_> = (0..10 - down).collect();
+    (10 - down..10).for_each(|validator| cluster.crash(validator));
+
+    let run: Vec<_> = (0..1_500)
+        .map(|sequence| cluster.founding.transfer(BOB, sequence, BOB, 1))
+        .collect();
+    let certificate = cluster.collect(&cluster.batch(&run), &voters, &[]);
+    cluster.tell(cluster.client(), voters, Request::Certify(certificate));
+    assert!(cluster.run_until(20 * TURN, |cluster| {
+        cluster.validator(0).snapshot().is_some()
+    }));
+    cluster
+}
+
+/// Its log has not grown since, as when an old batch keeps that from being pruned.
+#[test]
+fn a_cramped_validator_that_payments_wait_for_gets_a_checkpoint_at_once() {
+    let mut cluster = just_after_a_checkpoint(3);
+    assert!(cluster.validator(0).is_indispensable());
+    cluster.cramp(0, DiskPressure::High);
+    assert!(
+        cluster.run_until(3 * TURN, |cluster| cluster.count(0, Event::Checkpointed)
+            > 1)
+    );
+}
+
+#[test]
+fn liars_pleas_bring_a_checkpoint_only_every_few_turns() {
+    const TURNS: u64 = 40;
+    let mut cluster = just_after_a_checkpoint(0);
+    assert!(!cluster.validator(0).is_indispensable());
+
+    let founding = cluster.founding.clone();
+    for _ in 0..2 * TURNS {
+        for liar in 7..10 {
+            let plea = Cut {
+                time: 0,
+                position: Position::default(),
+                entries: Vec::new(),
+                parked: Vec::new(),
+            };
+            let key = &founding.keys[usize::from(liar)];
+            let plea = Signed::new(&founding.network, liar, key, plea);
+            cluster.tell(liar, 0..7, Request::Propose(plea));
+        }
+        cluster.run(TURN / 2);
+    }
+    let made = cluster.count(0, Event::Checkpointed) - 1;
+    assert!((1..=TURNS / 4).contains(&made), "{made} were made");
+}

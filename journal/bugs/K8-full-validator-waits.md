@@ -1,0 +1,29 @@
+# K8: One full validator stops every payment for four turns
+
+> 2027-01-02, `c8c5713`. **Fixed.**
+
+## How it showed
+
+With `f` dark, the disk budgets filled. One validator also stopped settling, so it could sign no checkpoint, and none could be made without it.
+It waited four turns before it went beyond its budget. With turns of 10 s, outside testing saw a payment take 45 s.
+
+## The cause
+
+The wait was fixed, and took no account of whether the others could go on.
+
+## The fix
+
+The rules now tell the pruner when the peers that neither plead nor are silent are fewer than a quorum. A full validator then settles beyond its budget at once.
+Otherwise it waits one turn, since liars may answer and never sign, or four if it is downloading a checkpoint.
+
+The twin was a file system no larger than the budget, where it could never go beyond, and so never signed. It now keeps an eighth of the file system for that.
+
+## What it cost
+
+A validator whose budget is too small exceeds it sooner. On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%.
+Deliveries can still use up the room that is kept, since they need no vote. That is part of L2.
+
+## Tests
+
+`one_whose_disk_is_full_waits_no_turn…` in `validator/budget.rs` has turns of an hour, and failed without the fix. `pruner.rs` has a unit test of the room that is kept.
+The outside check that found it, with the same seed, kept P5: validators went beyond their budgets after 4 ms, and the slowest single payment took 8.2 s. One run of the old binary here did not break P5 either, so the test above is the evidence.

@@ -1,0 +1,33 @@
+# V4: One wallet halts the network by filling only some logs
+
+> 2027-01-02, `c8c5713`. **Fixed.**
+
+## How it showed
+
+A sender had each payment certified twice, once in a padded batch, and gave the long entry to `f + 1` validators. They stopped voting, and the others ignored their cuts.
+Restarts did not help. With pleas turned off, the simulator says `no checkpoint in 200 turns, from 173 cuts; the logs hold [1801294, 1801294, 11490, 11490] bytes`.
+It was also found as N1, L1 (by sliding a run along) and X1 (with no attacker: a parked entry kept a log that an install should have freed).
+
+## The cause
+
+Each validator judged the need for a checkpoint by its own log, and a sender chooses what each one logs.
+
+## The fix
+
+A validator that is short of room, or has twice the due log, pleads once a turn (`checkpoint/pleas.rs`). A plea makes a checkpoint due at whoever hears it.
+Reviewing the first version changed three things:
+
+- It pleaded only if the log had grown since the last checkpoint. But an old batch can keep a log that has not grown, so now any validator that is short of room pleads.
+- A plea always waited until the last checkpoint was four turns old, though payments had stopped. It now counts at once if over `f` validators plead or are out of reach.
+- A validator that has heard pleas for two turns in vain pleads too, since not everyone may hear the first. One that is downloading a checkpoint does not, or new ones could overtake it.
+
+## What it cost
+
+Liars can force a checkpoint every four or five turns on an idle network, and every turn while an honest validator is away too.
+Liars that answer polls and withhold votes can still make one victim wait up to five turns, but only a sender that fills a whole budget in that time gets there.
+A plea is a cut dated zero, which older builds drop, so no format changed.
+
+## Tests
+
+`traps/pleas.rs` in the simulator, and `validator/lopsided.rs` with real processes. All but the one that bounds liars' pleas failed with pleading turned off.
+The scenario `lopsided` confirmed all 4,800 payments, the slowest in 156 ms, and kept every limit.
