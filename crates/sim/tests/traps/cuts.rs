@@ -3,7 +3,8 @@
 use super::*;
 use lantern_core::validator::{Disk, DiskPressure};
 use lantern_protocol::{
-    Certificate, Entry, MAX_RUN, Millis, Shortfall, SignedBatch, Vote, wire::Request,
+    Certificate, Cut, Entry, MAX_RUN, Millis, Position, Shortfall, Signed, SignedBatch, Vote,
+    wire::Request,
 };
 use std::ops::Range;
 
@@ -437,4 +438,78 @@ fn a_little_waste_takes_little_of_the_allowance() {
         shared < 2 * alone,
         "the read took {shared} ms, and {alone} with no other waste"
     );
+}
+
+/// A checkpoint is due, and the liar is the first backup of an honest proposer, who is returned. It is 2 s before that turn.
+fn before_a_lying_backup() -> (Cluster, ValidatorId) {
+    let (mut cluster, _) = before_a_turn(10_000);
+    let network = cluster.founding.network.clone();
+    let proposer_at = |time| network.proposer(time).unwrap().0;
+    let mut turn = cluster.time(cluster.client()).wall + 10_000;
+    while proposer_at(turn) == LIAR || proposer_at(turn + 1_000) != LIAR {
+        turn += TURN;
+        cluster.run(TURN);
+    }
+    for sequence in 0..20 {
+        cluster.pay(cluster.founding.transfer(BOB, sequence, BOB, 1), HONEST);
+    }
+    run_up_to(&mut cluster, 2_000);
+    (cluster, proposer_at(turn))
+}
+
+/// At its moment, the liar sends its cut to the honest validators that do not propose.
+fn speak_as_backup(cluster: &mut Cluster, proposer: ValidatorId) {
+    run_up_to(cluster, TURN - 1_000);
+    let cut = Cut {
+        time: cluster.time(cluster.client()).wall,
+        position: Position::default(),
+        entries: Vec::new(),
+        parked: Vec::new(),
+    };
+    let founding = cluster.founding.clone();
+    let cut = Signed::new(&founding.network, LIAR, &founding.keys[3], cut);
+    let signers = HONEST.iter().copied().filter(|&id| id != proposer);
+    cluster.tell(LIAR, signers, Request::Propose(cut));
+}
+
+#[track_caller]
+fn keeps_its_turn(cluster: &mut Cluster, proposer: ValidatorId) {
+    run_up_to(cluster, 1_000);
+    assert!(
+        cluster.count(proposer, Event::Checkpointed) > 0,
+        "an honest proposer's turn was lost, after {:?} signatures",
+        [0, 1, 2].map(|id| cluster.count(id, Event::Endorsed))
+    );
+}
+
+/// The proposer's clock is 1.5 s behind, which is within the bound. Once the backup's state was signed, the signers could
+/// not undo the payment that they alone had just been shown.
+#[test]
+fn a_backup_that_speaks_first_leaves_the_signers_free_to_undo() {
+    let (mut cluster, proposer) = before_a_lying_backup();
+    cluster.skew(proposer, -1_500);
+    cluster.run(2_800);
+
+    let signers: Vec<_> = HONEST
+        .iter()
+        .copied()
+        .filter(|&id| id != proposer)
+        .collect();
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+    let entry = certified(&mut cluster, &batch, &signers);
+    cluster.tell(cluster.client(), signers, Request::Deliver(entry));
+    cluster.fall_behind(proposer, 1_000);
+
+    speak_as_backup(&mut cluster, proposer);
+    keeps_its_turn(&mut cluster, proposer);
+}
+
+/// The proposer's cut comes so late that the backup's state has been signed. Those signatures have the later date.
+#[test]
+fn a_signature_for_a_backup_does_not_shut_out_one_for_the_proposer() {
+    let (mut cluster, proposer) = before_a_lying_backup();
+    cluster.skew(proposer, -4_000);
+    cluster.run(2_000);
+    speak_as_backup(&mut cluster, proposer);
+    keeps_its_turn(&mut cluster, proposer);
 }
