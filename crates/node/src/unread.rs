@@ -10,22 +10,29 @@ use std::sync::{Arc, Weak};
 /// An answer's peer and id. The answer counts as unread until this is dropped, whether it was handled or proved invalid.
 pub(crate) type Unread = Arc<(ValidatorId, u64)>;
 
+type Noted = Weak<(ValidatorId, u64)>;
+
 /// It needs no bound of its own, since each answer in it holds room in its peer's budget.
 #[derive(Default)]
-pub(crate) struct UnreadAnswers(Mutex<Vec<Weak<(ValidatorId, u64)>>>);
+pub(crate) struct UnreadAnswers(Mutex<Vec<(ValidatorId, Noted)>>);
 
 impl UnreadAnswers {
-    pub fn add(&self, peer: ValidatorId, id: u64) -> Unread {
-        let unread = Arc::new((peer, id));
+    /// Notes an answer, unless it is short and another of that peer's is noted. One is enough to show that the peer is not
+    /// silent, and a short one costs little to fetch twice.
+    pub fn add(&self, peer: ValidatorId, id: u64, is_long: bool) -> Option<Unread> {
         let mut answers = self.0.lock();
-        answers.retain(|answer| answer.strong_count() > 0);
-        answers.push(Arc::downgrade(&unread));
-        unread
+        answers.retain(|(_, answer)| answer.strong_count() > 0);
+        if !is_long && answers.iter().any(|&(from, _)| from == peer) {
+            return None;
+        }
+        let unread = Arc::new((peer, id));
+        answers.push((peer, Arc::downgrade(&unread)));
+        Some(unread)
     }
 
     pub fn list(&self) -> Vec<(ValidatorId, u64)> {
         let answers = self.0.lock();
-        let waiting = answers.iter().filter_map(Weak::upgrade);
+        let waiting = answers.iter().filter_map(|(_, answer)| answer.upgrade());
         waiting.map(|answer| *answer).collect()
     }
 }

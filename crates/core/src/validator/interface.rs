@@ -38,8 +38,8 @@ pub enum Input {
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),
-    /// The peers and ids of the long answers that have arrived, and still wait to be handled. A driver with no queue
-    /// need never send this.
+    /// The peers and ids of the answers that have arrived, and still wait to be handled: every long one, and at least
+    /// one of each peer's. A driver with no queue need never send this.
     Unread(Vec<(ValidatorId, u64)>),
     /// Where the accounts are of the batch in the next input, as a copy of [`locator`](super::Validator::locator)
     /// found them. It only saves time, so a driver with one thread need never send this.

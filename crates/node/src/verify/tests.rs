@@ -593,3 +593,12 @@ fn a_peers_long_answer_is_unread_until_the_rules_have_had_it_or_it_proves_invali
     assert!(verify(&hub, next(&hub)).is_none());
     assert_eq!(hub.unread.list(), []);
 }
+
+#[test]
+fn one_short_answer_of_each_peer_is_unread_so_that_none_seems_silent() {
+    let unread = crate::unread::UnreadAnswers::default();
+    let waiting = [(2, 7), (2, 8), (3, 9)].map(|(peer, id)| unread.add(peer, id, false));
+    assert_eq!(unread.list(), [(2, 7), (3, 9)]);
+    drop(waiting);
+    assert_eq!(unread.list(), []);
+}

@@ -2,11 +2,12 @@
 //!
 //! Everything that will happen waits in one queue, in order of time, so a run is a function of its seed.
 //! `host` drives each validator as a real process would. `wires` carries messages, through the real
-//! encoding and verification. `faults` breaks things, `script` lets a test be a gateway by hand, and
+//! encoding and verification, and `reader` has them wait for a slow validator. `faults` breaks things, `script` lets a test be a gateway by hand, and
 //! `watch` holds each honest validator to what it has signed.
 
 mod faults;
 mod host;
+mod reader;
 mod script;
 mod watch;
 mod wires;
@@ -279,7 +280,7 @@ impl Cluster {
             (_, Action::Request(caller, ask)) => {
                 self.handle(party, Input::Request(caller, Rc::unwrap_or_clone(ask)))
             }
-            (_, Action::Reply(from, answer)) => self.handle(party, Input::Reply(from, answer)),
+            (_, Action::Reply(from, answer)) => self.receive(party, from, answer),
             (_, Action::Task(task)) => self.do_chore(party, task),
         }
         true

@@ -1,6 +1,6 @@
 //! How much to ask of one peer at a time, be it entries or blobs.
 //!
-//! A peer earns a wider window by delivering. One that stalls loses its claim on what it was asked for, and we back off
+//! A peer earns a wider window by delivering in time. One that stalls loses its claim on what it was asked for, and we back off
 //! from it. So a Byzantine peer costs a bounded amount, and holds up nobody else.
 
 use crate::validator::{
@@ -56,6 +56,16 @@ impl Fetcher {
         self.fetch
             .as_ref()
             .is_some_and(|fetch| now < fetch.at + SLOW_FETCH)
+    }
+
+    /// Whether a fetch is under way that has taken too long, whoever's fault that is.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        (self.fetch.as_ref()).is_some_and(|fetch| now >= fetch.at + FETCH_TIMEOUT)
+    }
+
+    /// Asks for less. Answers may be slow because they wait for us, and a wider window would only lengthen that queue.
+    pub fn narrow_to(&mut self, window: usize) {
+        self.window = window;
     }
 
     /// What this peer is being asked for, and so no other should be.

@@ -1,0 +1,125 @@
+//! A laggard with little processor to spare spends it on catching up, and not on what it has or cannot use.
+
+use lantern_core::validator::{DiskPressure, Event};
+use lantern_protocol::{
+    Certificate, Entry, Millis, Parameters,
+    wire::{MAX_PAGE, Request},
+};
+use lantern_sim::{Cluster, Founding};
+
+const VALIDATORS: u16 = 16;
+const PEERS: usize = VALIDATORS as usize - 1;
+const LAGGARD: u16 = 0;
+const MISSED: u64 = 3 * MAX_PAGE as u64;
+
+/// The laggard is cut off while the others settle several pages of entries. All links work from then on.
+fn far_behind(checkpoint_bytes: u64) -> Cluster {
+    let parameters = Parameters {
+        checkpoint_turn_ms: 6_000,
+        checkpoint_bytes,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(VALIDATORS.into(), &[10_000], parameters));
+    cluster.list(cluster.client());
+    cluster.isolate(LAGGARD);
+
+    let founding = cluster.founding.clone();
+    for sequence in 0..MISSED {
+        let batch = cluster.batch(&[founding.transfer(0, sequence, 0, 1)]).batch;
+        let header = batch.header();
+        let votes = (1..=founding.network.quorum() as u16)
+            .map(|voter| founding.blind_vote(voter, &header))
+            .collect();
+        let entry = Entry::Batch(batch, Certificate { header, votes });
+        cluster.tell(cluster.client(), 1..VALIDATORS, Request::Deliver(entry));
+        cluster.run(1);
+    }
+    cluster.run(1_000);
+    cluster
+}
+
+/// Lets `span` pass, with a gateway that offers to relay. No peer may seem out of reach.
+#[track_caller]
+fn hears_every_peer_for(cluster: &mut Cluster, span: Millis) {
+    for _ in 0..span / 250 {
+        cluster.tell(cluster.client(), [LAGGARD], cluster.offer_to_relay());
+        cluster.run(250);
+        assert_eq!(
+            cluster.count(LAGGARD, Event::Relayed),
+            0,
+            "it asked through a gateway, of peers that had answered every request"
+        );
+        assert_eq!(
+            usize::from(cluster.validator(LAGGARD).status().peers),
+            PEERS
+        );
+    }
+}
+
+/// To verify all that it missed takes it about 85 s.
+fn starved() -> Cluster {
+    let mut cluster = far_behind(u64::MAX);
+    cluster.starve(LAGGARD, 100);
+    cluster.heal();
+    cluster.run(1_500);
+    cluster
+}
+
+fn has_caught_up(cluster: &Cluster) -> bool {
+    cluster.validator(LAGGARD).status().settled == MISSED
+}
+
+#[test]
+fn a_peer_whose_answer_waits_for_us_is_not_silent() {
+    let mut cluster = starved();
+    hears_every_peer_for(&mut cluster, 30_000);
+    assert!(cluster.run_until(70_000, has_caught_up));
+}
+
+#[test]
+fn it_asks_for_no_more_than_it_can_read_in_time() {
+    let mut cluster = starved();
+    assert!(cluster.run_until(100_000, has_caught_up));
+    assert_eq!(cluster.count(LAGGARD, Event::Stalled), 0);
+}
+
+/// Its lists fill, and it can fetch nothing.
+#[test]
+fn nor_is_a_peer_whose_list_is_full_and_it_is_not_sent_pages_that_it_must_drop() {
+    let mut cluster = far_behind(u64::MAX);
+    cluster.starve(LAGGARD, 1);
+    cluster.cramp(LAGGARD, DiskPressure::Full);
+    cluster.heal();
+    cluster.run(2_000);
+
+    let before = cluster.answered_bytes(LAGGARD);
+    hears_every_peer_for(&mut cluster, 10_000);
+    let from_each = (cluster.answered_bytes(LAGGARD) - before) / PEERS;
+    assert!(from_each < 20_000, "each peer sent {from_each} bytes");
+
+    cluster.cramp(LAGGARD, DiskPressure::Normal);
+    assert!(cluster.run_until(10_000, has_caught_up));
+}
+
+/// It has lost its disk, and cannot finish its download for a while. Every page shows the checkpoint again.
+#[test]
+fn it_does_not_hurry_peers_that_can_only_show_it_their_checkpoint() {
+    let mut cluster = far_behind(500_000);
+    assert!(cluster.run_until(60_000, |cluster| cluster.count(1, Event::Checkpointed) > 0));
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.wipe(LAGGARD);
+    cluster.starve(LAGGARD, 1);
+    cluster.stall_jobs(LAGGARD, 20_000);
+    cluster.start(LAGGARD);
+    cluster.run(10_000);
+
+    // Four polls a second are usual.
+    let before = cluster.answered_bytes(LAGGARD);
+    hears_every_peer_for(&mut cluster, 10_000);
+    let from_each = (cluster.answered_bytes(LAGGARD) - before) / PEERS;
+    assert!(from_each < 60_000, "each peer sent {from_each} bytes");
+
+    assert!(cluster.run_until(10_000, |cluster| cluster.is_voting(LAGGARD)));
+    assert!(has_caught_up(&cluster));
+}
