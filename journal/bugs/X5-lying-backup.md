@@ -1,0 +1,28 @@
+# X5: A lying backup wastes an honest proposer's turn
+
+> 2027-01-02, `c8c5713`. **Fixed.**
+
+## How it showed
+
+An honest proposer's clock was 1.5 s behind. The liar was its first backup, and had the other signers sign a cut of its own first: `an honest proposer's turn was lost, after [1, 2, 2] signatures`.
+
+## The cause
+
+There were two.
+
+1. Within a turn the better cut has the earlier time, but each signer's signatures were kept by the later time. So its signature for the proposer was dropped.
+2. To sign the backup's state moved the undo horizon. The signers could then not undo what they had been shown just before, and the proposer lacked that. With only the first mended, the turn was still lost.
+
+## The fix
+
+Signatures are kept in the order of their cuts. And a signer begins on a backup's cut only once the turn is a margin old, which is 3 s by default.
+That is more than clocks may differ, so the proposer's cut has come by then, and has replaced it.
+
+## What it cost
+
+When the proposer is silent, the checkpoint comes up to 2 s later, and signers have that much less of the turn to compute it.
+
+## Tests
+
+`a_backup_that_speaks_first_leaves_the_signers_free_to_undo` and `a_signature_for_a_backup_does_not_shut_out_one_for_the_proposer`, in
+[`cuts.rs`](../../crates/sim/tests/traps/cuts.rs). Each fails without its half of the fix.
