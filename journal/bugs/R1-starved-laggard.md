@@ -32,7 +32,7 @@ A laggard spent its little time on five things that brought it nothing.
 
 ## The fix
 
-A peer whose list is full is polled as often as any, from the end of its feed, so that the page is short. A peer is not silent while an answer of its waits, and the process now tells the rules of short answers too.
+A peer whose list is full is still polled, from the end of its feed, so that the page is short. A peer is not silent while an answer of its waits, and the process now tells the rules of short answers too.
 A late answer halves the window. A list that was searched in vain rests for a time that grows with its length. A peer that waits for us to install its checkpoint is not hurried.
 
 ## What it cost

@@ -15,12 +15,12 @@ There were two.
 
 ## The fix
 
-Signatures are kept in the order of their cuts. And a signer begins on a backup's cut only once the turn is a margin old, which is 3 s by default.
+Signatures are kept in the order of their cuts. And a signer signs the state at a backup's cut only once the turn is a margin old, which is 3 s by default.
 That is more than clocks may differ, so the proposer's cut has come by then, and has replaced it.
 
 ## What it cost
 
-When the proposer is silent, the checkpoint comes up to 2 s later, and signers have that much less of the turn to compute it.
+When the proposer is silent, a state that is quick to compute is signed up to 2 s later.
 
 ## Tests
 
