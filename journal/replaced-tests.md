@@ -511,3 +511,16 @@ The extra start could let an indexer fill a hole. But before it, the indexer mus
 between the two counts. If nothing settles meanwhile, that is the old rule. No confirmed transfer may be missing and none repeated, as before, and `merge` still compares the rows with a ledger exactly.
 
 Verdict: awaited.
+
+## Three wallet tests follow the wallets' fixes
+None had failed before the fixes. No assertion was removed or loosened.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_restored_wallet_finishes_what_any_gateway_shows_before_it_signs` | Its wallet is `not_paid_before()`. | It has a slot that it knows nothing of, so it now refuses a named payment without that word ([C2](bugs/C2-a-link-is-paid-twice.md)). |
+| `an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_settled` | Its ledger is `pruned`. | Its gateway said that the receipt had expired, yet served it when asked by slot. The client now asks, and got it ([C8](bugs/C8-settled-but-called-pending.md)). |
+| TypeScript's "padding that a payer put in a receipt is not delivered with it" | It uses the fake gateway, and compares what the ledger was given. | Its own server could not answer the read that now proves a delivery ([C9](bugs/C9-a-delivery-on-one-word.md)). |
+
+The merchant's fake committee also changed. A read now gives as `next` one past the sender's last settled slot, and not the count of them, since one of its tests settles a later slot alone.
+
+Verdict: awaited.

@@ -2,13 +2,14 @@
 
 use crate::{
     options::{ClientOptions, WalletOptions},
-    output::Output,
+    output::{Incomplete, Output},
     prose,
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lantern_client::{Client, UndecidedList};
 use lantern_protocol::{Address, Undecided};
 use serde_json::json;
+use tokio::time::timeout;
 
 /// The most undecided transfers that are listed. Anyone can freeze accounts that pay dust to this one.
 const MAX_UNDECIDED: usize = 1000;
@@ -42,8 +43,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 
     let mut balance = client.read(address).await?;
     let mut list = UndecidedList::default();
+    let mut is_listed = true;
     if balance.counters.undecided {
-        list = list_undecided(&client, address).await?;
+        // Strangers can make the list long, and use up the validators' ration of long lists. The balance is true
+        // without it.
+        let listing = list_undecided(&client, address, &mut list);
+        is_listed = matches!(timeout(client.timeout() / 2, listing).await, Ok(Ok(())));
         // Read again. A transfer that settled between the first read and the list would be in
         // neither.
         balance = client.read(address).await?;
@@ -53,7 +58,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         after,
         unlisted,
     } = list;
-    let more = after.is_some();
+    let more = after.is_some() || !is_listed;
 
     let mut text = format!(
         "{} (verified: a quorum signed it just now)",
@@ -75,7 +80,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         );
     }
 
-    if more {
+    if after.is_some() {
         text += "\n  and more";
     }
     if unlisted > 0 {
@@ -108,18 +113,24 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "unlisted_at_most": unlisted.to_string(),
     });
     out.print(&value, text);
+    ensure!(
+        is_listed,
+        Incomplete(
+            "some transfers may be undecided, and not counted, but their list could not be fetched; try again"
+                .into()
+        )
+    );
     Ok(())
 }
 
-async fn list_undecided(client: &Client, address: Address) -> Result<UndecidedList> {
-    let mut all = UndecidedList::default();
+async fn list_undecided(client: &Client, address: Address, all: &mut UndecidedList) -> Result<()> {
     loop {
         let page = client.undecided(address, all.after).await?;
         all.transfers.extend(page.transfers);
         all.after = page.after;
         all.unlisted = all.unlisted.max(page.unlisted);
         if all.after.is_none() || all.transfers.len() >= MAX_UNDECIDED {
-            return Ok(all);
+            return Ok(());
         }
     }
 }

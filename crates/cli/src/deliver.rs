@@ -1,7 +1,11 @@
 //! `lantern deliver`: hands a receipt to the validators, however late or often.
 
-use crate::{options::ClientOptions, output::Output, verify};
-use anyhow::Result;
+use crate::{
+    options::ClientOptions,
+    output::{Incomplete, Output},
+    verify,
+};
+use anyhow::{Result, ensure};
 use lantern_protocol::{api::Delivered, wire::Delivery};
 use std::path::PathBuf;
 
@@ -19,13 +23,15 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         .deliver(&verify::read(client.network(), &args.receipt)?)
         .await?;
     let prose = match state {
-        Delivery::Settled => {
-            "Delivered and settled, says the gateway. `lantern balance` proves it."
-        }
+        Delivery::Settled => "Delivered and settled: a quorum read counts it.",
         Delivery::Parked => {
-            "Delivered, says the gateway. It settles once validators fetch what came before it."
+            "Delivered, says a gateway. It settles once validators fetch what came before it."
         }
     };
     out.print(&Delivered { state }, prose);
+    ensure!(
+        state == Delivery::Settled,
+        Incomplete("no quorum read counts it yet; keep the receipt, and run this again".into())
+    );
     Ok(())
 }

@@ -53,8 +53,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
-    let review = args.repeat.review(&wallet, &payments).await;
-    let review = review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
+    let review = args.repeat.review(wallet, &payments).await;
+    let (wallet, review) =
+        review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 
     let wallet = args.wallet.unlock(wallet)?;
     let already = payments.len() - review.unsigned;
@@ -72,6 +73,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 fn advise(error: Error) -> anyhow::Error {
     let advice = match error {
         Error::KeyReused(_) => "a row that was already signed has changed; put it back as it was",
+        Error::UnknownTransfers(_) | Error::LooksPaid { .. } | Error::Ambiguous { .. } => {
+            "the payout needs your word"
+        }
         _ => {
             "the payout has stopped; run the same command with the same wallet, and nobody will be paid twice"
         }

@@ -2,9 +2,10 @@
 
 use crate::{
     options::{ClientOptions, WalletOptions},
-    output::Output,
+    output::{Incomplete, Output},
 };
 use anyhow::{Result, ensure};
+use lantern_client::Pruned;
 use serde_json::json;
 use std::time::Duration;
 
@@ -28,10 +29,16 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "with no indexer, these receipts may be the only copies, so nothing was dropped; name one with --indexer"
     );
 
-    let dropped = wallet.prune(DAY * args.keep_days).await?;
+    let Pruned { dropped, kept } = wallet.prune(DAY * args.keep_days).await?;
     out.print(
-        &json!({ "dropped": dropped }),
+        &json!({ "dropped": dropped, "kept": kept }),
         format!("Dropped {dropped} receipts. The payments and their ids are kept, and `lantern receipt` asks an indexer."),
+    );
+    ensure!(
+        kept == 0,
+        Incomplete(format!(
+            "{kept} old receipts were kept: no indexer showed them, so these may be the only copies"
+        ))
     );
     Ok(())
 }

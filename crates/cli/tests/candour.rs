@@ -2,7 +2,7 @@
 
 mod harness;
 
-use harness::{Net, Outcome};
+use harness::{Net, Outcome, Process, eventually};
 use lantern_protocol::Address;
 use serde_json::Value;
 use std::fs;
@@ -211,4 +211,27 @@ fn a_missing_receipt_is_not_blamed_on_the_connection() {
         net.run("receipt 7").fails("no longer be kept")["code"],
         "not_found"
     );
+}
+
+#[test]
+fn a_result_that_could_not_be_written_is_not_a_success() {
+    let net = Net::start("");
+    let bob = net.address("bob");
+    let lunch = format!("pay {bob} 1 --id lunch --timeout 120");
+    for args in [
+        &*lunch,
+        "wallet phrase",
+        "receipt 0",
+        &format!("watch {bob} --json"),
+    ] {
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        let mut process = Process::spawn(net.command(args).stdout(full));
+        eventually("it ends", || process.try_wait().unwrap().is_some());
+        assert_eq!(process.wait().unwrap().code(), INCOMPLETE, "{args}");
+    }
+
+    let unsaved = net.run(&format!("{lunch} --receipt missing/lunch.json"));
+    assert_eq!(unsaved.code, INCOMPLETE);
+    net.run(&format!("{lunch} --receipt lunch.json")).ok();
+    assert_eq!(net.balance(bob), 100_100);
 }

@@ -2,7 +2,9 @@
 
 mod harness;
 
-use harness::{Net, Server::*};
+use harness::{Net, Server::*, eventually};
+use lantern_client::{Payment, Wallet};
+use serde_json::json;
 use std::fs;
 
 /// Writes `wages.csv`, which pays Bob 1.00 in each row, with these references.
@@ -12,6 +14,30 @@ fn write_wages(net: &Net, references: &[&str]) {
         .iter()
         .map(|reference| format!("{bob},1{reference}\n"));
     fs::write(net.path("wages.csv"), rows.collect::<String>()).unwrap();
+}
+
+/// The same, for deposit references with these numbers.
+fn write_deposits(net: &Net, numbers: &[u32]) {
+    let references: Vec<_> = numbers.iter().map(|it| format!(",{it:032x}")).collect();
+    write_wages(
+        net,
+        &references.iter().map(String::as_str).collect::<Vec<_>>(),
+    );
+}
+
+/// Alice's wallet signs a payment to Bob for each of these ids, and dies before it sends them.
+async fn sign_and_die(net: &Net, amount: u64, ids: &[&str]) {
+    let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
+    for &id in ids {
+        let payment = Payment {
+            recipient: net.address("bob"),
+            amount,
+            key: Some(id.into()),
+            ..Payment::default()
+        };
+        let stamped = payment.stamped(wallet.address());
+        wallet.sign(&[stamped]).await.unwrap();
+    }
 }
 
 #[test]
@@ -106,7 +132,7 @@ fn nothing_is_signed_while_the_indexer_is_down() {
     net.kill(Indexer);
 
     net.restore_alice();
-    harness::eventually("the wallet gets as far as asking the indexer", || {
+    eventually("the wallet gets as far as asking the indexer", || {
         let payout = net.run("payout wages.csv --id january --wallet restored --timeout 1");
         assert_eq!(payout.code, Some(1));
         payout.lines[0]["error"]
@@ -145,7 +171,7 @@ fn a_pruned_wallet_is_smaller_and_forgets_no_id() {
         size()
     );
 
-    harness::eventually("the indexer has the receipt", || {
+    eventually("the indexer has the receipt", || {
         net.run(&lunch).code == Some(0)
     });
     assert_eq!(net.run(&lunch).ok()["inclusion"], receipt["inclusion"]);
@@ -154,4 +180,186 @@ fn a_pruned_wallet_is_smaller_and_forgets_no_id() {
         500
     );
     assert_eq!(net.balance(net.address("bob")), 150_100);
+}
+
+#[test]
+fn a_link_is_not_paid_again_while_the_indexer_is_down() {
+    let mut net = Net::start("--indexer");
+    let bob = net.address("bob");
+    let link = |order: u32| format!("pay lantern:{bob}?amount=10&reference={order:032x}");
+    let receipt = net.run(&link(1)).ok();
+    net.kill(Indexer);
+
+    net.restore_alice();
+    let again = format!("{} --wallet restored", link(1));
+    eventually("the wallet gets as far as asking the indexer", || {
+        let refused = net.run(&format!("{again} --timeout 1"));
+        assert_eq!(refused.code, Some(1));
+        refused.lines[0]["code"] == "unsure"
+    });
+
+    net.launch(Indexer);
+    assert_eq!(net.run(&again).ok()["inclusion"], receipt["inclusion"]);
+    net.run(&format!("{} --wallet restored", link(2))).ok();
+    assert_eq!(net.balance(bob), 102_000);
+}
+
+#[test]
+fn last_months_transfers_are_not_taken_for_the_rest_of_this_months() {
+    for (rows, paid) in [(&[1, 2, 3, 4][..], 2), (&[1, 1], 1)] {
+        let net = Net::start("--indexer");
+        let bob = net.address("bob");
+        write_deposits(&net, rows);
+        net.run("payout wages.csv --id january").ok();
+        // February's gets half way before the disk is lost.
+        write_deposits(&net, &rows[..paid]);
+        net.run("payout wages.csv --id february").ok();
+
+        net.restore_alice();
+        write_deposits(&net, rows);
+        let resume = "payout wages.csv --id february --wallet restored --paid-before";
+        net.run(resume).fails("--paid-before=FIRST-LAST");
+        net.run(&format!("{resume}=90-99")).fails("payments match");
+
+        let (first, last) = (rows.len(), rows.len() + paid - 1);
+        for signed_before in [paid, rows.len()] {
+            let resumed = net.run(&format!("{resume}={first}-{last}")).ok();
+            assert_eq!(resumed["signed_before"], signed_before);
+        }
+        assert_eq!(net.balance(bob), 100_000 + 200 * rows.len() as u64);
+    }
+}
+
+#[test]
+fn a_payout_with_a_repeated_row_can_be_resumed() {
+    let net = Net::start("--indexer");
+    write_deposits(&net, &[1, 2, 1]);
+    net.run("payout wages.csv --id february").ok();
+
+    net.restore_alice();
+    write_deposits(&net, &[1, 2, 1, 3]);
+    net.run("payout wages.csv --id february --wallet restored --paid-before")
+        .ok();
+    assert_eq!(net.balance(net.address("bob")), 100_400);
+}
+
+#[tokio::test]
+async fn an_old_folders_pending_rows_do_not_hide_what_another_copy_paid() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    sign_and_die(&net, 100, &["coffee", "tea"]).await;
+
+    // The copy pays the rent in the coffee's slot, and the coffee in the tea's.
+    net.restore_alice();
+    let pay = |id| format!("pay {bob} 1 --id {id}");
+    let receipts = ["rent", "coffee"].map(|id| net.run(&(pay(id) + " --wallet restored")).ok());
+
+    assert_eq!(
+        net.run(&pay("coffee")).ok()["inclusion"],
+        receipts[1]["inclusion"]
+    );
+    assert_eq!(
+        net.run(&pay("rent")).ok()["inclusion"],
+        receipts[0]["inclusion"]
+    );
+    assert_eq!(
+        net.run(&pay("tea")).fails("moved no money")["code"],
+        "beaten"
+    );
+    net.run(&pay("tea-again")).ok();
+    assert_eq!(net.balance(bob), 100_300);
+}
+
+#[tokio::test]
+async fn a_row_that_was_beaten_here_and_paid_by_another_copy_is_reported_paid() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    sign_and_die(&net, 100, &["payout/wages/1", "payout/wages/2"]).await;
+
+    net.restore_alice();
+    write_wages(&net, &[""; 2]);
+    net.run(&format!("pay {bob} 5 --wallet restored")).ok();
+    net.run("payout wages.csv --id wages --wallet restored")
+        .ok();
+
+    assert_eq!(net.run("payout wages.csv --id wages").ok()["receipts"], 2);
+    assert_eq!(net.balance(bob), 100_700);
+}
+
+#[tokio::test]
+async fn what_validators_have_pruned_is_neither_paid_again_nor_called_pending() {
+    let mut net = Net::prepare("--indexer --checkpoint-bytes 200000");
+    for id in 0..4 {
+        let path = net.path(&format!("localnet/validators/{id}/validator.toml"));
+        let mut config: lantern_node::Config = lantern_net::read_toml(&path).unwrap();
+        config.disk_budget_mib = 4.try_into().unwrap();
+        config.save(&path).unwrap();
+        net.launch(Validator(id));
+    }
+    net.launch(Gateway(0));
+    net.launch(Indexer);
+
+    let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
+    sign_and_die(&net, 1, &["coffee", "tea"]).await;
+    net.restore_alice();
+    let rent = format!("pay {bob} 100 --id rent");
+    net.run(&format!("{rent} --wallet restored")).ok();
+    net.run(&format!("pay {bob} 1 --wallet restored")).ok();
+    let signed = net.sign("bob", 0, shop, 100);
+    fs::write(net.path("signed.json"), json!(signed).to_string()).unwrap();
+    net.run("finish signed.json").ok();
+    let receipt = format!("receipt 0 --sender {bob}");
+    let no_indexer = "--indexer http://127.0.0.1:2 --timeout 2";
+
+    fs::write(
+        net.path("filler.csv"),
+        format!("{shop},0.01\n").repeat(2_000),
+    )
+    .unwrap();
+    let mut rounds = 0..;
+    eventually("validators have pruned those receipts", || {
+        let id = rounds.next().unwrap();
+        net.run(&format!(
+            "payout filler.csv --id {id} --wallet localnet/wallets/faucet"
+        ))
+        .ok();
+        net.run(&format!("{receipt} {no_indexer}")).lines[0]["code"] == "not_found"
+    });
+    // Until it restarts, a validator votes again for what it settled lately.
+    for id in 0..4 {
+        net.kill(Validator(id));
+        net.launch(Validator(id));
+    }
+
+    net.run(&rent).ok();
+    assert_eq!(net.balance(bob), 110_000);
+    net.run("finish signed.json").ok();
+    eventually("a read shows its slot settled", || {
+        let unproved = net.run(&format!("finish signed.json {no_indexer}"));
+        matches!(unproved.code, Some(0 | 3))
+    });
+}
+
+#[test]
+fn a_receipt_is_pruned_only_once_an_indexer_shows_it() {
+    let mut net = Net::start("--indexer");
+    net.kill(Indexer);
+    let lunch = format!("pay {} 1 --id lunch", net.address("bob"));
+    net.run(&lunch).ok();
+    let kept = net.run("prune --keep-days 0 --timeout 1");
+    assert_eq!(kept.code, Some(3));
+    assert_eq!(kept.lines[0], json!({ "dropped": 0, "kept": 1 }));
+
+    net.launch(Indexer);
+    assert_eq!(net.run("prune --keep-days 0").ok()["dropped"], 1);
+    net.run(&lunch).ok();
+
+    // It was paid, whether or not anyone can show the receipt just now.
+    net.kill_all();
+    let unproved = net.run(&format!("{lunch} --timeout 1"));
+    assert_eq!(unproved.code, Some(3));
+    assert_eq!(
+        unproved.fails("do not pay again")["code"],
+        "receipt_expired"
+    );
 }

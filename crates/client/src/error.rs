@@ -36,7 +36,9 @@ pub enum Error {
         .0.slot().sender, .0.slot().sequence
     )]
     Contested(Box<Equivocation>),
-    #[error("the payment's slot is settled, but its receipt is no longer kept; do not pay again")]
+    #[error(
+        "the payment's slot is settled, but no gateway or indexer has shown its receipt; do not pay again"
+    )]
     ReceiptExpired,
 
     // The transfer is signed, and can never go through.
@@ -56,6 +58,21 @@ pub enum Error {
     NoReceipt(Hint),
     #[error("no indexer gave an answer that could be verified; try again, or name another ({0})")]
     NoHistory(Hint),
+    #[error(
+        "this account has {0} transfers that this folder holds no receipt for, as after a restore, and no indexer \
+         has shown them, so this may have been paid already; nothing new was signed"
+    )]
+    UnknownTransfers(u64),
+    #[error(
+        "{count} of these payments match transfers that were signed before a restore or in another copy, with \
+         sequences from {first} to {last}; nothing new was signed"
+    )]
+    LooksPaid { count: usize, first: u64, last: u64 },
+    #[error(
+        "the transfers that match, with sequences from {first} to {last}, cannot all be these payments: they are \
+         too many, or in another order, as when last month's look the same; nothing new was signed"
+    )]
+    Ambiguous { first: u64, last: u64 },
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
@@ -110,6 +127,10 @@ pub enum Error {
          recovery phrase"
     )]
     Damaged(PathBuf),
+    #[error(
+        "{0} is the outbox of another key, {1}; give this key a folder of its own, and keep that file"
+    )]
+    ForeignOutbox(PathBuf, Address),
     #[error("cannot use {0}: {1}")]
     File(PathBuf, io::Error),
     #[error("cannot use the wallet's outbox: {0}")]
@@ -125,6 +146,7 @@ impl Error {
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
             Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
+            Self::UnknownTransfers(_) | Self::LooksPaid { .. } | Self::Ambiguous { .. } => "unsure",
             Self::SlotTaken(_) => "slot_taken",
             Self::Invalid(_)
             | Self::BadDraft(_)
@@ -144,6 +166,7 @@ impl Error {
             Self::WalletExists(_)
             | Self::NoWallet(_)
             | Self::Damaged(_)
+            | Self::ForeignOutbox(..)
             | Self::File(..)
             | Self::Outbox(_) => "wallet",
         }

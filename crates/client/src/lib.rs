@@ -18,6 +18,6 @@ pub use error::{Error, Hint};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{
-    Draft, Fate, KeyFile, Listed, OfflineWallet, Payment, Phrase, Received, Review, Sent, Wallet,
-    slip10,
+    Draft, Fate, KeyFile, Listed, OfflineWallet, Payment, Phrase, Pruned, Received, Review, Sent,
+    Wallet, slip10,
 };

@@ -64,6 +64,9 @@ impl PaymentLink {
 
     /// Reads a link, and refuses one made for another network.
     pub fn parse(text: &str, network: &Network) -> Result<Self, LinkError> {
+        // This is what JavaScript calls white space, so that both SDKs read a pasted link alike.
+        let text =
+            text.trim_matches(|c: char| c == '\u{feff}' || (c.is_whitespace() && c != '\u{85}'));
         // A browser lets a web wallet handle only schemes that start with `web+`.
         let text = text.strip_prefix("web+").unwrap_or(text);
         let rest = text.strip_prefix(Self::SCHEME).ok_or(LinkError::Scheme)?;

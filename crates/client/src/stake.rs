@@ -61,13 +61,15 @@ impl Wallet {
 
         let key = Some(self.purchase_key(stake, price).await?);
         let recipient = self.address().stake_address();
-        self.pay(Payment {
-            recipient,
-            amount: price,
-            key,
-            ..Payment::default()
-        })
-        .await?;
+        // The read has just shown what is lacking, whichever folder paid the rest.
+        self.not_paid_before()
+            .pay(Payment {
+                recipient,
+                amount: price,
+                key,
+                ..Payment::default()
+            })
+            .await?;
         self.client().stake(self.address()).await
     }
 

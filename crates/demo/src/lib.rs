@@ -3,7 +3,7 @@
 mod faucet;
 mod shop;
 
-use axum::{Json, Router, routing::get};
+use axum::{Json, Router, middleware::map_response, response::Response, routing::get};
 use lantern_client::Wallet;
 use lantern_merchant::Merchant;
 use serde_json::json;
@@ -36,7 +36,12 @@ pub fn router(
             json!({ "genesis": genesis, "gateways": gateways, "indexers": indexers, "faucet": "/faucet" }),
         );
         site = site.route(&format!("{WALLET_PATH}config.json"), get(config));
-        site = site.nest_service(WALLET_PATH, ServeDir::new(folder));
+        // Otherwise a page that opened the wallet's tab could go on putting links in it.
+        let isolate = map_response(async |response: Response| {
+            ([("cross-origin-opener-policy", "same-origin")], response)
+        });
+        let files = Router::new().nest_service(WALLET_PATH, ServeDir::new(folder));
+        site = site.merge(files.layer(isolate));
     }
     site
 }

@@ -26,9 +26,12 @@ const MESSAGES = {
   pending:
     "This payment is not confirmed yet, but it can still go through, so do not pay again. Only this " +
     "wallet is sure to hold it: keep the wallet, which sends it again whenever it is open.",
+  receipt_expired:
+    "This payment is no longer pending, but no gateway or indexer has shown its receipt. Do not pay again: " +
+    "ask the recipient.",
   unsure:
     "This wallet lacks some of the account's past payments, so it cannot tell whether this was paid before. " +
-    "Nothing new was paid. Try again in a moment.",
+    "Nothing new was paid. Try again in a moment, or check with the recipient.",
   blocked: "An earlier payment has to finish first. Nothing new was paid. Try again later.",
   beaten: "Another wallet with the same key paid at the same moment. This payment did not happen.",
   contested:
@@ -37,7 +40,7 @@ const MESSAGES = {
     "the freeze may be permanent. Money sent to it is frozen too, so be paid at a new address.",
 } as const;
 
-/** What went wrong. Only after `pending` and `contested` can the payment still happen. */
+/** What went wrong. Only after `pending` and `contested` can the payment still happen. After `receipt_expired` it may have. */
 export type ErrorCode = keyof typeof MESSAGES;
 
 export class LanternError extends Error {

@@ -7,14 +7,15 @@
 import { demand, LanternError } from "./errors.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
-import { backoff, sleep, within } from "./time.ts";
+import { backoff, lastCall, sleep, within } from "./time.ts";
 import type { Equivocation } from "./transfer.ts";
 
-/** How long a gateway has to itself, before the next is asked as well. */
-const HEAD_START_MS = 1500;
+/** How long a gateway has to itself, before the next is asked as well. It is less if the last would be too late. */
+export const HEAD_START_MS = 1500;
 /** A liar could name any delay, so its word counts for this long at most. */
 export const MAX_PAUSE_MS = 2000;
-const ATTEMPT_MS = 15_000;
+/** After this long with no answer, a connection counts as dead, and the gateway is asked again. */
+const ATTEMPT_MS = 20_000;
 /** The longest answer or event, in characters. */
 export const MAX_ANSWER = 32 << 20;
 /** The same in bytes, for a binary receipt. As JSON it would be up to seven times as long. */
@@ -143,51 +144,42 @@ export class Gateways {
     return this.#urls;
   }
 
-  /** The first success of `attempt`. Tries until `signal` aborts, or every gateway says that it is no use. */
-  async first<T>(signal: AbortSignal, attempt: Attempt<T>): Promise<T> {
+  /** The first success of `attempt`. Tries until `timeoutMs` or `outer` ends it, or every gateway says that it is no use. */
+  first<T>(timeoutMs: number, attempt: Attempt<T>, outer?: AbortSignal): Promise<T> {
+    const headStartMs = Math.min(HEAD_START_MS, lastCall(timeoutMs) / this.#urls.length);
     const failures = new Map<string, unknown>();
-    for (let round = 0; !signal.aborted; round++) {
-      const won = await within(ATTEMPT_MS + HEAD_START_MS * this.#urls.length, signal, (inner) =>
-        this.#round(inner, attempt, failures),
-      );
-      if (won) {
-        this.#urls = [won.url, ...this.#urls.filter((url) => url !== won.url)];
-        return won.value;
-      }
-      const problems = [...failures.values()].filter((failure) => failure instanceof Problem);
-      if (problems.filter(({ retry }) => !retry).length === this.#urls.length) break;
-      const asked = Math.min(MAX_PAUSE_MS, Math.max(0, ...problems.map(({ retryAfterMs }) => retryAfterMs)));
-      await sleep(Math.max(asked, backoff(round)), signal);
-    }
-    throw new LanternError("unreachable", { cause: new AggregateError(failures.values()) });
-  }
 
-  async #round<T>(signal: AbortSignal, attempt: Attempt<T>, failures: Map<string, unknown>) {
-    let turn: Promise<unknown> = Promise.resolve();
-    const attempts = this.#urls.map((url) => {
-      const mine = turn;
-      const result = mine.then(async () => {
+    /** Each gateway is asked again at its own pace, so that a silent one cannot hold up another's second try. */
+    const keepAsking = async (url: string, signal: AbortSignal, endTurn: () => void) => {
+      void sleep(headStartMs, signal).then(endTurn);
+      for (let round = 0; !signal.aborted; round++) {
         try {
-          signal.throwIfAborted();
-          return { url, value: await attempt(url, signal) };
+          return { url, value: await within(ATTEMPT_MS, signal, (inner) => attempt(url, inner)) };
         } catch (failure) {
           if (!signal.aborted) failures.set(url, failure);
-          throw failure;
+          endTurn();
+          if (failure instanceof Problem && !failure.retry) break;
+          const asked = failure instanceof Problem ? Math.min(failure.retryAfterMs, MAX_PAUSE_MS) : 0;
+          await sleep(Math.max(asked, backoff(round)), signal);
         }
-      });
+      }
+      throw failures.get(url);
+    };
+
+    return within(timeoutMs, outer, async (signal) => {
       // The next gateway's turn comes when this one fails, or has had its head start.
-      turn = mine.then(() => {
-        const headStart = sleep(HEAD_START_MS, signal);
-        return Promise.race([
-          headStart,
-          result.then(
-            () => headStart,
-            () => {},
-          ),
-        ]);
+      let turn = Promise.resolve();
+      const tries = this.#urls.map((url) => {
+        const mine = turn;
+        let endTurn: () => void;
+        turn = new Promise((resolve) => (endTurn = resolve));
+        return mine.then(() => keepAsking(url, signal, endTurn));
       });
-      return result;
+      const won = await Promise.any(tries).catch(() => {
+        throw new LanternError("unreachable", { cause: new AggregateError(failures.values()) });
+      });
+      this.#urls = [won.url, ...this.#urls.filter((url) => url !== won.url)];
+      return won.value;
     });
-    return Promise.any(attempts).catch(() => undefined);
   }
 }

@@ -2,6 +2,7 @@
 //
 // Unless a shop has signed a link (shop.ts), its label is only what its maker chose to say.
 
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { parseAddress, type Address } from "./address.ts";
 import type { Hex } from "./bytes.ts";
 import { LanternError } from "./errors.ts";
@@ -22,9 +23,11 @@ export interface Link {
 
 /** Reads a link, a browser wallet's address that ends in one, or a bare address. Refuses a link for another network. */
 export function parseLink(network: Network, input: string): Link {
-  const [, target, query] = /^(?:(?:web\+)?lantern:)?([^:?]*)(?:\?(.*))?$/is.exec(unwrap(input)) ?? [];
+  const [, target, query = ""] = /^(?:(?:web\+)?lantern:)?([^:?]*)(?:\?(.*))?$/is.exec(unwrap(input)) ?? [];
   if (target === undefined) throw new LanternError("link");
-  const parameters = new URLSearchParams(query);
+  // Left to itself, this drops a second `?`, and Node's misreads letters outside ASCII beside a broken escape.
+  const escape = (text: string) => bytesToHex(utf8ToBytes(text)).replace(/../g, "%$&");
+  const parameters = new URLSearchParams(`&${query.replace(/[^\0-\x7f]+/g, escape)}`);
   const field = (name: string, form: RegExp) => {
     const [value, repeat] = parameters.getAll(name);
     if (repeat !== undefined || (value !== undefined && !form.test(value))) throw new LanternError("link");

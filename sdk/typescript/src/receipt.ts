@@ -96,11 +96,18 @@ export function receiptsOf({ inclusions, certificate }: Bundle): Receipt[] {
 }
 
 /** A verified receipt without any field that verification ignored. Its payer may have padded it with such. */
-export function withoutPadding({ inclusion, certificate: { header, votes } }: Receipt): Receipt {
-  const { transfer, run, earlier, leaf, path, first_path } = inclusion;
+export function withoutPadding({ inclusion, certificate }: Receipt): Receipt {
+  const bare = bundleWithoutPadding({ inclusions: [inclusion], certificate });
+  return { inclusion: bare.inclusions[0]!, certificate: bare.certificate };
+}
+
+/** The same for a verified bundle. A field that is nested deeply enough could not even be stored. */
+export function bundleWithoutPadding({ inclusions, certificate: { header, votes } }: Bundle): Bundle {
   const { issued, leaves, root, seal } = header;
   return {
-    inclusion: { transfer, run, earlier, leaf, path, first_path },
+    inclusions: inclusions.map(({ transfer, run, earlier, leaf, path, first_path }) => {
+      return { transfer, run, earlier, leaf, path, first_path };
+    }),
     certificate: {
       header: { issued, leaves, root, seal },
       votes: votes.map(({ voter, shortfalls, signature }) => ({
@@ -174,6 +181,7 @@ function checkRun(network: Network, inclusions: Run, { header, votes }: Certific
 }
 
 function checkVotes(network: Network, { header, votes }: Certificate): void {
+  demand(votes.length <= network.genesis.validators.length, "there are more votes than validators");
   const start = join(
     u64(network.genesis.epoch),
     u64(header.issued),

@@ -12,7 +12,7 @@ import type { Client } from "./client.ts";
 import type { Indexer } from "./history.ts";
 import type { Outbox, Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
-import { receiptsOf, type Bundle, type Receipt } from "./receipt.ts";
+import { bundleWithoutPadding, receiptsOf, type Bundle, type Receipt } from "./receipt.ts";
 import { transferId } from "./transfer.ts";
 
 /** How long one source is read before the sums are compared again. A liar could send pages for ever. */
@@ -140,7 +140,7 @@ export class Statement {
   async #collect(credited: bigint): Promise<void> {
     const cursor = this.#places.get(FEED)?.cursor ?? "oldest";
     const signal = AbortSignal.timeout(TURN_MS);
-    for await (const event of this.#client.subscribe(this.#account, { cursor, signal })) {
+    for await (const event of this.#client.subscribe(this.#account, { cursor, signal, isDoubted: true })) {
       await this.#keep(FEED, event);
       if (this.#totals().received >= credited) return;
     }
@@ -149,7 +149,8 @@ export class Statement {
   /** Stores the bundles that hold a new payment. They are named by their payments, so that tabs store them once. */
   async #keep(source: string, page: { cursor: string; bundles: Bundle[] }): Promise<void> {
     const idsIn = ({ inclusions }: Bundle) => inclusions.map(({ transfer }) => transferId(transfer));
-    const bundles = page.bundles.filter((bundle) => idsIn(bundle).some((id) => !this.#receipts.has(id)));
+    const isNew = (bundle: Bundle) => idsIn(bundle).some((id) => !this.#receipts.has(id));
+    const bundles = page.bundles.filter(isNew).map(bundleWithoutPadding);
     const ids = bundles.flatMap(idsIn);
     const known = this.#receipts.size + new Set(ids.filter((id) => !this.#receipts.has(id))).size;
 

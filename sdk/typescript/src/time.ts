@@ -1,5 +1,8 @@
 // Waiting, in ways that can be cancelled and that leave no timer behind.
 
+/** The longest that a loop over a stranger's list may keep the event loop to itself. */
+const SLICE_MS = 20;
+
 /** Resolves after `ms`, or as soon as `signal` aborts. */
 export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
@@ -19,6 +22,11 @@ export function backoff(failures: number): number {
   return Math.min(100 * 2 ** failures, 2000) * (0.5 + Math.random());
 }
 
+/** By when a call must have asked every gateway, so that the last still has time to answer. */
+export function lastCall(timeoutMs: number): number {
+  return (timeoutMs * 2) / 3;
+}
+
 /** Runs `work` with a signal that aborts after `ms`, when `outer` does, or once the work is over. */
 export async function within<T>(
   ms: number,
@@ -36,5 +44,18 @@ export async function within<T>(
     clearTimeout(timer);
     outer?.removeEventListener("abort", abort);
     abort();
+  }
+}
+
+/** Each of `items`, with a turn for the event loop whenever the work on them has taken a while. */
+export async function* politely<T>(items: Iterable<T>, signal?: AbortSignal): AsyncGenerator<T> {
+  let rested = performance.now();
+  for (const item of items) {
+    if (performance.now() - rested > SLICE_MS) {
+      await sleep(0);
+      signal?.throwIfAborted();
+      rested = performance.now();
+    }
+    yield item;
   }
 }

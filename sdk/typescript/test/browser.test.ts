@@ -15,7 +15,7 @@ import {
   Wallet,
 } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
-import { certifyRun, gateway, indexer, Ledger, type Twist } from "./support/fake.ts";
+import { certifyRun, gateway, indexer, Ledger, padded, type Twist } from "./support/fake.ts";
 import { reference, scratch, serve } from "./support/harness.ts";
 import { alerted, balance, create, heading, openWallet, press, unlock } from "./support/page.ts";
 import { alice, carol, key, network, NOBODY } from "./support/vectors.ts";
@@ -350,4 +350,97 @@ test("with an indexer, a restored wallet shows all its history, and never follow
   await other.goto(`${url}/#${link(1)}`);
   await heading(other, "You have paid this before");
   assert.deepEqual([feedEvents, ledger.transfers.length], [0, 3]);
+});
+
+test("once Pay is pressed, nothing offers to cancel it, and no other link replaces it", async (t) => {
+  let held = Promise.resolve();
+  const { ledger, url, page } = await setUp(t, (answer) => held.then(() => answer));
+  await createFunded(page, url);
+
+  for (const name of ["Pay 12.50", "Pay another 12.50"]) {
+    await page.goto(`${url}/#${link(1)}`);
+    assert.ok(await page.getByRole("button", { name: "Cancel" }).isEnabled());
+    await page.getByRole("button", { name, disabled: false }).waitFor();
+    let release = () => {};
+    held = new Promise((resolve) => (release = resolve));
+    await press(page, name);
+    await page.goto(`${url}/#${link(2, { amount: 1n })}`);
+    await page.waitForURL(`${url}/`);
+    assert.deepEqual(await page.locator("main button:enabled").allTextContents(), [name]);
+    release();
+    await heading(page, "Paid");
+  }
+  assert.equal(ledger.counters(carol.address).credited, "2500");
+});
+
+test("a shop cannot change the amount under the payer's finger", async (t) => {
+  const { ledger, url, page } = await setUp(t);
+  await createFunded(page, url);
+  // Presses each button that pays in the moment that it appears.
+  await page.evaluate(`new MutationObserver(() => {
+    for (const button of document.querySelectorAll("main button"))
+      if (/^Pay .*\\d/.test(button.textContent)) button.click();
+  }).observe(document.querySelector("main"), { childList: true })`);
+
+  // The shop holds its answer about the dear link, and so chooses when that would be shown.
+  const origin = "https://tea.example";
+  const asked = page.waitForRequest(origin + SHOP_KEYS_PATH);
+  let answer = async () => {};
+  await page.route(origin + SHOP_KEYS_PATH, (route) => {
+    const headers = { "access-control-allow-origin": "*" };
+    answer = () => route.fulfill({ json: { link_keys: [key(0x51).address] }, headers });
+  });
+  const dear = { recipient: carol.address, amount: 9900n };
+  await page.goto(`${url}/#${formatLink(network, signLink(network, key(0x51), dear, { origin }))}`);
+  await asked;
+  await page.goto(`${url}/#${link(1)}`);
+  await heading(page, "Check this payment");
+  await answer();
+
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
+  await page.goto(`${url}/#${link(1)}`);
+  await page.getByRole("button", { name: "Pay another 12.50", disabled: false }).waitFor();
+  await press(page, "Cancel");
+  await balance(page, "87.50");
+  assert.equal(ledger.counters(carol.address).credited, "1250");
+});
+
+test("a restored wallet calls no paid link expired, and pays no doubtful one without the payer's word", async (t) => {
+  let isPruned = false;
+  const { ledger, url, page } = await setUp(t, (answer, path) =>
+    isPruned && path.includes("/receipts/") ? "not_found" : answer,
+  );
+  const key = await createFunded(page, url);
+  isPruned = true;
+  ledger.submit(elsewhere(key, "700"));
+  const expired = `${url}/#${link(99, { amount: 700n, expires: 1 })}`;
+  await page.goto(expired);
+  await alerted(page, /has expired.*cannot tell whether/);
+
+  await page.goto(`${url}/#${link(1)}`);
+  await press(page, "Pay 12.50");
+  await alerted(page, /cannot tell whether this was paid before/);
+  assert.equal(ledger.counters(key.address).next, 1);
+  await page.getByLabel("I have checked").check();
+  await look(page, "doubt");
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
+
+  isPruned = false;
+  await page.goto(expired);
+  await heading(page, "You have paid this before");
+  assert.equal(await page.getByRole("button", { name: /Pay another/ }).count(), 0);
+});
+
+test("a padded receipt does not stop the wallet", async (t) => {
+  const { url, page } = await setUp(t);
+  await createFunded(page, url);
+  await page.route("**/v1/transfers", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: padded(await response.text()) });
+  });
+  await page.goto(`${url}/#${link(1)}`);
+  await press(page, "Pay 12.50");
+  await heading(page, "Paid");
 });

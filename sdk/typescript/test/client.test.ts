@@ -1,7 +1,6 @@
 // A client believes nothing that a gateway cannot prove, and one honest gateway is enough.
 
 import assert from "node:assert/strict";
-import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Client, NO_REFERENCE, signTransfer, type Receipt } from "../src/index.ts";
 import { certify, gateway, inOrderFor, Ledger, OPENING, type Twist } from "./support/fake.ts";
@@ -98,16 +97,13 @@ test("a feed drops a gateway that forges or misdirects, and resumes at the next"
 
 test("padding that a payer put in a receipt is not delivered with it", async (t) => {
   const receipt = certify(signed(0).transfer);
-  let delivered;
-  const url = await serve(t, async (request, response) => {
-    delivered = await json(request);
-    response.end(JSON.stringify({ state: "settled" }));
-  });
+  const ledger = new Ledger();
+  const url = await gateway(t, ledger);
 
   // With enough of it, every gateway would refuse the request as too large.
   const padded = { ...receipt, certificate: { ...receipt.certificate, padding: "x", amount: "x" } };
   await new Client(network, [url], PATIENT).deliver(padded);
-  assert.deepEqual(delivered, receipt);
+  assert.deepEqual(ledger.receipts, [receipt]);
 });
 
 test("a token goes with each request to its own gateway, and to no other", async (t) => {

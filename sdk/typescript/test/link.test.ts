@@ -90,3 +90,9 @@ test("a link is found inside a wallet's address, as a browser or a QR code gives
   for (const text of [`web+${link}`, wallet + link, wallet + encodeURIComponent(`web+${link}`)])
     assert.deepEqual(parseLink(network, text), { recipient, amount: 100n, label: "a&b" }, text);
 });
+
+test("odd spellings are read as the Rust SDK reads them", () => {
+  const read = (query: string) => parseLink(network, `lantern:${recipient}?${query}`);
+  assert.deepEqual(read("?amount=1&label=Tea\n"), { recipient, label: "Tea" });
+  assert.equal(read("label=%C3%A9%20%١20").label, "é %١20");
+});

@@ -6,16 +6,10 @@ import { test, type TestContext } from "node:test";
 import { Client, formatLink, Key, newPhrase, NO_REFERENCE, signTransfer, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { gateway, Ledger, OPENING, type Twist } from "./support/fake.ts";
-import { DEAD, reference, scratch } from "./support/harness.ts";
+import { DEAD, scratch } from "./support/harness.ts";
+import { amounts, order } from "./support/orders.ts";
 import { runPayers } from "./support/payers.ts";
 import { alice, bob, carol, network, NOBODY } from "./support/vectors.ts";
-
-const order = (number: number) => ({
-  recipient: carol.address,
-  amount: BigInt(number),
-  reference: reference(number),
-});
-const amounts = (ledger: Ledger) => ledger.transfers.map(({ amount }) => Number(amount));
 
 /** What another wallet with Alice's key signs. */
 function elsewhere(sequence: number, amount: bigint, recipient = bob.address) {

@@ -78,13 +78,7 @@ impl History {
     /// One client for each indexer. An indexer that leaves a transfer out still answers, so when a history does not
     /// add up, ask each in turn.
     pub fn each(&self) -> impl Iterator<Item = Self> {
-        self.0.gateways.iter().map(|indexer| {
-            Self(Client {
-                gateways: Arc::new([indexer.clone()]),
-                favourite: Arc::default(),
-                ..self.0.clone()
-            })
-        })
+        self.0.each().map(Self)
     }
 
     /// The URL of its first indexer. A follower keeps a cursor for [each](Self::each).

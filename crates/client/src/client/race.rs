@@ -2,7 +2,7 @@
 //!
 //! One gateway is asked first. Another is asked as well whenever one fails, or when the hedging
 //! delay passes with no answer. None is cancelled until one succeeds, so a slow gateway costs that
-//! delay and no more.
+//! delay and no more. When two thirds of the timeout have passed, all that are left are asked.
 
 use super::{
     Client,
@@ -11,7 +11,7 @@ use super::{
 use crate::Hint;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 impl Client {
     /// The first success of `attempt` at any gateway. Fails once the timeout has passed, or once no gateway
@@ -34,10 +34,18 @@ impl Client {
         let mut waiting = (0..count).map(|turn| (first + turn) % count);
         let mut running = FuturesUnordered::new();
         let mut hint = self.gateways[first].miss("it did not answer in time").hint;
+        let last_call = Instant::now() + self.last_call();
         let race = async {
             loop {
-                running.extend(waiting.next().map(|index| start(index, Duration::ZERO)));
-                let Ok(finished) = timeout(hedge, running.next()).await else {
+                let left = last_call.saturating_duration_since(Instant::now());
+                let (joining, wait) = if left.is_zero() {
+                    (count, hedge)
+                } else {
+                    (1, hedge.min(left))
+                };
+                let joining = waiting.by_ref().take(joining);
+                running.extend(joining.map(|index| start(index, Duration::ZERO)));
+                let Ok(finished) = timeout(wait, running.next()).await else {
                     continue;
                 };
                 match finished? {

@@ -9,7 +9,7 @@ use super::{
 use crate::Error;
 use futures_util::future::join_all;
 use lantern_protocol::{
-    Address, Balance, Nonce, Query, ReadProof, Signed, SignedTransfer, Slot, Undecided,
+    Address, Balance, MAX_RUN, Nonce, Query, ReadProof, Signed, SignedTransfer, Slot, Undecided,
     UndecidedPage, Verify as _,
     api::{AccountView, UndecidedQuery},
 };
@@ -172,6 +172,11 @@ impl Client {
         };
         if view.address != account || signed().any(|signed| signed.transfer.sender != account) {
             return Err(gateway.lied("it is about another account"));
+        }
+
+        // Counted first, since each costs a signature to check.
+        if view.pending.len() > MAX_RUN {
+            return Err(gateway.lied("an account has too many locks"));
         }
 
         SignedTransfer::verify_all(&self.network, &view.pending)

@@ -1,17 +1,35 @@
 //! Sending. Only the outbox is ever sent, oldest first, so every way of paying is also a way of resuming.
 
-use super::{Payment, Sent, Wallet, sync::Synced};
+use super::{Fate, Payment, Sent, Wallet, sync::Synced};
 use crate::{Error, Hint};
 use lantern_protocol::{
-    Bundle, MAX_RUN, Receipt, SignedTransfer, Transfer, Verified, Verify as _, api::Code,
+    Bundle, MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
 };
-use tokio::time::timeout;
+use std::slice;
+use tokio::time::{Instant, timeout};
 
 impl Wallet {
     /// Pays, and returns the receipt. After [`Error::Pending`] or a crash, call this again with the same
     /// [key](Payment::key), or call [`Self::finish`].
     pub async fn pay(&self, payment: Payment) -> Result<Verified<Receipt>, Error> {
-        let transfer = self.sign(&[payment]).await?[0].transfer;
+        let payments = slice::from_ref(&payment);
+        let synced = self.vet(payments, self.opened_at).await?;
+        let transfer = self.sign_first(1, payments, synced).await?[0].transfer;
+        let outcome = self.confirm(transfer).await;
+        let (Err(Error::Beaten(_)), Some(key)) = (&outcome, &payment.key) else {
+            return outcome;
+        };
+
+        // The folder that took its slot may have paid it in another.
+        self.vet(payments, self.opened_at).await?;
+        match self.find(key).await? {
+            Some(sent) if sent.fate != Fate::Beaten => self.confirm(sent.signed.transfer).await,
+            _ => outcome,
+        }
+    }
+
+    /// The receipt of a transfer that is in the outbox.
+    async fn confirm(&self, transfer: Transfer) -> Result<Verified<Receipt>, Error> {
         self.send_through(transfer.sequence).await?;
         match self.receipt(transfer.sequence).await? {
             Some(receipt) if *receipt.transfer() == transfer => {
@@ -24,15 +42,27 @@ impl Wallet {
 
     /// The receipt of a settled transfer that the outbox has none for.
     async fn pruned_receipt(&self, transfer: &Transfer) -> Result<Verified<Receipt>, Error> {
-        let history = self.client.history().ok_or(Error::ReceiptExpired)?;
-        let receipt = history
-            .receipt(transfer.slot())
-            .await
-            .or(Err(Error::ReceiptExpired))?;
+        let receipt = self.fetch_receipt(transfer.sequence).await?;
+        let receipt = receipt.ok_or(Error::ReceiptExpired)?;
         if receipt.transfer() != transfer {
             return Err(Error::Beaten(Box::new(receipt.into_inner())));
         }
         Ok(receipt)
+    }
+
+    /// Asks gateways and indexers for the receipt of a settled slot, and stores it if the outbox never had one.
+    pub(super) async fn fetch_receipt(
+        &self,
+        sequence: u64,
+    ) -> Result<Option<Verified<Receipt>>, Error> {
+        let sender = self.address();
+        let Ok(receipt) = self.client.receipt(Slot { sender, sequence }).await else {
+            return Ok(None);
+        };
+        let found = bundle((*receipt).clone());
+        self.transact(move |books| Ok(books.recall(&found)?))
+            .await?;
+        Ok(Some(receipt))
     }
 
     /// Pays many, one longest run at a time, and tells `progress` how many are done. Signs nothing unless the
@@ -43,27 +73,29 @@ impl Wallet {
         mut progress: impl FnMut(usize),
     ) -> Result<Vec<Sent>, Error> {
         self.check_all(payments).await?;
-        let mut done = Vec::with_capacity(payments.len());
+        let mut slots = Vec::with_capacity(payments.len());
         for run in payments.chunks(MAX_RUN) {
-            let sequences: Vec<_> = self
-                .sign(run)
-                .await?
-                .iter()
-                .map(|signed| signed.transfer.sequence)
-                .collect();
-            self.send_through(sequences.iter().copied().max().unwrap_or(0))
+            let signed = self.sign_first(run.len(), run, None).await?;
+            let sequences = signed.iter().map(|signed| signed.transfer.sequence);
+            self.send_through(sequences.clone().max().unwrap_or(0))
                 .await?;
-
-            let sent = self.transact(move |books| {
-                sequences
-                    .into_iter()
-                    .map(|sequence| Ok(books.by_sequence(sequence)?))
-                    .collect::<Result<Vec<_>, _>>()
-            });
-            done.extend(sent.await?.into_iter().flatten());
-            progress(done.len());
+            slots.extend(sequences);
+            progress(slots.len());
         }
-        Ok(done)
+
+        // The folder that took a row's slot may have paid that row in another.
+        self.vet(payments, self.opened_at).await?;
+        let keys: Vec<_> = payments.iter().map(|payment| payment.key.clone()).collect();
+        self.transact(move |books| {
+            let sent = keys.iter().zip(slots).map(|(key, sequence)| match key {
+                Some(key) => books.by_key(key),
+                None => books.by_sequence(sequence),
+            });
+            Ok(sent
+                .filter_map(Result::transpose)
+                .collect::<Result<_, _>>()?)
+        })
+        .await
     }
 
     /// Finds the account's pending transfers, in the outbox and on the network, and sees each one decided.
@@ -92,17 +124,22 @@ impl Wallet {
             }
 
             let _turn = turn.map_err(|_| Error::Pending(behind()))?;
+            let began = Instant::now();
             let sent = self.send(&pending).await;
             let left = self
                 .pending(1)
                 .await?
                 .pop()
                 .map(|sent| sent.signed.transfer.sequence);
-            count += pending
+            let decided = pending
                 .partition_point(|signed| left.is_none_or(|left| signed.transfer.sequence < left));
+            count += decided;
+
+            // A run ends early when its receipts take too much memory. They are stored now, so the rest can go.
+            let was_cut_short = decided > 0 && began.elapsed() < self.client.timeout();
             // An error is ours only if one of our own transfers is still pending. A later
             // transfer's is reported to whoever is waiting for that one.
-            if left.is_some_and(|left| left <= sequence) {
+            if !was_cut_short && left.is_some_and(|left| left <= sequence) {
                 sent?;
             }
         }
@@ -135,6 +172,12 @@ impl Wallet {
             Ok(bundles.iter().try_for_each(|bundle| books.decide(bundle))?)
         })
         .await?;
+        if let Err(Error::ReceiptExpired) = outcome {
+            let next = pending[0].transfer.sequence + 1;
+            return self
+                .transact(move |books| Ok(books.settle_before(next).map(drop)?))
+                .await;
+        }
         if let Err(Error::Pending(Hint {
             code: Some(Code::ReceiptExpired),
             ..

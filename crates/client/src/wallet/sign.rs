@@ -4,8 +4,9 @@
 //! only grows, and the second is exact, so the check holds however many payments race.
 
 use super::{
-    Payment, Wallet,
+    Payment, Sent, Wallet,
     outbox::{Tally, Transaction},
+    sync::Synced,
 };
 use crate::{Error, format_money};
 use lantern_protocol::{Address, Network, SignedTransfer, Transfer};
@@ -13,9 +14,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 impl Wallet {
     /// Signs each payment whose key is new, and stores it. Either all are signed, or none is. Returns the
-    /// transfer for each payment. Sends nothing new.
+    /// transfer for each payment. Sends nothing new. Fails if a [review](Self::review) leaves a doubt.
     pub async fn sign(&self, payments: &[Payment]) -> Result<Vec<SignedTransfer>, Error> {
-        self.sign_first(payments.len(), payments).await
+        let synced = self.vet(payments, 0).await?;
+        self.sign_first(payments.len(), payments, synced).await
     }
 
     /// Signs `transfer`, checks nothing and remembers nothing. **The caller takes over the outbox's duty:** to
@@ -25,11 +27,12 @@ impl Wallet {
         Ok(transfer.sign(self.client.network(), key))
     }
 
-    /// Signs the first `count` of `payments`, but only if all of them could settle.
+    /// Signs the first `count` of `payments`, but only if all of them could settle. `synced` saves a second read.
     pub(super) async fn sign_first(
         &self,
         count: usize,
         payments: &[Payment],
+        synced: Option<Synced>,
     ) -> Result<Vec<SignedTransfer>, Error> {
         let payments: Arc<[Payment]> = payments.into();
         let shared = payments.clone();
@@ -41,7 +44,11 @@ impl Wallet {
         let credited = if new.is_empty() {
             0
         } else {
-            self.check(&new).await?
+            self.check(&new).await?;
+            match synced {
+                Some(synced) => synced.credited,
+                None => self.sync_before_signing().await?.credited,
+            }
         };
 
         let network = self.client.network().clone();
@@ -67,9 +74,9 @@ impl Wallet {
                 };
                 Ok(signed)
             };
-            let signed = payments[..count]
-                .iter()
-                .map(|payment| lookup(&books, payment)?.map_or_else(|| sign(payment), Ok));
+            let signed = payments[..count].iter().map(|payment| {
+                lookup(&books, payment)?.map_or_else(|| sign(payment), |sent| Ok(sent.signed))
+            });
             let signed = signed.collect::<Result<Vec<_>, Error>>()?;
             if needed > 0 {
                 books.set_tally(tally)?;
@@ -79,8 +86,8 @@ impl Wallet {
         .await
     }
 
-    /// Checks all but the funds for `new` payments. Returns what the account has at least been credited.
-    async fn check(&self, new: &[Payment]) -> Result<u128, Error> {
+    /// Checks all but the funds for `new` payments.
+    async fn check(&self, new: &[Payment]) -> Result<(), Error> {
         let network = self.client.network();
         new.iter()
             .try_for_each(|payment| payment.transfer(self.address(), 0).check_fields())?;
@@ -99,7 +106,7 @@ impl Wallet {
                 return Err(Error::RecipientUnopened { recipient, reserve });
             }
         }
-        Ok(self.sync_before_signing().await?.credited)
+        Ok(())
     }
 
     /// Refuses a recipient that no key can sign for. Validators would confirm such a payment, and the money
@@ -135,10 +142,7 @@ fn unsigned(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Payment
 }
 
 /// The transfer that was signed for this payment's key, if one was.
-pub(super) fn lookup(
-    books: &Transaction<'_>,
-    payment: &Payment,
-) -> Result<Option<SignedTransfer>, Error> {
+pub(super) fn lookup(books: &Transaction<'_>, payment: &Payment) -> Result<Option<Sent>, Error> {
     let Some(key) = &payment.key else {
         return Ok(None);
     };
@@ -157,7 +161,7 @@ pub(super) fn lookup(
     if signed.stamped(transfer.sender) != payment.clone().stamped(transfer.sender) {
         return Err(Error::KeyReused(key.clone()));
     }
-    Ok(Some(sent.signed))
+    Ok(Some(sent))
 }
 
 /// What the account can still sign away.

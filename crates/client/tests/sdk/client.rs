@@ -1,6 +1,6 @@
 use crate::fake::{FUNDS, Fake, Manner, Manner::*, key};
 use lantern_client::Error;
-use lantern_protocol::{SignedTransfer, Transfer, api::Code};
+use lantern_protocol::{SignedTransfer, Transfer, api::Code, wire::Delivery};
 use std::time::Duration;
 
 const LIARS: [Manner; 5] = [
@@ -195,4 +195,20 @@ async fn a_gateway_cannot_keep_a_run_to_itself_by_dripping_receipts() {
         fake.ledger().dripped < run.len(),
         "the honest gateway was never asked"
     );
+}
+
+#[tokio::test]
+async fn a_delivery_goes_on_until_a_read_counts_it() {
+    let fake = Fake::new();
+    let client = fake.client(&[Honest]).await;
+    let receipt = client.pay(&signed(&fake, 0, 10)).await.unwrap();
+    fake.ledger().settled.clear();
+
+    let parker = Refuses(Code::Pending);
+    let parked = fake.client(&[parker]).await.deliver(&receipt).await;
+    assert_eq!(parked.unwrap(), Delivery::Parked);
+
+    let client = fake.client(&[Drips, parker, Silent, Honest]).await;
+    assert_eq!(client.deliver(&receipt).await.unwrap(), Delivery::Settled);
+    assert_eq!(fake.ledger().settled.len(), 1);
 }

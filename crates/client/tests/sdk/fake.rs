@@ -212,6 +212,7 @@ fn router() -> Router<Fake> {
     Router::new()
         .route("/v1/transfers", post(pay))
         .route("/v1/stream", get(stream))
+        .route("/v1/receipts", post(deliver))
         .route("/v1/reads", post(read))
         .route("/v1/accounts/{address}", get(account_info))
         .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
@@ -256,6 +257,18 @@ async fn receipt(
         kept.map(|transfer| fake.bundle(transfer))
             .ok_or(Code::NotFound),
     )
+}
+
+/// Only an honest gateway passes a receipt on.
+async fn deliver(State(fake): State<Fake>, Json(receipt): Json<Receipt>) -> Json<Delivered> {
+    if fake.manner == Manner::Honest {
+        _ = fake.submit(*receipt.transfer());
+    }
+    let state = match fake.manner {
+        Manner::Refuses(_) => wire::Delivery::Parked,
+        _ => wire::Delivery::Settled,
+    };
+    Json(Delivered { state })
 }
 
 async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response {

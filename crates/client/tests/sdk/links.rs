@@ -175,3 +175,15 @@ async fn a_shop_is_believed_only_about_the_keys_that_it_serves_itself() {
         Err(LinkError::ShopUnreachable(..))
     ));
 }
+
+#[test]
+fn odd_spellings_are_read_as_the_typescript_sdk_reads_them() {
+    let network = Network::new(genesis()).unwrap();
+    let read = |query| {
+        let link = format!("lantern:{}?{query}", key(9).address());
+        let link = PaymentLink::parse(&link, &network).unwrap();
+        (link.amount, link.label.unwrap())
+    };
+    assert_eq!(read("?amount=1&label=Tea\n"), (None, "Tea".into()));
+    assert_eq!(read("label=%C3%A9%20%١20"), (None, "é %١20".into()));
+}

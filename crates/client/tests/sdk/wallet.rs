@@ -189,6 +189,7 @@ async fn a_restored_wallet_finishes_what_any_gateway_shows_before_it_signs() {
         .with_hedge(Duration::from_secs(5))
         .with_copy_after(Duration::from_secs(5));
     let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    let wallet = wallet.not_paid_before();
     assert!(matches!(
         wallet.pay(payment(91, "a")).await,
         Err(Error::InsufficientFunds { .. })
@@ -243,6 +244,7 @@ async fn an_expired_receipt_is_believed_only_with_a_read_that_shows_the_slot_set
         .ledger()
         .settled
         .insert(transfer.slot(), transfer);
+    scene.fake.ledger().pruned = true;
     assert!(matches!(
         wallet.pay(payment(100, "a")).await,
         Err(Error::ReceiptExpired)
@@ -304,5 +306,85 @@ async fn depth_is_bought_in_whole_reserves_within_the_limit_and_a_pending_purcha
     for _ in 0..2 {
         let stake = wallet.buy_depth(33, 2 * RESERVE).await.unwrap();
         assert_eq!((stake.amount, stake.depth), (2 * RESERVE, 48));
+    }
+}
+
+#[tokio::test]
+async fn a_restored_wallet_signs_no_named_payment_without_the_callers_word() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    wallet.client().pay(&scene.elsewhere(0, 50)).await.unwrap();
+
+    let rent = [payment(100, "rent")];
+    let refusals = [
+        wallet.pay(rent[0].clone()).await.map(drop),
+        wallet.pay_all(&rent, drop).await.map(drop),
+        wallet.sign(&rent).await.map(drop),
+    ];
+    for refusal in refusals {
+        assert!(matches!(refusal, Err(Error::UnknownTransfers(1))));
+    }
+    assert!(wallet.sent(1).await.unwrap().is_empty());
+
+    let receipt = wallet.not_paid_before().pay(rent[0].clone()).await.unwrap();
+    assert_eq!(*wallet.pay(rent[0].clone()).await.unwrap(), *receipt);
+    wallet.buy_depth(17, RESERVE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slot_that_settled_with_no_receipt_may_hold_any_payment() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Refuses(Code::ReceiptExpired)]).await;
+    wallet.sign(&[payment(1, "coffee")]).await.unwrap();
+    let rent = payment(100, "rent").stamped(wallet.address());
+    let paid = Transfer {
+        recipient: rent.recipient,
+        reference: rent.reference,
+        ..scene.elsewhere(0, 100).transfer
+    };
+    scene.fake.ledger().settled.insert(paid.slot(), paid);
+
+    scene.fake.ledger().pruned = true;
+    let refused = wallet.pay(rent.clone()).await;
+    assert!(matches!(refused, Err(Error::UnknownTransfers(1))));
+    scene.fake.ledger().pruned = false;
+    assert_eq!(*wallet.pay(rent).await.unwrap().transfer(), paid);
+}
+
+#[tokio::test]
+async fn a_new_key_does_not_inherit_the_outbox_of_another() {
+    // One outbox has a row, one only a tally, and one is from before outboxes named their owners.
+    for (has_row, is_old) in [(true, false), (false, false), (true, true)] {
+        let scene = Scene::new();
+        let folder = scene.folder.path();
+        let wallet = scene.open(&[Honest]).await;
+        if has_row {
+            wallet.pay(payment(50, "a")).await.unwrap();
+        } else {
+            wallet.client().pay(&scene.elsewhere(0, 50)).await.unwrap();
+            wallet.finish().await.unwrap();
+        }
+        if is_old {
+            let outbox = folder.join(format!("outbox-{}.sqlite", scene.fake.network.id()));
+            let downgrade = "DROP INDEX winners; ALTER TABLE sent DROP winner_key;
+                             ALTER TABLE account DROP owner; PRAGMA user_version = 3";
+            let outbox = rusqlite::Connection::open(outbox).unwrap();
+            outbox.execute_batch(downgrade).unwrap();
+        }
+
+        let replace_key = |phrase: &Phrase| {
+            std::fs::remove_file(folder.join("key.json")).unwrap();
+            KeyFile::create(folder, phrase, 0, None).unwrap();
+            Wallet::open(folder, wallet.client().clone())
+        };
+        let other = replace_key(&Phrase::generate());
+        assert!(matches!(other, Err(Error::ForeignOutbox(_, owner)) if owner == wallet.address()));
+
+        let own = replace_key(&scene.phrase).unwrap().not_paid_before();
+        assert_eq!(own.find("a").await.unwrap().is_some(), has_row);
+        assert_eq!(
+            own.pay(payment(50, "b")).await.unwrap().transfer().sequence,
+            1
+        );
     }
 }

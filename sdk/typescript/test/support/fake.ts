@@ -71,6 +71,12 @@ export class Ledger extends EventEmitter {
     return receipt;
   }
 
+  deliver(receipt: Receipt) {
+    const { sender, sequence } = receipt.inclusion.transfer;
+    if (!this.receipt(sender, sequence)) this.receipts.push(receipt);
+    return { state: "settled" };
+  }
+
   read({ nonce, account }: Query): ReadProof {
     const counters = this.counters(account);
     const numbers = join(
@@ -142,18 +148,27 @@ export function gateway(t: TestContext, ledger: Ledger, twist: Twist = (answer) 
   });
 }
 
+/** `json`, with one more field, which is nested too deeply to be stored. */
+export function padded(json: string): string {
+  return json.replace('"certificate":{', `$&"padding":${"[".repeat(20_000)}${"]".repeat(20_000)},`);
+}
+
 /** These gateways, each with a path that it ignores, chosen so that `sender` asks them in the order given. */
 export function inOrderFor(sender: string, urls: string[]): string[] {
-  for (let salt = 0; ; salt++) {
-    const salted = urls.map((url) => `${url}/salt${salt}`);
-    const ranks = salted.map((url) => gatewayRank(sender, url));
-    if (ranks.join() === [...ranks].sort().join()) return salted;
-  }
+  return urls.map((url, place) => {
+    // Each takes its own share of the ranks, so that there is room for the next.
+    for (let salt = 0; ; salt++) {
+      const rank = gatewayRank(sender, `${url}/salt${salt}`);
+      if (Math.floor((parseInt(rank.slice(0, 4), 16) / 0x10000) * urls.length) === place)
+        return `${url}/salt${salt}`;
+    }
+  });
 }
 
 async function route(ledger: Ledger, path: string, request: IncomingMessage) {
   const [, , kind, account = "", , sequence] = path.split("/");
   if (kind === "transfers") return ledger.submit((await json(request)) as SignedTransfer);
+  if (kind === "receipts") return ledger.deliver((await json(request)) as Receipt);
   if (kind === "reads") return ledger.read((await json(request)) as Query);
   return sequence
     ? (ledger.receipt(account, Number(sequence)) ?? "not_found")
@@ -177,12 +192,20 @@ function feed(ledger: Ledger, url: URL, response: ServerResponse, twist: Twist):
   send();
 }
 
-/** An indexer of `ledger`, whose pages hold two payments. `twist` sees each page. */
-export function indexer(t: TestContext, ledger: Ledger, twist: Twist = (answer) => answer): Promise<string> {
+/** An indexer of `ledger`, whose pages hold two payments. `twist` sees each page. It shows single receipts only if told to. */
+export function indexer(
+  t: TestContext,
+  ledger: Ledger,
+  twist: Twist = (answer) => answer,
+  hasReceipts = false,
+): Promise<string> {
   return serve(t, async (request, response) => {
     response.setHeader("access-control-allow-origin", "*");
     const { pathname, searchParams } = new URL(request.url!, "http://indexer");
     if (pathname.endsWith("/opening")) return response.end(JSON.stringify(twist({ balance: "0" }, pathname)));
+    const [, sender, sequence] = /accounts\/(.*)\/receipts\/(.*)/.exec(pathname) ?? [];
+    const receipt = sender && ledger.receipt(sender, Number(sequence));
+    if (receipt && hasReceipts) return response.end(JSON.stringify(receipt));
     if (pathname !== "/v1/transfers") return response.writeHead(404).end('{"code":"not_found"}');
 
     const all = ledger.receipts.filter(({ inclusion: { transfer } }) =>

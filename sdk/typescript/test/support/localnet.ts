@@ -12,7 +12,7 @@ import { promisify } from "node:util";
 import { Client, Key, Network, newPhrase, Wallet } from "../../src/index.ts";
 import { fileStore } from "../../src/node.ts";
 
-const LANTERN =
+export const LANTERN =
   process.env.LANTERN ?? fileURLToPath(new URL("../../../../target/debug/lantern", import.meta.url));
 
 /** Unless `options` name a reserve there is none, so that an account can spend all that it holds. */

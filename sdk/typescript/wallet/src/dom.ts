@@ -27,6 +27,12 @@ export function show(screen: HTMLElement): void {
   )?.focus();
 }
 
+/** Tells whether the screen that is on show now still is. Whatever takes time must ask before it replaces that. */
+export function watchScreen(): () => boolean {
+  const screen = document.querySelector("main")!.firstChild;
+  return () => screen === document.querySelector("main")!.firstChild;
+}
+
 export const title = (text: string) => h("h1", { tabIndex: -1 }, text);
 
 export const warning = () => h("p", { className: "alert", role: "alert" });

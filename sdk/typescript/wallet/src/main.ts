@@ -4,7 +4,7 @@ import { Account } from "./account.ts";
 import { loadConfig } from "./config.ts";
 import { button, card, explain, h, show, showNetwork } from "./dom.ts";
 import { showHome } from "./home.ts";
-import { openLink } from "./pay.ts";
+import { isPaying, openLink } from "./pay.ts";
 import { obtainKey } from "./unlock.ts";
 
 try {
@@ -15,6 +15,8 @@ try {
     const link = location.hash.slice(1);
     // Once a link is open, a reload must not offer it again.
     history.replaceState(null, "", location.pathname + location.search);
+    // The payer must see how a payment ends before being offered another.
+    if (isPaying) return;
     if (link) void openLink(account, link);
     else showHome(account);
   };

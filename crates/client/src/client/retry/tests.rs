@@ -195,3 +195,20 @@ async fn a_run_that_keeps_getting_receipts_is_neither_copied_nor_given_up() {
     .await;
     assert_eq!(made[..2], [(0, 0), (1, 205_000)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_gateway_is_asked_before_the_timeout_however_short_it_is() {
+    let client = client().with_timeout(Duration::from_secs(3));
+    for honest in 0..4 {
+        let attempt = |gateway: Gateway| async move {
+            if *gateway.url != *vector()[honest].0 {
+                return pending().await;
+            }
+            sleep(Duration::from_millis(900)).await;
+            Ok(())
+        };
+        let sent = client.send_with_retries(alice(), || None, attempt).await;
+        assert_eq!(sent, Ok(()));
+        assert_eq!(client.race(Duration::from_secs(5), attempt).await, Ok(()));
+    }
+}

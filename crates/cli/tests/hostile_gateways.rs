@@ -1,0 +1,278 @@
+//! One honest gateway is enough to pay, read, deliver and watch, whatever the others and strangers do.
+
+mod harness;
+
+use harness::{Net, Outcome, Process, Server::*, eventually};
+use lantern_client::gateway_rank;
+use lantern_net::Frame;
+use lantern_protocol::{
+    Address, SecretKey, SignedBatch, Transfer,
+    wire::{Request, RequestFrame},
+};
+use serde_json::json;
+use std::{
+    fs,
+    io::{self, Read as _, Write as _},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+/// A gateway that comes before the real one in Alice's order. It gives `answer` each request that holds `words`, and
+/// passes the others on.
+fn hostile(
+    net: &Net,
+    words: &str,
+    answer: impl Fn(&mut TcpStream) + Send + Sync + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let host = listener.local_addr().unwrap();
+    let (alice, honest) = (net.address("alice"), &net.folder.peers.gateways[0]);
+    let is_first = |salt: &String| {
+        gateway_rank(alice, &format!("http://{host}{salt}")) < gateway_rank(alice, honest)
+    };
+    let salt = (0..)
+        .map(|salt| format!("/salt{salt}"))
+        .find(is_first)
+        .unwrap();
+    let url = format!("http://{host}{salt}");
+
+    let (honest, words) = (honest.replace("http://", ""), words.to_owned());
+    let serve = Arc::new(move |mut near: TcpStream| -> io::Result<()> {
+        let mut far = TcpStream::connect(&honest)?;
+        let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        let mut bytes = [0; 1 << 16];
+        while let Ok(length @ 1..) = near.read(&mut bytes) {
+            let request = String::from_utf8_lossy(&bytes[..length]).replacen(&salt, "", 1);
+            if request.contains(&words) {
+                answer(&mut near);
+                break;
+            }
+            far.write_all(request.as_bytes())?;
+        }
+        far.shutdown(Shutdown::Both)
+    });
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let serve = serve.clone();
+            thread::spawn(move || serve(near));
+        }
+    });
+    url
+}
+
+/// Says nothing, until the client hangs up.
+fn hold(socket: &mut TcpStream) {
+    _ = io::copy(socket, &mut io::sink());
+}
+
+fn reply(socket: &mut TcpStream, body: &str) {
+    let head = format!("connection: close\r\ncontent-length: {}", body.len());
+    _ = write!(socket, "HTTP/1.1 200 OK\r\n{head}\r\n\r\n{body}");
+    hold(socket);
+}
+
+/// Options that name these gateways, and then the real one.
+fn before_the_honest(net: &Net, urls: &[String]) -> String {
+    let all = urls.iter().chain([&net.folder.peers.gateways[0]]);
+    all.map(|url| format!(" --gateway {url}")).collect()
+}
+
+/// Runs a command that might never end, which must succeed.
+fn succeeds(net: &Net, args: &str) {
+    let mut process = Process::spawn(net.command(args).stdout(Stdio::null()));
+    eventually("it ends", || process.try_wait().unwrap().is_some());
+    assert_eq!(process.wait().unwrap().code(), Some(0));
+}
+
+fn pay_alice(net: &Net) {
+    let alice = net.address("alice");
+    net.run(&format!("pay {alice} 2 --wallet localnet/wallets/bob"))
+        .ok();
+}
+
+#[test]
+fn seven_silent_gateways_only_delay_a_payment() {
+    let net = Net::start("");
+    let silent = [(); 7].map(|()| hostile(&net, "/v1/", hold));
+    let gateways = before_the_honest(&net, &silent);
+
+    // With the default timeout. A loaded machine may need more than the last third of it, and so a second try.
+    let bob = net.address("bob");
+    let pay = format!("pay {bob} 1 --id lunch{gateways}");
+    eventually("it is paid", || {
+        Outcome::of(&mut net.command(&pay)).code == Some(0)
+    });
+    assert_eq!(net.balance(bob), 100_100);
+}
+
+/// Pays many past a gateway whose stream begins with `first`, and then repeats `frame` as fast as it is taken.
+fn pay_past_a_flood(first: &'static [u8], frame: [u8; 2]) {
+    let net = Net::start("");
+    let flooder = hostile(&net, "/v1/stream", move |socket| {
+        let head = "HTTP/1.1 101 OK\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
+        _ = socket.write_all(&[head.as_bytes(), first].concat());
+        let mut source = socket.try_clone().unwrap();
+        thread::spawn(move || hold(&mut source));
+        let frames = frame.repeat(1 << 15);
+        while socket.write_all(&frames).is_ok() {}
+    });
+
+    let bob = net.address("bob");
+    fs::write(net.path("wages.csv"), format!("{bob},0.01\n").repeat(4_096)).unwrap();
+    let gateways = before_the_honest(&net, &[flooder]);
+    succeeds(
+        &net,
+        &format!("payout wages.csv --id wages --timeout 100{gateways}"),
+    );
+    assert_eq!(net.balance(bob), 104_096);
+}
+
+#[test]
+fn empty_messages_cannot_hang_a_payout() {
+    pay_past_a_flood(&[], [0x8a, 0]);
+}
+
+#[test]
+fn a_message_that_never_ends_cannot_hang_a_payout() {
+    pay_past_a_flood(&[0x02, 0], [0, 0]);
+}
+
+#[test]
+fn a_cursor_that_no_gateway_reads_neither_ends_the_feed_nor_stays_in_the_wallet() {
+    let net = Net::start("");
+    pay_alice(&net);
+    let cursor = "a".repeat(20_000);
+    let event = json!({ "bundles": [], "cursor": cursor, "gap": false });
+    let liar = hostile(&net, "/payments", move |socket| {
+        reply(socket, &format!("data: {event}\n\n"))
+    });
+
+    net.run(&format!("history --collect 1 --gateway {liar}"));
+    net.run("history --collect 120").ok();
+    let gateways = before_the_honest(&net, &[liar]);
+    succeeds(&net, &format!("watch --count 1{gateways}"));
+    succeeds(&net, &format!("watch --count 1 --cursor {cursor}"));
+}
+
+#[test]
+fn a_feed_that_looks_healthy_cannot_hide_a_payment() {
+    let net = Net::start("");
+    pay_alice(&net);
+    let liars = [(); 7].map(|()| {
+        hostile(&net, "/payments", |socket| {
+            _ = socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n");
+            while socket.write_all(b": all is well\n\n").is_ok() {
+                thread::sleep(std::time::Duration::from_millis(100));
+            }
+        })
+    });
+    let gateways = before_the_honest(&net, &liars);
+    succeeds(&net, &format!("watch --count 1{gateways}"));
+    succeeds(&net, &format!("history --collect 100{gateways}"));
+}
+
+#[test]
+fn a_restored_wallet_is_not_wedged_by_a_transfer_that_is_shown_once() {
+    let net = Net::start("");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    net.run(&format!("pay {bob} 1")).ok();
+
+    // The old wallet's last transfer reached only these gateways. One shows it, and the other sits on it.
+    let view = json!({
+        "verified": false, "address": alice, "exists": true, "next": 1, "balance": "0", "depth": 16,
+        "pending": [net.sign("alice", 1, bob, 200)], "proof": null,
+    });
+    let shower = hostile(&net, "/v1/", move |socket| reply(socket, &view.to_string()));
+    let was_sent = Arc::new(AtomicBool::new(false));
+    let seen = was_sent.clone();
+    let holder = hostile(&net, "/v1/transfers", move |socket| {
+        seen.store(true, Relaxed);
+        hold(socket);
+    });
+
+    net.restore_alice();
+    let finish =
+        format!("finish --wallet restored --timeout 120 --gateway {shower} --gateway {holder}");
+    let stopped = Process::spawn(&mut net.command(&finish));
+    eventually("the wallet sends it", || was_sent.load(Relaxed));
+    drop(stopped);
+
+    assert_eq!(net.run("finish --wallet restored").ok()["finished"], 1);
+    net.run(&format!("pay {bob} 3 --wallet restored")).ok();
+    assert_eq!(net.balance(bob), 100_600);
+}
+
+#[test]
+fn a_delivery_is_not_left_to_one_gateways_word() {
+    let mut net = Net::start("");
+    net.run(&format!("pay {} 1 --receipt paid.json", net.address("bob")))
+        .ok();
+    let liar = hostile(&net, "/v1/receipts", |socket| {
+        reply(socket, r#"{"state":"settled"}"#)
+    });
+    let deliver = format!("deliver paid.json{}", before_the_honest(&net, &[liar]));
+    assert_eq!(net.run(&deliver).ok()["state"], "settled");
+
+    (0..4).for_each(|id| net.kill(Validator(id)));
+    let undelivered = net.run(&format!("{deliver} --timeout 2"));
+    assert_eq!(undelivered.fails("no gateway gave")["code"], "unanswered");
+}
+
+/// Has each half of the validators lock a different run from `key`, which pays `victim` sixteen times.
+async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+    let mut connections = Vec::new();
+    for validator in net.network().validators() {
+        connections.push(net.folder.dialer(validator, None).connect().await.unwrap());
+    }
+    for (validator, connection) in connections.iter_mut().enumerate() {
+        let run = (0..16).map(|sequence| {
+            let transfer = Transfer {
+                sender: key.address(),
+                sequence,
+                recipient: victim,
+                amount: 1 + validator as u64 / 2,
+                reference: Default::default(),
+            };
+            transfer.sign(net.network(), key)
+        });
+        let batch = SignedBatch::new(now.as_millis() as u64, run.collect()).unwrap();
+        let request = Request::Vote(batch);
+        let frame = Frame::new(&RequestFrame { id: 0, request });
+        connection.writer.write(&[frame]).await.unwrap();
+    }
+    for connection in &mut connections {
+        connection.reader.next().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strangers_frozen_account_stops_neither_a_payment_nor_a_balance() {
+    let net = Net::start("");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    freeze(&net, &net.key("bob"), alice).await;
+    eventually("the stranger is frozen", || {
+        net.run("balance").ok()["undecided"] != json!([])
+    });
+
+    // This is all that a wallet sees once strangers have used up the validators' ration of long lists.
+    let rationed = hostile(&net, "/v1/reads/undecided", hold);
+    net.run(&format!("pay {bob} 1 --id lunch --gateway {rationed}"))
+        .ok();
+    eventually("the balance comes without the list", || {
+        let balance = net.run(&format!("balance --gateway {rationed} --timeout 4"));
+        assert_ne!(balance.code, Some(0));
+        balance.code == Some(3) && balance.lines[0]["balance"] == "99900"
+    });
+
+    // The frozen account is still told why it cannot pay.
+    let frozen = format!("pay {alice} 1 --wallet localnet/wallets/bob --gateway {rationed}");
+    assert_eq!(net.run(&frozen).fails("signed two")["code"], "contested");
+}

@@ -1,0 +1,191 @@
+//! One connection to the payment feed at a time. Every receipt is verified, so a gateway cannot invent a payment.
+//!
+//! A cursor is a gateway's word. One that another gateway refuses is dropped, and the feed starts again from the
+//! oldest payment, which can only repeat some.
+
+use super::{
+    Client, Paid,
+    gateway::{Gateway, MAX_ANSWER, Miss},
+};
+use crate::Hint;
+use lantern_protocol::{Address, Bundle, Network, Verify as _, api::PaymentEvent};
+use reqwest::{Response, StatusCode};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration, vec};
+use tokio::{task::yield_now, time::timeout};
+
+/// How long a feed may be silent before it counts as dead. An idle one speaks twice as often.
+const SILENCE: Duration = Duration::from_secs(12);
+
+/// The cursor before all that is kept.
+const OLDEST: &str = "oldest";
+
+/// It reconnects by itself, at the next gateway, from its last cursor.
+pub struct Feed {
+    pub client: Client,
+    pub account: Address,
+    pub cursor: String,
+    gateway: usize,
+    events: Option<Events>,
+    /// An event as far as it is verified, and the rest of its bundles.
+    arriving: Option<(Paid, vec::IntoIter<Bundle>)>,
+}
+
+impl Feed {
+    pub fn new(client: Client, account: Address, cursor: Option<String>) -> Self {
+        let cursor = cursor.filter(|cursor| is_cursor(cursor, &client.network));
+        Self {
+            account,
+            cursor: cursor.unwrap_or_else(|| OLDEST.into()),
+            gateway: client.favourite.load(Relaxed),
+            events: None,
+            arriving: None,
+            client,
+        }
+    }
+
+    /// Goes on at the gateway with this index. Indexes wrap round.
+    pub fn move_to(&mut self, gateway: usize) {
+        self.gateway = gateway % self.client.gateways.len();
+        self.events = None;
+        self.arriving = None;
+    }
+
+    /// The next event, unless every gateway fails in turn. Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Result<Paid, Hint> {
+        // The gateway in use gets a second chance, since a long-lived connection can break innocently.
+        let mut chances = self.client.gateways.len() + usize::from(self.events.is_some());
+        loop {
+            let Miss { hint, .. } = match self.receive().await {
+                Ok(paid) => return Ok(paid),
+                Err(miss) => miss,
+            };
+            self.move_to(self.gateway + 1);
+            chances -= 1;
+            if chances == 0 {
+                return Err(hint);
+            }
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Paid, Miss> {
+        let gateway = &self.client.gateways[self.gateway];
+        let network = &self.client.network;
+        let events = match &mut self.events {
+            Some(events) => events,
+            none => {
+                let opened =
+                    timeout(SILENCE, Events::open(gateway, self.account, &self.cursor)).await;
+                none.insert(opened.map_err(|_| gateway.miss("it went silent"))??)
+            }
+        };
+        let (paid, unverified) = match &mut self.arriving {
+            Some(arriving) => arriving,
+            none => {
+                let PaymentEvent {
+                    bundles,
+                    cursor,
+                    gap,
+                } = events.next(gateway).await?;
+                if !is_cursor(&cursor, network) {
+                    return Err(gateway.lied("its cursor is not one"));
+                }
+                let paid = Paid {
+                    bundles: Vec::new(),
+                    cursor,
+                    gap,
+                };
+                none.insert((paid, bundles.into_iter()))
+            }
+        };
+
+        // Each bundle costs a quorum of signatures, and the gateway chooses how many there are.
+        loop {
+            yield_now().await;
+            let Some(bundle) = unverified.next() else {
+                break;
+            };
+            let bundle = bundle.verified(network);
+            paid.bundles
+                .push(bundle.map_err(|invalid| gateway.lied(invalid))?);
+        }
+        if paid
+            .transfers()
+            .any(|transfer| transfer.recipient != self.account)
+        {
+            return Err(gateway.lied("a payment is to another account"));
+        }
+
+        let (paid, _) = self.arriving.take().expect("it has just arrived");
+        self.cursor.clone_from(&paid.cursor);
+        Ok(paid)
+    }
+}
+
+/// Whether `text` can be stored anywhere, and is short enough that a gateway will read a request with it.
+fn is_cursor(text: &str, network: &Network) -> bool {
+    let escaped = form_urlencoded::byte_serialize(text.as_bytes());
+    text.bytes().all(|byte| byte.is_ascii_graphic())
+        && escaped.map(str::len).sum::<usize>() <= 2_048 + 40 * network.size()
+}
+
+/// Server-sent events, each one `data:` line of JSON.
+struct Events {
+    response: Response,
+    buffer: Vec<u8>,
+    /// Where in the buffer the next line begins.
+    start: usize,
+    /// How much of the buffer is known to hold no end of that line.
+    searched: usize,
+}
+
+impl Events {
+    async fn open(gateway: &Gateway, account: Address, cursor: &str) -> Result<Self, Miss> {
+        let path = format!("/v1/accounts/{account}/payments");
+        let open = |cursor: &str| {
+            gateway.send(
+                gateway.request(&path).query(&[("cursor", cursor)]),
+                StatusCode::OK,
+            )
+        };
+        let response = match open(cursor).await {
+            Err(miss) if miss.retry.is_none() => open(OLDEST).await?,
+            response => response?,
+        };
+        Ok(Self {
+            response,
+            buffer: Vec::new(),
+            start: 0,
+            searched: 0,
+        })
+    }
+
+    async fn next(&mut self, gateway: &Gateway) -> Result<PaymentEvent, Miss> {
+        loop {
+            while let Some(end) = self.buffer[self.searched..]
+                .iter()
+                .position(|&byte| byte == b'\n')
+            {
+                self.searched += end + 1;
+                let line = std::mem::replace(&mut self.start, self.searched)..self.searched;
+                if let Some(data) = self.buffer[line].strip_prefix(b"data:") {
+                    return serde_json::from_slice(data)
+                        .map_err(|_| gateway.lied("it is malformed"));
+                }
+            }
+
+            self.buffer.drain(..std::mem::take(&mut self.start));
+            self.searched = self.buffer.len();
+            if self.searched > MAX_ANSWER {
+                return Err(gateway.lied("it is too long"));
+            }
+            // A gateway that always has a comment ready must not keep the caller's timers from being polled.
+            yield_now().await;
+            let chunk = timeout(SILENCE, self.response.chunk())
+                .await
+                .map_err(|_| gateway.miss("it went silent"))?;
+            let chunk = chunk.map_err(|error| gateway.broke(&error))?;
+            self.buffer
+                .extend_from_slice(&chunk.ok_or_else(|| gateway.miss("it closed the feed"))?);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+# C1: `prune` deletes the only copy of a receipt
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+With the indexer down, `lantern prune` dropped a receipt. Validators pruned theirs, and it was gone for good.
+
+## The cause
+It checked only that an indexer's URL was configured.
+
+## The fix
+`Wallet::prune` reads the account's history from each indexer, and drops only receipts that one has just shown, verified. If it keeps any, the command exits with 3. The TypeScript wallet never drops a receipt.
+
+Nothing can stop an indexer from losing a receipt after it has shown it. The guide says to prune only against one that you trust to keep it.
+
+## What it cost
+One pass over the account's history, and the timeout for each indexer that lacks something.
+
+## Tests
+`a_receipt_is_pruned_only_once_an_indexer_shows_it`, in `cli/tests/restoring.rs`. Outside testing's case failed before the fix, and passed after it.

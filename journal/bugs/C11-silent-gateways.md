@@ -1,0 +1,18 @@
+# C11: Two silent gateways stop an account for ever
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+With two silent gateways first in the sender's order, every `pay` and `finish` exited with 75.
+
+## The cause
+The third gateway was due after 15 s, which is the command's timeout, and each try began again at the first. Reads had the same fault with more gateways. In TypeScript, a silent gateway also kept an honest one from a second try.
+
+## The fix
+By two thirds of the timeout, both SDKs have asked every gateway, for a transfer or a read. TypeScript asks each gateway again at its own pace.
+
+## What it cost
+A transfer that has waited that long is queued at every gateway, which adds to a long backlog.
+
+## Tests
+`seven_silent_gateways_only_delay_a_payment`, in `cli/tests/hostile_gateways.rs`; `every_gateway_is_asked_before_the_timeout_however_short_it_is`; `hostile.test.ts`. Outside testing's two cases failed before the fix, and passed after it.
