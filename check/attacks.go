@@ -5,6 +5,7 @@ package main
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ var attackActs = []Act{
 	{"download-interrupted", 1, true, (*Scene).downloadInterrupted},
 	{"preflights", 0, true, (*Scene).preflights},
 	{"bursts", 0, true, (*Scene).bursts},
+	{"dials", 0, true, (*Scene).dials},
 	{"silent-gateways", 0, true, (*Scene).silentGateways},
 	{"replaying-gateway", 0, true, (*Scene).replayingGateway},
 	{"babbling-gateway", 0, true, (*Scene).babblingGateway},
@@ -27,8 +29,8 @@ var attackActs = []Act{
 
 // Some acts show nothing with small disks and frequent checkpoints. They set these flags, unless those were given.
 var actNeeds = map[string]map[string]string{
-	"download-interrupted": {"budget-mib": "256", "checkpoint-kib": "4096"},  // Peers must still list what the laggard missed.
-	"replaying-gateway":    {"budget-mib": "512", "checkpoint-kib": "65536"}, // Validators must still vote for old transfers.
+	"download-interrupted": {"budget-mib": "256", "checkpoint-kib": "4096", "idle-accounts": "20000"}, // Peers must still list what the laggard missed.
+	"replaying-gateway":    {"budget-mib": "512", "checkpoint-kib": "65536"},                          // Validators must still vote for old transfers.
 }
 
 func meetActsNeeds() {
@@ -154,6 +156,8 @@ func (s *Scene) padded() {
 		funded = append(funded, s.sign(s.spare(), s.shop.Address, 1))
 	}
 	padding := s.padding(longestBatch - len(funded))
+	// Validators would otherwise finish these transfers, in a batch of their own, before the long one is delivered.
+	back, heal := s.Away(s.Validators...), s.cut(func(*Link) bool { return true })
 	await(patience, func() bool {
 		b, certificate, ok := s.certifyAmong(s.Honest, funded, padding)
 		if ok {
@@ -161,6 +165,8 @@ func (s *Scene) padded() {
 		}
 		return ok
 	})
+	heal(false)
+	back()
 	s.hold("pay", 5*time.Second)
 	s.turnLogsOver(16, 1500, time.Second)
 	x, at := s.Indexers[0], now()
@@ -186,7 +192,7 @@ func (s *Scene) downloadInterrupted() {
 	s.x.kill()
 	// It must lack more entries than one page lists.
 	voters := without(s.Honest, s.x)
-	each(make([]int, 80), func(int) {
+	each(make([]int, 128), func(int) {
 		for a := s.spare(); a.next < 16; {
 			if b, certificate, ok := s.certifyAmong(voters, []SignedTransfer{s.sign(a, s.crowded.Address, 1)}, nil); ok {
 				each(voters, func(v *Node) { s.wires[v.id].Deliver(b, certificate) })
@@ -195,15 +201,17 @@ func (s *Scene) downloadInterrupted() {
 	})
 	checkpoint()
 
-	quicken := s.slow(itsOwn, 200*time.Millisecond)
+	quicken := s.slow(itsOwn, 300*time.Millisecond)
 	s.x.start()
-	fetching := await(patience, func() bool { status, _ := s.x.status(); return status.Fetching != nil })
-	time.Sleep(500 * time.Millisecond) // By now every peer has listed its feed.
+	isFetching := func() bool { status, _ := s.x.status(); return status.Fetching != nil }
+	await(patience, isFetching)
+	time.Sleep(3 * time.Second) // By now every peer has listed its feed.
+	if !isFetching() {
+		must(fmt.Errorf("%v is fetching no checkpoint, so none can be interrupted", s.x))
+	}
 	resume := s.x.pause()
 	heal := s.cut(itsOwn)
-	if quicken(); !fetching {
-		record.Wrong("D6/hung", "%v, far behind, fetched no checkpoint, so none was interrupted", s.x)
-	}
+	quicken()
 	for range 3 {
 		checkpoint()
 	}

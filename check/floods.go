@@ -1,14 +1,17 @@
 package main
 
-// Floods of a gateway over HTTP/2, from one address that has no key and no money. Each stops once the gateway holds more
-// than docs/gateway.md asks for, so that the machine is spared.
+// Floods from one address that has no money. Those of a gateway stop once it holds more than docs/gateway.md asks for,
+// so that the machine is spared.
 
 import (
 	"encoding/binary"
 	"net"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
+	"unsafe"
 )
 
 const (
@@ -85,4 +88,50 @@ func (s *Scene) bursts() {
 		time.Sleep(12 * time.Millisecond)
 		conn.Read(answers)
 	})
+}
+
+// dials keeps a validator busy with padding. Meanwhile it dials 5,000 times a second, sends one byte and hangs up.
+// The validator may have 8,192 files open, which is over three times the sockets that it has places for.
+func (s *Scene) dials() {
+	const lasts, perSecond, threads = 20 * time.Second, 5000, 8
+	s.x.limitFiles(8192)
+	var flood sync.WaitGroup
+	at, padding := now(), borsh(uint8(21), make([]byte, 60_000))
+	for _, key := range NewAccounts(s.rng, 64) {
+		wire := &Wire{node: s.x, own: key.key, from: "127.0.0.70"}
+		flood.Go(func() {
+			for now() < at+lasts {
+				wire.Ask(0, padding)
+			}
+		})
+	}
+	// Binding would otherwise take a port from every program on this machine, for as long as each socket lingers.
+	dialer := dialerFrom("127.0.0.70")
+	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
+		const bindAddressNoPort = 24
+		return raw.Control(func(socket uintptr) { syscall.SetsockoptInt(int(socket), syscall.IPPROTO_IP, bindAddressNoPort, 1) })
+	}
+	for range threads {
+		flood.Go(func() {
+			for due := at; now() < at+lasts; time.Sleep(due - now()) {
+				if conn, err := dialer.Dial("tcp", s.x.listen); err == nil {
+					conn.Write([]byte{recordHandshake})
+					conn.Close()
+				}
+				due += threads * time.Second / perSecond
+			}
+		})
+	}
+	flood.Wait()
+	s.note(at, "flood", s.x, nil)
+}
+
+// limitFiles lowers how many files the running process may have open.
+func (n *Node) limitFiles(most uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	limit := syscall.Rlimit{Cur: most, Max: most}
+	if _, _, failed := syscall.RawSyscall6(syscall.SYS_PRLIMIT64, uintptr(n.process.Pid), syscall.RLIMIT_NOFILE, uintptr(unsafe.Pointer(&limit)), 0, 0, 0); failed != 0 {
+		must(failed)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	_ "embed"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,9 +62,28 @@ func (s *Scene) guest() (address Address) {
 	return address
 }
 
+// nodeJS, as a command's first word, has Node run the rest.
+const nodeJS = "node"
+
+//go:embed wallet.mjs
+var typescriptWallet string
+
+// inEitherSDK leaves a command to `lantern`, or hands it to the TypeScript SDK if that was asked for.
+func (s *Scene) inEitherSDK(gateways []string, command ...string) []string {
+	if *sdkFlag == "" {
+		return append(command, gateways...)
+	}
+	sdk := need(filepath.Abs(*sdkFlag))
+	loader := filepath.Join(sdk, "node_modules", "tsx", "dist", "loader.mjs")
+	need(os.Stat(loader))
+	s.Home.write("wallet.mjs", "%s", typescriptWallet)
+	s.Home.write("lost.phrase", "%s", s.phrases["lost"])
+	return slices.Concat([]string{nodeJS, "--import", loader, "wallet.mjs", "--sdk", sdk}, command, gateways)
+}
+
 func (s *Scene) guestPays(gateways []string) {
 	i := intend("wallet", fmt.Sprint(s.name, now()))
-	s.insist(s.rng, "wallet", i.Key, append([]string{"pay", s.payee.String(), money(i.Amount), "--id", i.Key, "--wallet", "lost"}, gateways...)...)
+	s.insist(s.rng, "wallet", i.Key, s.inEitherSDK(gateways, "pay", s.payee.String(), money(i.Amount), "--id", i.Key, "--wallet", "lost")...)
 }
 
 func carriesTransfers(r *http.Request) bool {
@@ -183,7 +205,7 @@ func (s *Scene) falseDelivery() {
 		return r.URL.Path == "/v1/receipts"
 	})
 	s.Home.write("hidden.json", "%s", need(json.Marshal(receipt)))
-	if begin := now(); s.insist(s.rng, "hand-in", "", append([]string{"deliver", "hidden.json"}, gateways...)...) {
+	if begin := now(); s.insist(s.rng, "hand-in", "", s.inEitherSDK(gateways, "deliver", "hidden.json")...) {
 		if reading, ok := s.Read(sender.Address); ok {
 			record.Add(Command{Begin: begin, End: now(), What: "delivered", Want: 1, Got: reading.Next})
 		}
