@@ -96,12 +96,20 @@ func (s *Scene) dials() {
 	const lasts, perSecond, threads = 20 * time.Second, 5000, 8
 	s.x.limitFiles(8192)
 	var flood sync.WaitGroup
-	at, padding := now(), borsh(uint8(21), make([]byte, 60_000))
+	at, padding := now(), borsh(borsh(uint64(0), uint8(21), make([]byte, 4000))) // A whole frame.
 	for _, key := range NewAccounts(s.rng, 64) {
 		wire := &Wire{node: s.x, own: key.key, from: "127.0.0.70"}
 		flood.Go(func() {
 			for now() < at+lasts {
-				wire.Ask(0, padding)
+				wire.writing.Lock()
+				if wire.conn != nil || wire.dial() {
+					wire.conn.SetWriteDeadline(started.Add(at + lasts))
+					if wire.conn.crumble(padding) != nil {
+						wire.conn.Close()
+						wire.conn = nil
+					}
+				}
+				wire.writing.Unlock()
 			}
 		})
 	}
