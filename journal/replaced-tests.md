@@ -522,5 +522,15 @@ None had failed before the fixes. No assertion was removed or loosened.
 | TypeScript's "padding that a payer put in a receipt is not delivered with it" | It uses the fake gateway, and compares what the ledger was given. | Its own server could not answer the read that now proves a delivery ([C9](bugs/C9-a-delivery-on-one-word.md)). |
 
 The merchant's fake committee also changed. A read now gives as `next` one past the sender's last settled slot, and not the count of them, since one of its tests settles a later slot alone.
+## The outside check lets an indexer say "not yet"
+An indexer that has not caught up now answers 503 where it said 404, and marks its pages `incomplete` (I9). [The check](../check/README.md) ignored every 503, so it would have passed an indexer that never caught up with a lookup.
+Now "not yet" for a transfer that it has shown is right only after a fault of that indexer's, and for at most 60 s with a quorum. A 404 is wrong, as before. The check also searches for the transfer by its reference, and holds that list
+to the same rule. At the end the indexer must not be `incomplete`. No limit, timing or seed changed, and the indexers get one more request beside each lookup.
+
+Verdict: awaited.
+
+## The outside check names each validator's witness
+A validator now keeps a witness outside its store (V1). The check sets `witness` to a file beside the store, if the build has that setting, so that it can take the file away in the new acts that reboot. In every older act the file
+stays, as it would in its default place, which is in memory. No older act, limit or check changed.
 
 Verdict: awaited.
