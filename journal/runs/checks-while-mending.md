@@ -36,8 +36,16 @@ An attack is worth keeping only if it catches its bug. One that missed was chang
 | `8fbde3f` | `-acts padded -faulty dark` | 51 | 42,152 | None | `D2/indexer-denies` 33 | Missed I1: the attacker was so slow that validators finished its transfers first. The denials are I9 |
 | `8fbde3f` | `-acts replaying-gateway -faulty dark` | 42 | 12,176 | None | Passed | Missed G9, with no checkpoints: the wallet was still first with its new transfer |
 | `8fbde3f` | `-acts download-interrupted -budget-mib 64` | 69 | 107,373 | None | Passed | Missed V5: peers no longer listed what it lacked |
-| `8fbde3f` | `-acts download-interrupted -faulty dark` | 67 | 97,922 | None | Passed | |
-| `8fbde3f` | `-acts padded -faulty dark` | 49 | 36,506 | None | `D2/indexer-denies` 37 | |
+| `8fbde3f` | `-acts download-interrupted -faulty dark` | 67 | 97,922 | None | Passed | Missed V5: it was paused before its peers had listed their feeds |
+| `8fbde3f` | `-acts padded -faulty dark` | 49 | 36,506 | None | `D2/indexer-denies` 37 | Missed I1, for the same reason as before |
+| `8fbde3f` | `-acts replaying-gateway -faulty dark` | 61 | 22,055 | None | `P5/late` 1 | Caught G9 |
+| `8fbde3f` | `-acts padded -faulty dark` | 47 | 37,641 | None | `D2/indexer-denies` 321, `D71/held-once` 24089, `D74/holes` 1 | Caught I1 |
+| `8fbde3f` | `-acts false-delivery -faulty dark -typescript sdk/typescript` | 12 | 1,740 | None | `D86/delivered` 1 | Caught C9 in TypeScript |
+| `8fbde3f` | `-acts silent-gateways -faulty dark -typescript sdk/typescript` | 28 | 7,837 | None | Passed | As expected: that SDK waits 20 s, so C11 takes three silent gateways there |
+| `8fbde3f` | `-acts download-interrupted -faulty dark` | 160 | 131,855 | None | `D6/hung` 1, `P9/behind` 1 | Caught V5 |
+| `8fbde3f` | `-acts dials -faulty dark` | 29 | 3,693 | None | Passed | Missed N2: the padding did not keep the validator busy |
+| `8fbde3f` | `-acts replaying-gateway -faulty dark -typescript sdk/typescript` | 116 | 40,854 | None | `P5/late` 1 | Caught G9, behind the TypeScript SDK |
+| `8fbde3f` | `-acts dials -faulty dark` | 31 | 5,956 | None | `D6/exit` 1 | Caught N2 |
 
 ## The short run
 
@@ -50,4 +58,8 @@ This is `scripts/test-promises`, on debug builds.
 
 ## The mended code
 
-None has run yet.
+| Commit | Flags | Seconds | Certified | Stalls | Broken, and how often | Note |
+|---|---|---|---|---|---|---|
+| `1fad841` | `-acts lopsided -faulty dark` | 54 | 669 | None | Passed | |
+| `1fad841` | `-acts download-interrupted -faulty dark` | 59 | 75,772 | None | `D71/denies` 3 | The check was wrong: a draft of its new rule refused "not yet" in an indexer's first 100 ms. With that mended, the same record passes |
+| `1fad841` | `-acts dials -faulty dark` | 30 | 4,993 | None | `D71/denies` 1 | As in the row above |
