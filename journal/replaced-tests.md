@@ -532,5 +532,12 @@ Verdict: awaited.
 ## The outside check names each validator's witness
 A validator now keeps a witness outside its store (V1). The check sets `witness` to a file beside the store, if the build has that setting, so that it can take the file away in the new acts that reboot. In every older act the file
 stays, as it would in its default place, which is in memory. No older act, limit or check changed.
+## An indexer now mends the damage that two tests only waited for
+[The reasons](bugs/I4-lost-receipts-called-complete.md). `an_altered_row_fails_the_audit` and `lost_keys_or_proofs_fail_the_audit` spoilt the database, and waited for `damage` at the next checkpoint. The scrub can now find that damage first, in other
+words, and it is then mended. In `mending.rs` the same changes (an amount, a recipient, lost proofs, lost keys) and others must set `damage`, keep `complete` empty while they last, and end with every receipt served.
+`sums_that_differ_from_the_checkpoint_fail_the_audit` keeps the old assertions on "debits" and "credits", by changing the checkpoint and not the rows.
+
+Three tests in `searches.rs` now wait until the indexer says that it is not incomplete, before they ask for a statement, the volume or a receipt that does not exist. `an_indexer_that_starts_late_gets_from_an_archive_what_the_others_have_pruned` shares its set-up
+with a new test, and also waits for that.
 
 Verdict: awaited.

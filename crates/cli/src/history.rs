@@ -9,13 +9,18 @@ use crate::{
     prose,
 };
 use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt as _, stream};
 use lantern_client::{Error, Fate, Received, Sent, Wallet};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Address, Digest, Manifest, Network, decode, decode_chunk, history::Direction,
+    Address, Digest, Manifest, Network, Undecided, decode, decode_chunk, history::Direction,
 };
 use serde_json::json;
 use std::{fs, path::Path, time::Duration};
+use tokio::time::timeout;
+
+/// Anyone can make the list of undecided transfers long, and few of those have a receipt.
+const DELIVERIES_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,7 +98,11 @@ async fn collect_and_compare(
     }
 
     // A gateway's feed has only the last few minutes, and only what was received.
-    let before = Comparison::make(wallet, opening).await?;
+    let mut before = Comparison::make(wallet, opening).await?;
+    if before.undecided {
+        _ = timeout(time, deliver_undecided(wallet)).await;
+        before = Comparison::make(wallet, opening).await?;
+    }
     if before.unlisted_in == 0 {
         return Ok(before);
     }
@@ -101,6 +110,22 @@ async fn collect_and_compare(
         tracing::warn!("new payments to this wallet could not be collected: {error}");
     }
     Comparison::make(wallet, opening).await
+}
+
+/// A read leaves out an undecided transfer even if it has a receipt. Once that is delivered, the next read counts it.
+async fn deliver_undecided(wallet: &Wallet) -> Result<(), Error> {
+    let client = wallet.client();
+    let deliver = async |undecided: Undecided| {
+        let receipt = client.receipt(undecided.transfer.transfer.slot()).await?;
+        client.deliver(&receipt).await
+    };
+    let list = client.undecided(wallet.address(), None).await?;
+    let deliveries = stream::iter(list.transfers).map(deliver);
+    deliveries
+        .buffer_unordered(DELIVERIES_AT_ONCE)
+        .count()
+        .await;
+    Ok(())
 }
 
 impl Comparison {
@@ -140,6 +165,13 @@ impl Comparison {
             ));
         }
 
+        // A row that the read left out could stand in for a missing one of its size.
+        if self.undecided {
+            differences.push(
+                "Some transfers may be undecided, and the balance leaves those out: see `lantern balance`.".into(),
+            );
+        }
+
         let mut text = format!(
             "Balance {} (verified).",
             prose::amount(network, self.balance)
@@ -154,11 +186,9 @@ impl Comparison {
         if differences.is_empty() {
             text += " The wallet's rows add up to it.";
         }
-        if self.undecided {
-            text += " Some transfers may be undecided: see `lantern balance`.";
-        }
         let value = json!({
             "complete": differences.is_empty(),
+            "undecided": self.undecided,
             "balance": self.balance.to_string(),
             "opening": opening.map(|opening| opening.to_string()),
             "unlisted_out": self.unlisted_out.to_string(),
@@ -166,7 +196,10 @@ impl Comparison {
         });
         out.print(&value, text);
 
-        let heading = "the wallet's rows do not add up to the balance.";
+        let heading = match self.unlisted_out + self.unlisted_in {
+            0 => "the wallet's rows cannot be shown to be complete.",
+            _ => "the wallet's rows do not add up to the balance.",
+        };
         ensure!(
             differences.is_empty(),
             Incomplete(format!("{heading}\n{}", differences.join("\n")))

@@ -27,6 +27,9 @@ pub struct Args {
         value_name = "URL"
     )]
     clickhouse: Vec<String>,
+    /// Accept a ClickHouse that is too old to sync its files. A power cut then loses transfers, so this is for tests
+    #[arg(long)]
+    unsynced_clickhouse: bool,
     /// Where the API and the explorer listen
     #[arg(long, default_value = "127.0.0.1:7404", value_name = "ADDRESS")]
     listen: SocketAddr,
@@ -63,6 +66,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         queries: args
             .queries
             .map_or(Config::DEFAULT_QUERIES, NonZeroUsize::get),
+        allows_unsynced: args.unsynced_clickhouse,
     })?;
 
     let url = format!("http://{}", server.address());

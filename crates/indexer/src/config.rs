@@ -32,6 +32,8 @@ pub struct Config {
     pub proxies: Vec<IpAddr>,
     /// How many queries may use the database at once.
     pub queries: usize,
+    /// Whether to accept a ClickHouse that never syncs its files, and so loses transfers in a power cut. For tests.
+    pub allows_unsynced: bool,
 }
 
 impl Config {
@@ -48,6 +50,7 @@ impl Config {
             peers: Vec::new(),
             proxies: Vec::new(),
             queries: Self::DEFAULT_QUERIES,
+            allows_unsynced: false,
         }
     }
 }

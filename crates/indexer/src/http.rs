@@ -97,9 +97,10 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, stop: impl Future
 pub async fn serve_admin(shared: Arc<Shared>, listener: TcpListener) -> io::Result<()> {
     let metrics = async |Extension(shared): Extension<Arc<Shared>>| {
         let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+        let is_current = shared.view().is_some_and(|view| view.reach.is_current());
         (
             [(CONTENT_TYPE, kind)],
-            shared.metrics.render(&shared.status()),
+            shared.metrics.render(&shared.status(), is_current),
         )
     };
     let router = Router::new()

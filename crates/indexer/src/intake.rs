@@ -9,7 +9,7 @@
 use crate::{
     follow::Cursor,
     ledger::{Ledger, PARTS, part_of},
-    shared::{Shared, View, blocking},
+    shared::{Reach, Shared, View, blocking},
 };
 use lantern_protocol::{
     Address, Entry, EntryId, Invalid, Transfer, ValidatorId, Verify as _, history::Holes,
@@ -17,7 +17,10 @@ use lantern_protocol::{
 use parking_lot::Mutex;
 use std::{
     collections::{HashSet, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
@@ -35,6 +38,8 @@ const MAX_KNOWN: usize = 1 << 18;
 pub struct Intake {
     shared: Arc<Shared>,
     state: Mutex<State>,
+    /// The ledger's count of holes, for those who must not wait for the lock.
+    missing: AtomicU64,
     /// Held by a source that is resting, because little of what it brought was new.
     resting: tokio::sync::Mutex<()>,
 }
@@ -46,6 +51,8 @@ struct State {
     /// How often the writer has taken the queue.
     takes: u64,
     cursors: Vec<Cursor>,
+    /// For each validator, a moment such that all which its feed then held has been taken in, or is a known hole.
+    reached: Vec<Option<Instant>>,
     /// The entries that have been taken in lately, whether or not they held anything new.
     known: HashSet<EntryId>,
     known_in_order: VecDeque<EntryId>,
@@ -58,6 +65,8 @@ pub struct Taken {
     pub cursors: Vec<Cursor>,
     /// The part of the ledger that was asked for, saved.
     pub part: Option<Vec<u8>>,
+    /// What the store can claim once it has these entries.
+    pub reach: Reach,
 }
 
 impl Intake {
@@ -67,6 +76,7 @@ impl Intake {
             queue: Vec::new(),
             queue_bytes: 0,
             takes: 0,
+            reached: vec![None; cursors.len()],
             cursors,
             known: HashSet::new(),
             known_in_order: VecDeque::new(),
@@ -74,6 +84,7 @@ impl Intake {
         Self {
             shared,
             state: Mutex::new(state),
+            missing: AtomicU64::new(0),
             resting: tokio::sync::Mutex::default(),
         }
     }
@@ -84,7 +95,20 @@ impl Intake {
 
     /// Uses the ledger. Nothing is taken in meanwhile, so be brief.
     pub fn ledger<T>(&self, work: impl FnOnce(&mut Ledger) -> T) -> T {
-        work(&mut self.state.lock().ledger)
+        let ledger = &mut self.state.lock().ledger;
+        let done = work(ledger);
+        self.missing.store(ledger.missing(), Relaxed);
+        done
+    }
+
+    /// How many slots are due, and not held.
+    pub fn missing(&self) -> u64 {
+        self.missing.load(Relaxed)
+    }
+
+    /// Notes that all which the feed of `validator` held at that `moment` has been added, or is a known hole.
+    pub fn reached(&self, validator: ValidatorId, moment: Instant) {
+        self.state.lock().reached[usize::from(validator)] = Some(moment);
     }
 
     /// Uses a validator's cursor. Move it only past entries that have been added.
@@ -148,6 +172,7 @@ impl Intake {
         let is_new = |&leaf: &usize| state.ledger.insert(transfers[leaf].slot());
         let new: Vec<_> = certified.into_iter().flatten().filter(is_new).collect();
         state.remember(id);
+        self.missing.store(state.ledger.missing(), Relaxed);
 
         let count = new.len();
         self.shared.metrics.fetched.inc_by(transfers.len() as u64);
@@ -161,11 +186,17 @@ impl Intake {
     /// Waits until all that has been added is in the database.
     pub async fn committed(&self) -> View {
         let next_take = self.state.lock().takes + 1;
+        // The writer takes again only once it has committed what it took before.
+        while self.state.lock().takes <= next_take {
+            sleep(ROOM_POLL).await;
+        }
+        self.view().await
+    }
+
+    /// The database, as far as its last commit.
+    pub async fn view(&self) -> View {
         loop {
-            // The writer takes again only once it has committed what it took before.
-            if self.state.lock().takes > next_take
-                && let Some(view) = self.shared.view.lock().clone()
-            {
+            if let Some(view) = self.shared.view.lock().clone() {
                 return view;
             }
             sleep(ROOM_POLL).await;
@@ -177,7 +208,14 @@ impl Intake {
         let state = &mut *self.state.lock();
         state.queue_bytes = 0;
         state.takes += 1;
+        let mut reached = state.reached.clone();
+        reached.sort_unstable_by(|a, b| b.cmp(a));
         Taken {
+            reach: Reach {
+                // Whatever had settled at a quorum was then in the feed of an honest one of these.
+                as_of: reached[self.shared.network().quorum() - 1],
+                has_holes: state.ledger.missing() > 0,
+            },
             entries: std::mem::take(&mut state.queue),
             cursors: state.cursors.clone(),
             part: part.map(|part| state.ledger.parts[part].save()),

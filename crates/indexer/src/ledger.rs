@@ -24,6 +24,8 @@ struct Sender {
     next: u64,
     /// Every sequence below this is in a checkpoint.
     due: u64,
+    /// The same, for the checkpoint that is being audited. A newer one may have been fetched in part before it.
+    audited: u64,
 }
 
 /// The slots of the senders in one range of addresses.
@@ -68,10 +70,23 @@ impl Part {
         let mut part = Self::default();
         part.senders.reserve(senders.len());
         for (address, next) in senders {
-            part.senders.insert(address, Sender { next, due: 0 });
+            part.senders.insert(
+                address,
+                Sender {
+                    next,
+                    ..Sender::default()
+                },
+            );
         }
         part.islands.extend(islands);
         Ok(part)
+    }
+
+    /// Begins the audit of another checkpoint.
+    pub fn begin_audit(&mut self) {
+        self.senders
+            .values_mut()
+            .for_each(|sender| sender.audited = 0);
     }
 
     fn insert(&mut self, slot: Slot) -> bool {
@@ -113,6 +128,7 @@ impl Part {
         let sender = self.senders.entry(address).or_default();
         let from = sender.due.max(sender.next);
         sender.due = sender.due.max(due);
+        sender.audited = due;
 
         let holes = self.holes_between(address, from, due);
         self.missing += holes.iter().map(|hole| hole.until - hole.from).sum::<u64>();
@@ -190,17 +206,17 @@ impl Ledger {
         self.parts[part_of(&slot.sender)].insert(slot)
     }
 
-    /// Notes that a checkpoint holds every sequence of `sender` below `due`.
+    /// Notes that the checkpoint which is being audited holds every sequence of `sender` below `due`.
     pub fn expect(&mut self, sender: Address, due: u64) {
         if due > 0 {
             self.parts[part_of(&sender)].expect(sender, due);
         }
     }
 
-    /// Whether a checkpoint that was noted holds `slot`.
-    pub fn is_due(&self, slot: Slot) -> bool {
+    /// Whether that checkpoint holds `slot`.
+    pub fn is_audited(&self, slot: Slot) -> bool {
         let sender = self.parts[part_of(&slot.sender)].senders.get(&slot.sender);
-        sender.is_some_and(|sender| slot.sequence < sender.due)
+        sender.is_some_and(|sender| slot.sequence < sender.audited)
     }
 
     pub fn senders(&self) -> u64 {

@@ -13,16 +13,20 @@
 //! - `intake` drops the transfers that the `ledger` of slots already has, and queues the rest.
 //! - `writer` commits that queue to the `store`, which is SQLite or ClickHouse.
 //! - `audit` compares what is stored with each checkpoint, and `repair` fills the holes that it finds.
+//! - `check` reads rows back with their receipts, and `mend` turns what is damaged into holes.
 //!
 //! The database holds all of the state. So the process may be killed at any moment, or moved to another machine.
 
 mod audit;
+mod check;
 mod config;
+mod cursor;
 mod follow;
 mod genesis;
 mod http;
 mod intake;
 mod ledger;
+mod mend;
 mod metrics;
 mod position;
 mod proof;

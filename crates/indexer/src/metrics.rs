@@ -47,7 +47,7 @@ impl Metrics {
         self.misses.get_or_create(&[("reason", reason)]).inc();
     }
 
-    pub fn render(&self, status: &IndexerStatus) -> String {
+    pub fn render(&self, status: &IndexerStatus, is_current: bool) -> String {
         let mut registry = Registry::with_prefix("lantern_indexer");
         registry.register(
             "build",
@@ -95,6 +95,11 @@ impl Metrics {
                 status.following.into(),
             ),
             (
+                "current",
+                "Whether it has lately stored all that a quorum of validators list",
+                is_current.into(),
+            ),
+            (
                 "missing",
                 "Transfers of the newest checkpoint that are not held",
                 status.missing,
@@ -116,7 +121,7 @@ impl Metrics {
             ),
             (
                 "damaged",
-                "Whether the stored transfers fail to add up",
+                "Whether damage has been found, and is not yet mended",
                 status.damage.is_some().into(),
             ),
         ];

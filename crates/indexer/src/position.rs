@@ -3,6 +3,7 @@
 //! A position is the indexer's clock in milliseconds, then the number of an entry within that millisecond, then a leaf
 //! of that entry. Positions only rise, which is what lets a cursor miss nothing. Because they follow the clock, they
 //! also rise across a database's restore from a backup: what is fetched again comes after every cursor given before.
+//! Where the clock was wrong, [`crate::cursor`] notices.
 
 use lantern_protocol::{MAX_BATCH, Millis, history::Order};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -16,7 +17,7 @@ pub const PER_ENTRY: u64 = MAX_BATCH as u64;
 /// How many positions there are in a millisecond. That is 256 entries, and a larger commit borrows from the next.
 pub const PER_MILLISECOND: u64 = 256 * PER_ENTRY;
 
-const PER_DAY: u64 = 86_400_000 * PER_MILLISECOND;
+pub const PER_DAY: u64 = 86_400_000 * PER_MILLISECOND;
 
 /// The indexer's clock.
 pub fn now() -> Millis {
@@ -53,6 +54,13 @@ pub struct Window {
 impl Window {
     pub fn new(first: Position, last: Position) -> Option<Self> {
         (first <= last).then_some(Self { first, last })
+    }
+
+    pub fn only(position: Position) -> Self {
+        Self {
+            first: position,
+            last: position,
+        }
     }
 
     /// The positions of the entry that holds `position`.

@@ -2,11 +2,13 @@
 
 use crate::{
     Config,
+    cursor::Runs,
     genesis::GenesisState,
     intake::Intake,
+    mend::Alarm,
     metrics::Metrics,
     position::{self, Window},
-    store::{Head, Row, Store, StoreError},
+    store::{Aside, Head, Row, Store, StoreError, Term},
 };
 use futures_util::{
     StreamExt as _, TryStreamExt as _,
@@ -29,6 +31,10 @@ pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A validator that has not answered for this long no longer counts as followed.
 const HEARD_WITHIN: Duration = Duration::from_secs(5);
 
+/// An indexer that is further behind the validators than this says so. A payment is usually found within 3 s, and
+/// Byzantine validators can add about as much.
+const CURRENT_WITHIN: Duration = Duration::from_secs(15);
+
 /// How many pieces of a scan the database works on at once.
 const PIECES_AT_ONCE: usize = 3;
 
@@ -37,6 +43,28 @@ const PIECES_AT_ONCE: usize = 3;
 pub struct View {
     pub store: Arc<Store>,
     pub head: Head,
+    pub aside: Arc<Aside>,
+    pub runs: Arc<Runs>,
+    pub reach: Reach,
+    /// Why it may lack transfers. [`Shared::view`] fills this in, for one answer.
+    pub doubt: Option<String>,
+    pub network: Arc<Network>,
+    pub alarm: Alarm,
+}
+
+/// How much of the network's history some commits hold.
+#[derive(Clone, Copy, Default)]
+pub struct Reach {
+    /// All that a quorum of validators had at this moment, but for the holes.
+    pub as_of: Option<Instant>,
+    pub has_holes: bool,
+}
+
+impl Reach {
+    pub fn is_current(self) -> bool {
+        self.as_of
+            .is_some_and(|moment| moment.elapsed() < CURRENT_WITHIN)
+    }
 }
 
 pub struct Shared {
@@ -44,6 +72,8 @@ pub struct Shared {
     pub folder: NetworkFolder,
     pub genesis: GenesisState,
     pub metrics: Metrics,
+    pub alarm: Alarm,
+    pub term: Term,
     /// Absent until the database has been opened.
     pub view: Mutex<Option<View>>,
     /// Absent until the ledger has been loaded, which may take a while longer.
@@ -59,6 +89,8 @@ impl Shared {
         Self {
             genesis: GenesisState::new(&config.network, &folder.network),
             metrics: Metrics::default(),
+            alarm: Alarm::default(),
+            term: Term::default(),
             view: Mutex::default(),
             intake: Mutex::default(),
             status: Mutex::default(),
@@ -72,6 +104,28 @@ impl Shared {
         &self.folder.network
     }
 
+    /// The database as far as its last commit, for an answer that is given now.
+    pub fn view(&self) -> Option<View> {
+        let mut view = self.view.lock().clone()?;
+        view.doubt = if let Some(damage) = self.alarm.damage() {
+            Some(format!("it is mending damage: {}", damage.why))
+        } else if view.reach.has_holes || self.missing() > 0 {
+            Some("it lacks transfers of a checkpoint, and /v1/holes names them".into())
+        } else if !view.reach.is_current() {
+            Some("it is catching up, or reaches too few validators".into())
+        } else {
+            None
+        };
+        Some(view)
+    }
+
+    fn missing(&self) -> u64 {
+        self.intake
+            .lock()
+            .as_ref()
+            .map_or(0, |intake| intake.missing())
+    }
+
     pub fn status(&self) -> IndexerStatus {
         let is_recent = |(at, _): &&(Instant, u64)| at.elapsed() < HEARD_WITHIN;
         let heard = self.heard.lock().clone();
@@ -83,13 +137,12 @@ impl Shared {
             .collect();
         settled.sort_unstable_by(|a, b| b.cmp(a));
 
-        let intake = self.intake.lock().clone();
-        let missing = intake.map_or(0, |intake| intake.ledger(|ledger| ledger.missing()));
-        let transfers = self
-            .view
-            .lock()
-            .as_ref()
-            .map_or(0, |view| view.head.transfers);
+        let status = self.status.lock().clone();
+        let damage = self.alarm.damage().map(|damage| damage.why);
+        let (transfers, incomplete) = match self.view() {
+            Some(view) => (view.head.transfers, view.doubt),
+            None => (0, Some("the database is not open yet".into())),
+        };
         IndexerStatus {
             network: self.network().id(),
             clock: position::now(),
@@ -97,8 +150,11 @@ impl Shared {
             // Up to `f` validators may overstate it, so the claim after theirs is at most the truth.
             settled: settled.get(self.network().faults()).copied(),
             following: settled.len() as u16,
-            missing,
-            ..self.status.lock().clone()
+            missing: self.missing(),
+            complete: status.complete.filter(|_| damage.is_none()),
+            damage,
+            incomplete,
+            ..status
         }
     }
 
@@ -114,10 +170,10 @@ impl Shared {
         }
     }
 
-    /// Every row of `window`, in order and a piece at a time. It waits for a database that is down.
+    /// Every row of `window` that is not set aside, in order and a piece at a time. It waits for a database that is down.
     pub fn scan<'a>(
         &'a self,
-        store: &'a Store,
+        View { store, aside, .. }: &'a View,
         window: Option<Window>,
     ) -> BoxStream<'a, Result<Vec<Row>, StoreError>> {
         let plan = move |unplanned: Option<Window>| async move {
@@ -133,7 +189,9 @@ impl Shared {
 
         let read = move |piece: Window| async move {
             let piece = [piece];
-            self.insist(|| store.rows(&piece)).await
+            let mut rows = self.insist(|| store.rows(&piece)).await?;
+            rows.retain(|row| !aside.contains(row.position));
+            Ok(rows)
         };
         let pieces = stream::try_unfold(window, plan).try_flatten();
         pieces.map_ok(read).try_buffered(PIECES_AT_ONCE).boxed()

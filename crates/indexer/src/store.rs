@@ -13,15 +13,19 @@
 //! Readers look no further than the last commit that is whole. So a commit appears at once, though ClickHouse has no
 //! transactions.
 
+mod aside;
 mod clickhouse;
 mod commit;
 mod sqlite;
 
-pub use commit::{Commit, Key, Salt};
+pub use aside::Aside;
+pub use clickhouse::Term;
+pub use commit::{Commit, Key, KeyRow, Salt, Span};
 
 use crate::{
-    Database,
+    Config, Database,
     position::{Position, Window},
+    shared::blocking,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use clickhouse::ClickHouse;
@@ -33,7 +37,10 @@ use sqlite::Sqlite;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The version of the tables, and of what the proofs and notes hold.
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
+
+/// The oldest version that is upgraded in place. It set no rows aside, and had no lease.
+const FIRST_FORMAT: u16 = 1;
 
 /// Both engines want few and large commits. In ClickHouse each makes a part that must later be merged. In SQLite each
 /// rewrites most of the pages of the newest keys, whether it has a thousand transfers or ten thousand.
@@ -123,7 +130,9 @@ fn arrange(positions: &mut Vec<Position>, order: Order) {
 }
 
 /// What the whole commits of a store hold, in brief.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Head {
     /// The positions of the first and the last transfer, or zeros.
     pub first: Position,
@@ -150,7 +159,7 @@ impl Head {
     }
 }
 
-/// Says whose a database is. It is written once, as the note of this name.
+/// Says whose a database is. It is the note of this name.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Label {
     format: u16,
@@ -169,11 +178,16 @@ impl Label {
         }
     }
 
+    /// The label to write in place of these `bytes`, if the database can be used.
     fn check(bytes: &[u8], network: Digest) -> Result<Self> {
         let unusable = |why: &str| Err(StoreError::Unusable(format!("the database {why}")));
+        let is_known = |label: Self| (FIRST_FORMAT..=FORMAT).contains(&label.format);
         match decode::<Self>(bytes) {
-            Ok(label) if label.format == FORMAT && label.network == network => Ok(label),
-            Ok(label) if label.format == FORMAT => {
+            Ok(label) if is_known(label) && label.network == network => Ok(Self {
+                format: FORMAT,
+                ..label
+            }),
+            Ok(label) if is_known(label) => {
                 unusable("holds another network's history; name an empty one")
             }
             _ => unusable(
@@ -187,9 +201,18 @@ impl Label {
     }
 }
 
+/// How far a database had been written when it was opened.
+#[derive(Clone, Copy)]
+pub struct Recovered {
+    /// The greatest position that was ever used, which may be that of a commit that came to nothing.
+    pub used: Position,
+    /// If an earlier writer's insert can still arrive, the position beyond which it would land.
+    pub open_after: Option<Position>,
+}
+
 enum Engine {
     Sqlite(Sqlite),
-    ClickHouse(ClickHouse),
+    ClickHouse(Box<ClickHouse>),
 }
 
 /// An open database. Any number may read it, and one may write.
@@ -209,15 +232,16 @@ macro_rules! on_engine {
 
 impl Store {
     /// Opens the history of `network`, and makes its tables if they are missing.
-    pub async fn open(database: &Database, network: Digest) -> Result<Self> {
-        let (engine, label) = match database {
+    pub async fn open(config: &Config, network: Digest, term: &Term) -> Result<Self> {
+        let (engine, label) = match &config.database {
             Database::Sqlite(folder) => {
                 let (engine, label) = Sqlite::open(folder, network).await?;
                 (Engine::Sqlite(engine), label)
             }
             Database::ClickHouse(urls) => {
-                let (engine, label) = ClickHouse::open(urls, network).await?;
-                (Engine::ClickHouse(engine), label)
+                let (engine, label) =
+                    ClickHouse::open(urls, config.allows_unsynced, network, term).await?;
+                (Engine::ClickHouse(engine.into()), label)
             }
         };
         Ok(Self {
@@ -234,10 +258,14 @@ impl Store {
         }
     }
 
-    /// Finishes a commit that a crash cut short, if enough of it was written. Returns the greatest position that was
-    /// ever used, which may be that of a commit that came to nothing. Call this before the first [`Self::append`].
-    pub async fn recover(&self) -> Result<Position> {
-        on_engine!(self.recover())
+    /// Finds how far the database has been written. Call this before the first [`Self::append`].
+    ///
+    /// Given what is set aside, it also finishes a commit that a crash cut short, if enough of that was written.
+    pub async fn recover(&self, aside: Option<&Aside>) -> Result<Recovered> {
+        match &self.engine {
+            Engine::Sqlite(engine) => engine.recover().await,
+            Engine::ClickHouse(engine) => engine.recover(aside).await,
+        }
     }
 
     /// The head as it was when a commit had ended at `through`.
@@ -293,6 +321,56 @@ impl Store {
         }
         pieces.extend(Window::new(first, window.last).filter(|_| is_all));
         Ok(pieces)
+    }
+
+    /// The start of `window`, as far as is small enough to read at once and ends with a commit, and the spans in it.
+    pub async fn whole_piece(&self, window: Window) -> Result<(Window, Vec<Span>)> {
+        // Pieces are planned from the spans. If those are lost, a piece could be any size.
+        let planned = self.pieces(window).await?[0];
+        let (all, most) = (Filter::default(), 2 * PIECE_ROWS as usize);
+        let found = self.find(&all, planned, Order::Oldest, most).await?;
+        let mut last = found.rest.map_or(planned.last, |rest| rest.first - 1);
+        loop {
+            let piece = window.through(Order::Oldest, Window::of_entry(last).last.min(window.last));
+            let mut spans = on_engine!(self.spans(piece))?;
+            last = spans.iter().map(|span| span.head.last).max().unwrap_or(0);
+            if last.min(window.last) <= piece.last {
+                // An insert that was repeated may have arrived twice.
+                spans.sort_unstable();
+                spans.dedup();
+                return Ok((piece, spans));
+            }
+        }
+    }
+
+    /// Whether the table has `keys`, which are in its order, and are those of rows in `window`.
+    pub async fn has_keys(&self, window: Window, keys: Vec<KeyRow>, head: Head) -> Result<bool> {
+        let (keys, mut found) = match &self.engine {
+            Engine::Sqlite(engine) => (keys, engine.keys(window).await?),
+            Engine::ClickHouse(engine) => engine.keys(window, keys, head).await?,
+        };
+        let compare = move || {
+            found.sort_unstable();
+            keys.iter().all(|key| found.binary_search(key).is_ok())
+        };
+        Ok(blocking(compare).await)
+    }
+
+    /// Writes the keys and the spans of a [whole piece](Self::whole_piece) again, for those of its rows that are not
+    /// set `aside`. It may be repeated. Call [`Self::recover`] again before the next commit.
+    pub async fn index(&self, piece: Window, aside: &Aside) -> Result<()> {
+        let mut rows = self.rows(&[piece]).await?;
+        rows.retain(|row| !aside.contains(row.position));
+        let (keys, spans) = (self.salt.key_rows(&rows), Span::of(&rows));
+        on_engine!(self.index(piece, keys, spans))
+    }
+
+    /// Whether it is plain, without reading them, that it has fewer rows than `head` counts.
+    pub async fn lacks_rows(&self, head: Head) -> Result<bool> {
+        match &self.engine {
+            Engine::Sqlite(_) => Ok(false),
+            Engine::ClickHouse(engine) => Ok(engine.count_rows().await? < head.transfers),
+        }
     }
 
     /// The encoded proofs of the entries at these positions, in any order.

@@ -144,9 +144,13 @@ pub struct Page {
     pub cursor: String,
     /// Whether more may follow now. If not, and the order is `oldest`, ask from the same cursor later.
     pub more: bool,
-    /// Whether the search's cursor came from another database, so that this page is the first again. Transfers that
-    /// were listed before will come again: know them by slot.
+    /// Whether the search's cursor came from another database, or from before a change to this one, so that this page is
+    /// the first again. Transfers that were listed before will come again: know them by slot.
     pub restarted: bool,
+    /// Whether the indexer may lack transfers, because it is behind, has holes or has found damage. The end of the list
+    /// is then not the end of the history. What it stores later still comes after the cursor.
+    #[serde(default)]
+    pub incomplete: bool,
 }
 
 /// What an account held at the genesis. A quorum read counts this as credited, though no transfer paid it.
@@ -240,7 +244,7 @@ pub struct IndexerStatus {
     pub settled: Option<u64>,
     /// How many validators it is following now.
     pub following: u16,
-    /// The newest checkpoint of which it has proved that it holds every transfer.
+    /// The newest checkpoint of which it has proved that it holds every transfer, with a receipt that verifies.
     pub complete: Option<Milestone>,
     /// The newest checkpoint that it has compared itself with.
     pub checked: Option<Milestone>,
@@ -248,8 +252,11 @@ pub struct IndexerStatus {
     pub missing: u64,
     /// What it is waiting for, such as a database that is down or full. It stores nothing meanwhile.
     pub waiting: Option<String>,
-    /// Why it fails the audit against that checkpoint, though no transfer is missing. The database has been altered.
+    /// The damage that it has found in its database, until it has mended that.
     pub damage: Option<String>,
+    /// Why it may lack transfers that are more than a few seconds old. Meanwhile it gives no statement and no volume,
+    /// and never says that a transfer is not found.
+    pub incomplete: Option<String>,
 }
 
 /// A checkpoint, in brief.

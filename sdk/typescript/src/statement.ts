@@ -23,7 +23,7 @@ const FEED = "feed";
 /** How a statement compares with a quorum read. */
 export interface Comparison {
   balance: Balance;
-  /** Whether the receipts and the opening balance are exactly what the read counts. */
+  /** Whether the receipts and the opening balance are exactly what the read counts, and it left nothing undecided. */
   addsUp: boolean;
   /** What the read counts, and the statement has no receipts for. */
   unlisted: { sent: bigint; received: bigint };
@@ -99,14 +99,35 @@ export class Statement {
     // Added up first: a payment that is newer than the read could stand in for a missing one of its size.
     await this.#load();
     const { sent, received } = this.#totals();
-    const balance = await read();
+    let balance = await read();
+    if (balance.undecided && (await this.#deliverUndecided())) balance = await read();
 
     const lacking = (counter: bigint, listed: bigint) => (counter > listed ? counter - listed : 0n);
     return {
       balance,
-      addsUp: sent === balance.debited && received === balance.credited,
+      // A receipt that an undecided read left out could stand in for a missing one of its size.
+      addsUp: !balance.undecided && sent === balance.debited && received === balance.credited,
       unlisted: { sent: lacking(balance.debited, sent), received: lacking(balance.credited, received) },
     };
+  }
+
+  /** Has the validators settle the undecided payments that it holds receipts for. Says whether there were any. */
+  async #deliverUndecided(): Promise<boolean> {
+    const deadline = Date.now() + TURN_MS;
+    let hasDelivered = false;
+    try {
+      for await (const { transfer: signed } of this.#client.undecided(this.#account)) {
+        // Anyone can make the list long.
+        if (Date.now() > deadline) break;
+        const receipt = this.#receipts.get(transferId(signed.transfer));
+        if (!receipt) continue;
+        await this.#client.deliver(receipt);
+        hasDelivered = true;
+      }
+    } catch {
+      // The read stays undecided, which the comparison says.
+    }
+    return hasDelivered;
   }
 
   #totals() {

@@ -76,3 +76,20 @@ test("a restored wallet pays no order twice, and signs nothing while it cannot t
   assert.equal((await restored.pay(order(4))).inclusion.transfer.sequence, 3);
   assert.equal(ledger.seen.size, 5);
 });
+
+test("sums prove nothing against a read that is undecided, until the receipts that it left out are delivered", async (t) => {
+  const { ledger, open } = await setUp(t);
+  const { statement } = open(carol, [await indexer(t, ledger)]);
+  let named: unknown[] = [];
+  t.mock.method(Client.prototype, "undecided", async function* () {
+    yield* named;
+  });
+  t.mock.method(Client.prototype, "deliver", async () => void (ledger.undecided = false));
+
+  ledger.undecided = true;
+  const doubted = await statement.reconcile();
+  assert.deepEqual([doubted.addsUp, doubted.unlisted], [false, { sent: 0n, received: 0n }]);
+
+  named = [{ transfer: { transfer: ledger.transfers[0] } }];
+  assert.equal((await statement.reconcile()).addsUp, true);
+});

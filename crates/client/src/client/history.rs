@@ -42,6 +42,8 @@ pub struct HistoryPage {
     pub more: bool,
     /// Whether the cursor was another indexer's, so that this is the first page again.
     pub restarted: bool,
+    /// Whether the indexer admits that it may lack transfers, so that the last page is not the end of the history.
+    pub incomplete: bool,
 }
 
 impl HistoryPage {
@@ -219,6 +221,7 @@ fn check_page(network: &Network, search: &Search, page: Page) -> Result<HistoryP
         cursor: page.cursor,
         more: page.more,
         restarted: page.restarted,
+        incomplete: page.incomplete,
     })
 }
 
@@ -266,8 +269,29 @@ impl Totals {
     ///
     /// If the read began after the last transfer was counted, it reflects them all. Equal counters then prove that
     /// none was left out. Unequal ones may only mean that a payment has been made meanwhile.
+    ///
+    /// A read that is `undecided` proves nothing, since a transfer that it left out could stand in for a missing one.
+    /// Deliver the receipts that [`Client::undecided`] names, and read again.
     pub fn adds_up_to(&self, read: &Balance) -> bool {
         let read = read.counters;
-        self.sent == read.next && self.credited == read.credited && self.debited == read.debited
+        !read.undecided
+            && self.sent == read.next
+            && self.credited == read.credited
+            && self.debited == read.debited
     }
+}
+
+#[test]
+fn totals_do_not_add_up_to_a_read_that_is_undecided() {
+    let read = |undecided| Balance {
+        counters: lantern_protocol::Counters {
+            next: 0,
+            credited: 5,
+            debited: 0,
+            undecided,
+        },
+        amount: 5,
+    };
+    let totals = Totals::new(Address::default(), 5);
+    assert!(totals.adds_up_to(&read(false)) && !totals.adds_up_to(&read(true)));
 }

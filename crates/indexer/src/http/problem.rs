@@ -1,6 +1,6 @@
 //! Every way that a request can fail ends in problem+json, in the same form as at a gateway.
 
-use crate::{search::SearchError, store::StoreError};
+use crate::{search::SearchError, shared::View, store::StoreError};
 use axum::{
     Json,
     extract::{FromRequestParts, Path, Query},
@@ -26,6 +26,8 @@ pub struct Fault {
     code: Code,
     status: StatusCode,
     detail: String,
+    /// Whether asking this indexer again at once is worth while.
+    retry: bool,
 }
 
 impl Fault {
@@ -35,6 +37,7 @@ impl Fault {
             code,
             status,
             detail,
+            retry: matches!(code, Code::Overloaded | Code::Unavailable),
         }
     }
 
@@ -61,6 +64,21 @@ impl Fault {
     pub fn unavailable(detail: impl Display) -> Self {
         Self::new(Code::Unavailable, StatusCode::SERVICE_UNAVAILABLE, detail)
     }
+
+    /// Fails if `view` may lack transfers, for an answer that would then be wrong.
+    pub fn unless_whole(view: &View) -> Result<(), Self> {
+        let incomplete =
+            |why| Self::unavailable(format!("this indexer may lack transfers, as {why}"));
+        view.doubt.as_ref().map(incomplete).map_or(Ok(()), Err)
+    }
+
+    /// The same fault, for a client that should ask another indexer, as it would if nothing had been found.
+    pub fn ask_elsewhere(self) -> Self {
+        Self {
+            retry: false,
+            ..self
+        }
+    }
 }
 
 impl From<SearchError> for Fault {
@@ -75,7 +93,7 @@ impl From<SearchError> for Fault {
             SearchError::Store(error) => {
                 // The database's own words may quote a query, and with it keys that are meant to stay secret.
                 tracing::warn!("a query failed: {error}");
-                Self::unavailable("the database lacks a part of the answer")
+                Self::unavailable("the database lacks a part of the answer").ask_elsewhere()
             }
         }
     }
@@ -83,26 +101,23 @@ impl From<SearchError> for Fault {
 
 impl IntoResponse for Fault {
     fn into_response(self) -> Response {
-        let (title, next, retry) = match self.code {
+        let retry = self.retry;
+        let (title, next) = match self.code {
             Code::NotFound => (
                 "Not found",
-                "Check the path. A new payment takes a few seconds to appear, and /v1/status shows any holes.",
-                false,
+                "Check the path. A new payment takes a few seconds to appear.",
             ),
             Code::Overloaded => (
                 "The indexer is overloaded",
                 "Ask less at once, or use another indexer.",
-                true,
             ),
             Code::Unavailable => (
                 "The history is out of reach",
                 "Wait, or use another indexer.",
-                true,
             ),
             _ => (
                 "The request is invalid",
                 "Correct the request. /v1/openapi.json describes it.",
-                false,
             ),
         };
 
@@ -148,7 +163,7 @@ pub enum Problems {
     /// `overloaded`: the request got no turn in time.
     #[response(status = 429, content_type = "application/problem+json")]
     Overloaded(Problem),
-    /// `unavailable`: the database is out of reach.
+    /// `unavailable`: the database is out of reach, or the indexer may lack transfers that the answer needs.
     #[response(status = 503, content_type = "application/problem+json")]
     Unavailable(Problem),
 }

@@ -124,6 +124,9 @@ pub async fn receipt_by_slot(
 
 async fn find(view: &View, key: Key) -> Result<Row, Fault> {
     let row = view.look_up(key).await?;
+    if row.is_none() {
+        Fault::unless_whole(view).map_err(Fault::ask_elsewhere)?;
+    }
     row.ok_or_else(|| Fault::not_found("this indexer holds no such transfer"))
 }
 
@@ -172,7 +175,10 @@ pub async fn opening(
 pub async fn volume(visitor: Visitor, Asked((), query): Asked<(), VolumeQuery>) -> Reply<Volume> {
     let view = visitor.view()?;
     visitor
-        .in_turn(async move { Ok(Json(view.volume(query, position::now()).await?)) })
+        .in_turn(async move {
+            let volume = view.volume(query, position::now()).await?;
+            Fault::unless_whole(&view).map(|()| Json(volume))
+        })
         .await
 }
 
@@ -235,7 +241,7 @@ pub async fn network(visitor: Visitor) -> Json<Genesis> {
     Json(visitor.shared.network().genesis().clone())
 }
 
-/// Whether it is storing new transfers
+/// Whether it has caught up, lacks nothing, and is storing new transfers
 #[utoipa::path(
     get, path = "/ready",
     responses((status = 200, description = "It is", body = String), Problems),
@@ -246,9 +252,13 @@ pub async fn ready(Extension(shared): Extension<Arc<Shared>>) -> Result<&'static
             waiting: Some(reason),
             ..
         } => Err(Fault::unavailable(reason)),
-        IndexerStatus { settled: None, .. } => Err(Fault::unavailable(
-            "it is loading, or reaches too few validators",
-        )),
+        IndexerStatus {
+            incomplete: Some(reason),
+            ..
+        } => Err(Fault::unavailable(reason)),
+        IndexerStatus { settled: None, .. } => {
+            Err(Fault::unavailable("it reaches too few validators"))
+        }
         _ => Ok("following\n"),
     }
 }

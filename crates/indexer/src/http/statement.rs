@@ -2,6 +2,9 @@
 //!
 //! It is sent a page at a time, and each page takes its own turn at the database. So a statement of any length holds
 //! little memory, and holds up nobody. If a page fails, the answer breaks off, so a part is never taken for the whole.
+//!
+//! In HTTP/1.0, which some proxies speak, an answer that breaks off looks like one that has ended. So there the
+//! statement is made twice: once to learn its length, which is sent ahead.
 
 use super::{
     problem::{Asked, Fault, Problems},
@@ -10,7 +13,10 @@ use super::{
 use crate::shared::View;
 use axum::{
     body::Body,
-    http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    http::{
+        Version,
+        header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::IntoResponse,
 };
 use futures_util::{StreamExt as _, stream};
@@ -41,12 +47,14 @@ pub struct Period {
 ///
 /// Oldest first, as far as the indexer had got when it was asked. `issued` is in UTC, by the gateway's clock. `direction` is
 /// `in`, `out` or `self`. `amount` is as people write it, and is negative for `out`. Nothing here is proved.
+/// An indexer that may lack transfers gives no statement.
 #[utoipa::path(
     get, path = "/v1/accounts/{address}/statement.csv", params(("address" = Address, Path), Period),
     responses((status = 200, description = "The statement", content_type = "text/csv", body = String), Problems),
 )]
 pub async fn statement(
     visitor: Visitor,
+    version: Version,
     Asked(account, period): Asked<Address, Period>,
 ) -> Result<impl IntoResponse, Fault> {
     let search = Search {
@@ -64,6 +72,15 @@ pub async fn statement(
 
     // The first page is made before the answer begins, so that a bad request still gets a problem.
     let (first, next) = statement.page(search).await?;
+    Fault::unless_whole(&statement.view)?;
+    let length = match version {
+        Version::HTTP_10 => {
+            let rest = statement.length(next.clone()).await?;
+            Some([(CONTENT_LENGTH, HEADER.len() + first.len() + rest)])
+        }
+        _ => None,
+    };
+
     let rest = stream::try_unfold((statement, next), async |(statement, next)| {
         let Some(search) = next else {
             return Ok::<_, Fault>(None);
@@ -80,7 +97,7 @@ pub async fn statement(
         ),
     ];
     let parts = stream::iter([Ok(HEADER.to_owned() + &first)]).chain(rest);
-    Ok((headers, Body::from_stream(parts)))
+    Ok((headers, length, Body::from_stream(parts)))
 }
 
 struct Statement {
@@ -90,6 +107,17 @@ struct Statement {
 }
 
 impl Statement {
+    /// How many bytes the pages from `next` on take.
+    async fn length(&self, mut next: Option<Search>) -> Result<usize, Fault> {
+        let mut length = 0;
+        while let Some(search) = next {
+            let lines;
+            (lines, next) = self.page(search).await?;
+            length += lines.len();
+        }
+        Ok(length)
+    }
+
     /// The lines of one page, and the search for the next.
     async fn page(&self, search: Search) -> Result<(String, Option<Search>), Fault> {
         let view = self.view.clone();
@@ -98,6 +126,10 @@ impl Statement {
             .visitor
             .in_turn(async move { Ok(view.page(&asked).await?) })
             .await?;
+
+        if self.view.alarm.damage().is_some() {
+            return Err(Fault::unavailable("this indexer is mending damage"));
+        }
 
         let lines = page
             .transfers

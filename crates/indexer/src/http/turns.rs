@@ -188,7 +188,7 @@ impl Visitor {
 
     /// The database, as far as its last commit.
     pub fn view(&self) -> Result<View, Fault> {
-        let view = self.shared.view.lock().clone();
+        let view = self.shared.view();
         view.ok_or_else(|| Fault::unavailable("the database is not open yet; /v1/status says why"))
     }
 }

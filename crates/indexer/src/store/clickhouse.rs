@@ -10,25 +10,40 @@
 //! 2. `transfers`. From here on the commit stands.
 //! 3. `spans`, which shows it to readers. After a crash this is worked out again from the transfers.
 //!
-//! An insert that seemed to fail may have succeeded. So a retry first looks for its rows, and none is stored twice.
+//! An insert that seemed to fail may have succeeded. So a retry first looks for its rows. It may also still be on its
+//! way, and land after the retry. Its rows are then there twice, alike in every column, and each query counts them once.
+//! What an earlier process left on its way lands at positions that are [set aside](super::Aside).
 
 mod block;
+mod lease;
 mod shard;
 
+pub use lease::Term;
+
 use super::{
-    Commit, Filter, Found, Head, Label, MAX_ENDS, Result, Row, SEARCH_TIME, StoreError, arrange,
-    commit::Span,
+    Aside, Commit, Filter, Found, Head, KeyRow, Label, MAX_ENDS, Recovered, Result, Row,
+    SEARCH_TIME, StoreError, arrange, commit::Span,
 };
-use crate::position::{self, PER_MILLISECOND, Position, Window};
+use crate::{
+    mend::Damage,
+    position::{self, PER_DAY, PER_MILLISECOND, Position, Window},
+};
 use block::{Block, Columns};
 use futures_util::future::try_join_all;
 use lantern_protocol::{
     Address, Digest, Reference, Transfer, decode, encode,
     history::{Bucket, Order},
 };
+use lease::Lease;
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom as _;
 use shard::Shard;
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The fewest positions that one step of a search is allowed to bring back from a server.
 const SAMPLE: usize = 1 << 15;
@@ -39,12 +54,27 @@ const LONG_NOTE: usize = 1 << 20;
 /// The note, on every server, that gives its number and how many there are.
 const PLACE_NOTE: &str = "shard";
 
+/// Keys are in order of hash, so finding all of a piece's reads every key of its parts. That is done while the history
+/// has up to this many transfers. Beyond that, this many keys are looked up, which shows if a part has been lost.
+const ALL_KEYS_UP_TO: u64 = 1 << 22;
+const KEYS_IN_A_SAMPLE: usize = 256;
+
+/// How often to look whether a deletion, which the server does in the background, has ended.
+const DELETION_POLL: Duration = Duration::from_millis(100);
+
+/// The settings that make a table sync each insert.
+const SYNCING: &str =
+    "fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1";
+
+const HEAD: &str = "min(first), max(last), sum(transfers)";
+const SPAN_COLUMNS: &str = "second, first, last, transfers, amount_high, amount_low";
 const ROW_COLUMNS: &str = "position, issued, sender, sequence, recipient, amount, reference";
 
 pub struct ClickHouse {
     /// In order of their numbers. The first keeps the notes.
     shards: Vec<Shard>,
     writing: Mutex<Writing>,
+    lease: Lease,
 }
 
 #[derive(Default)]
@@ -56,12 +86,17 @@ struct Writing {
 }
 
 impl ClickHouse {
-    pub(super) async fn open(urls: &[String], network: Digest) -> Result<(Self, Label)> {
+    pub(super) async fn open(
+        urls: &[String],
+        allows_unsynced: bool,
+        network: Digest,
+        term: &Term,
+    ) -> Result<(Self, Label)> {
         let mut known = Vec::new();
         let mut new = Vec::new();
         for url in urls {
             let shard = Shard::new(url)?;
-            create_tables(&shard).await?;
+            create_tables(&shard, allows_unsynced).await?;
             match note(&shard, PLACE_NOTE).await? {
                 Some(place) => {
                     known.push((decode::<(u32, u32)>(&place).unwrap_or_default(), shard))
@@ -84,7 +119,7 @@ impl ClickHouse {
         }
         let label = label.unwrap_or_else(|| Label::new(network));
 
-        // A server that lost its disk looks new, and takes the number that is free. The audit then finds what it held.
+        // A server that lost its disk looks new, and takes the number that is free.
         let count = known
             .iter()
             .map(|((_, count), _)| *count as usize)
@@ -98,6 +133,7 @@ impl ClickHouse {
             return Err(StoreError::Unusable(why));
         }
 
+        let has_lost_one = known.len() < count;
         let mut known = known.into_iter().peekable();
         let mut shards = Vec::new();
         for number in 0..urls.len() as u32 {
@@ -105,9 +141,19 @@ impl ClickHouse {
                 Some((_, shard)) => shard,
                 None => new.pop().ok_or_else(named_twice)?,
             };
-            set_note(&shard, Label::NOTE, &label.to_bytes()).await?;
-            set_note(&shard, PLACE_NOTE, &encode(&(number, urls.len() as u32))).await?;
             shards.push(shard);
+        }
+
+        let lease = Lease::take(&shards[0], term).await?;
+        if has_lost_one {
+            // Once the shard has its number again, nothing else remembers this.
+            let damage = Some(Damage::new("a shard has lost its disk"));
+            set_note(&shards[0], Damage::NOTE, &encode(&damage)).await?;
+        }
+        lease.check().await?;
+        for (shard, number) in shards.iter().zip(0_u32..) {
+            set_note(shard, Label::NOTE, &label.to_bytes()).await?;
+            set_note(shard, PLACE_NOTE, &encode(&(number, urls.len() as u32))).await?;
         }
 
         for (shard, number) in shards.iter().zip(0_u32..) {
@@ -123,7 +169,14 @@ impl ClickHouse {
         }
 
         let writing = Mutex::default();
-        Ok((Self { shards, writing }, label))
+        Ok((
+            Self {
+                shards,
+                writing,
+                lease,
+            },
+            label,
+        ))
     }
 
     /// Runs a query on every shard.
@@ -137,7 +190,7 @@ impl ClickHouse {
         Ok(answers.into_iter().flatten().collect())
     }
 
-    pub async fn recover(&self) -> Result<Position> {
+    pub async fn recover(&self, aside: Option<&Aside>) -> Result<Recovered> {
         let mut lasts = Vec::new();
         for shard in &self.shards {
             lasts.push(
@@ -150,16 +203,25 @@ impl ClickHouse {
         // Commits are made one at a time, so only the very last can be unfinished.
         let shown = lasts.iter().copied().max().unwrap_or(0);
         let beyond = |table| format!("SELECT max(position) FROM {table} WHERE position > {shown}");
-        let mut used = shown;
+        let (mut used, mut open_after) = (shown, shown);
         for (shard, last) in self.shards.iter().zip(&mut lasts) {
             let stored = shard
                 .number_after_inserts("transfers", &beyond("transfers"))
                 .await?;
-            if stored > shown {
+            if stored > shown
+                && let Some(aside) = aside
+            {
                 let sql = format!("SELECT {ROW_COLUMNS} FROM transfers WHERE position > {shown}");
-                insert_spans(shard, &Span::of(&shard.select(&sql, row).await?)).await?;
-                *last = stored;
+                let mut rows = shard.select(&sql, row).await?;
+                rows.retain(|row| !aside.contains(row.position));
+                rows.sort_by_key(|row| row.position);
+                rows.dedup();
+                if let Some(newest) = rows.last() {
+                    insert_spans(shard, &Span::of(&rows)).await?;
+                    *last = newest.position;
+                }
             }
+            open_after = open_after.max(stored);
             used = used.max(stored).max(
                 shard
                     .number_after_inserts("proofs", &beyond("proofs"))
@@ -172,24 +234,46 @@ impl ClickHouse {
             lasts: lasts.into_iter().enumerate().filter(is_open).collect(),
             is_retry: false,
         };
-        Ok(used)
+        let open_after = Some(open_after);
+        Ok(Recovered { used, open_after })
     }
 
     pub async fn head(&self, through: Position) -> Result<Head> {
-        self.spans_where(&format!("last <= {through}")).await
+        let sql = |spans: &str| format!("SELECT {HEAD} FROM {spans}");
+        let heads = self
+            .select_spans(&format!("last <= {through}"), sql, head)
+            .await?;
+        Ok(heads.into_iter().fold(Head::default(), Head::and))
     }
 
-    async fn spans_where(&self, condition: &str) -> Result<Head> {
-        let sql =
-            format!("SELECT min(first), max(last), sum(transfers) FROM spans WHERE {condition}");
-        let heads = self.select(&sql, |columns, row| {
-            Some(Head {
-                first: columns.number(0, row)?,
-                last: columns.number(1, row)?,
-                transfers: columns.number(2, row)?,
-            })
-        });
-        Ok(heads.await?.into_iter().fold(Head::default(), Head::and))
+    /// Runs a query over the spans that meet `condition`, with each counted once. Telling them apart takes memory, so
+    /// it is run for about a month of them at a time.
+    async fn select_spans<T>(
+        &self,
+        condition: &str,
+        sql: impl Fn(&str) -> String,
+        item: impl Fn(&Columns, usize) -> Option<T>,
+    ) -> Result<Vec<T>> {
+        const MONTH: u64 = 30 * PER_DAY;
+        let months = format!("SELECT DISTINCT intDiv(last, {MONTH}) FROM spans WHERE {condition}");
+        let mut months = self
+            .select(&months, |columns, row| columns.number(0, row))
+            .await?;
+        arrange(&mut months, Order::Oldest);
+
+        let mut items = Vec::new();
+        for start in months.into_iter().map(|month| month * MONTH) {
+            let end = start.saturating_add(MONTH);
+            let spans = format!(
+                "(SELECT DISTINCT {SPAN_COLUMNS} FROM spans WHERE {condition} AND last >= {start} AND last < {end})"
+            );
+            items.extend(self.select(&sql(&spans), &item).await?);
+        }
+        Ok(items)
+    }
+
+    pub async fn count_rows(&self) -> Result<u64> {
+        count_rows(&self.shards).await
     }
 
     pub async fn append(&self, commit: &Arc<Commit>) -> Result<()> {
@@ -206,14 +290,17 @@ impl ClickHouse {
             )));
         }
 
+        self.lease.check().await?;
         if shown == last {
             append(shard, commit, is_retry).await?;
+            self.lease.check().await?;
+            insert_spans(shard, &commit.spans).await?;
         } else if shown != added.last {
             let why = format!(
-                "another indexer is writing to {}; give each its own database",
+                "{} has a commit that this indexer did not make",
                 shard.name()
             );
-            return Err(StoreError::Unusable(why));
+            return Err(StoreError::Lost(why));
         }
 
         let mut writing = self.writing.lock();
@@ -296,6 +383,79 @@ impl ClickHouse {
         .await
     }
 
+    /// The spans that begin in `window`.
+    pub async fn spans(&self, window: Window) -> Result<Vec<Span>> {
+        let sql = format!(
+            "SELECT first, last, transfers, second, amount_high, amount_low FROM spans WHERE {}",
+            begins_within(window)
+        );
+        self.select(&sql, |columns, row| {
+            Some(Span {
+                second: columns.number(3, row)?,
+                head: head(columns, row)?,
+                amount: Span::join_amount(columns.number(4, row)?, columns.number(5, row)?),
+            })
+        })
+        .await
+    }
+
+    /// Those of `wanted` that it has looked for in `window`, and the keys that it has found.
+    pub async fn keys(
+        &self,
+        window: Window,
+        mut wanted: Vec<KeyRow>,
+        head: Head,
+    ) -> Result<(Vec<KeyRow>, Vec<KeyRow>)> {
+        let mut source = "keys".to_owned();
+        if head.transfers > ALL_KEYS_UP_TO && !wanted.is_empty() {
+            wanted = wanted
+                .sample(&mut rand::rng(), KEYS_IN_A_SAMPLE)
+                .copied()
+                .collect();
+            source += &format!(
+                " PREWHERE key IN ({})",
+                list(wanted.iter().map(|row| row.key))
+            );
+        }
+        let sql = format!(
+            "SELECT key, position, issued FROM {source} WHERE {}",
+            within(window)
+        );
+        let found = self.select(&sql, |columns, row| {
+            Some(KeyRow {
+                key: columns.number(0, row)?,
+                position: columns.number(1, row)?,
+                issued: columns.number(2, row)?,
+            })
+        });
+        Ok((wanted, found.await?))
+    }
+
+    /// A key that is there twice does no harm, so none is deleted.
+    pub async fn index(&self, piece: Window, keys: Vec<KeyRow>, spans: Vec<Span>) -> Result<()> {
+        self.lease.check().await?;
+        let old = begins_within(piece);
+        let left = format!("SELECT count() FROM spans WHERE {old}");
+        for shard in &self.shards {
+            if shard.number_after_inserts("spans", &left).await? > 0 {
+                shard
+                    .execute(&format!("ALTER TABLE spans DELETE WHERE {old}"))
+                    .await?;
+            }
+            while shard.number(&left).await? > 0 {
+                tokio::time::sleep(DELETION_POLL).await;
+            }
+        }
+
+        if let Some(shard) = self.shards.iter().find(|shard| !shard.is_cold)
+            && !spans.is_empty()
+        {
+            insert_keys(shard, &keys).await?;
+            insert_spans(shard, &spans).await?;
+        }
+        Ok(())
+    }
+
     pub async fn proofs(&self, entries: &[Position]) -> Result<Vec<(Position, Vec<u8>)>> {
         let entries = list(entries.iter().copied());
         let sql = format!("SELECT position, proof FROM proofs WHERE position IN ({entries})");
@@ -306,17 +466,18 @@ impl ClickHouse {
     }
 
     pub async fn extent(&self, Range { start, end }: Range<u64>) -> Result<Option<Window>> {
-        Ok(self
-            .spans_where(&format!("second >= {start} AND second < {end}"))
-            .await?
-            .window())
+        let sql = format!("SELECT {HEAD} FROM spans WHERE second >= {start} AND second < {end}");
+        let heads = self.select(&sql, head).await?;
+        Ok(heads.into_iter().fold(Head::default(), Head::and).window())
     }
 
     pub async fn volume(&self, Range { start, end }: Range<u64>, step: u64) -> Result<Vec<Bucket>> {
-        let sql = format!(
-            "SELECT intDiv(second, {step}) AS bucket, sum(transfers), sum(amount_high), sum(amount_low) \
-             FROM spans WHERE second >= {start} AND second < {end} GROUP BY bucket"
-        );
+        let sql = |spans: &str| {
+            format!(
+                "SELECT intDiv(second, {step}) AS bucket, sum(transfers), sum(amount_high), sum(amount_low) \
+             FROM {spans} GROUP BY bucket"
+            )
+        };
         let bucket = |columns: &Columns, row| {
             Some(Bucket {
                 start: columns.number(0, row)? * step * 1_000,
@@ -324,7 +485,8 @@ impl ClickHouse {
                 amount: Span::join_amount(columns.number(2, row)?, columns.number(3, row)?),
             })
         };
-        self.select(&sql, bucket).await
+        let condition = format!("second >= {start} AND second < {end}");
+        self.select_spans(&condition, sql, bucket).await
     }
 
     pub async fn note(&self, name: &str) -> Result<Option<Vec<u8>>> {
@@ -332,6 +494,7 @@ impl ClickHouse {
     }
 
     pub async fn set_note(&self, name: &str, value: Arc<[u8]>) -> Result<()> {
+        self.lease.check().await?;
         set_note(&self.shards[0], name, &value).await
     }
 }
@@ -350,25 +513,31 @@ fn named_twice() -> StoreError {
     StoreError::Unusable("two of the ClickHouse URLs name the same shard".into())
 }
 
-async fn create_tables(shard: &Shard) -> Result<()> {
+async fn create_tables(shard: &Shard, allows_unsynced: bool) -> Result<()> {
     shard.create_database().await?;
 
     // Old versions never sync, and have no setting for it.
     let sql = "SELECT count() FROM system.merge_tree_settings WHERE name = 'fsync_part_directory'";
-    let can_sync = shard
-        .select(sql, |columns, row| columns.number(0, row))
-        .await?
-        == [1];
-    let syncing = if can_sync {
-        ", fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1"
-    } else {
-        ""
-    };
-    for statement in include_str!("clickhouse.sql")
-        .trim_end()
-        .split_terminator(';')
-    {
-        shard.execute(&format!("{statement}{syncing}")).await?;
+    let can_sync = shard.number(sql).await? == 1;
+    if !can_sync && !allows_unsynced {
+        return Err(StoreError::Unusable(format!(
+            "ClickHouse at {} is too old to sync its files, so a power cut would lose transfers; upgrade it, or \
+             for a test pass --unsynced-clickhouse",
+            shard.name()
+        )));
+    }
+
+    let statements = include_str!("clickhouse.sql").trim_end();
+    for statement in statements.split_terminator(';') {
+        shard.execute(statement).await?;
+    }
+    // The tables may have been made while the server was too old for this.
+    for table in ["transfers", "proofs", "keys", "spans", "notes"] {
+        if can_sync {
+            shard
+                .execute(&format!("ALTER TABLE {table} MODIFY SETTING {SYNCING}"))
+                .await?;
+        }
     }
     Ok(())
 }
@@ -400,6 +569,7 @@ async fn set_note(shard: &Shard, name: &str, value: &[u8]) -> Result<()> {
     Ok(())
 }
 
+/// All of a commit but its spans.
 async fn append(shard: &Shard, commit: &Commit, is_retry: bool) -> Result<()> {
     let lacks = async |table: &str, row: String| -> Result<bool> {
         let sql = format!("SELECT count() FROM {table} WHERE {row}");
@@ -422,13 +592,7 @@ async fn append(shard: &Shard, commit: &Commit, is_retry: bool) -> Result<()> {
     )
     .await?
     {
-        let block = Block::of(&commit.keys)
-            .number("key", |row| row.key)
-            .number("position", |row| row.position)
-            .number("issued", |row| row.issued);
-        shard
-            .insert("keys", "key, position, issued", block.finish())
-            .await?;
+        insert_keys(shard, &commit.keys).await?;
     }
 
     if lacks(
@@ -449,8 +613,17 @@ async fn append(shard: &Shard, commit: &Commit, is_retry: bool) -> Result<()> {
             .insert("transfers", ROW_COLUMNS, block.finish())
             .await?;
     }
+    Ok(())
+}
 
-    insert_spans(shard, &commit.spans).await
+async fn insert_keys(shard: &Shard, keys: &[KeyRow]) -> Result<()> {
+    let block = Block::of(keys)
+        .number("key", |row| row.key)
+        .number("position", |row| row.position)
+        .number("issued", |row| row.issued);
+    shard
+        .insert("keys", "key, position, issued", block.finish())
+        .await
 }
 
 async fn insert_spans(shard: &Shard, spans: &[Span]) -> Result<()> {
@@ -461,8 +634,22 @@ async fn insert_spans(shard: &Shard, spans: &[Span]) -> Result<()> {
         .number("transfers", |span| span.head.transfers)
         .number("amount_high", Span::amount_high)
         .number("amount_low", Span::amount_low);
-    let columns = "second, first, last, transfers, amount_high, amount_low";
-    shard.insert("spans", columns, block.finish()).await
+    shard.insert("spans", SPAN_COLUMNS, block.finish()).await
+}
+
+/// How many rows `transfers` has, which each server knows without reading them.
+async fn count_rows(shards: &[Shard]) -> Result<u64> {
+    let sql = "SELECT sum(rows) FROM system.parts WHERE active AND database = currentDatabase() AND table = 'transfers'";
+    let counts = try_join_all(shards.iter().map(|shard| shard.number(sql))).await?;
+    Ok(counts.into_iter().sum())
+}
+
+fn head(columns: &Columns, row: usize) -> Option<Head> {
+    Some(Head {
+        first: columns.number(0, row)?,
+        last: columns.number(1, row)?,
+        transfers: columns.number(2, row)?,
+    })
 }
 
 fn row(columns: &Columns, row: usize) -> Option<Row> {
@@ -497,6 +684,11 @@ fn sample_query(filter: &Filter, window: Window, size: usize) -> String {
 
 fn within(Window { first, last }: Window) -> String {
     format!("(position >= {first} AND position <= {last})")
+}
+
+/// The spans that begin in a window. The table is partitioned by `last`.
+fn begins_within(Window { first, last }: Window) -> String {
+    format!("last >= {first} AND first >= {first} AND first <= {last}")
 }
 
 fn list(numbers: impl Iterator<Item = u64>) -> String {

@@ -53,3 +53,10 @@ CREATE TABLE IF NOT EXISTS notes (
 PARTITION BY name
 ORDER BY name
 SETTINGS index_granularity = 1, old_parts_lifetime = 60;
+
+CREATE TABLE IF NOT EXISTS lease (
+    term UInt64,
+    beat UInt64
+) ENGINE = ReplacingMergeTree(beat)
+ORDER BY term
+SETTINGS index_granularity = 8192, old_parts_lifetime = 10;

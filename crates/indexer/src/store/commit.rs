@@ -41,6 +41,20 @@ impl Salt {
         }
     }
 
+    /// The rows of `keys` for `rows`, in that table's order.
+    pub fn key_rows(self, rows: &[Row]) -> Vec<KeyRow> {
+        let mut keys = Vec::new();
+        for row in rows {
+            keys.extend(keys_of(&row.transfer).map(|key| KeyRow {
+                key: self.hash(key),
+                position: row.position,
+                issued: row.issued,
+            }));
+        }
+        keys.sort_unstable_by_key(|row| u128::from(row.key) << 64 | u128::from(row.position));
+        keys
+    }
+
     /// A number that tells this database from any other, and may be shown.
     pub fn name(self) -> u64 {
         self.hash_of(&[])
@@ -69,18 +83,19 @@ fn keys_of(transfer: &Transfer) -> impl Iterator<Item = Key> {
 }
 
 /// A row of `keys`. It repeats the time, so that a search between two times need not read the transfers that it skips.
-#[derive(Clone, Copy)]
-pub(super) struct KeyRow {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyRow {
     pub key: u64,
     pub position: Position,
     pub issued: Millis,
 }
 
 /// A row of `spans`: the transfers of one commit whose batches were issued in one second.
-pub(super) struct Span {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Span {
     pub second: u64,
     pub head: Head,
-    amount: u128,
+    pub(super) amount: u128,
 }
 
 impl Span {
@@ -102,6 +117,12 @@ impl Span {
             span.amount += u128::from(row.transfer.amount);
         }
         spans.into_values().collect()
+    }
+
+    /// Counts in another of the same second.
+    pub fn add(&mut self, other: Self) {
+        self.head = self.head.and(other.head);
+        self.amount += other.amount;
     }
 
     /// The amount is stored as two columns, split at 32 bits, since a sum over one column of 64 could overflow.
@@ -143,21 +164,11 @@ impl Commit {
             proofs.push((position, encode(&Proof::new(entry, new))));
         }
 
-        let mut keys = Vec::new();
-        for row in &transfers {
-            keys.extend(keys_of(&row.transfer).map(|key| KeyRow {
-                key: salt.hash(key),
-                position: row.position,
-                issued: row.issued,
-            }));
-        }
-        keys.sort_unstable_by_key(|row| u128::from(row.key) << 64 | u128::from(row.position));
-
         Self {
             spans: Span::of(&transfers),
+            keys: salt.key_rows(&transfers),
             transfers,
             proofs,
-            keys,
         }
     }
 

@@ -43,6 +43,8 @@ CREATE TABLE IF NOT EXISTS spans (
     PRIMARY KEY (second, first)
 ) STRICT, WITHOUT ROWID;
 
+CREATE INDEX IF NOT EXISTS spans_by_position ON spans (first);
+
 CREATE TABLE IF NOT EXISTS notes (
     name  TEXT PRIMARY KEY,
     value BLOB NOT NULL

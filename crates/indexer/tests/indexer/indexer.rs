@@ -5,10 +5,10 @@ use lantern_client::History;
 use lantern_indexer::{Config, Database, Error, Server};
 use lantern_protocol::{
     Millis, Transfer,
-    history::{IndexerStatus, MAX_LIMIT, Order, Search},
+    history::{IndexerStatus, MAX_LIMIT, Order, Search, Volume},
 };
 use serde::de::DeserializeOwned;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::task::JoinHandle;
 
 /// Waits for `attempt` to succeed. The limit is only there to turn a hang into a failure.
@@ -84,6 +84,37 @@ pub async fn query(database: &Database, sql: &str) -> u64 {
     }
 }
 
+/// Deletes the `chosen` rows of a table, or sets some of their columns. ClickHouse does that in the background, so
+/// this waits until none is chosen any more.
+pub async fn spoil(database: &Database, table: &str, change: Option<&str>, chosen: &str) {
+    let sql = match (database, change) {
+        (Database::Sqlite(_), None) => format!("DELETE FROM {table}"),
+        (Database::Sqlite(_), Some(change)) => format!("UPDATE {table} SET {change}"),
+        (Database::ClickHouse(_), None) => format!("ALTER TABLE {table} DELETE"),
+        (Database::ClickHouse(_), Some(change)) => format!("ALTER TABLE {table} UPDATE {change}"),
+    };
+    // What the indexer stores meanwhile, to mend this, is left alone.
+    let newest = match table {
+        "spans" => "last",
+        _ => "position",
+    };
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 1;
+    let chosen = format!("WHERE {chosen} AND {newest} < {}", now << 21);
+    query(database, &format!("{sql} {chosen}")).await;
+
+    let pending =
+        "SELECT count() FROM system.mutations WHERE database = currentDatabase() AND NOT is_done";
+    let is_done =
+        async || matches!(database, Database::Sqlite(_)) || query(database, pending).await == 0;
+    eventually("the change", async || is_done().await.then_some(())).await;
+}
+
+/// The position of the entry that holds the one transfer for `amount`.
+pub async fn entry_with(database: &Database, amount: u64) -> u64 {
+    let sql = format!("SELECT position FROM transfers WHERE amount = {amount}");
+    query(database, &sql).await / 8_192 * 8_192
+}
+
 /// Dropping this stops it wherever it is, as a crash would.
 pub struct Indexer {
     pub url: String,
@@ -104,11 +135,18 @@ impl Indexer {
     }
 
     pub fn on(world: &World, database: Database, peers: &[&str]) -> Self {
-        let config = Config {
+        Self::with(world, database, |config| {
+            config.peers = peers.iter().map(|&peer| peer.into()).collect()
+        })
+    }
+
+    pub fn with(world: &World, database: Database, change: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config {
             database: database.clone(),
-            peers: peers.iter().map(|&peer| peer.into()).collect(),
+            allows_unsynced: true,
             ..Config::new(world.folder(), "", ([127, 0, 0, 1], 0).into())
         };
+        change(&mut config);
         let server = Server::bind(config).unwrap();
         let url = format!("http://{}", server.address());
         Self {
@@ -166,6 +204,15 @@ impl Indexer {
             .await;
     }
 
+    /// Waits until it holds all that is certified, and knows that it does.
+    pub async fn is_whole(&self, world: &World) {
+        let count = world.certified().len() as u64;
+        self.wait_for("being whole", |status| {
+            status.transfers >= count && status.incomplete.is_none()
+        })
+        .await;
+    }
+
     pub async fn proved_complete(&self, world: &World) {
         let count = world.certified().len() as u64;
         let is_proved = |status: &IndexerStatus| {
@@ -194,21 +241,24 @@ impl Indexer {
         }
     }
 
-    /// Checks that it holds each certified transfer once, in the API and in each table, and nothing else.
-    pub async fn assert_exact(&self, world: &World) {
+    /// Checks that it lists each certified transfer once, with its receipt, and nothing else.
+    pub async fn assert_lists_all(&self, world: &World) {
         self.caught_up(world).await;
         let mut all = Search {
             order: Order::Oldest,
             limit: Some(MAX_LIMIT),
             ..Search::default()
         };
-        let certified = world.certified();
         assert_eq!(
             by_slot(self.list(&mut all).await),
-            by_slot(certified.clone())
+            by_slot(world.certified())
         );
+    }
 
-        let count = certified.len() as u64;
+    /// The same, and that each table holds just those.
+    pub async fn assert_exact(&self, world: &World) {
+        self.assert_lists_all(world).await;
+        let count = world.certified().len() as u64;
         assert_eq!(
             query(&self.database, "SELECT count(*) FROM transfers").await,
             count
@@ -216,6 +266,32 @@ impl Indexer {
         assert_eq!(
             query(&self.database, "SELECT sum(transfers) FROM spans").await,
             count
+        );
+    }
+
+    /// Waits until it is whole, and checks that every way to ask agrees with what was certified.
+    pub async fn assert_mended(&self, world: &World) {
+        self.is_whole(world).await;
+        self.assert_lists_all(world).await;
+        let certified = world.certified();
+        for (transfer, issued) in certified.iter().step_by(certified.len().div_ceil(10)) {
+            self.history.receipt_by_id(transfer.id()).await.unwrap();
+            let mut search = Search {
+                since: Some(*issued),
+                until: Some(issued + 1),
+                limit: Some(MAX_LIMIT),
+                ..Search::account(transfer.sender)
+            };
+            assert!(self.list(&mut search).await.contains(&(*transfer, *issued)));
+        }
+
+        let status: IndexerStatus = self.get("status").await;
+        let Volume { buckets, .. } = self.get("volume?since=0&step=1000000000000000").await;
+        let amounts = certified.iter().map(|(paid, _)| u128::from(paid.amount));
+        let count = certified.len() as u64;
+        assert_eq!(
+            (status.transfers, buckets[0].transfers, buckets[0].amount),
+            (count, count, amounts.sum())
         );
     }
 }

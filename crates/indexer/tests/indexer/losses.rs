@@ -1,11 +1,14 @@
 //! Crashes, and a database that fails, loses rows or is altered.
 
 use crate::{
-    indexer::{Indexer, by_slot, eventually, query},
+    indexer::{Indexer, by_slot, eventually, query, spoil},
     world::World,
 };
 use lantern_indexer::Database;
-use lantern_protocol::history::{Order, Search};
+use lantern_protocol::{
+    Account,
+    history::{Order, Search},
+};
 use std::time::Duration;
 
 #[tokio::test]
@@ -46,23 +49,6 @@ async fn crashes_at_any_moment_lose_nothing_and_repeat_nothing() {
     );
 }
 
-/// Changes the transfers whose amount is 3. ClickHouse does that in the background.
-async fn alter(database: &Database, change: Option<&str>) {
-    let sql = match (database, change) {
-        (Database::Sqlite(_), None) => "DELETE FROM transfers".into(),
-        (Database::Sqlite(_), Some(change)) => format!("UPDATE transfers SET {change}"),
-        (Database::ClickHouse(_), None) => "ALTER TABLE transfers DELETE".into(),
-        (Database::ClickHouse(_), Some(change)) => format!("ALTER TABLE transfers UPDATE {change}"),
-    };
-    let chosen = "WHERE amount = 3 AND sender != recipient";
-    query(database, &format!("{sql} {chosen}")).await;
-    let left = format!("SELECT count(*) FROM transfers {chosen}");
-    eventually("the change", async || {
-        (query(database, &left).await == 0).then_some(())
-    })
-    .await;
-}
-
 /// An indexer that holds one transfer for 3, among others.
 async fn holding_a_three(world: &World) -> Indexer {
     let indexer = Indexer::start(world);
@@ -82,7 +68,7 @@ async fn a_row_that_the_database_loses_is_noticed_at_the_next_checkpoint_and_fet
     };
     indexer.list(&mut follower).await;
 
-    alter(&indexer.database, None).await;
+    spoil(&indexer.database, "transfers", None, "amount = 3").await;
     world.checkpoint();
     indexer.proved_complete(&world).await;
     assert_eq!(
@@ -93,33 +79,20 @@ async fn a_row_that_the_database_loses_is_noticed_at_the_next_checkpoint_and_fet
 }
 
 #[tokio::test]
-async fn an_altered_row_fails_the_audit() {
-    for (change, words) in [("amount = 4", "debits"), ("recipient = sender", "credits")] {
+async fn sums_that_differ_from_the_checkpoint_fail_the_audit() {
+    let changes: [(fn(&mut Account), _); 2] = [
+        (|account| account.debited += 1, "debits"),
+        (|account| account.balance += 1, "credits"),
+    ];
+    for (change, words) in changes {
         let world = World::new().await;
         let indexer = holding_a_three(&world).await;
-        alter(&indexer.database, Some(change)).await;
+        world.tamper(4, change);
         world.checkpoint();
         let status = indexer
             .wait_for("a failed audit", |status| status.damage.is_some())
             .await;
         assert!(status.damage.unwrap().contains(words) && status.complete.is_none());
-    }
-}
-
-#[tokio::test]
-async fn lost_keys_or_proofs_fail_the_audit() {
-    for table in ["keys", "proofs"] {
-        let world = World::new().await;
-        let indexer = holding_a_three(&world).await;
-        let empty = match indexer.database {
-            Database::Sqlite(_) => "DELETE FROM",
-            Database::ClickHouse(_) => "TRUNCATE TABLE",
-        };
-        query(&indexer.database, &format!("{empty} {table}")).await;
-        world.checkpoint();
-        indexer
-            .wait_for("a failed audit", |status| status.damage.is_some())
-            .await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the API answers.
 
 use crate::{
-    indexer::{Indexer, by_slot, query},
+    indexer::{Indexer, by_slot, eventually, on_shard, query},
     world::{BALANCE, ISSUED, WALLETS, World, wallet},
 };
 use axum::{Json, Router, routing::get};
@@ -10,9 +10,11 @@ use lantern_indexer::Database;
 use lantern_protocol::{
     Entry, InclusionBuilder, Receipt, Reference, Shortfall, Transfer,
     api::{Code, Problem},
-    history::{Direction, MAX_LIMIT, Opening, Order, Page, Record, Search, VolumeQuery},
+    history::{
+        Direction, IndexerStatus, MAX_LIMIT, Opening, Order, Page, Record, Search, VolumeQuery,
+    },
 };
-use std::{collections::HashSet, fs};
+use std::{collections::HashSet, fs, time::Duration};
 
 const ORDER: Reference = Reference([7; 16]);
 
@@ -173,6 +175,7 @@ async fn a_receipt_is_rebuilt_from_whatever_kind_of_entry_first_brought_its_tran
         );
     }
 
+    indexer.is_whole(&world).await;
     let unsent = world.transfer(0, 1, 1);
     assert!(matches!(
         indexer.history.receipt(unsent.slot()).await,
@@ -194,7 +197,7 @@ async fn a_receipt_is_rebuilt_from_whatever_kind_of_entry_first_brought_its_tran
 async fn a_statement_the_volume_and_the_opening_balance_add_up() {
     let (world, indexer) = varied_history().await;
     world.pay(8_000);
-    indexer.caught_up(&world).await;
+    indexer.is_whole(&world).await;
 
     let account = wallet(1);
     let statement = indexer
@@ -261,7 +264,7 @@ async fn a_malformed_query_is_told_what_is_wrong() {
     let world = World::new().await;
     let indexer = Indexer::start(&world);
     world.pay(1);
-    indexer.caught_up(&world).await;
+    indexer.is_whole(&world).await;
 
     let zeros = Reference::default();
     let cases = [
@@ -448,4 +451,44 @@ fn the_openapi_file_is_current() {
     }
     let is_current = fs::read_to_string(path).unwrap() == lantern_indexer::openapi_json();
     assert!(is_current, "run this test with UPDATE=1");
+}
+
+/// This runs on both versions of ClickHouse.
+#[tokio::test]
+async fn a_database_is_refused_unless_it_syncs_what_it_stores() {
+    let world = World::new().await;
+    let database = crate::indexer::new_database(&world);
+    let can_sync =
+        "SELECT count() FROM system.merge_tree_settings WHERE name = 'fsync_after_insert'";
+    let is_clickhouse = matches!(database, Database::ClickHouse(_));
+    let indexer = Indexer::with(&world, database.clone(), |config| {
+        config.allows_unsynced = false
+    });
+    world.pay(1);
+    eventually("an outcome", async || {
+        let is_stored = |status: IndexerStatus| status.transfers == 1;
+        let status = indexer
+            .history
+            .clone()
+            .with_timeout(Duration::from_secs(1))
+            .status()
+            .await;
+        (indexer.task.is_finished() || status.is_ok_and(is_stored)).then_some(())
+    })
+    .await;
+
+    if let Database::ClickHouse(shards) = &database
+        && on_shard(&shards[0], can_sync).await.trim() == "0"
+    {
+        assert!(indexer.task.is_finished(), "it has stored a transfer");
+        let failure = indexer.failure().await;
+        assert!(failure.contains("too old to sync"), "{failure}");
+        return;
+    }
+    indexer.assert_exact(&world).await;
+    if is_clickhouse {
+        let synced = "SELECT count() FROM system.tables WHERE database = currentDatabase() \
+                      AND engine_full LIKE '%fsync_after_insert = 1%'";
+        assert_eq!(query(&database, synced).await, 5);
+    }
 }

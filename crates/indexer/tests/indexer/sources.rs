@@ -7,7 +7,7 @@ use crate::{
 use axum::{Router, routing::get};
 use lantern_protocol::{
     Slot, Transfer, encode,
-    history::{Entries, Holes},
+    history::{Entries, Holes, IndexerStatus},
 };
 use std::collections::BTreeSet;
 
@@ -142,4 +142,80 @@ async fn holes_are_named_exactly_and_filled_from_a_peer_beside_a_lying_one() {
     fresh.assert_exact(&world).await;
     world.checkpoint();
     fresh.proved_complete(&world).await;
+}
+
+#[tokio::test]
+async fn an_archive_that_recovers_during_an_export_is_still_exported() {
+    let world = World::new().await;
+    (0..5).for_each(|_| drop(world.pay(10)));
+    world.prune();
+    world.pay(1);
+    world.add_archive();
+    for (number, feed) in world.script.lock().feeds.iter_mut().enumerate() {
+        feed.exports_nothing = true;
+        if number != 2 {
+            feed.conduct = Conduct::Hides;
+        }
+    }
+
+    // Only the archive lists the last payment, so the indexer has skipped to that.
+    let indexer = Indexer::start(&world);
+    indexer
+        .wait_for("the holes", |status| {
+            (status.transfers, status.missing) == (1, 50)
+        })
+        .await;
+
+    // `lantern recover` keeps the log, under a new incarnation.
+    {
+        let archive = &mut world.script.lock().feeds[2];
+        archive.incarnation = 9;
+        archive.exports_nothing = false;
+    }
+    indexer.assert_exact(&world).await;
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_audit() {
+    let world = World::new().await;
+    let peer = Indexer::start(&world);
+    world.pay(100);
+    peer.caught_up(&world).await;
+    world.prune();
+    world.pay(10);
+    world.withhold_checkpoint(0);
+
+    // The liar is heard first, and the part of its state that arrives names transfers beyond the true checkpoint.
+    let set_the_others = |conduct| {
+        world.script.lock().feeds[1..]
+            .iter_mut()
+            .for_each(|feed| feed.conduct = conduct)
+    };
+    set_the_others(Conduct::Silent);
+    let fresh = Indexer::on(&world, new_database(&world), &[&peer.url]);
+    fresh
+        .wait_for("the liar's feed", |status| status.transfers >= 10)
+        .await;
+    set_the_others(Conduct::Honest);
+
+    let status = fresh
+        .wait_for("a proof", |status| {
+            status.complete.is_some() || status.damage.is_some()
+        })
+        .await;
+    assert_eq!(status.complete.map(|proved| proved.transfers), Some(100));
+    fresh.assert_exact(&world).await;
+}
+
+/// Validators' disks are bounded, so this needs an archive or a second indexer that stayed up.
+#[tokio::test]
+#[should_panic(expected = "65 receipts are lost")]
+async fn what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive() {
+    let world = World::new().await;
+    let (indexer, _) = with_holes(&world, None).await;
+    let has_all_there_is = |status: &IndexerStatus| {
+        status.transfers >= 33 && status.checked.is_some_and(|at| at.transfers == 90)
+    };
+    let missing = indexer.wait_for("an audit", has_all_there_is).await.missing;
+    assert!(missing == 0, "{missing} receipts are lost");
 }

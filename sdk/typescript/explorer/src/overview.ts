@@ -21,6 +21,8 @@ interface Status {
   complete: { time: number } | null;
   missing: number;
   waiting: string | null;
+  damage: string | null;
+  incomplete: string | null;
 }
 
 interface Bucket {
@@ -49,10 +51,12 @@ export async function overviewPage(site: Site): Promise<HTMLElement> {
 
 function statusCard(
   { network }: Site,
-  { transfers, following, complete, missing, waiting }: Status,
+  { transfers, following, complete, missing, waiting, damage, incomplete }: Status,
 ): HTMLElement {
   const troubles = [
     missing > 0 && `It lacks ${number(missing)} payments that the network has settled.`,
+    damage && `Its database is damaged: ${damage}.`,
+    incomplete && !damage && missing === 0 && `It may lack payments: ${incomplete}.`,
     waiting && `It is storing nothing new: ${waiting}`,
   ];
   return h(

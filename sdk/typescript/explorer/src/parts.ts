@@ -11,6 +11,9 @@ const PAGE = 25;
 /** An indexer bounds its work for one page, so a page can be empty. This many are tried before a person is asked. */
 const EMPTY_PAGES = 20;
 
+const INCOMPLETE =
+  "This indexer may lack some payments, so this list may not be whole. Reload later, or use another.";
+
 export interface Site {
   network: Network;
   indexer: Indexer;
@@ -37,11 +40,13 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
   const more = h("button", { className: "quiet", type: "button", hidden: true }, "Show more");
   const rows = new Map<string, Row>();
   let cursor: string | undefined;
+  let isIncomplete = false;
 
   const fetchPage = async () => {
     for (let tries = 1; ; tries++) {
       const page = await site.indexer.list({ limit: PAGE, ...search, cursor });
       cursor = page.cursor;
+      isIncomplete ||= page.incomplete === true;
       if (page.transfers.length > 0 || !page.more || tries === EMPTY_PAGES) return page;
     }
   };
@@ -53,8 +58,9 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
       fresh.forEach((row) => rows.set(row.id, row));
       list.append(...fresh.map((row) => h("li", {}, rowLink(site, row, search.account))));
       more.hidden = !page.more;
-      status.textContent = rows.size === 0 && !page.more ? "No payments." : "";
-      onPage?.([...rows.values()], !page.more);
+      const isAll = !page.more && !isIncomplete;
+      status.textContent = isIncomplete ? INCOMPLETE : rows.size === 0 && isAll ? "No payments." : "";
+      onPage?.([...rows.values()], isAll);
     } catch (error) {
       more.hidden = false;
       status.textContent = describe(error);

@@ -24,6 +24,8 @@ export class Ledger extends EventEmitter {
   readonly receipts: Receipt[] = [];
   /** Whether transfers are only locked, as when no quorum can be reached. */
   stalled = false;
+  /** Whether reads say that they may have left a contested transfer out. */
+  undecided = false;
 
   get transfers(): Transfer[] {
     return this.receipts.map(({ inclusion }) => inclusion.transfer);
@@ -40,7 +42,7 @@ export class Ledger extends EventEmitter {
     const sent = this.transfers.filter(({ sender }) => sender === account);
     const opening = [alice.address, bob.address].includes(account) ? OPENING : 0n;
     const credited = opening + sum(this.transfers.filter(({ recipient }) => recipient === account));
-    return { next: sent.length, credited: `${credited}`, debited: `${sum(sent)}`, undecided: false };
+    return { next: sent.length, credited: `${credited}`, debited: `${sum(sent)}`, undecided: this.undecided };
   }
 
   receipt(sender: string, sequence: number): Receipt | undefined {
@@ -83,7 +85,7 @@ export class Ledger extends EventEmitter {
       u64(counters.next),
       decimal(counters.credited, 16),
       decimal(counters.debited, 16),
-      bool(false),
+      bool(counters.undecided),
     );
     const readout = network.message(
       join(u32(1), hash("leaf", hex(nonce, 16), addressBytes(account), numbers)),

@@ -8,7 +8,7 @@ import { chromium, type Page } from "playwright-core";
 import type { Genesis, Wallet } from "../../src/index.ts";
 import { serve } from "./harness.ts";
 
-const TYPES: Record<string, string> = {
+export const TYPES: Record<string, string> = {
   ".html": "text/html",
   ".js": "text/javascript",
   ".css": "text/css",

@@ -101,6 +101,11 @@ function judgeActivity({ comparison, activity, network, isCatchingUp }: Account)
   const parts = [];
   if (sent > 0n) parts.push(`${network.formatMoney(sent)} that was sent`);
   if (received > 0n) parts.push(`${network.formatMoney(received)} that was received`);
+  if (comparison?.balance.undecided && parts.length === 0)
+    return {
+      className: "note",
+      textContent: "A payment is contested, so this list cannot be shown to be complete.",
+    };
   if (isCatchingUp || parts.length === 0)
     return { className: "verdict", textContent: "Checking against the balance…" };
 

@@ -17,6 +17,7 @@ const IDLE: Duration = Duration::from_secs(2);
 const UNKNOWN_TABLE: &str = "60";
 const UNKNOWN_DATABASE: &str = "81";
 
+#[derive(Clone)]
 pub struct Shard {
     http: reqwest::Client,
     /// It may hold a password, so it is never shown.
@@ -112,10 +113,32 @@ impl Shard {
     }
 
     pub async fn insert(&self, table: &str, columns: &str, block: Vec<u8>) -> Result<()> {
+        self.send_block(self.alone_on(table), table, columns, block)
+            .await
+    }
+
+    /// An insert that may run beside another into the same table.
+    pub async fn insert_freely(&self, table: &str, columns: &str, block: Vec<u8>) -> Result<()> {
+        self.send_block(self.request(), table, columns, block).await
+    }
+
+    async fn send_block(
+        &self,
+        request: RequestBuilder,
+        table: &str,
+        columns: &str,
+        block: Vec<u8>,
+    ) -> Result<()> {
         let sql = format!("INSERT INTO {table} ({columns}) FORMAT Native");
-        self.send(self.alone_on(table).query(&[("query", sql)]).body(block))
+        self.send(request.query(&[("query", sql)]).body(block))
             .await
             .map(drop)
+    }
+
+    /// Runs a query that gives one number.
+    pub async fn number(&self, sql: &str) -> Result<u64> {
+        let numbers = self.select(sql, |columns, row| columns.number(0, row));
+        Ok(numbers.await?.pop().unwrap_or(0))
     }
 
     fn request(&self) -> RequestBuilder {

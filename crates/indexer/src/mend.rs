@@ -1,0 +1,226 @@
+//! Finding damage, and mending it.
+//!
+//! Damage is found by an audit, by a search that meets it, or by the *scrub*, which checks the whole history again and
+//! again. It is then remembered, in the database too, and no answer counts as complete until it is mended.
+//!
+//! A damaged row cannot be trusted to say which transfer it was. So a *survey* checks every row, and builds a new
+//! ledger from those that are sound. The rest are set aside, and keys and spans are written again where they are wrong.
+//! What is then missing is a hole like any other, and is fetched from a validator, an archive or a peer.
+
+use crate::{
+    check::Piece,
+    intake::Intake,
+    ledger::Ledger,
+    position::{Position, Window},
+    search::ENTRIES_AT_ONCE,
+    shared::{RETRY_AFTER, Shared, View, blocking},
+    store::{Aside, StoreError},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+use tokio::{sync::watch, time::sleep};
+
+/// The scrub rests this many times as long as it works, so it takes a tenth of a core at most.
+const SCRUB_RESTS: u32 = 9;
+
+/// Time that it spent waiting for a database that was down was not work, so no rest is longer than this.
+const LONGEST_REST: Duration = Duration::from_secs(30);
+
+/// How long the scrub waits before it starts again from the oldest row.
+const BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
+
+/// The pause before a survey doubles with each that has not ended the damage, up to a quarter of an hour.
+const MAX_DOUBLINGS: u8 = 10;
+
+/// Damage that has been found, and is not yet mended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Damage {
+    pub why: String,
+    /// Whether the ledger holds only sound rows again, so that all that is left is to fetch the others.
+    pub is_surveyed: bool,
+    surveys: u8,
+}
+
+impl Damage {
+    pub const NOTE: &str = "damage";
+
+    pub fn new(why: impl Into<String>) -> Self {
+        Self {
+            why: why.into(),
+            is_surveyed: false,
+            surveys: 0,
+        }
+    }
+}
+
+/// Where damage is reported. Clones share it.
+#[derive(Clone, Default)]
+pub struct Alarm(watch::Sender<Option<Damage>>);
+
+impl Alarm {
+    pub fn damage(&self) -> Option<Damage> {
+        self.0.borrow().clone()
+    }
+
+    pub fn needs_survey(&self) -> bool {
+        needs_survey(&self.0.borrow())
+    }
+
+    pub fn raise(&self, why: &str) {
+        self.0.send_if_modified(|damage| {
+            if needs_survey(damage) {
+                return false;
+            }
+            tracing::error!("{why}; finding out what is left, in order to fetch the rest again");
+            *damage = Some(Damage {
+                surveys: damage.as_ref().map_or(0, |damage| damage.surveys),
+                ..Damage::new(why)
+            });
+            true
+        });
+    }
+
+    /// Takes up the damage that the database remembers, unless some is known already.
+    pub fn recall(&self, saved: Option<Damage>) {
+        self.0
+            .send_modify(|damage| *damage = damage.take().or(saved));
+    }
+
+    pub fn surveyed(&self) {
+        self.0.send_modify(|damage| {
+            if let Some(damage) = damage {
+                damage.is_surveyed = true;
+                damage.surveys = damage.surveys.saturating_add(1);
+            }
+        });
+    }
+
+    /// Says that all which the last survey set aside has been fetched again.
+    pub fn refilled(&self) {
+        self.0.send_if_modified(|damage| {
+            let mended = damage.take_if(|damage| damage.is_surveyed);
+            mended
+                .inspect(|_| tracing::info!("the damage is mended"))
+                .is_some()
+        });
+    }
+
+    /// Waits until a survey is needed.
+    pub async fn raised(&self) {
+        _ = self.0.subscribe().wait_for(needs_survey).await;
+    }
+
+    /// How long to wait before the next survey.
+    pub fn pause(&self) -> Duration {
+        let surveys = self.damage().map_or(0, |damage| damage.surveys);
+        RETRY_AFTER * (1 << surveys.min(MAX_DOUBLINGS))
+    }
+}
+
+fn needs_survey(damage: &Option<Damage>) -> bool {
+    damage.as_ref().is_some_and(|damage| !damage.is_surveyed)
+}
+
+/// What is sound in the database, up to a position. Making it changes nothing, so new transfers are stored meanwhile.
+#[derive(Default)]
+pub struct Survey {
+    pub through: Position,
+    pub ledger: Box<Ledger>,
+    /// The rows that must be set aside.
+    pub aside: Aside,
+    /// The pieces whose keys and spans must be written again.
+    pub to_index: Vec<Window>,
+    /// Whether a follower may have passed a transfer that will not come again.
+    pub misled_followers: bool,
+}
+
+impl Survey {
+    pub async fn make(shared: &Shared, view: &View, through: Position) -> Result<Self, StoreError> {
+        let mut survey = Self::default();
+        while let Some(rest) = Window::new(survey.through + 1, through) {
+            let piece = Piece::check(shared, view, rest).await?;
+            survey = blocking(move || survey.and(&piece)).await;
+        }
+        Ok(survey)
+    }
+
+    fn and(mut self, piece: &Piece) -> Self {
+        for &entry in &piece.broken {
+            self.aside.add(Window::of_entry(entry));
+        }
+
+        let mut has_repeats = false;
+        for row in &piece.rows {
+            if !self.ledger.insert(row.transfer.slot()) {
+                self.aside.add(Window::only(row.position));
+                has_repeats = true;
+            }
+        }
+
+        if has_repeats || piece.damage().is_some() {
+            self.to_index.push(piece.window);
+        }
+        self.misled_followers |= has_repeats || piece.is_hidden;
+        self.through = piece.window.last;
+        self
+    }
+}
+
+/// Checks the whole history, slowly and for ever. `through` is how far this round has got.
+pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallible, StoreError> {
+    let shared = intake.shared();
+    loop {
+        let view = intake.view().await;
+        let began = Instant::now();
+        if shared.insist(|| view.store.head(view.head.last)).await? != view.head {
+            shared
+                .alarm
+                .raise("the database lacks commits that it once held");
+        }
+        rest_after(began).await;
+
+        while let Some(rest) = Window::new(through.load(Relaxed) + 1, view.head.last) {
+            let began = Instant::now();
+            let piece = Piece::check(shared, &view, rest).await?;
+            if let Some(why) = piece.damage() {
+                shared.alarm.raise(why);
+            }
+            if intake.missing() > 0 {
+                salvage(intake, &view, &piece.set_aside).await?;
+            }
+            through.store(piece.window.last, Relaxed);
+            rest_after(began).await;
+        }
+        through.store(0, Relaxed);
+        sleep(BETWEEN_SCRUBS).await;
+    }
+}
+
+async fn rest_after(began: Instant) {
+    sleep((began.elapsed() * SCRUB_RESTS).min(LONGEST_REST)).await;
+}
+
+/// Takes in again whichever of `entries` verify after all, as they do once a lost table has been put back.
+async fn salvage(
+    intake: &Arc<Intake>,
+    view: &View,
+    entries: &[Position],
+) -> Result<(), StoreError> {
+    for group in entries.chunks(ENTRIES_AT_ONCE) {
+        let verified = intake.shared().insist(|| view.verified_entries(group));
+        for (proof, rows) in verified.await?.into_iter().flatten() {
+            for (_, entry) in proof.entries(&rows).into_iter().flatten() {
+                intake.room().await;
+                _ = intake.add(vec![entry]).await;
+            }
+        }
+    }
+    Ok(())
+}

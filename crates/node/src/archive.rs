@@ -1,0 +1,36 @@
+//! An archive is pruned only on its operator's word, and never because its settings were replaced.
+//!
+//! So the store remembers what it is, by the name of an empty file. The settings can make it an archive, but only
+//! renaming that file makes it an ordinary store again.
+
+use crate::{Config, Error};
+use lantern_store::LogReader;
+use std::fs::File;
+
+const ARCHIVE: &str = "archive";
+const ORDINARY: &str = "not-an-archive";
+
+/// Fails if these settings would prune an archive.
+pub(crate) fn check(config: &Config) -> Result<(), Error> {
+    let marker = config.store.join(ARCHIVE);
+    if !config.archive && marker.is_file() {
+        return Err(Error::Archive(marker, ORDINARY));
+    }
+    Ok(())
+}
+
+/// Marks the store that has this `log`, before anything is pruned.
+pub(crate) fn mark(config: &Config, log: &LogReader) -> Result<(), Error> {
+    // A store from before there were marks was an archive if its log alone is over the budget.
+    let is_archive = config.budget().is_none_or(|budget| {
+        !config.store.join(ORDINARY).exists() && log.bytes_from(log.held().start) > budget
+    });
+    let marker = config
+        .store
+        .join(if is_archive { ARCHIVE } else { ORDINARY });
+    if !marker.exists() {
+        File::create(marker)?.sync_all()?;
+        File::open(&config.store)?.sync_all()?;
+    }
+    check(config)
+}

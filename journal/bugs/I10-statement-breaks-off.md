@@ -1,0 +1,23 @@
+# I10: Behind a default nginx, a statement that breaks off looks whole
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+
+With the indexer killed part way, a client behind nginx got status 200, no error, and 1,000 lines of 20,000.
+
+## The cause
+
+nginx speaks HTTP/1.0 by default, where a closed connection is the normal end of an answer that has no length.
+
+## The fix
+
+Over HTTP/1.0 the indexer makes the statement twice from the same view, and sends its length first. A short answer is then an error at the proxy and at the client.
+
+## What it cost
+
+Twice the queries, and a later first byte, for such a client.
+
+## Tests
+
+`a_statement_over_http_1_0_says_how_long_it_is`.

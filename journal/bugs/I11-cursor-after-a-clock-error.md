@@ -1,0 +1,23 @@
+# I11: After a clock error and a restore, a cursor misses payments
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+
+The clock was a day fast for one commit, and an earlier backup was restored. A follower then got empty pages, without `restarted`.
+
+## The cause
+
+Positions follow the clock, so after the restore new rows lay below the cursor.
+
+## The fix
+
+Each start of the writer is a run, with a random name and a first position, and a cursor names its run. It starts again, with `restarted`, unless the database remembers that run and no later one began below it.
+
+## What it cost
+
+Cursors are longer. One from a run that a restored backup never knew starts again, even if the clock was right.
+
+## Tests
+
+`a_cursor_misses_nothing_over_a_restore_even_if_the_clock_was_ahead`, with a right clock too. `upgrading.rs` uses an old cursor.

@@ -1,0 +1,23 @@
+# I2: Searches fill a SQLite indexer's disk
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+
+While searches overlapped, the write-ahead log grew without bound. Outside testing saw 1,178 MB beside a database of 81 MB, and a full disk that stayed full.
+
+## The cause
+
+SQLite's own checkpoints wait for no reader, so they never ended. They also follow only a commit that succeeds.
+
+## The fix
+
+Before any write, a log of over 128 MB is emptied, while new searches wait at a lock. It is also emptied after a write that found the disk full.
+
+## What it cost
+
+Once for each 128 MB, a commit and new searches wait for the searches under way: usually milliseconds, and 10 s at worst.
+
+## Tests
+
+`searches_that_always_overlap_do_not_keep_the_log_growing`. The full disk has no test of its own.

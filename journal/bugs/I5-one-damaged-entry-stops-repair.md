@@ -1,0 +1,23 @@
+# I5: One damaged entry at a peer stops all repair from it
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+
+A new indexer got none of 100 sound transfers, because its peer had lost the proof of an earlier one.
+
+## The cause
+
+`/v1/entries` failed at that entry for ever, and the asker gave up before it asked by slot.
+
+## The fix
+
+The peer verifies what it sends, leaves out what fails, and reports that as its own damage. The asker goes on by slot after a copy fails, and past a slot that the peer cannot serve.
+
+## What it cost
+
+A page of entries is verified before it is sent.
+
+## Tests
+
+`one_damaged_entry_at_a_peer_does_not_stop_the_rest_from_being_copied`, and `two_indexers_that_are_each_damaged_mend_each_other`.

@@ -1,0 +1,23 @@
+# I7: One start with the packaged settings erases an archive
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+
+An archive that was started once with `archive = false`, as a reinstall writes, pruned its whole log within seconds.
+
+## The cause
+
+Only the settings said that a store was an archive.
+
+## The fix
+
+The store has an empty file `archive` or `not-an-archive`. With the first, `archive = false` is refused by every command, until the operator renames it. A store with neither is from an older release, and is taken for an archive if its log alone is over the budget.
+
+## What it cost
+
+An operator who lowers the budget at the very upgrade may be refused once, and told what to do. An older archive that is still within the budget cannot be told apart, unless it is first started with its own settings.
+
+## Tests
+
+`an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away`, on real validators.

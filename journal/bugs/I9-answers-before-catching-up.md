@@ -1,0 +1,23 @@
+# I9: An old or empty indexer answers as if it had caught up
+
+> 2027-01-02, `1fad841`. **Fixed.**
+
+## How it showed
+
+With 100 transfers missing, a statement was 200 and a receipt was 404. The explorer showed a balance of 1000.00 for 99.00. This is also K7, where an indexer denied transfers that it had shown before it lost its disk.
+
+## The cause
+
+No answer but the status depended on holes, damage or the backlog.
+
+## The fix
+
+Each follower notes where its validator's feed ended, and when its cursor has got there. An indexer is current once it has stored that much of a quorum of voting validators' feeds, for 15 s. Otherwise, or with holes or damage, pages say `incomplete`, and statements, the volume, `/ready` and "not found" are 503. The explorer then shows no balance, and shows `damage`.
+
+## What it cost
+
+Those answers are refused for a second or two after each start, while no quorum is in reach, and for good if a hole cannot be filled. There is no override, since it could only give wrong answers. Pages still list all that is held.
+
+## Tests
+
+`candour.rs`, and `explorer.test.ts` in Chromium, which fails on the old explorer.
