@@ -539,5 +539,16 @@ words, and it is then mended. In `mending.rs` the same changes (an amount, a rec
 
 Three tests in `searches.rs` now wait until the indexer says that it is not incomplete, before they ask for a statement, the volume or a receipt that does not exist. `an_indexer_that_starts_late_gets_from_an_archive_what_the_others_have_pruned` shares its set-up
 with a new test, and also waits for that.
+## The merchant's send log holds more, and its books say when they do not know
+[M4](bugs/M4-restore-forgets-what-was-acknowledged.md) and [K6](bugs/K6-answers-before-catching-up.md) changed what these tests in `crates/merchant/tests/service` set up. None had failed before.
+
+| Test | Change |
+|---|---|
+| Those in `amnesia.rs` that restore a backup, but for `a_forgotten_cancellation_holds` | They call `lose_entries`, which leaves the log with only its last run, as it was. Otherwise the books would forget nothing, and the code under test would not run. |
+| `with_the_send_log_lost_too…`, `what_it_cannot_learn…` | A new payout was accepted while the books were behind, and had to stay unsigned. Now it must be refused with `catching_up`, is asked for once they have caught up, and must stay unsigned until the resumption. |
+| `after_a_failover_nobody_signs…` | The payout that must not be signed is now in the replica, waiting for funds, which then come. The test counts the transfers that gateways saw, since the status is no longer given. |
+| `an_instance_that_reaches_no_gateway…` | The payout is asked for before the first instance is cut off, and funded after, since an instance that has reached no quorum takes none. |
+| `books_of_the_second_version…` | The version that is too new is 6, and not 5. |
+| The helper `withdraw` | It asks again on `catching_up`. |
 
 Verdict: awaited.

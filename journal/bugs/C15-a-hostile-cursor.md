@@ -11,7 +11,7 @@ A cursor was passed on unchecked, and only one kind of refusal made the Rust cli
 ## The fix
 Both SDKs refuse a cursor that is long, or is not plain text, whether a gateway gives it or it was stored. That covers the merchant service. When a gateway refuses a cursor, it is asked for `oldest`.
 
-A well-formed cursor can skip payments, and a feed can look healthy and show none. So after 5 s a subscription also follows each gateway with a cursor of its own. A wallet that knows that it lacks a payment asks each for all that it keeps. The merchant service has its own search, and still follows one gateway.
+A well-formed cursor can skip payments, and a feed can look healthy and show none. So after 5 s a subscription also follows each gateway with a cursor of its own. A wallet that knows that it lacks a payment asks each for all that it keeps. The merchant service has its own search, and [its own feeds](M6-invoices-expire-after-an-outage.md).
 
 ## What it cost
 A lasting subscription holds a place at every gateway in its list, and verifies each payment once for each. A stored cursor is still one gateway's word: only a comparison with a read shows what it skipped.

@@ -150,6 +150,14 @@ async fn halt(config: Config, client: Client, out: Output) -> Result<()> {
     Ok(())
 }
 
+/// Writes `text` to `file`, which is at `path`, so that it survives a power cut. Its secrets are shown only then.
+fn write_durably(mut file: File, path: &Path, text: &str) -> std::io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    let path = absolute(path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
 impl NewKey {
     fn add(self, path: &Path, mut config: Config, client: &Client, out: Output) -> Result<()> {
         let (key, secret) = ApiKey::generate(self.name, self.scopes);
@@ -158,7 +166,7 @@ impl NewKey {
         config.keys.push(key);
         config.check(client.network())?;
         let file = File::options().append(true).open(path);
-        file.and_then(|mut file| file.write_all(entry.as_bytes()))
+        file.and_then(|file| write_durably(file, path, &entry))
             .with_context(|| cannot_write(path))?;
 
         let prose = format!(
@@ -224,7 +232,7 @@ impl Init {
             .create_new(true)
             .mode(0o600)
             .open(path);
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
+        file.and_then(|file| write_durably(file, path, &text))
             .with_context(|| cannot_write(path))?;
 
         let path = path.display();

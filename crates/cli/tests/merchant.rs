@@ -6,6 +6,7 @@ use harness::{Net, PATIENCE, Process, eventually};
 use lantern_merchant::Config;
 use serde_json::Value;
 use std::{
+    fs,
     io::{self, Write as _},
     net::{SocketAddr, TcpListener, TcpStream},
     process::{Command, Stdio},
@@ -34,6 +35,34 @@ fn init_opens_the_books_with_what_the_account_was_already_credited() {
     net.run(&format!("{init} --config offline.toml --opening-balance 7"))
         .ok();
     assert_eq!(opening_balance(&net, "offline.toml"), 7);
+}
+
+/// The settings are a pipe here, which takes a write and refuses to sync it.
+#[test]
+fn a_key_is_shown_only_once_it_would_survive_a_power_cut() {
+    let net = Net::prepare("");
+    net.run("merchant init --name Shop --wallet localnet/wallets/bob --opening-balance 0")
+        .ok();
+    net.run("merchant key till --scopes invoices").ok();
+    assert_eq!(
+        Config::load(&net.path("merchant.toml")).unwrap().keys.len(),
+        1
+    );
+
+    let (settings, pipe) = (
+        fs::read(net.path("merchant.toml")).unwrap(),
+        net.path("pipe.toml"),
+    );
+    assert!(
+        Command::new("mkfifo")
+            .arg(&pipe)
+            .status()
+            .unwrap()
+            .success()
+    );
+    std::thread::spawn(move || fs::write(&pipe, settings).and_then(|()| fs::read(&pipe)));
+    net.run("merchant key other --scopes read --config pipe.toml")
+        .fails("pipe.toml");
 }
 
 /// The most files that the service may open, and more connections than that.

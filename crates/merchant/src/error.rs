@@ -22,8 +22,8 @@ pub enum Error {
     /// The API key may not do this.
     #[error("{0}")]
     Forbidden(String),
-    /// The books may have gone back in time, and do not yet know all that the account has sent.
-    #[error("The books are still learning what the account has sent, so nothing was changed.")]
+    /// The books may have gone back in time, and do not yet hold all that they held, or that the account has sent.
+    #[error("The books are still catching up, so the service does not know yet.")]
     CatchingUp,
     /// The request needs the account's key.
     #[error("This service holds no key. Set `wallet` in merchant.toml.")]

@@ -56,7 +56,9 @@ async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> R
     let Merchant { books, config, .. } = merchant;
     loop {
         let is_wanted = is_first || books.totals().await?.doubted_at.is_some();
-        if !is_wanted || !*merchant.is_leader.borrow() {
+        // While an instance is awaited, no cursor moves.
+        let is_awaiting = !books.standing().await?.absent.is_empty();
+        if !is_wanted || is_awaiting || !*merchant.is_leader.borrow() {
             sleep(POLL).await;
             continue;
         }

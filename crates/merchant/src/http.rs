@@ -17,7 +17,7 @@ use crate::{ApiKey, Config, Error, Merchant, keys::Caller};
 use axum::{
     Json, Router,
     extract::{
-        Query, Request, State,
+        DefaultBodyLimit, Query, Request, State,
         rejection::{JsonRejection, QueryRejection},
     },
     http::{HeaderMap, HeaderValue, header},
@@ -26,6 +26,7 @@ use axum::{
     routing::get,
 };
 use lantern_http::{Access, Limits, Server, Token};
+use lantern_protocol::Receipt;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -40,8 +41,8 @@ type Options<T> = Result<Query<T>, QueryRejection>;
 const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 
-/// Room for a receipt with the longest run before its transfer. It is also the most that axum would parse.
-const RECEIPT_BYTES: usize = 2 << 20;
+/// Room for the longest receipt of 128 validators. Twice this must fit in the bytes that one key has.
+const RECEIPT_BYTES: usize = Receipt::longest(128).json;
 
 /// Room for an invoice's texts and metadata, even if every character is escaped.
 const BODY_BYTES: usize = 32 << 10;
@@ -117,6 +118,8 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
     let shop = Router::from(api())
         .fallback(async || Error::NotFound("route"))
         .method_not_allowed_fallback(async || Error::WrongMethod)
+        // The server has limits of its own.
+        .layer(DefaultBodyLimit::max(RECEIPT_BYTES))
         .layer(from_fn_with_state(merchant.clone(), authenticate));
     Router::new()
         .nest("/v1", shop)
@@ -125,10 +128,7 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
         .route("/assets/{name}", get(checkout::asset))
         .route(lantern_client::ShopKeys::PATH, get(crate::links::keys))
         .route("/health", get(health::health))
-        .route(
-            "/openapi.json",
-            get(async || ([(header::CONTENT_TYPE, "application/json")], openapi_json())),
-        )
+        .route("/openapi.json", get(openapi::serve))
         .merge(dashboard::router())
         .layer(map_response(harden))
         .with_state(merchant)

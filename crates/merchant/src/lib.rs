@@ -11,6 +11,7 @@
 //! quorum ──▶ reconcile ──▶ └───────┘ ◀─▶ treasury ──▶ send log ──▶ gateway
 //! ```
 
+mod answers;
 mod books;
 mod config;
 mod error;
@@ -24,7 +25,9 @@ mod orders;
 mod payout;
 mod reconcile;
 pub mod records;
+mod send_log;
 mod treasury;
+mod undecided;
 mod watchers;
 mod webhooks;
 mod write_queue;
@@ -40,17 +43,17 @@ pub use webhooks::Endpoint;
 use books::{Books, Order};
 use history::Indexer;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
-use lantern_protocol::Millis;
+use lantern_protocol::{Millis, Reference};
+use send_log::SendLog;
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::{
     net::TcpListener,
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     task::JoinSet,
 };
-use treasury::Signer;
 use webhooks::Courier;
 use write_queue::WriteQueue;
 
@@ -59,7 +62,7 @@ pub struct Merchant {
     config: Config,
     client: Client,
     indexers: Vec<Indexer>,
-    signer: Option<Signer>,
+    wallet: Option<Wallet>,
     courier: Option<Courier>,
     books: Books,
     invoice_writes: WriteQueue<Order, Invoice>,
@@ -68,8 +71,12 @@ pub struct Merchant {
     is_leader: watch::Sender<bool>,
     /// Held by whoever reads the books for a caller without the key.
     public_reads: Semaphore,
-    /// The index of the gateway that the feed starts at.
+    /// The index of the gateway that last showed a payment which the feeds had not.
     gateway: watch::Sender<usize>,
+    /// Whether the feeds have been started before.
+    has_followed: AtomicBool,
+    /// Notified when a read says that some payment may be undecided.
+    may_be_undecided: Notify,
 }
 
 impl Merchant {
@@ -90,22 +97,31 @@ impl Merchant {
         }
 
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
-        let books = Books::open(&config, client.network()).await?;
-        let signer = wallet
-            .map(|wallet| Signer::open(wallet, &config))
-            .transpose()?;
+        let network = client.network();
+        let mut log = None;
+        let mut salt = Reference(rand::random());
+        if let Some(wallet) = &wallet {
+            let logs = wallet.folder().join(format!("send-logs-{}", network.id()));
+            log = Some(SendLog::open(logs.join(config.instance_name()))?);
+            if let Ok(secret) = wallet.secret_for("deposit links") {
+                salt = payout::hashed_reference(&[&secret.0]);
+            }
+        }
+        let books = Books::open(&config, network, log, salt).await?;
         Ok(Arc::new(Self {
             indexers: Indexer::all(&config, client.network())?,
-            is_leader: watch::Sender::new(signer.is_none()),
+            is_leader: watch::Sender::new(wallet.is_none()),
             config,
             client,
-            signer,
+            wallet,
             courier,
             books,
             invoice_writes: WriteQueue::new(),
             payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
+            has_followed: AtomicBool::new(false),
+            may_be_undecided: Notify::new(),
         }))
     }
 
@@ -126,7 +142,9 @@ impl Merchant {
         tasks.spawn(keep("feed", self.clone(), feed::follow));
         tasks.spawn(keep("history", self.clone(), history::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
+        tasks.spawn(keep("delivery", self.clone(), undecided::deliver));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
+        tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
         http::server(listener, &self.config)
@@ -140,8 +158,8 @@ impl Merchant {
         self.books.halt(reason).await
     }
 
-    fn signer(&self) -> Result<&Signer, Error> {
-        self.signer.as_ref().ok_or(Error::NoKey)
+    fn wallet(&self) -> Result<&Wallet, Error> {
+        self.wallet.as_ref().ok_or(Error::NoKey)
     }
 
     /// How it is set up.
@@ -151,7 +169,7 @@ impl Merchant {
 
     /// The invoice with `id`.
     pub async fn invoice(&self, id: &str) -> Result<Invoice, Error> {
-        self.books.get(id).await
+        self.look_up(id).await
     }
 
     /// Runs `reading` for a caller without the key. Such callers together get half of the connections to the

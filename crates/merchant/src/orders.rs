@@ -5,6 +5,7 @@
 
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms,
+    answers::patiently,
     books::Order,
     keys::Caller,
     records::{Payment, check_text},
@@ -47,11 +48,11 @@ impl Merchant {
             requested_by: Some(caller.name().into()),
             ..request
         };
-        self.payout_writes.place(request).await
+        patiently(|| self.payout_writes.place(request.clone())).await
     }
 
     async fn check_transfer(&self, payout: &Payout) -> Result<(), Error> {
-        let wallet = &self.signer()?.wallet;
+        let wallet = self.wallet()?;
         let invalid = |reason: &dyn std::fmt::Display| {
             Error::Invalid(format!("This cannot be paid: {reason}."))
         };
@@ -99,16 +100,18 @@ impl Merchant {
         amount: Option<u64>,
     ) -> Result<Payout, Error> {
         caller.needs(&[Scope::Refunds])?;
-        self.signer()?;
-        let payment: Payment = self.books.get(payment).await?;
-        self.books
-            .open_refund(key, &payment.id, amount, caller.name())
-            .await
+        self.wallet()?;
+        let payment: Payment = self.look_up(payment).await?;
+        patiently(|| {
+            self.books
+                .open_refund(key, &payment.id, amount, caller.name())
+        })
+        .await
     }
 
     pub(crate) async fn approve_payout(&self, caller: &Caller, id: &str) -> Result<Payout, Error> {
         caller.needs(&[Scope::Approve])?;
-        let payout: Payout = self.books.get(id).await?;
+        let payout: Payout = self.look_up(id).await?;
         self.books.approve_payout(payout.id, caller.name()).await
     }
 
@@ -120,7 +123,7 @@ impl Merchant {
         paid: bool,
     ) -> Result<Payout, Error> {
         caller.needs(&[Scope::Approve])?;
-        let payout: Payout = self.books.get(id).await?;
+        let payout: Payout = self.look_up(id).await?;
         self.books
             .resolve_payout(payout.id, caller.name(), paid)
             .await
@@ -134,9 +137,10 @@ impl Merchant {
 
     /// Takes back a payout that has not been signed.
     pub(crate) async fn cancel_payout(&self, caller: &Caller, id: &str) -> Result<Payout, Error> {
-        let payout: Payout = self.books.get(id).await?;
+        let payout: Payout = self.look_up(id).await?;
         caller.needs(&[scope_of(&payout), Scope::Approve])?;
-        self.signer()?.cancel(&self.books, payout.id).await
+        self.wallet()?;
+        patiently(|| self.books.cancel_payout(payout.id)).await
     }
 }
 

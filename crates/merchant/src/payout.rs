@@ -100,6 +100,8 @@ pub struct Payout {
     pub approved_at: Option<u64>,
     /// When the books recorded its receipt.
     pub confirmed_at: Option<u64>,
+    /// A second key has resolved that no transfer below this sequence number paid it.
+    pub resolved_below: Option<u64>,
 }
 
 impl Payout {
@@ -129,6 +131,7 @@ impl Payout {
             created_at: now,
             approved_at: None,
             confirmed_at: None,
+            resolved_below: None,
         }
     }
 
@@ -186,6 +189,19 @@ impl Payout {
         Self {
             status,
             problem: None,
+            ..self.clone()
+        }
+    }
+
+    /// A copy that is known to have been asked for by `request`, which the books had forgotten.
+    pub(crate) fn claimed_by(&self, request: &Self) -> Self {
+        Self {
+            kind: request.kind,
+            customer: request.customer.clone(),
+            metadata: request.metadata.clone(),
+            payment: request.payment.clone(),
+            invoice: request.invoice,
+            requested_by: request.requested_by.clone(),
             ..self.clone()
         }
     }

@@ -6,7 +6,7 @@
 //! after a read that began past its deadline has been through this. `books/reconciling.rs` says which
 //! invoices stay open even then.
 
-use crate::{Error, Merchant, books::Comparison, feed, now};
+use crate::{Error, Merchant, books::Comparison, feed, now, undecided};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,7 +36,17 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         // In this order: whatever the books hold now was certified before the read begins.
         let before = books.totals().await?;
         let began = now();
-        let credited = client.read(config.account).await?.counters.credited;
+        let counters = client.read(config.account).await?.counters;
+        let credited = counters.credited;
+
+        let mut credited_at_most = credited;
+        if counters.undecided {
+            merchant.may_be_undecided.notify_one();
+            if before.explained() > credited {
+                let at_most = undecided::credited_at_most(&merchant).await;
+                credited_at_most = at_most.unwrap_or(u128::MAX);
+            }
+        }
 
         let known_missing = before.missing;
         let expected = credited.saturating_sub(known_missing);
@@ -50,6 +60,9 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             credited,
             explained_before: before.explained(),
             counted_twice_before: before.counted_twice,
+            doubted_before: before.doubted_at,
+            era: before.era,
+            credited_at_most,
         };
         let missing = books.reconcile(&comparison).await?;
         if missing > known_missing {

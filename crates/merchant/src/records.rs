@@ -47,7 +47,7 @@ pub(crate) fn check_text(text: &str) -> Result<(), Error> {
 pub struct Payment {
     /// Its slot, as `sender-sequence`. At most one transfer is ever certified for a slot.
     pub id: String,
-    /// Its place among the payments, from 1, without gaps.
+    /// Its place among the payments. Numbers only rise, and leap at each restart or restore.
     pub number: u64,
     /// Who paid, and so who gets any refund.
     pub sender: Address,
@@ -161,7 +161,7 @@ pub enum Kind {
 pub struct Event {
     /// The `webhook-id` of every attempt.
     pub id: String,
-    /// Its place among the events, from 1, without gaps.
+    /// Its place among the events. Numbers only rise, and leap at each restart or restore.
     pub number: u64,
     /// The exact body of every attempt: a [`Webhook`].
     pub body: String,
@@ -222,9 +222,18 @@ pub struct Totals {
     pub doubted_at: Option<u64>,
     /// When a quorum read was last compared with the books.
     pub reconciled_at: Option<u64>,
+    /// How many writes the books have had.
+    pub writes: u64,
+    /// What is added to the count of payments or events, to number the next. It leaps at each restart or restore.
+    pub era: u64,
 }
 
 impl Totals {
+    /// No payment or event has a higher number.
+    pub(crate) fn highest_number(&self) -> u64 {
+        self.era + self.payments.max(self.events)
+    }
+
     /// How much of what the account was ever credited the books can explain.
     pub(crate) fn explained(&self) -> u128 {
         self.opening_balance.saturating_add(self.received) - self.counted_twice
@@ -241,7 +250,7 @@ pub(crate) struct StoredBundle {
 }
 
 /// As [`StoredBundle`], for payouts.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PayoutBundle {
     /// The first sequence number that it proves.
     pub id: u64,
@@ -261,7 +270,7 @@ pub(crate) struct OutboxRow {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Treasury {
     pub id: Address,
-    /// Random. It keeps outsiders from working out a customer's deposit link.
+    /// A secret. It keeps outsiders from working out a customer's deposit link.
     pub salt: Reference,
     /// The books account for every slot below this one.
     pub next_sequence: u64,
@@ -295,12 +304,14 @@ pub(crate) struct Instance {
     pub lineage: String,
     /// Its last heartbeat.
     pub seen_at: u64,
+    /// The books hold every entry of its send log before this position.
+    pub logged: u64,
 }
 
-/// Where one indexer's history resumes.
+/// Where one indexer's history resumes, or a payment feed other than the first.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HistoryCursor {
-    /// The indexer's URL.
+    /// The indexer's URL, or the feed's name.
     pub id: String,
     pub cursor: String,
 }

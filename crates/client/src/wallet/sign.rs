@@ -27,6 +27,13 @@ impl Wallet {
         Ok(transfer.sign(self.client.network(), key))
     }
 
+    /// A secret for `purpose`, which only this wallet's key gives, and always gives.
+    pub fn secret_for(&self, purpose: &str) -> Result<lantern_protocol::Digest, Error> {
+        let key = self.key.as_ref().ok_or(Error::Locked)?;
+        let signature = key.sign("lantern/wallet-secret", purpose.as_bytes());
+        Ok(lantern_protocol::Digest::of(&[&signature.0]))
+    }
+
     /// Signs the first `count` of `payments`, but only if all of them could settle. `synced` saves a second read.
     pub(super) async fn sign_first(
         &self,

@@ -1,7 +1,8 @@
 //! Deposit links. Each customer has one, for ever, and every payment with its reference is theirs.
 //!
 //! The reference is a salted hash of the customer's name. Nobody outside can tell whose it is, and books that
-//! were restored from before a link was made give the same link when it is asked for again.
+//! were restored from before a link was made give the same link when it is asked for again. The salt
+//! comes from the wallet's key, so books that are made anew do too.
 
 use super::{Books, Write, sql};
 use crate::{
@@ -24,7 +25,7 @@ impl Books {
         let Treasury { salt, .. } = sql::only(&mut write.db).await?;
         let id = hashed_reference(&[b"lantern/deposit", &salt.0, order.customer.as_bytes()]);
 
-        let known = sql::find::<DepositLink>(&mut write.db, "id", &[id])
+        let known = sql::find::<DepositLink>(&mut write.db, "customer", &[&order.customer])
             .await?
             .pop();
         let mut link = known.unwrap_or(DepositLink {
@@ -41,7 +42,7 @@ impl Books {
         let unmatched =
             "WHERE invoice IS NULL AND reference = $1 AND customer IS NULL ORDER BY number";
         let mut payments: Vec<Payment> =
-            sql::select(&mut write.db, unmatched, &[id.to_string().into()]).await?;
+            sql::select(&mut write.db, unmatched, &[link.id.to_string().into()]).await?;
         payments.retain(|payment| payment.refunded == 0 && payment.refunding == 0);
         for payment in &mut payments {
             write.deposit(payment, &mut link);
@@ -49,6 +50,7 @@ impl Books {
 
         sql::put(&mut write.db, &payments).await?;
         sql::put(&mut write.db, std::slice::from_ref(&link)).await?;
+        write.entry.links.push(link.clone());
         write.commit().await?;
         Ok(link)
     }

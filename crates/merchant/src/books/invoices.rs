@@ -21,6 +21,7 @@ impl Books {
         orders: &[Order],
     ) -> Result<Vec<Result<Invoice, Error>>, Error> {
         let mut write = self.write().await?;
+        let awaits_instances = write.awaits_instances();
         let keys: Vec<_> = orders
             .iter()
             .filter_map(|order| order.idempotency_key.as_ref())
@@ -38,7 +39,13 @@ impl Books {
         } in orders
         {
             answers.push(match key.as_ref().and_then(|key| known.get(key)) {
-                Some(invoice) if invoice.terms() == *terms => Ok(invoice.clone()),
+                // Another instance may have opened it, or closed it.
+                _ if awaits_instances && key.is_some() => Err(Error::CatchingUp),
+                Some(invoice) if invoice.terms() == *terms => {
+                    // The first request may have crashed between its commit and its entry.
+                    write.entry.invoices.push(invoice.clone());
+                    Ok(invoice.clone())
+                }
                 Some(_) => Err(Error::KeyReused),
                 None => {
                     let invoice = Invoice::new(terms.clone(), key.clone(), write.now);
@@ -55,6 +62,7 @@ impl Books {
     /// Expires an invoice before its deadline, unless it is closed already.
     pub async fn cancel_invoice(&self, id: Reference) -> Result<Invoice, Error> {
         let mut write = self.write().await?;
+        write.needs_every_log()?;
         let invoice = sql::find(&mut write.db, "id", &[id])
             .await?
             .pop()

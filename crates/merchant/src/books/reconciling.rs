@@ -9,15 +9,15 @@
 //! - The books lacked at most what they could not explain *before* the read. Payments in flight
 //!   inflate this bound. When it is zero, the books are proved complete.
 //!
-//! The books are *in doubt* from when money goes missing, or the feed admits a gap, until they are proved
-//! whole. Meanwhile an invoice is held open if what they lack could have paid it. So neither an outage nor
+//! The books are *in doubt* from when money goes missing, or a feed admits a gap or is interrupted, until
+//! they are proved whole. Meanwhile an invoice is held open if what they lack could have paid it. So neither an outage nor
 //! pruning expires an invoice that was paid in time. An invoice opened after the last sign of loss, or with
 //! more due than could be lacking, expires as usual. So one lost receipt, or lost dust, holds few.
 //!
-//! The limit: if gateways leave a payment out and admit no gap, and new payments hide the shortfall until
+//! The limit: if every gateway that is followed leaves a payment out and admits no gap, and new payments hide the shortfall until
 //! its invoice is overdue, that invoice expires. Its receipt then marks it as overlooked.
 
-use super::{Books, sql};
+use super::{Books, Write, sql};
 use crate::{
     Error, Hold, Invoice, Status,
     records::{Kind, Totals},
@@ -38,6 +38,13 @@ pub struct Comparison {
     pub explained_before: u128,
     /// How much of the opening balance they counted twice then.
     pub counted_twice_before: u128,
+    /// Their last sign of loss then.
+    pub doubted_before: Option<Millis>,
+    /// Their era then. The read says nothing of books that have been restored since.
+    pub era: u64,
+    /// The most that the account can have been credited with the payments that the books held then. A read does not
+    /// count one whose sender equivocated, until its receipt is delivered.
+    pub credited_at_most: u128,
 }
 
 impl Comparison {
@@ -61,11 +68,22 @@ impl Comparison {
     }
 }
 
+impl Write<'_> {
+    /// Notes a sign of loss: later than the last one, and than every invoice, whatever any clock has said.
+    pub(super) async fn doubt(&mut self) -> Result<(), Error> {
+        let newest = "SELECT coalesce(max(created_at), 0) FROM invoices";
+        let newest = sql::count(&mut self.db, newest).await? as Millis;
+        let next = self.totals.doubted_at.map_or(0, |last| last + 1);
+        self.totals.doubted_at = Some(self.now.max(newest).max(next));
+        Ok(())
+    }
+}
+
 impl Books {
     /// Notes that the feed may have skipped payments.
     pub async fn doubt(&self) -> Result<(), Error> {
         let mut write = self.write().await?;
-        write.totals.doubted_at = Some(write.now);
+        write.doubt().await?;
         write.commit().await
     }
 
@@ -73,12 +91,15 @@ impl Books {
     pub async fn reconcile(&self, comparison: &Comparison) -> Result<u128, Error> {
         let mut write = self.write().await?;
         let totals = &mut write.totals;
+        if totals.era != comparison.era {
+            return Ok(totals.missing);
+        }
 
         // The books cannot truly explain more than was credited. If they seem to, the feed has shown payments
         // that the opening balance already held, and that surplus would hide a later loss.
         let surplus = comparison
             .explained_before
-            .saturating_sub(comparison.credited);
+            .saturating_sub(comparison.credited_at_most);
         // Not added to the present figure, since another instance may have measured the same surplus.
         let counted_twice = totals
             .counted_twice
@@ -91,9 +112,9 @@ impl Books {
         totals.reconciled_at = Some(comparison.began);
 
         if is_news {
-            totals.doubted_at = Some(write.now);
+            write.doubt().await?;
             write.tell(Kind::PaymentMissing, &write.totals.clone());
-        } else if comparison.most_lacking() == 0 && totals.doubted_at < Some(comparison.began) {
+        } else if comparison.most_lacking() == 0 && totals.doubted_at == comparison.doubted_before {
             totals.doubted_at = None;
         }
         write.commit().await?;
@@ -124,6 +145,9 @@ impl Books {
 
     async fn close(&self, overdue: &[Invoice], comparison: &Comparison) -> Result<(), Error> {
         let mut write = self.write().await?;
+        if write.awaits_instances() || write.totals.era != comparison.era {
+            return write.rollback().await;
+        }
 
         // Read again under the lock, since a payment may just have closed one.
         let ids: Vec<_> = overdue.iter().map(|invoice| invoice.id).collect();

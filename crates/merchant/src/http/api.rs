@@ -120,7 +120,7 @@ pub async fn invoices(
     filter: Options<Filter>,
 ) -> Answer<Vec<Invoice>> {
     caller.needs(&[Scope::Read])?;
-    merchant.books.list(&filter?.0).await.map(Json)
+    merchant.list(&filter?.0).await.map(Json)
 }
 
 /// Cancel an invoice
@@ -201,7 +201,7 @@ pub async fn deposit_links(
     filter: Options<Filter>,
 ) -> Answer<Vec<DepositLink>> {
     caller.needs(&[Scope::Read])?;
-    merchant.books.list(&filter?.0).await.map(Json)
+    merchant.list(&filter?.0).await.map(Json)
 }
 
 /// List and search payments
@@ -217,7 +217,7 @@ pub async fn payments(
     filter: Options<Filter>,
 ) -> Answer<Vec<Payment>> {
     caller.needs(&[Scope::Read])?;
-    merchant.books.list(&filter?.0).await.map(Json)
+    merchant.list(&filter?.0).await.map(Json)
 }
 
 /// A payment
@@ -233,7 +233,7 @@ pub async fn payment(
     Path(id): Path<String>,
 ) -> Answer<Payment> {
     caller.needs(&[Scope::Read])?;
-    merchant.books.get(&id).await.map(Json)
+    merchant.look_up(&id).await.map(Json)
 }
 
 /// A payment's receipt
@@ -249,7 +249,7 @@ pub async fn receipt(
     Path(id): Path<String>,
 ) -> Answer<Receipt> {
     caller.needs(&[Scope::Read])?;
-    let payment = merchant.books.get(&id).await?;
+    let payment = merchant.look_up(&id).await?;
     merchant.books.receipt(&payment).await.map(Json)
 }
 
@@ -278,9 +278,9 @@ pub async fn take_receipt(
         return Err(Error::BadReceipt("is for a payment to someone else"));
     }
 
-    merchant.books.record(&[bundle], None).await?;
+    merchant.books.record(&[bundle]).await?;
     let id = Payment::id_of(receipt.transfer().slot());
-    let payment = merchant.books.get(&id).await?;
+    let payment = merchant.look_up(&id).await?;
 
     // The certificate may be in no validator's hands, and until it is the money cannot be spent.
     merchant.client.deliver(&receipt).await?;
@@ -301,7 +301,7 @@ pub struct EventPage {
 pub struct Delivery {
     /// The `webhook-id` of every attempt.
     id: String,
-    /// Its place among the events, from 1, without gaps.
+    /// Its place among the events. Numbers only rise, and leap at each restart or restore.
     number: u64,
     body: Option<EventBody>,
     /// How many attempts have ended.

@@ -12,7 +12,7 @@ use crate::{Error, Merchant, Scope, books::Filter, error::Problem};
 use axum::{
     Form, Router,
     extract::{Path, State, rejection::FormRejection},
-    http::header::CONTENT_DISPOSITION,
+    http::{Version, header::CONTENT_DISPOSITION},
     response::{Html, IntoResponse, Redirect, Response},
     routing::{get, post},
 };
@@ -77,7 +77,10 @@ async fn list(
     Path(list): Path<String>,
     filter: Options<Filter>,
 ) -> Response {
-    let page = async { pages::list(&merchant, &list, filter?.0).await };
+    let page = async {
+        merchant.caught_up(list == "payouts").await?;
+        pages::list(&merchant, &list, filter?.0).await
+    };
     draw(&merchant, &session, page.await)
 }
 
@@ -97,8 +100,12 @@ async fn record(
     draw(&merchant, &session, page)
 }
 
-async fn download(State(merchant): Service, _: Session) -> Result<impl IntoResponse, Error> {
-    let csv = statement::respond(merchant, statement::Period::default())?;
+async fn download(
+    State(merchant): Service,
+    _: Session,
+    version: Version,
+) -> Result<impl IntoResponse, Error> {
+    let csv = statement::respond(merchant, version, statement::Period::default()).await?;
     Ok(([(CONTENT_DISPOSITION, "attachment")], csv))
 }
 

@@ -84,7 +84,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     let stale = now().saturating_sub(STALE_MS);
     let totals = books.totals().await?;
-    let state = books.standing().await?.state();
+    let state = books.standing().await?.state(books.is_surveyed());
     let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
     let is_stuck = async |kind: &str| {
         let clause = format!("WHERE {STUCK} AND kind {kind} LIMIT 1");

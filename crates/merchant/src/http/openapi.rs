@@ -1,6 +1,8 @@
 //! The parts of the OpenAPI document that no handler or type gives.
 
 use crate::error::Problem;
+use axum::http::{HeaderName, header::CONTENT_TYPE};
+use std::sync::LazyLock;
 use utoipa::{
     OpenApi,
     openapi::{
@@ -47,4 +49,19 @@ pub fn openapi_json() -> String {
         }
     }
     document.to_pretty_json().expect("the document is JSON") + "\n"
+}
+
+/// Anyone may ask for the document, so it is built only once.
+pub async fn serve() -> ([(HeaderName, &'static str); 1], &'static str) {
+    static DOCUMENT: LazyLock<String> = LazyLock::new(openapi_json);
+    ([(CONTENT_TYPE, "application/json")], &DOCUMENT)
+}
+
+#[cfg(test)]
+mod tests {
+    #[tokio::test]
+    async fn the_document_is_built_once() {
+        let (first, second) = (super::serve().await.1, super::serve().await.1);
+        assert!(std::ptr::eq(first, second) && first == super::openapi_json());
+    }
 }

@@ -124,7 +124,7 @@ pub async fn payouts(
     filter: Options<Filter>,
 ) -> Answer<Vec<Payout>> {
     caller.needs(&[Scope::Read])?;
-    merchant.books.list(&filter?.0).await.map(Json)
+    merchant.list(&filter?.0).await.map(Json)
 }
 
 /// A payout
@@ -142,7 +142,7 @@ pub async fn payout(
 ) -> Answer<Payout> {
     let deadline = options?.deadline();
     loop {
-        let payout: Payout = merchant.books.get(&id).await?;
+        let payout: Payout = merchant.look_up(&id).await?;
         caller.needs(&[Scope::Read, scope_of(&payout)])?;
         if !payout.is_pending() || deadline <= Instant::now() {
             return Ok(Json(payout));
@@ -163,7 +163,7 @@ pub async fn payout_receipt(
     caller: Key,
     Path(id): Path<String>,
 ) -> Answer<Receipt> {
-    let payout: Payout = merchant.books.get(&id).await?;
+    let payout: Payout = merchant.look_up(&id).await?;
     caller.needs(&[Scope::Read, scope_of(&payout)])?;
     merchant.books.payout_receipt(&payout).await.map(Json)
 }
@@ -349,7 +349,7 @@ impl TreasuryView {
         let present = standing.present.iter().map(view(true));
         let is_today = treasury.day >= now() / DAY_MS;
         Ok(Self {
-            state: standing.state(),
+            state: standing.state(merchant.books.is_surveyed()),
             halted: treasury.halted.clone(),
             balance: totals.explained().saturating_sub(treasury.spent),
             spent_today: if is_today { treasury.spent_today } else { 0 },

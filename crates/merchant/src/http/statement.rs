@@ -7,7 +7,7 @@ use crate::{Error, Invoice, Merchant, Payout, PayoutKind, Scope, records::Paymen
 use axum::{
     body::Body,
     extract::{Query, State},
-    http::header::CONTENT_TYPE,
+    http::{Version, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use futures_util::stream;
@@ -65,21 +65,40 @@ struct Line {
 pub async fn download(
     State(merchant): Service,
     caller: Key,
+    version: Version,
     period: Options<Period>,
 ) -> Result<Response, Error> {
     caller.needs(&[Scope::Read])?;
     let Query(period) = period?;
-    respond(merchant, period)
+    respond(merchant, version, period).await
 }
 
-pub fn respond(merchant: Arc<Merchant>, Period { from, until }: Period) -> Result<Response, Error> {
+pub async fn respond(
+    merchant: Arc<Merchant>,
+    version: Version,
+    Period { from, until }: Period,
+) -> Result<Response, Error> {
+    if version < Version::HTTP_11 {
+        return Err(Error::Invalid(
+            "Over HTTP/1.0, a statement that broke off would look whole. In nginx, set `proxy_http_version 1.1`."
+                .into(),
+        ));
+    }
     let period = [
         from.map_or(Ok(0), midnight)?,
         until.map_or(Ok(i64::MAX), midnight)?,
     ];
+    merchant.caught_up(true).await?;
+    let check_ins = merchant.books.check_ins();
     let pages = stream::try_unfold(Place::Header, move |place| {
         let merchant = merchant.clone();
-        async move { page(&merchant, period.map(Value::from), place).await }
+        async move {
+            let page = page(&merchant, period.map(Value::from), place).await?;
+            // Pages from before a restore and from after it do not add up.
+            merchant.caught_up(false).await?;
+            let is_unbroken = merchant.books.check_ins() == check_ins;
+            is_unbroken.then_some(page).ok_or(Error::CatchingUp)
+        }
     });
     let kind = [(CONTENT_TYPE, "text/csv; charset=utf-8")];
     Ok((kind, Body::from_stream(pages)).into_response())

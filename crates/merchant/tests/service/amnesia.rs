@@ -1,20 +1,25 @@
-//! Books that have gone back in time. No slot is signed twice, and nobody is paid twice.
+//! Books that have gone back in time, and a send log that has less than they forgot. No slot is signed twice, and
+//! nobody is paid twice. `restores.rs` has what a whole log brings back.
 
 use crate::{
     gateway::{key, now},
-    shop::{Shop, eventually, serve},
+    shop::{NO_REFERENCE, Shop, eventually, path_of, serve},
 };
-use axum::{Json, Router};
+use axum::{
+    Json, Router,
+    extract::{Path, Query},
+    routing::get,
+};
 use futures_util::future::join_all;
 use lantern_merchant::{Scope, records::Amount};
+use lantern_protocol::{
+    Bundle, Slot,
+    history::{Page, Record},
+};
 use serde_json::json;
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 impl Shop {
-    async fn treasury_once(&self, state: &str) {
-        self.once("/v1/treasury", "state", state).await;
-    }
-
     /// Has a payout signed and handed to a gateway, which shows it to no validator.
     pub async fn pocket(&self, key: &str, amount: u64) -> String {
         self.committee.holds_transfers.send_replace(true);
@@ -22,11 +27,6 @@ impl Shop {
         let path = self.withdraw(key, amount).await;
         eventually(async || (self.committee.seen.borrow().len() > seen).then_some(())).await;
         path
-    }
-
-    /// Gives the service time for anything wrong that it might do.
-    async fn linger(&self) {
-        self.reconciled_after(now()).await;
     }
 }
 
@@ -39,6 +39,7 @@ async fn a_forgotten_signature_that_no_validator_has_seen_is_sent_again_from_the
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.start().await;
     let new = shop.withdraw("third", 300).await;
     shop.linger().await;
@@ -89,8 +90,9 @@ async fn with_the_send_log_lost_too_it_learns_from_the_network_and_halts() {
     shop.start().await;
     // The restored books say that it was never signed, and a cancellation would give the money back twice.
     assert_ne!(shop.act(&waiting, "cancel").await["status"], "cancelled");
-    let new = shop.withdraw("new", 300).await;
+    shop.assert_catching_up("new", 300).await;
     shop.retire_the_absent().await;
+    let new = shop.withdraw("new", 300).await;
 
     shop.treasury_once("halted").await;
     shop.linger().await;
@@ -118,12 +120,13 @@ async fn what_it_cannot_learn_stops_it_until_an_operator_writes_that_off() {
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.committee.pruned_below.send_replace(2);
     shop.start().await;
-    let new = shop.withdraw("d", 800).await;
+    shop.assert_catching_up("d", 800).await;
     shop.treasury_once("learning").await;
     shop.linger().await;
-    assert_eq!(shop.get(&new).await["status"], "unsigned");
+    assert_eq!(shop.sent(), [100, 200, 400]);
     assert_eq!(
         shop.act("/v1/treasury", "resume").await["code"],
         "catching_up"
@@ -135,6 +138,9 @@ async fn what_it_cannot_learn_stops_it_until_an_operator_writes_that_off() {
             .map(drop)
     };
     eventually(write_off).await;
+    let new = shop.withdraw("d", 800).await;
+    shop.linger().await;
+    assert_eq!(shop.get(&new).await["status"], "unsigned");
     assert_eq!(
         shop.get("/v1/payouts?kind=written_off").await[0]["amount"],
         "300"
@@ -156,6 +162,7 @@ async fn a_payout_with_a_reference_of_its_own_needs_approval_if_it_may_have_been
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.start().await;
     shop.post("/v1/payouts", "a", request).await;
     shop.once(&path, "status", "awaiting_approval").await;
@@ -179,6 +186,7 @@ async fn forget_a_large_payout() -> (Shop, String, String) {
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.start().await;
     shop.once("/v1/treasury", "balance", "9900").await;
     (shop, path, finance)
@@ -236,6 +244,7 @@ async fn a_payment_that_was_returned_as_unmatched_does_not_become_a_deposit() {
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.pay(link["id"].as_str().unwrap(), 700);
     shop.start().await;
     shop.once("/v1/account", "received", "700").await;
@@ -257,6 +266,7 @@ async fn a_forgotten_deposit_link_comes_back_the_same_with_its_payments() {
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.pay(link["id"].as_str().unwrap(), 700);
     shop.start().await;
     shop.once("/v1/account", "received", "700").await;
@@ -279,6 +289,8 @@ async fn after_a_failover_nobody_signs_until_the_instance_with_the_forgotten_sig
         return;
     }
     shop.paid("first", 100).await;
+    let new = shop.withdraw("third", 30_000).await;
+    shop.once(&new, "status", "awaiting_funds").await;
     let replica = shop.back_up().await;
     shop.pocket("second", 200).await;
 
@@ -287,18 +299,19 @@ async fn after_a_failover_nobody_signs_until_the_instance_with_the_forgotten_sig
     shop.config.database = replica;
     shop.config.instance = Some("b".into());
     shop.start().await;
-    let new = shop.withdraw("third", 300).await;
-    shop.linger().await;
+    shop.assert_catching_up("third", 30_000).await;
+    // The account can now cover the payout that waits.
+    shop.pay(&"0".repeat(32), 50_000);
     shop.treasury_once("awaiting_instances").await;
-    assert_eq!(shop.get(&new).await["status"], "unsigned");
     assert_eq!(shop.act(&new, "cancel").await["code"], "catching_up");
+    assert_eq!(shop.committee.seen.borrow().len(), 2);
 
     shop.config.instance = Some("a".into());
     shop.start().await;
     shop.linger().await;
     shop.committee.holds_transfers.send_replace(false);
     shop.once(&new, "status", "confirmed").await;
-    assert_eq!(shop.sent(), [100, 200, 300]);
+    assert_eq!(shop.sent(), [100, 200, 30_000]);
     shop.assert_balanced().await;
 }
 
@@ -330,6 +343,7 @@ async fn an_indexer_that_pages_slowly_for_ever_holds_up_no_other_source() {
     };
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.config.indexers = vec![serve(Router::new().fallback(dawdle)).await];
     shop.start().await;
     assert_eq!(shop.paid("new", 100).await["sequence"], 201);
@@ -348,8 +362,131 @@ async fn a_reference_that_names_another_payout_cannot_cancel_it() {
 
     shop.stop().await;
     shop.config.database = backup;
+    shop.lose_entries();
     shop.start().await;
     shop.paid("new", 100).await;
     assert_eq!(shop.get(&waiting).await["status"], "awaiting_funds");
     assert_eq!(answer["code"], "invalid");
+}
+
+/// An honest indexer of what the shop has sent. As docs/history.md allows, its first page is empty, and has more.
+async fn slow_indexer(shop: &Shop) -> String {
+    let (committee, account) = (shop.committee.clone(), shop.config.account);
+    let page = async move |Query(search): Query<HashMap<String, String>>| {
+        let is_out = search["direction"] == "out";
+        let mut page = Page {
+            transfers: Vec::new(),
+            bundles: Vec::new(),
+            cursor: "next".into(),
+            more: is_out && !search.contains_key("cursor"),
+            restarted: false,
+        };
+        let mut sent: Vec<_> = committee.ledger.borrow().values().copied().collect();
+        sent.retain(|transfer| transfer.sender == account && is_out && !page.more);
+        sent.sort_by_key(|transfer| std::cmp::Reverse(transfer.sequence));
+        for transfer in sent {
+            let issued = now();
+            let receipt = committee.certify(transfer, issued);
+            page.transfers.push(Record {
+                id: transfer.id(),
+                transfer,
+                issued,
+                indexed: issued,
+            });
+            page.bundles.push(Bundle {
+                inclusions: vec![receipt.inclusion],
+                certificate: receipt.certificate,
+            });
+        }
+        Json(page)
+    };
+    let committee = shop.committee.clone();
+    let receipt = async move |Path((sender, sequence))| {
+        let transfer = committee.ledger.borrow()[&Slot { sender, sequence }];
+        Json(committee.certify(transfer, now()))
+    };
+    let router = Router::new()
+        .route("/v1/transfers", get(page))
+        .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt));
+    serve(router).await
+}
+
+#[tokio::test]
+async fn restored_books_learn_from_an_indexer_whose_first_page_is_empty() {
+    let mut shop = Shop::funded(10_000).await;
+    let backup = shop.back_up().await;
+    shop.paid("a", 100).await;
+    shop.paid("b", 200).await;
+
+    shop.stop().await;
+    shop.config.database = backup;
+    shop.lose_entries();
+    shop.committee.pruned_below.send_replace(2);
+    shop.config.indexers = vec![slow_indexer(&shop).await];
+    shop.start().await;
+    assert_eq!(shop.paid("a", 100).await["sequence"], 0);
+    shop.paid("c", 400).await;
+    assert_eq!(shop.sent(), [100, 200, 400]);
+}
+
+#[tokio::test]
+async fn no_approval_pays_a_forgotten_payout_again_whatever_its_clock_said() {
+    let mut shop = Shop::funded(50).await;
+    shop.config.limits.per_payout = Some(Amount(50));
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let request =
+        json!({"recipient": key(8).address(), "amount": "100", "reference": "ab".repeat(16)});
+    let path = path_of(&shop.post("/v1/payouts", "a", request).await);
+    let approve = format!("{path}/approve");
+    shop.post_as(&finance, &approve, "k", json!({})).await;
+    shop.once(&path, "status", "awaiting_funds").await;
+    // The instance that took the approval had a clock that was an hour ahead.
+    shop.execute("UPDATE payouts SET approved_at = approved_at + 3600000")
+        .await;
+    let backup = shop.back_up().await;
+    shop.pay(NO_REFERENCE, 10_000);
+    shop.once(&path, "status", "confirmed").await;
+    shop.paid("last", 10).await;
+
+    shop.go_back_to(backup).await;
+    shop.lose_entries();
+    shop.committee.pruned_below.send_replace(1);
+    shop.start().await;
+    let while_learning = shop.post_as(&finance, &approve, "k", json!({})).await;
+    shop.committee.pruned_below.send_replace(0);
+    shop.paid("new", 20).await;
+    assert_eq!(shop.sent(), [100, 10, 20]);
+    assert_eq!(while_learning["code"], "catching_up");
+
+    let resolve = format!("{path}/resolve");
+    let resolved = shop
+        .post_as(&finance, &resolve, "k", json!({"paid": true}))
+        .await;
+    assert_eq!(resolved["status"], "confirmed");
+}
+
+#[tokio::test]
+async fn a_refund_that_was_paid_is_not_called_cancelled() {
+    let mut shop = Shop::funded(1_000).await;
+    let payment = shop.get("/v1/payments").await[0]["id"].clone();
+    shop.pay(NO_REFERENCE, 10_000);
+    let backup = shop.back_up().await;
+    let part = json!({"payment": payment, "amount": "300"});
+    shop.post("/v1/refunds", "dashboard-1", part).await;
+    let rest = json!({"payment": payment});
+    let path = path_of(&shop.post("/v1/refunds", "rest", rest.clone()).await);
+    shop.once(&path, "status", "confirmed").await;
+    shop.paid("last", 10).await;
+
+    // The backend repeats its request, exactly, while the books are still learning.
+    shop.go_back_to(backup).await;
+    shop.lose_entries();
+    shop.committee.pruned_below.send_replace(2);
+    shop.start().await;
+    shop.post("/v1/refunds", "rest", rest.clone()).await;
+    shop.committee.pruned_below.send_replace(0);
+    shop.paid("new", 20).await;
+    assert_eq!(shop.sent(), [300, 700, 10, 20]);
+    let refund = shop.post("/v1/refunds", "rest", rest).await;
+    assert_eq!([&refund["status"], &refund["amount"]], ["confirmed", "700"]);
 }

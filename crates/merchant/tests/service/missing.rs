@@ -1,7 +1,10 @@
 //! Payments that the network holds and no feed shows. Nobody who paid in time is told to pay again.
 
-use crate::{gateway::now, shop::Shop};
-use lantern_protocol::Receipt;
+use crate::{
+    gateway::{key, now},
+    shop::{NO_REFERENCE, Shop, eventually},
+};
+use lantern_protocol::{Equivocation, Receipt, Transfer, Undecided};
 use serde_json::json;
 use std::sync::atomic::Ordering;
 
@@ -145,4 +148,112 @@ async fn old_payments_in_both_the_opening_balance_and_the_feed_hide_no_loss() {
         .certify(shop.transfer(&"0".repeat(32), 1000), now());
     shop.reconciled_after(now()).await;
     assert_eq!(shop.get("/v1/account").await["missing"], "1000");
+}
+
+impl Shop {
+    /// Has an invoice paid in time, and shows its receipt only once `interrupt` has been called and a quorum read
+    /// has found it overdue. Honest gateways bring old payments after new ones like that.
+    async fn assert_paid_through(&mut self, interrupt: impl AsyncFnOnce(&mut Self)) {
+        let id = self.invoice(3).await;
+        let in_time = self.created_at(&id).await;
+        let receipt = self.committee.certify(self.transfer(&id, 1000), in_time);
+        interrupt(self).await;
+        self.become_busy();
+        self.reconciled_after(in_time + 3000).await;
+        self.show(&receipt);
+        let invoice = self.invoice_once(&id, "received", "1000").await;
+        assert_eq!(invoice["status"], "paid", "{invoice}");
+    }
+}
+
+#[tokio::test]
+async fn an_invoice_does_not_expire_while_the_feed_catches_up_after_a_restart() {
+    Shop::open().await.assert_paid_through(Shop::restart).await;
+}
+
+#[tokio::test]
+async fn an_invoice_does_not_expire_while_the_feed_catches_up_after_a_broken_connection() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.linger().await;
+    let hang_up = async |shop: &mut Shop| shop.gateways.iter().for_each(|it| it.hang_up());
+    shop.assert_paid_through(hang_up).await;
+}
+
+/// Nobody else pays this shop. The operator gives up an old search, just as the guide says.
+#[tokio::test]
+async fn giving_up_one_payment_does_not_expire_the_invoice_of_another() {
+    let mut shop = Shop::open().await;
+    shop.committee
+        .certify(shop.transfer(NO_REFERENCE, 5000), now());
+    shop.once("/v1/account", "missing", "5000").await;
+    let (id, receipt) = paid_unseen(&mut shop).await;
+
+    shop.config.opening_balance = 5000;
+    shop.start().await;
+    shop.invoice_once(&id, "hold", "payment_missing").await;
+    shop.show(&receipt);
+    shop.invoice_once(&id, "status", "paid").await;
+}
+
+#[tokio::test]
+async fn one_gateway_cannot_hide_a_deposit_from_a_busy_exchange() {
+    let shop = Shop::funded(1_000).await;
+    let link = shop
+        .post("/v1/deposit-links", "k", json!({"customer": "ada"}))
+        .await;
+    shop.become_busy();
+    for (honest, count) in shop.gateways.iter().zip(1..) {
+        let deposit = shop.transfer(link["id"].as_str().unwrap(), 300);
+        honest.show(&shop.committee.certify(deposit, now()));
+        eventually(async || (shop.count("/v1/payments?customer=ada").await == count).then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_stored_cursor_that_gateways_refuse_does_not_end_the_feed() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.stop().await;
+    let cursor = "%".repeat(4000);
+    shop.execute(&format!("UPDATE totals SET feed_cursor = '{cursor}'"))
+        .await;
+    shop.start().await;
+    eventually(async || (shop.get("/v1/account").await["feed_cursor"] == "1").then_some(())).await;
+}
+
+/// The payer has equivocated, so a read does not count its certificate until someone delivers that.
+#[tokio::test]
+async fn a_receipt_that_no_validator_has_is_delivered_and_not_taken_off_the_opening_balance() {
+    let mut shop = Shop::open().await;
+    shop.stop().await;
+    shop.committee
+        .certify(shop.transfer(NO_REFERENCE, 5000), now());
+    shop.config.opening_balance = 5000;
+    shop.start().await;
+
+    let id = shop.invoice(900).await;
+    let transfer = shop.transfer(&id, 1000);
+    let sign = |amount| Transfer { amount, ..transfer }.sign(&shop.committee.network, &key(9));
+    let (first, second) = (sign(1000), sign(1));
+    let proof = Equivocation { first, second };
+    shop.committee.undecided.send_replace(vec![Undecided {
+        transfer: first,
+        proof,
+    }]);
+    let mute = |is_mute| {
+        shop.gateways
+            .iter()
+            .for_each(|it| _ = it.is_mute.send_replace(is_mute))
+    };
+    mute(true);
+    shop.show(&shop.committee.certify(transfer, now()));
+    shop.invoice_once(&id, "status", "paid").await;
+    shop.linger().await;
+    assert_eq!(shop.get("/v1/account").await["counted_twice"], "0");
+
+    mute(false);
+    eventually(async || shop.committee.undecided.borrow().is_empty().then_some(())).await;
+    shop.linger().await;
+    assert_eq!(shop.get("/v1/account").await["missing"], "0");
+    assert_eq!(shop.get("/v1/treasury").await["balance"], "6000");
 }

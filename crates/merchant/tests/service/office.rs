@@ -1,6 +1,9 @@
 //! Searching, logging in, migrating, and the files that describe the service.
 
-use crate::{gateway::key, shop::Shop};
+use crate::{
+    gateway::key,
+    shop::{Shop, TABLES},
+};
 use lantern_merchant::{Merchant, Scope, openapi_json};
 use lantern_protocol::Digest;
 use reqwest::{Client, StatusCode, redirect::Policy};
@@ -186,15 +189,14 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
     // The same sale and refund, in the tables of version 2.
     let mut script = String::from(
         "CREATE TABLE old_totals AS SELECT * FROM totals;
+         ALTER TABLE old_totals DROP COLUMN writes; ALTER TABLE old_totals DROP COLUMN era;
          CREATE TABLE old_payments AS SELECT id, number, sender, amount, refunded, refunding, reference, invoice,
              created_at FROM payments;
          CREATE TABLE old_refunds AS SELECT id, status, problem, sequence, payment, invoice, recipient, amount,
              created_at, confirmed_at FROM payouts;",
     );
-    let tables = "totals invoices payments bundles events deposit_links payouts outbox payout_bundles treasury \
-        instances history_cursors";
     script.extend(
-        tables
+        TABLES
             .split_whitespace()
             .map(|table| format!("DROP TABLE {table};")),
     );
@@ -210,7 +212,7 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
 
     for (change, words) in [
         ("UPDATE totals SET version = 3", "has version 3"),
-        ("UPDATE totals SET version = 5", "has version 5"),
+        ("UPDATE totals SET version = 6", "has version 6"),
         (
             "UPDATE totals SET version = 2; UPDATE refunds SET status = 'signed'",
             "pending refunds",
@@ -249,4 +251,70 @@ fn the_openapi_file_is_current() {
         std::fs::read_to_string(path).unwrap() == openapi_json(),
         "run `UPDATE=1 cargo test --workspace --test service openapi`"
     );
+}
+
+#[tokio::test]
+async fn books_and_a_send_log_of_the_fourth_version_are_upgraded_with_nothing_lost() {
+    let mut shop = Shop::funded(1_000).await;
+    let invoice = shop.invoice(900).await;
+    let order = json!({"customer": "ada"});
+    let link = shop.post("/v1/deposit-links", "k", order.clone()).await;
+    let paid = shop.paid("paid", 100).await;
+    let cancelled = shop.withdraw("cancelled", 2_000).await;
+    let mut logged = shop.once(&cancelled, "status", "awaiting_funds").await;
+    let pocketed = shop.pocket("pocketed", 200).await;
+    let events = shop.events().await;
+    shop.stop().await;
+
+    // The tables as that version had them, and its log, with a cancellation that they lack.
+    shop.execute(
+        "ALTER TABLE totals DROP COLUMN writes; ALTER TABLE totals DROP COLUMN era; DROP TABLE birthmark;
+         ALTER TABLE instances DROP COLUMN logged; ALTER TABLE payouts DROP COLUMN resolved_below;
+         DELETE FROM history_cursors; UPDATE totals SET version = 4",
+    )
+    .await;
+    shop.lose_entries();
+    std::fs::remove_file(shop.send_log("a").join("original")).unwrap();
+    logged["status"] = "cancelled".into();
+    logged.as_object_mut().unwrap().remove("resolved_below");
+    std::fs::write(
+        shop.send_log("a").join("cancelled.jsonl"),
+        format!("\n{logged}"),
+    )
+    .unwrap();
+
+    shop.start().await;
+    shop.committee.holds_transfers.send_replace(false);
+    shop.once(&pocketed, "status", "confirmed").await;
+    assert_eq!(shop.events().await[..events.len()], events);
+    assert_eq!(shop.paid("paid", 100).await, paid);
+    assert_eq!(
+        shop.post("/v1/deposit-links", "k", order).await["id"],
+        link["id"]
+    );
+    shop.pay(&invoice, 5_000);
+    shop.invoice_once(&invoice, "status", "paid").await;
+    shop.paid("new", 300).await;
+    assert_eq!(shop.get(&cancelled).await["status"], "cancelled");
+    assert_eq!(shop.sent(), [100, 200, 300]);
+    shop.assert_balanced().await;
+}
+
+/// A proxy that speaks HTTP/1.0 to the service takes a broken connection for the end of the answer.
+#[tokio::test]
+async fn a_statement_is_not_sent_where_a_part_would_look_whole() {
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+    let shop = Shop::funded(1_000).await;
+    for (version, words) in [("1.0", "proxy_http_version 1.1"), ("1.1", "10.00")] {
+        let host = shop.config.public_url.trim_start_matches("http://");
+        let mut socket = tokio::net::TcpStream::connect(host).await.unwrap();
+        let request = format!(
+            "GET /v1/statement.csv HTTP/{version}\r\nHost: {host}\r\nAuthorization: Bearer {}\r\nConnection: close\r\n\r\n",
+            shop.config.api_key
+        );
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.contains(words), "{answer}");
+    }
 }

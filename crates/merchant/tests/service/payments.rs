@@ -297,3 +297,23 @@ async fn a_refund_survives_a_crash_and_is_sent_once() {
         1
     );
 }
+
+/// Others can pad an honest payer's batch, and a long run adds to that.
+#[tokio::test]
+async fn the_longest_receipt_can_be_handed_in() {
+    let shop = Shop::on(Committee::of(16, "test"), true).await;
+    let id = shop.invoice(900).await;
+    let transfer = shop.transfer(&id, 1000);
+    shop.committee.certify(transfer, now());
+    let keys: Vec<_> = (0..16).map(key).collect();
+    let receipt = json!(Receipt::padded(
+        &shop.committee.network,
+        &keys,
+        now(),
+        &[transfer]
+    ));
+    assert!(receipt.to_string().len() > 2 << 20);
+
+    assert_eq!(shop.post("/v1/receipts", "k", receipt).await["invoice"], id);
+    shop.invoice_once(&id, "status", "paid").await;
+}

@@ -163,3 +163,33 @@ async fn a_wallet_restored_from_its_phrase_does_not_send_a_refund_again() {
     eventually(async || shop.get(&path).await["confirmed_at"].as_u64()).await;
     assert_eq!(refunds_certified(&shop), 1);
 }
+
+/// For `expired` and `partial`, the guide says to refund. The payer's gateway backdates the last unit.
+#[tokio::test]
+async fn a_backdated_unit_does_not_complete_a_price_whose_rest_is_to_be_refunded() {
+    let shop = Shop::funded(1_000).await;
+    for is_refunded_first in [true, false] {
+        let id = shop.invoice(1).await;
+        let in_time = shop.created_at(&id).await;
+        let backdate =
+            |amount| shop.show(&shop.committee.certify(shop.transfer(&id, amount), in_time));
+        backdate(999);
+        shop.invoice_once(&id, "status", "expired").await;
+        let refund = json!({"payment": shop.payment_of(&id).await});
+        if is_refunded_first {
+            shop.post("/v1/refunds", &id, refund.clone()).await;
+        }
+        backdate(1);
+        shop.invoice_once(&id, "received", "1000").await;
+        shop.post("/v1/refunds", &id, refund).await;
+
+        let invoice = shop.invoice_once(&id, "refunded", "999").await;
+        assert_eq!(invoice["exception"], "late", "the shop holds 0.01");
+        let page = shop.text(&format!("/pay/{id}")).await;
+        assert!(!page.contains("You paid in time"));
+
+        // The whole price, paid in time, is still that.
+        backdate(1000);
+        shop.invoice_once(&id, "exception", "overlooked").await;
+    }
+}

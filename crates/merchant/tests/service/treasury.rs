@@ -2,7 +2,7 @@
 
 use crate::{
     gateway::{key, now},
-    shop::Shop,
+    shop::{NO_REFERENCE, Shop, eventually},
 };
 use futures_util::future::join_all;
 use lantern_client::Client;
@@ -238,14 +238,60 @@ async fn a_payout_whose_slot_is_taken_from_elsewhere_is_paid_in_the_next() {
 #[tokio::test]
 async fn an_instance_that_reaches_no_gateway_lets_another_sign() {
     let mut shop = Shop::funded(1_000).await;
+    let path = shop.withdraw("a", 2_000).await;
+    shop.once(&path, "status", "awaiting_funds").await;
     let connected = shop.client.clone();
     shop.client = Client::new(connected.network().clone(), &["http://127.0.0.1:1"]).unwrap();
     shop.restart().await;
-    let path = shop.withdraw("a", 100).await;
+    shop.pay(NO_REFERENCE, 5_000);
 
     // The first instance keeps running, and its name comes first.
     shop.client = connected;
     shop.config.instance = Some("b".into());
     shop.start().await;
     shop.once(&path, "status", "confirmed").await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_send_log_fails_lets_another_send() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.instance = Some("b".into());
+    shop.start().await;
+    shop.paid("first", 100).await;
+
+    // As on a disk that is full, or has become read-only.
+    std::fs::remove_dir_all(shop.send_log("a")).unwrap();
+    shop.paid("second", 200).await;
+    assert_eq!(shop.sent(), [100, 200]);
+}
+
+#[tokio::test]
+async fn an_instance_that_cannot_read_its_send_log_does_not_start() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.stop().await;
+    std::fs::create_dir(shop.send_log("a").join("cancelled.jsonl")).unwrap();
+    let refusal = shop.merchant().await.err().unwrap();
+    assert!(refusal.to_string().contains("send log"), "{refusal}");
+
+    std::fs::remove_dir(shop.send_log("a").join("cancelled.jsonl")).unwrap();
+    shop.start().await;
+    shop.paid("a", 100).await;
+}
+
+#[tokio::test]
+async fn a_service_without_the_key_records_what_is_sent_by_hand() {
+    let shop = Shop::keyless().await;
+    shop.pay(NO_REFERENCE, 1_250);
+    let by_hand = Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        recipient: key(9).address(),
+        amount: 1_000,
+        reference: "ab".repeat(16).parse().unwrap(),
+    };
+    shop.committee.certify(by_hand, now());
+
+    shop.once("/v1/treasury", "balance", "250").await;
+    shop.assert_balanced().await;
+    eventually(async || (shop.text("/health").await == "ok\n").then_some(())).await;
 }

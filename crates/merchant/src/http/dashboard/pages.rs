@@ -103,7 +103,7 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
         ),
         (
             "Treasury",
-            if merchant.signer.is_some() {
+            if merchant.wallet.is_some() {
                 state
             } else {
                 Cell::badge("holds_no_key", "badge")
@@ -274,7 +274,7 @@ fn refund_form(
         )),
         ..Action::new(Verb::Refund, &payment.id, label, explanation)
     };
-    (left > 0 && caller.has(Scope::Refunds) && merchant.signer.is_some()).then_some(form)
+    (left > 0 && caller.has(Scope::Refunds) && merchant.wallet.is_some()).then_some(form)
 }
 
 pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
@@ -340,7 +340,7 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
 }
 
 pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
-    let payment: Payment = merchant.books.get(id).await?;
+    let payment: Payment = merchant.look_up(id).await?;
     let its_own = Filter {
         payment: Some(id.into()),
         ..newest(ROWS_IN_A_LIST)
@@ -422,7 +422,7 @@ fn payout_actions(
 }
 
 pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
-    let payout: Payout = merchant.books.get(id).await?;
+    let payout: Payout = merchant.look_up(id).await?;
     let amount = merchant.money(payout.amount.into());
 
     let twin = merchant.books.twin_of(&payout).await?;
@@ -477,7 +477,7 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
 }
 
 pub async fn deposit_link(merchant: &Merchant, id: &str) -> Result<Page, Error> {
-    let link: DepositLink = merchant.books.get(id).await?;
+    let link: DepositLink = merchant.look_up(id).await?;
     let theirs = Filter {
         customer: Some(link.customer.clone()),
         ..newest(ROWS_IN_A_LIST)

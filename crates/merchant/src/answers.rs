@@ -1,0 +1,91 @@
+//! Answers from the books. **While they may have gone back in time, the service says that it does not know yet.**
+//!
+//! A restore makes a paid invoice open again, a confirmed payout unsigned, and a new record unknown. So only a record
+//! that has reached its end is given as it is found. Any other waits until the books hold every instance's send log,
+//! and for a payout, all that a quorum says the account has sent.
+
+use crate::{
+    Error, Invoice, Merchant, Payout, Status,
+    books::{Filter, Listed},
+    records::{DepositLink, Payment},
+};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// How long a request about payouts waits for the books to catch up, which they usually do in a moment.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How often it looks meanwhile.
+const POLL: Duration = Duration::from_millis(100);
+
+/// A record that callers ask about.
+pub trait Answered: Listed {
+    const IS_PAYOUT: bool = false;
+
+    /// Whether its status can never change again.
+    fn has_ended(&self) -> bool {
+        false
+    }
+}
+
+impl Answered for Payment {}
+
+impl Answered for DepositLink {}
+
+impl Answered for Invoice {
+    fn has_ended(&self) -> bool {
+        self.status != Status::Open
+    }
+}
+
+impl Answered for Payout {
+    const IS_PAYOUT: bool = true;
+
+    fn has_ended(&self) -> bool {
+        !self.is_pending()
+    }
+}
+
+impl Merchant {
+    /// The record with `id`.
+    pub(crate) async fn look_up<R: Answered>(&self, id: &str) -> Result<R, Error> {
+        let books = &self.books;
+        let look = || async {
+            if let Some(ended) = books.get::<R>(id).await.ok().filter(R::has_ended) {
+                books.logged().await;
+                return Ok(ended);
+            }
+            books.when_whole(R::IS_PAYOUT, || books.get(id)).await
+        };
+        // The public asks for invoices, and must not be able to hold its turn at the books.
+        if R::IS_PAYOUT {
+            patiently(look).await
+        } else {
+            look().await
+        }
+    }
+
+    /// One page of the records that `filter` picks.
+    pub(crate) async fn list<R: Answered>(&self, filter: &Filter) -> Result<Vec<R>, Error> {
+        let books = &self.books;
+        patiently(|| books.when_whole(R::IS_PAYOUT, || books.list(filter))).await
+    }
+
+    /// Fails if the books may lack something, counting payouts only `with_payouts`.
+    pub(crate) async fn caught_up(&self, with_payouts: bool) -> Result<(), Error> {
+        patiently(|| self.books.when_whole(with_payouts, || async { Ok(()) })).await
+    }
+}
+
+/// Repeats `attempt` for a while, if the books are catching up.
+pub async fn patiently<T, F>(attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Err(Error::CatchingUp) if Instant::now() < deadline => sleep(POLL).await,
+            outcome => return outcome,
+        }
+    }
+}

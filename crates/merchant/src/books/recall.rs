@@ -1,0 +1,549 @@
+//! Noticing that the books have gone back in time, and bringing them forward from the send log.
+//!
+//! **Nothing is written to books, or answered from them, that are behind what this process has seen or logged.**
+//! Each write first compares them with both, so it does not matter how they went back, or when. If they have, or if
+//! the process has just started, it *checks in*: it copies back the entries of its log that they lack.
+//!
+//! An instance's row says how much of its log the books hold. Entries may be copied twice, and two instances' logs
+//! in either order. So a record only ever moves forward, and each entry has all the records that its write touched.
+//!
+//! Each check-in begins a new *era*. Its number is added to those of later payments and events, so that none is
+//! given out twice, and it tells the feed to start again from the cursor in the books.
+
+use super::{Books, Write, payouts::PayoutWrite, slots::outbox_row, sql};
+use crate::{
+    Error, Invoice, Payout, PayoutKind, PayoutStatus,
+    records::{DepositLink, Instance, OutboxRow, Totals},
+    send_log::{Entry, SendLog, Switch},
+};
+use lantern_protocol::{Reference, SignedTransfer};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    sync::MutexGuard,
+};
+
+/// No database has this lineage, so an instance that is given it is awaited.
+pub(super) const AWAITED: &str = "awaited";
+
+/// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
+/// The numbers stay exact in JSON until the year 2255.
+const NUMBERS_PER_MS: u64 = 1000;
+
+/// What this process has seen of the books.
+#[derive(Clone, Default)]
+pub(super) struct Memory {
+    lineage: String,
+    writes: u64,
+    /// The highest number that a payment or an event may have had.
+    number: u64,
+    /// How long the send log is.
+    logged: u64,
+    /// How many times the books have been seen to go back.
+    lapses: u64,
+    /// Whether they have done so under one lineage, which other instances may not notice.
+    is_lapse_hidden: bool,
+    /// What `lapses` was at the last check-in.
+    checked_in_after: Option<u64>,
+    /// How many times this process has checked in.
+    check_ins: u64,
+    /// What that was when the books were last compared with a quorum's count of the account's transfers.
+    surveyed_after: u64,
+}
+
+impl Memory {
+    fn has_seen_later(&self, totals: &Totals, lineage: &str) -> bool {
+        totals.writes < self.writes || lineage != self.lineage
+    }
+
+    /// Notes how the books stand. The caller holds their lock.
+    pub fn see(&mut self, totals: &Totals, lineage: &str) {
+        if self.has_seen_later(totals, lineage) {
+            self.lapses += 1;
+            self.is_lapse_hidden = lineage == self.lineage;
+            self.lineage = lineage.into();
+        }
+        self.writes = totals.writes;
+        self.number = self.number.max(totals.highest_number());
+    }
+
+    pub fn see_log(&mut self, log: &SendLog) {
+        self.logged = log.end();
+    }
+}
+
+impl Books {
+    pub(super) fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics with the lock")
+    }
+
+    /// Whether this process must check in before it uses books that stand so.
+    pub(super) fn is_behind(&self, memory: &Memory, lineage: &str, rows: &[Instance]) -> bool {
+        let holds_log = |id: &String| {
+            rows.iter()
+                .any(|row| row.id == *id && row.lineage == lineage && row.logged >= memory.logged)
+        };
+        memory.checked_in_after != Some(memory.lapses) || !self.instance.iter().all(holds_log)
+    }
+
+    /// How many times this process has checked in.
+    pub fn check_ins(&self) -> u64 {
+        self.memory().check_ins
+    }
+
+    /// Whether a quorum has been asked what the account has sent, since the last check-in.
+    pub fn is_surveyed(&self) -> bool {
+        let memory = self.memory();
+        memory.surveyed_after == memory.check_ins
+    }
+
+    /// Notes what a quorum said after `check_ins` check-ins: that the account's next slot is `certified_below`, and
+    /// that validators have `locked` transfers from there on.
+    pub async fn survey(
+        &self,
+        check_ins: u64,
+        certified_below: u64,
+        locked: &[SignedTransfer],
+    ) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        write.treasury.certified_below = write.treasury.certified_below.max(certified_below);
+        write.adopt(locked).await?;
+        write.commit().await?;
+        self.memory().surveyed_after = check_ins;
+        Ok(())
+    }
+
+    /// What `reading` gives, from books that hold every instance's log. With `of_payouts`, they also hold all that
+    /// a quorum says the account has sent.
+    pub async fn when_whole<T, F>(
+        &self,
+        of_payouts: bool,
+        reading: impl Fn() -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut era = self.whole_era(of_payouts).await?;
+        loop {
+            let answer = reading().await;
+            let before = std::mem::replace(&mut era, self.whole_era(of_payouts).await?);
+            if before == era {
+                return answer;
+            }
+        }
+    }
+
+    async fn whole_era(&self, of_payouts: bool) -> Result<u64, Error> {
+        loop {
+            self.logged().await;
+            let memory = self.memory().clone();
+            let totals = self.totals().await?;
+            let standing = self.standing().await?;
+            if memory.has_seen_later(&totals, &standing.lineage)
+                || self.is_behind(&memory, &standing.lineage, &standing.present)
+            {
+                self.write().await?.rollback().await?;
+                continue;
+            }
+
+            let knows_payouts = standing.is_current() && self.is_surveyed();
+            let is_whole = standing.absent.is_empty() && (knows_payouts || !of_payouts);
+            return is_whole.then_some(totals.era).ok_or(Error::CatchingUp);
+        }
+    }
+
+    /// Waits until whatever this process has committed is in its log too.
+    pub async fn logged(&self) {
+        drop(self.logging.read().await);
+    }
+
+    /// Checks in, unless that has been done since the count of check-ins was `check_ins`.
+    pub async fn check_in(&self, check_ins: u64) -> Result<(), Error> {
+        let _alone = self.checking_in.lock().await;
+        if self.check_ins() != check_ins {
+            return Ok(());
+        }
+
+        let mut write = self.begin().await?;
+        let lapses = self.memory().lapses;
+        let logs = write.logs_at_hand().await?;
+        write.await_the_forgotten(&logs).await?;
+        write.begin_era().await?;
+        write.commit().await?;
+        let has_started = self.check_ins() == 0;
+
+        let mut halt = None;
+        let mut cancelled = Vec::new();
+        for (log, held) in &logs {
+            halt = self.copy_back(log, *held).await?.or(halt);
+            if has_started && log.is_copy {
+                halt = Some("The send log is a copy. If it is from a backup, it has forgotten what came after.".into());
+            }
+            cancelled.extend(log.old_cancellations().await?);
+        }
+
+        let mut write = PayoutWrite::within(self.begin().await?).await?;
+        if self.memory().lapses != lapses {
+            return Ok(());
+        }
+        write.restore(cancelled, &[]).await?;
+        if let Some(reason) = halt {
+            write.halt(&reason);
+        }
+        write.note_check_in(&logs).await?;
+        write.inner.begin_era().await?;
+
+        // Before the commit, since a run that was read from the outbox earlier must not be sent after it.
+        self.memory().check_ins += 1;
+        write.commit_anyway().await?;
+        self.memory().checked_in_after = Some(lapses);
+        for (log, _) in logs.iter().filter(|_| has_started) {
+            log.adopt_folder().await?;
+        }
+        Ok(())
+    }
+
+    /// Copies the entries of `log` from `position` on. Says why signing must be halted, if it must.
+    async fn copy_back(&self, log: &SendLog, mut position: u64) -> Result<Option<String>, Error> {
+        let mut halt = None;
+        let mut lacks_entries = false;
+        while position < log.end() {
+            let (stretch, next) = log.read(position).await?;
+            position = next;
+            let Some(mut stretch) = stretch else {
+                lacks_entries = true;
+                continue;
+            };
+            match stretch.switch.take() {
+                Some(Switch::Halted(reason)) => halt = Some(reason),
+                Some(Switch::Resumed) => halt = None,
+                None => {}
+            }
+            self.restore(stretch, log.run()).await?;
+        }
+        let lack = "The books are older than the first file that is left of a send log.";
+        Ok(halt.or(lacks_entries.then(|| lack.into())))
+    }
+
+    /// Three writes, since each needs the records of the one before.
+    async fn restore(&self, stretch: Entry, run: &[SignedTransfer]) -> Result<(), Error> {
+        let mut write = self.begin().await?;
+        write.totals.era = write.totals.era.max(stretch.number);
+        write.restore_instances(stretch.instances).await?;
+        write.restore_invoices(stretch.invoices).await?;
+        write.restore_links(stretch.links).await?;
+        write.commit().await?;
+
+        let mut write = self.begin().await?;
+        write.restore_payments(stretch.received).await?;
+        write.commit().await?;
+
+        let mut write = PayoutWrite::within(self.begin().await?).await?;
+        write.restore(stretch.payouts, run).await?;
+        let bundles = latest(stretch.payout_bundles, |bundle| bundle.id);
+        sql::put(&mut write.inner.db, &bundles).await?;
+        write.commit_anyway().await
+    }
+}
+
+/// The last of `records` with each `key`.
+fn latest<R, K: Ord>(records: Vec<R>, key: impl Fn(&R) -> K) -> Vec<R> {
+    let by_key: BTreeMap<_, _> = records.into_iter().map(|each| (key(&each), each)).collect();
+    by_key.into_values().collect()
+}
+
+impl Write<'_> {
+    fn row_of(&self, log: &SendLog) -> Option<&Instance> {
+        self.instances.iter().find(|row| row.id == log.instance())
+    }
+
+    /// This instance's log, and how much of it the books hold. SQLite serves one machine, so the logs that this
+    /// machine kept under other names are read too: nobody else will.
+    async fn logs_at_hand(&mut self) -> Result<Vec<(SendLog, u64)>, Error> {
+        let Some(own) = &self.turn.log else {
+            return Ok(Vec::new());
+        };
+        let mut logs = vec![own.clone()];
+        if sql::is_sqlite(&self.db) {
+            logs.extend(own.neighbours().await?);
+        }
+        let with_position = |log| {
+            let held = self.row_of(&log).map_or(0, |row| row.logged);
+            (log, held)
+        };
+        Ok(logs.into_iter().map(with_position).collect())
+    }
+
+    /// Has the books await each instance whose log they may lack, and that no change of lineage has made absent.
+    async fn await_the_forgotten(&mut self, logs: &[(SendLog, u64)]) -> Result<(), Error> {
+        let mut is_lapse_hidden = self.books.memory().is_lapse_hidden;
+        let mut awaited = BTreeMap::new();
+        for (log, held) in logs.iter().filter(|(log, held)| *held < log.end()) {
+            let row = self.row_of(log);
+            is_lapse_hidden |= row.is_none_or(|row| row.lineage == self.lineage);
+            awaited.insert(log.instance(), Instance::awaited(log.instance(), *held));
+        }
+
+        // SQLite has no lineage, and may have been restored before any start.
+        let has_started = self.books.check_ins() == 0 && !logs.is_empty();
+        if is_lapse_hidden || (has_started && sql::is_sqlite(&self.db)) {
+            let is_at_hand = |id: &str| logs.iter().any(|(log, _)| log.instance() == id);
+            for row in self.instances.iter().filter(|row| !is_at_hand(&row.id)) {
+                let lineage = AWAITED.into();
+                let row_now = Instance {
+                    lineage,
+                    ..row.clone()
+                };
+                awaited.insert(&row.id, row_now);
+            }
+        }
+        let awaited: Vec<_> = awaited.into_values().collect();
+        Ok(sql::put(&mut self.db, &awaited).await?)
+    }
+
+    /// Begins an era. The feed will have to catch up, and new payments may hide old ones until it has.
+    pub(super) async fn begin_era(&mut self) -> Result<(), Error> {
+        // New books number from 1.
+        if self.books.is_new && self.books.check_ins() == 0 {
+            return Ok(());
+        }
+        let past = self.books.memory().number + 1;
+        self.totals.era = past.max(self.now * NUMBERS_PER_MS);
+        self.doubt().await
+    }
+
+    /// Awaits the instances that a log knew of, and the books do not.
+    async fn restore_instances(&mut self, ids: Option<Vec<String>>) -> Result<(), Error> {
+        let is_unknown = |id: &&String| self.instances.iter().all(|row| row.id != **id);
+        let unknown = ids.iter().flatten().filter(is_unknown);
+        let rows: Vec<_> = unknown.map(|id| Instance::awaited(id, 0)).collect();
+        Ok(sql::put(&mut self.db, &rows).await?)
+    }
+
+    /// Brings back each invoice, and its expiry. Its sums come with its payments and refunds.
+    async fn restore_invoices(&mut self, logged: Vec<Invoice>) -> Result<(), Error> {
+        let logged = latest(logged, |invoice| invoice.id);
+        let ids: Vec<_> = logged.iter().map(|invoice| invoice.id).collect();
+        let found = sql::find::<Invoice>(&mut self.db, "id", &ids).await?;
+        let mut known: HashMap<_, _> = found.into_iter().map(|each| (each.id, each)).collect();
+        let keys = logged.iter().flat_map(|each| &each.idempotency_key);
+        let keys: Vec<_> = keys.collect();
+        let found = sql::find::<Invoice>(&mut self.db, "idempotency_key", &keys).await?;
+        let mut taken: HashSet<_> = found
+            .into_iter()
+            .flat_map(|it| it.idempotency_key)
+            .collect();
+
+        for logged in logged {
+            let mut invoice = known.remove(&logged.id).unwrap_or_else(|| {
+                // The key may have been used again while nobody knew of this log.
+                let key = logged.idempotency_key.clone();
+                let key = key.filter(|key| taken.insert(key.clone()));
+                Invoice {
+                    id: logged.id,
+                    ..Invoice::new(logged.terms(), key, logged.created_at)
+                }
+            });
+            if let Some(kind) = logged.expired_at.and_then(|time| invoice.expire(time)) {
+                self.tell(kind, &invoice);
+            }
+            self.invoices.push(invoice);
+        }
+        Ok(())
+    }
+
+    async fn restore_links(&mut self, logged: Vec<DepositLink>) -> Result<(), Error> {
+        let mut links = latest(logged, |link| link.customer.clone());
+        let customers: Vec<_> = links.iter().map(|link| &link.customer).collect();
+        let found = sql::find::<DepositLink>(&mut self.db, "customer", &customers).await?;
+        let known: HashMap<_, _> = found.iter().map(|link| (&link.customer, link)).collect();
+        for link in &mut links {
+            let stored = known.get(&link.customer);
+            link.id = stored.map_or(link.id, |stored| stored.id);
+            link.received = stored.map_or(0, |stored| stored.received);
+        }
+        Ok(sql::put(&mut self.db, &links).await?)
+    }
+}
+
+/// How far a payout has got. No restore takes one back.
+fn progress(payout: &Payout) -> (u8, Option<u64>, bool, bool) {
+    let stage = match payout.status {
+        PayoutStatus::Confirmed => 3,
+        PayoutStatus::Signed => 2,
+        PayoutStatus::Cancelled => 1,
+        _ => 0,
+    };
+    let (approved, claimed) = (payout.approved_by.is_some(), payout.requested_by.is_some());
+    (stage, payout.resolved_below, approved, claimed)
+}
+
+impl PayoutWrite<'_> {
+    /// Takes in the last run of each of `logs`, and notes that the books hold all of them.
+    async fn note_check_in(&mut self, logs: &[(SendLog, u64)]) -> Result<(), Error> {
+        let mut logs = logs.to_vec();
+        // This instance's own may have sent a run since.
+        if let (Some(own), Some(first)) = (&self.inner.turn.log, logs.first_mut()) {
+            first.0 = own.clone();
+        }
+
+        let mut rows = Vec::new();
+        let mut signed = BTreeMap::new();
+        for (log, held) in &logs {
+            let is_own = self.inner.books.instance.as_deref() == Some(log.instance());
+            let stored = self.inner.row_of(log);
+            let seen_at = stored.map_or(0, |row| row.seen_at);
+            rows.push(Instance {
+                id: log.instance().into(),
+                lineage: self.inner.lineage.clone(),
+                seen_at: if is_own { self.beat() } else { seen_at },
+                logged: log.end().max(stored.map_or(*held, |row| row.logged)),
+            });
+            self.treasury.remembered_below = self.treasury.remembered_below.max(log.sent_below());
+            signed.extend(log.run().iter().map(|it| (it.transfer.sequence, *it)));
+        }
+        sql::put(&mut self.inner.db, &rows).await?;
+        self.inner.books.memory().is_lapse_hidden = false;
+
+        self.adopt(&signed.into_values().collect::<Vec<_>>())
+            .await?;
+        self.advance(&BTreeSet::new()).await
+    }
+
+    /// Brings each payout as far as it is in `logged`. `run` is the last that the same log has sent.
+    async fn restore(&mut self, logged: Vec<Payout>, run: &[SignedTransfer]) -> Result<(), Error> {
+        let sent: HashMap<_, _> = run.iter().map(|it| (it.transfer.sequence, it)).collect();
+        let sent_for = |payout: &Payout| {
+            let signed = sent.get(&payout.sequence?)?;
+            payout.is_paid_by(&signed.transfer).then_some(*signed)
+        };
+
+        // A signature that is not in the run has either been confirmed since, or was not sent from here.
+        let without_signature = |payout: Payout| match payout.status {
+            PayoutStatus::Signed if sent_for(&payout).is_none() => Payout {
+                sequence: None,
+                ..payout.moved_to(PayoutStatus::Unsigned)
+            },
+            _ => payout,
+        };
+        let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
+        // What nobody asked for matters only for the slot that it holds.
+        logged.retain(|payout| payout.requested_by.is_some() || payout.sequence.is_some());
+        logged.sort_by_key(progress);
+        let mut logged = latest(logged, |payout| payout.id);
+        logged.sort_by_key(|payout| (payout.kind == PayoutKind::Discovered, payout.sequence));
+
+        let ids: Vec<Reference> = logged.iter().map(|payout| payout.id).collect();
+        let known = self.by_id(&ids).await?;
+        let slots = || logged.iter().filter_map(|payout| payout.sequence);
+        let span = slots().min().unwrap_or(0)..slots().max().map_or(0, |last| last + 1);
+        let mut holders = self.by_slot(span).await?;
+
+        let mut decided = BTreeSet::new();
+        let mut outbox = Vec::new();
+        for mut payout in logged {
+            let stored = self.latest(payout.id).or(known.get(&payout.id)).cloned();
+            match &stored {
+                Some(stored) if stored.sequence.is_some() && stored.requested_by.is_none() => {
+                    // The books learned of its transfer, and now learn of its request.
+                    if payout.requested_by.is_some() {
+                        self.save(Some(stored), stored.claimed_by(&payout));
+                    }
+                    if stored.status == PayoutStatus::Confirmed || payout.confirmed_at.is_none() {
+                        continue;
+                    }
+                }
+                Some(stored) if progress(stored) >= progress(&payout) => continue,
+                _ => {}
+            }
+            let stored = self.latest(payout.id).cloned().or(stored);
+
+            if let Some(slot) = payout.sequence {
+                if !self.make_room(&mut payout, holders.get(&slot)).await? {
+                    continue;
+                }
+                holders.insert(slot, payout.clone());
+                if payout.status == PayoutStatus::Confirmed {
+                    decided.insert(slot);
+                } else {
+                    outbox.extend(sent_for(&payout).map(outbox_row));
+                }
+            }
+            if let Some(stored) = stored.as_ref().filter(|it| it.sequence != payout.sequence) {
+                let is_held = |slot: &u64| holders.get(slot).is_some_and(|it| it.id == stored.id);
+                if let Some(slot) = stored.sequence.filter(is_held) {
+                    holders.remove(&slot);
+                }
+                self.vacate(stored).await?;
+            }
+            self.save(stored.as_ref(), payout);
+        }
+
+        sql::put(&mut self.inner.db, &outbox).await?;
+        if !decided.is_empty() {
+            sql::delete::<OutboxRow>(&mut self.inner.db, &decided).await?;
+            self.advance(&decided).await?;
+        }
+        Ok(())
+    }
+
+    /// Frees the slot of `payout`, which `holder` has in the books. Says whether `payout` can have it.
+    async fn make_room(
+        &mut self,
+        payout: &mut Payout,
+        holder: Option<&Payout>,
+    ) -> Result<bool, Error> {
+        let slot = payout.sequence.unwrap_or_default();
+        let Some(holder) = holder else {
+            // The opening figures or a write-off stand for this slot, and have counted its amount.
+            if slot < self.treasury.next_sequence {
+                self.halt("A send log holds transfers from before the books were opened, or that were written off.");
+                payout.status = PayoutStatus::Confirmed;
+                payout.confirmed_at.get_or_insert(self.inner.now);
+                self.treasury.spent = self.treasury.spent.saturating_sub(payout.amount.into());
+                self.unlist(payout.amount).await?;
+            }
+            return Ok(true);
+        };
+        if holder.id == payout.id {
+            return Ok(true);
+        }
+
+        let is_same = holder.is_paid_by(&payout.transfer(self.treasury.id, slot));
+        if is_same && holder.requested_by.is_none() && payout.requested_by.is_some() {
+            self.remove(holder).await?;
+            if holder.status == PayoutStatus::Confirmed {
+                (payout.status, payout.confirmed_at) = (holder.status, holder.confirmed_at);
+            }
+            return Ok(true);
+        }
+
+        let is_beaten = !is_same && holder.confirmed_at.is_none() && payout.confirmed_at.is_some();
+        if is_beaten {
+            self.vacate(holder).await?;
+            self.release(holder);
+        }
+        Ok(is_beaten)
+    }
+
+    /// Takes `amount` out of the line of the statement that has stood for it.
+    async fn unlist(&mut self, amount: u64) -> Result<(), Error> {
+        let clause = "WHERE kind = 'written_off' AND kind <> 'withdrawal'";
+        let lines: Vec<Payout> = sql::select(&mut self.inner.db, clause, &[]).await?;
+        let Some(mut line) = lines.into_iter().find(|line| line.amount >= amount) else {
+            let opening = &mut self.treasury.opening_spent;
+            *opening = opening.saturating_sub(amount.into());
+            return Ok(());
+        };
+        line.amount -= amount;
+        Ok(sql::put(&mut self.inner.db, &[line]).await?)
+    }
+
+    /// Takes its slot from the row of `payout` at once, since two rows cannot have one even for a moment.
+    async fn vacate(&mut self, payout: &Payout) -> Result<(), Error> {
+        if payout.sequence.is_some() {
+            let vacate = "UPDATE payouts SET sequence = NULL WHERE id = $1".into();
+            sql::run::<Payout>(&mut self.inner.db, vacate, &[payout.id.to_string().into()]).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,351 @@
+//! The send log: what this instance has sent and written, kept on its own disk, apart from the database.
+//!
+//! **A signed transfer leaves this instance only after it is in the log,** and a write to the books is acknowledged
+//! only after its [`Entry`] is. So if the database forgets either, the log still has it (`books/recall.rs`).
+//!
+//! Only the last run is kept, since a run is signed only when all before it are certified. Entries are lines of JSON,
+//! each at a *position* that is never used again. A line goes in the file for the stretch in which it starts, so
+//! that files which are older than every backup can be deleted.
+
+use crate::{
+    Error, Invoice, Payout,
+    records::{DepositLink, PayoutBundle},
+};
+use lantern_protocol::{Millis, SignedTransfer, Transfer, decode, encode};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write as _},
+    os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
+use tokio::task::spawn_blocking;
+
+const ID: &str = "id";
+const RUN: &str = "last-run";
+/// Says which file `id` was when the log was last used. A copy of the folder has another.
+const ORIGINAL: &str = "original";
+const ENTRIES: &str = "entries-";
+/// Where payouts that were cancelled went, before there were entries.
+const OLD_CANCELLATIONS: &str = "cancelled.jsonl";
+
+/// How many positions a file is for. One is copied back at a time, so this bounds the memory and the transactions.
+const STRETCH: u64 = 4 << 20;
+
+/// What one write, or a stretch of them, did to the books. Each record is as it was afterwards.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Entry {
+    /// The highest number that a payment or an event had.
+    pub number: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub invoices: Vec<Invoice>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<DepositLink>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub received: Vec<Received>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub payouts: Vec<Payout>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub payout_bundles: Vec<PayoutBundle>,
+    /// Whether signing is halted, if that is news to the log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub switch: Option<Switch>,
+    /// Every instance, if that is news to the log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub instances: Option<Vec<String>>,
+}
+
+/// The payments that one bundle brought.
+#[derive(Serialize, Deserialize)]
+pub struct Received {
+    pub recorded_at: Millis,
+    /// Each with whether it was too late to count towards its invoice's price.
+    pub transfers: Vec<(Transfer, bool)>,
+    /// The bundle as it was stored, unless all were dust.
+    pub bundle: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Switch {
+    Halted(String),
+    Resumed,
+}
+
+impl Entry {
+    pub fn is_empty(&self) -> bool {
+        self.invoices.is_empty()
+            && self.links.is_empty()
+            && self.received.is_empty()
+            && self.payouts.is_empty()
+            && self.payout_bundles.is_empty()
+            && self.switch.is_none()
+            && self.instances.is_none()
+    }
+
+    /// The line break comes first, so that a line which a crash cut short cannot spoil the next.
+    pub fn to_line(&self) -> Vec<u8> {
+        let mut line = vec![b'\n'];
+        serde_json::to_writer(&mut line, self).expect("an entry is plain JSON");
+        line.push(b'\n');
+        line
+    }
+
+    fn followed_by(mut self, next: Self) -> Self {
+        self.number = self.number.max(next.number);
+        self.invoices.extend(next.invoices);
+        self.links.extend(next.links);
+        self.received.extend(next.received);
+        self.payouts.extend(next.payouts);
+        self.payout_bundles.extend(next.payout_bundles);
+        self.switch = next.switch.or(self.switch);
+        self.instances = next.instances.or(self.instances);
+        self
+    }
+}
+
+/// One instance's log, which is a folder.
+#[derive(Clone)]
+pub struct SendLog {
+    folder: PathBuf,
+    instance: String,
+    run: Vec<SignedTransfer>,
+    /// The position after the last entry.
+    end: u64,
+    /// The last entry and its position, until it is on the disk.
+    unwritten: Option<(u64, Vec<u8>)>,
+    /// How many bytes the disk refused, if the last run could not be written.
+    refused: Option<usize>,
+    /// Whether its folder is a copy, such as a backup, of one that may have gone on without it.
+    pub is_copy: bool,
+    /// What this process last logged of each.
+    pub switch: Option<Switch>,
+    pub instances: Vec<String>,
+}
+
+impl SendLog {
+    /// Opens the log in `folder`, or starts one.
+    pub fn open(folder: PathBuf) -> Result<Self, Error> {
+        let open = || {
+            if !folder.join(ID).exists() {
+                fs::create_dir_all(&folder)?;
+                replace(&folder, RUN, &encode(&Vec::<SignedTransfer>::new()))?;
+                let id = hex::encode(rand::random::<[u8; 4]>());
+                replace(&folder, ID, id.as_bytes())?;
+                for parent in folder.ancestors().skip(1).take(2) {
+                    File::open(parent)?.sync_all()?;
+                }
+            }
+            Self::load(&folder)
+        };
+        open().map_err(|error| Error::SendLog(folder.clone(), error))
+    }
+
+    fn load(folder: &Path) -> io::Result<Self> {
+        let run = decode(&fs::read(folder.join(RUN))?);
+        let run = run.map_err(|invalid| io::Error::new(ErrorKind::InvalidData, invalid))?;
+        let name = folder.file_name().unwrap_or_default().display();
+
+        let identity = identity(folder)?;
+        let mut end = 0;
+        for file in fs::read_dir(folder)? {
+            let file = file?;
+            let name = file.file_name();
+            let stretch = name.to_str().and_then(|name| name.strip_prefix(ENTRIES));
+            if let Some(stretch) = stretch.and_then(|stretch| stretch.parse::<u64>().ok()) {
+                end = end.max(stretch * STRETCH + file.metadata()?.len());
+            }
+        }
+        Ok(Self {
+            instance: format!("{name}-{}", fs::read_to_string(folder.join(ID))?),
+            folder: folder.into(),
+            run,
+            end,
+            unwritten: None,
+            refused: None,
+            is_copy: read_if_there(&folder.join(ORIGINAL))?.is_some_and(|noted| noted != identity),
+            switch: None,
+            instances: Vec::new(),
+        })
+    }
+
+    /// The logs that lie beside this one, under other names.
+    pub async fn neighbours(&self) -> Result<Vec<Self>, Error> {
+        self.on_disk(|own| {
+            let mut logs = Vec::new();
+            for folder in fs::read_dir(own.parent().unwrap_or(own))? {
+                let folder = folder?.path();
+                if folder != own && folder.join(ID).exists() {
+                    logs.push(Self::load(&folder)?);
+                }
+            }
+            Ok(logs)
+        })
+        .await
+    }
+
+    /// Takes this folder for the original from now on.
+    pub async fn adopt_folder(&self) -> Result<(), Error> {
+        self.on_disk(|folder| replace(folder, ORIGINAL, &identity(folder)?))
+            .await
+    }
+
+    /// The id of its instance. That has a random part, so that a new log cannot pass for one that was lost.
+    pub fn instance(&self) -> &str {
+        &self.instance
+    }
+
+    /// The position after the last entry.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// The last run that was sent.
+    pub fn run(&self) -> &[SignedTransfer] {
+        &self.run
+    }
+
+    /// The slot after the last that was ever sent.
+    pub fn sent_below(&self) -> u64 {
+        self.run.last().map_or(0, |last| last.transfer.sequence + 1)
+    }
+
+    /// Whether `run` differs from the last run in some slot. Sending it would then be an equivocation.
+    pub fn contradicts(&self, run: &[SignedTransfer]) -> bool {
+        let first = self.run.first().map_or(0, |first| first.transfer.sequence);
+        run.iter().any(|SignedTransfer { transfer, .. }| {
+            let offset = transfer.sequence.checked_sub(first);
+            let sent = offset.and_then(|offset| self.run.get(offset as usize));
+            sent.is_some_and(|sent| sent.transfer != *transfer)
+        })
+    }
+
+    /// Makes `run` durable, unless it is no later than the last. Call this before sending it.
+    pub async fn record_run(&mut self, run: &[SignedTransfer]) -> Result<(), Error> {
+        if run
+            .iter()
+            .all(|signed| signed.transfer.sequence < self.sent_below())
+        {
+            return Ok(());
+        }
+        let bytes = encode(&run.to_vec());
+        self.refused = Some(bytes.len());
+        self.on_disk(move |folder| replace(folder, RUN, &bytes))
+            .await?;
+        self.refused = None;
+        self.run = run.to_vec();
+        Ok(())
+    }
+
+    /// Makes `line` durable at `position`, which is not before the end. Call this before telling anyone of its
+    /// write. If it fails or is dropped, [`Self::flush`] finishes it.
+    pub async fn append(&mut self, position: u64, line: Vec<u8>) -> Result<(), Error> {
+        self.end = position + line.len() as u64;
+        self.unwritten = Some((position, line));
+        self.flush().await
+    }
+
+    /// Fails for as long as the disk refuses what it last refused.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        if let Some((position, line)) = self.unwritten.clone() {
+            self.on_disk(move |folder| write_at(folder, position, &line))
+                .await?;
+            self.unwritten = None;
+        }
+        if let Some(length) = self.refused {
+            self.on_disk(move |folder| draft(folder, &vec![0; length]).map(drop))
+                .await?;
+            self.refused = None;
+        }
+        Ok(())
+    }
+
+    /// The entries from `position` to the end of its file, as one, unless that file is gone. Also says where the
+    /// next entry is.
+    pub async fn read(&self, position: u64) -> Result<(Option<Entry>, u64), Error> {
+        let stretch = position / STRETCH;
+        let next = (stretch + 1) * STRETCH;
+        self.on_disk(move |folder| {
+            let Some(bytes) = read_if_there(&entries_file(folder, position))? else {
+                return Ok((None, next));
+            };
+            let rest = bytes.get((position % STRETCH) as usize..);
+            let entries =
+                lines(rest.unwrap_or_default()).fold(Entry::default(), Entry::followed_by);
+            // The last line may reach into later stretches.
+            let end = stretch * STRETCH + bytes.len() as u64;
+            Ok((Some(entries), next.max(end)))
+        })
+        .await
+    }
+
+    /// The payouts that an earlier version cancelled.
+    pub async fn old_cancellations(&self) -> Result<Vec<Payout>, Error> {
+        let read = |folder: &Path| read_if_there(&folder.join(OLD_CANCELLATIONS));
+        Ok(lines(&self.on_disk(read).await?.unwrap_or_default()).collect())
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let folder = self.folder.clone();
+        let outcome = spawn_blocking(move || work(&folder)).await;
+        let outcome = outcome.unwrap_or_else(|stopped| Err(io::Error::other(stopped)));
+        outcome.map_err(|error| Error::SendLog(self.folder.clone(), error))
+    }
+}
+
+/// What copying the log's files cannot keep: when its `id` was made, or failing that, its inode.
+fn identity(folder: &Path) -> io::Result<Vec<u8>> {
+    let file = fs::metadata(folder.join(ID))?;
+    let made = file
+        .created()
+        .ok()
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let identity = made.map_or(file.ino().into(), |made| made.as_nanos());
+    Ok(identity.to_string().into())
+}
+
+/// The lines of `bytes` that are whole.
+fn lines<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    let lines = bytes.split(|&byte| byte == b'\n');
+    lines.filter_map(|line| serde_json::from_slice(line).ok())
+}
+
+fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => bytes.map(Some),
+    }
+}
+
+fn entries_file(folder: &Path, position: u64) -> PathBuf {
+    folder.join(format!("{ENTRIES}{:010}", position / STRETCH))
+}
+
+fn write_at(folder: &Path, position: u64, line: &[u8]) -> io::Result<()> {
+    let mut options = File::options();
+    options.write(true).create(true).mode(0o600);
+    let file = options.open(entries_file(folder, position))?;
+    if file.metadata()?.len() == 0 {
+        File::open(folder)?.sync_all()?;
+    }
+    file.write_all_at(line, position % STRETCH)?;
+    file.sync_data()
+}
+
+fn draft(folder: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_data()?;
+    Ok(draft)
+}
+
+/// After a crash or a power cut, the file holds either its old bytes or all of `bytes`.
+fn replace(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    draft(folder, bytes)?.persist(folder.join(name))?;
+    File::open(folder)?.sync_all()
+}
