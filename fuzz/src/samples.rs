@@ -231,6 +231,10 @@ pub fn requests() -> Vec<Request> {
             fence: true,
             after: None,
         },
+        Request::ReportInDoubt {
+            through: 7,
+            after: None,
+        },
         Request::Finish(batch()),
         Request::Proofs(vec![proof()]),
         Request::Propose(signed(

@@ -148,7 +148,8 @@ fn requests_keep_their_bytes() {
 
     let name = names!(Request: Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
-        Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices);
+        Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
+        ReportInDoubt);
     pin_kinds(
         WIRE,
         "requests",
@@ -274,7 +275,6 @@ fn a_stores_files_keep_their_bytes() {
         log.append(|record| record.extend([byte; 12]));
         log.sync().unwrap();
     }
-    log.sync_watermark().unwrap();
     store.set_snapshot(b"base").unwrap();
 
     let in_log = fs::read_dir(folder.join("log")).unwrap();

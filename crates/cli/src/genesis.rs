@@ -10,7 +10,11 @@ mod descriptor;
 mod verify;
 
 use crate::output::Output;
-use lantern_protocol::Network;
+use lantern_protocol::{Bundle, Network, wire::MAX_FRAME};
+
+/// With many more, the receipts of one padded batch would not fit in a frame, and a feed could never get past them.
+const MAX_VALIDATORS: usize = 120;
+const _: () = assert!(Bundle::longest(MAX_VALIDATORS).bytes + (64 << 10) <= MAX_FRAME);
 
 /// The file in a network folder that holds the descriptors, in order of id.
 const DESCRIPTORS: &str = "descriptors.json";
@@ -31,6 +35,14 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         Args::Assemble(args) => assemble::run(args, out),
         Args::Verify(args) => verify::run(args, out),
     }
+}
+
+fn check_size(validators: usize) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        (4..=MAX_VALIDATORS).contains(&validators),
+        "a network needs from 4 to {MAX_VALIDATORS} validators"
+    );
+    Ok(())
 }
 
 /// Shows all that an operator agrees to.

@@ -1,4 +1,4 @@
-//! `lantern init`, `lantern validator` and `lantern recover`: the life of one validator.
+//! `lantern init`, `lantern validator`, `lantern recover` and `lantern trust`: the life of one validator.
 
 use crate::output::Output;
 use lantern_node::Config;
@@ -58,7 +58,20 @@ pub fn recover(args: Args, out: Output) -> anyhow::Result<()> {
         &json!({ "validator": validator, "store": config.store }),
         format_args!(
             "Validator {validator} will recover at its next start, and votes again once it has caught up.\n\
-             Check that this machine's clock is right, then run `lantern validator`."
+             Start it with `lantern validator`."
+        ),
+    );
+    Ok(())
+}
+
+pub fn trust(args: Args, out: Output) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let validator = lantern_node::trust(&config)?;
+    out.print(
+        &json!({ "validator": validator, "store": config.store }),
+        format_args!(
+            "Validator {validator} will count its own disk at its next start, if this user starts it before a reboot.\n\
+             If the disk may after all be an older copy, run `lantern recover` first, or money could be spent twice."
         ),
     );
     Ok(())

@@ -3,7 +3,7 @@
 mod harness;
 
 use harness::{Outcome, lantern};
-use lantern_protocol::{Address, SecretKey};
+use lantern_protocol::{Account, Address, ChunkWriter, Genesis, Parameters, SecretKey};
 use serde_json::Value;
 use std::fs;
 use tempfile::TempDir;
@@ -85,7 +85,7 @@ fn bad_descriptors_are_refused() {
     let ceremony = Ceremony::new();
     ceremony
         .assemble("0.json 1.json 2.json")
-        .fails("from 4 to 1024");
+        .fails("from 4 to 120");
     ceremony
         .assemble(&format!("{ALL} 2.json"))
         .fails("the same key");
@@ -170,6 +170,12 @@ fn an_operator_catches_a_dishonest_assembler() {
     for (from, to, words) in [
         ("\"850\"", "\"851\"", "add up to 850"),
         ("op1", "someone", "its committee"),
+        (
+            "\"chunk_accounts\": 32768",
+            "\"chunk_accounts\": 1",
+            "chunk_accounts",
+        ),
+        ("\"epoch\": 0", "\"epoch\": 7", "its epoch"),
     ] {
         ceremony.edit("network/genesis.json", from, to);
         ceremony.run("genesis verify").fails(words);
@@ -186,6 +192,53 @@ fn an_operator_catches_a_dishonest_assembler() {
     ceremony
         .run("genesis verify")
         .fails("does not match its hash");
+}
+
+#[test]
+fn an_operator_catches_an_opening_state_that_assembling_would_never_make() {
+    let ceremony = Ceremony::new();
+    let made = ceremony.assemble(ALL).ok();
+    let mut genesis: Genesis = serde_json::from_value(made["genesis"].clone()).unwrap();
+    let folder = ceremony.0.path().join("network/state");
+    let put = &mut |name, bytes: &[u8]| fs::write(folder.join(format!("{name}")), bytes).unwrap();
+
+    let mut verify = |chunk_accounts, balances: [u64; 2]| {
+        let mut addresses = [address(1), address(2)];
+        addresses.sort();
+        let mut writer = ChunkWriter::new(chunk_accounts);
+        for (address, balance) in addresses.into_iter().zip(balances) {
+            writer.push(
+                &Account {
+                    address,
+                    balance,
+                    ..Account::default()
+                },
+                put,
+            );
+        }
+        genesis.state = writer.finish(put);
+        ceremony.write(
+            "network/genesis.json",
+            &serde_json::to_string(&genesis).unwrap(),
+        );
+        ceremony.run("genesis verify")
+    };
+    let usual = Parameters::default().chunk_accounts;
+    verify(usual, [849, 1]).ok();
+    verify(usual, [850, 0]).fails("opens with nothing");
+    verify(1, [849, 1]).fails("not divided into chunks");
+}
+
+#[test]
+fn a_committee_whose_receipts_might_not_fit_in_a_frame_is_refused() {
+    let ceremony = Ceremony::new();
+    (4..121).for_each(|operator| ceremony.describe(operator, "--network-name harbor"));
+    let names: Vec<_> = (0..121)
+        .map(|operator| format!("{operator}.json"))
+        .collect();
+    ceremony.assemble(&names.join(" ")).fails("from 4 to 120");
+    ceremony.assemble(&names[1..].join(" ")).ok();
+    ceremony.run("genesis verify").ok();
 }
 
 #[test]

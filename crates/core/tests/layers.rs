@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 /// The modules of `src/validator`, lowest first. One may name only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
-    &["caller", "disk", "event", "tuning", "weight"],
+    &["caller", "disk", "event", "tuning", "weight", "witness"],
     &["replica"],
     &["jobs"],
     &["interface"],

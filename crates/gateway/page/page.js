@@ -31,7 +31,8 @@ async function amount(units) {
 function state({ reachable, voting, status }) {
   if (!reachable || !status) return ["Unreachable", "bad"];
   if (status.phase === "voting") return voting ? ["Voting", "good"] : ["Refusing", "bad"];
-  return [status.phase === "joining" ? "Joining" : "Recovering", "warn"];
+  if (status.phase === "full") return ["Full", "bad"];
+  return [{ joining: "Joining", doubting: "Doubting its disk" }[status.phase] ?? "Recovering", "warn"];
 }
 
 function showOutlook({ spare, voting, quorum, validators }) {

@@ -19,6 +19,10 @@ pub struct Config {
     pub key: PathBuf,
     /// The store's folder.
     pub store: PathBuf,
+    /// The file that shows, until the machine next boots, whether the store has gone back. By default it is in memory.
+    pub witness: Option<PathBuf>,
+    /// The operator's word that the disk never goes back. After a reboot it then counts itself, if it must.
+    pub trust_disk: bool,
     /// Where peers, gateways and wallets connect.
     pub listen: SocketAddr,
     /// Where metrics, health and the account dump are served, to anyone who can reach it.
@@ -51,6 +55,8 @@ impl Default for Config {
             network: "network".into(),
             key: "validator.key".into(),
             store: "store".into(),
+            witness: None,
+            trust_disk: false,
             listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
             admin: (Ipv4Addr::LOCALHOST, 7401).into(),
             disk_budget_mib: const { NonZeroU32::new(10 << 10).unwrap() },
@@ -73,7 +79,8 @@ impl Config {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
-        for named in [&mut config.network, &mut config.key, &mut config.store] {
+        let always = [&mut config.network, &mut config.key, &mut config.store];
+        for named in always.into_iter().chain(&mut config.witness) {
             *named = path.with_file_name("").join(&*named);
         }
         Ok(config)

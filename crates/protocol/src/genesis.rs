@@ -68,6 +68,12 @@ impl Default for Parameters {
 }
 
 impl Parameters {
+    /// How old a time must be before a peer can have a validator fence at it. A live batch can seem that old, if its
+    /// gateway's clock is Δ behind and it takes W to arrive.
+    pub fn fence_age(&self) -> Millis {
+        self.skew_ms + self.delay_ms
+    }
+
     /// How far a validator's ledger may be ahead of a proposer's, in time, and still agree on its cut.
     pub fn cut_margin(&self) -> Millis {
         self.cut_lag().min(self.delay_ms)

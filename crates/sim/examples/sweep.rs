@@ -1,5 +1,6 @@
 //! `lantern-lab sim` without the rest of the lab, so that it rebuilds in seconds: `sweep FROM TO [THREADS]`.
-//! A single seed is narrated. Set `HOARDERS` in the environment for worlds with hoarders, and `WORST` for the worst liars.
+//! A single seed is narrated. Set `HOARDERS` in the environment for worlds with hoarders, `WORST` for the worst liars,
+//! and `REBOOTS` for reboots, silent rollbacks and clock steps.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -18,6 +19,7 @@ fn main() -> ExitCode {
         narrate: to == from + 1,
         hoarders,
         worst,
+        reboots: std::env::var_os("REBOOTS").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

@@ -31,6 +31,14 @@ const PATHS: [&str; 13] = [
     "vote_held_across_recovery",
 ];
 
+/// Those that only [`Options::reboots`] leads to.
+const REBOOT_PATHS: [&str; 4] = [
+    "clock_stepped",
+    "doubted",
+    "rolled_back_unwitnessed",
+    "witnessed_a_rollback",
+];
+
 /// A sweep of at least this many seeds must take every rare path.
 const THOROUGH: u64 = 400;
 
@@ -86,12 +94,17 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
     // Some rare paths need faults that the worst liars take the place of.
     if sweep.seeds >= THOROUGH && !options.worst {
         // Only hoarders sign transfers so far beyond their depth that a liar's report of them is refused.
-        let is_expected = |event: &&Event| options.hoarders || **event != Event::ReportRefused;
+        let is_expected = |event: &&Event| match event {
+            Event::ReportRefused => options.hoarders,
+            Event::DoubtLasts => options.reboots,
+            _ => true,
+        };
         let rare = Event::ALL
             .iter()
             .filter(is_expected)
             .map(|event| event.name())
-            .chain(PATHS);
+            .chain(PATHS)
+            .chain(REBOOT_PATHS.into_iter().filter(|_| options.reboots));
         sweep.missed = rare
             .filter(|path| !sweep.paths.contains_key(path))
             .collect();

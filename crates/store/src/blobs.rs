@@ -22,6 +22,12 @@ pub struct Blobs {
 }
 
 impl Blobs {
+    /// Whether their folder can hold a file of this name.
+    pub(crate) fn is_own_file(name: &str) -> bool {
+        let is_draft = |number: &str| number.parse::<u64>().is_ok();
+        name.parse::<Digest>().is_ok() || name.strip_suffix(".draft").is_some_and(is_draft)
+    }
+
     /// Opens `folder`, and removes the temporary files of unfinished writes. A blob that is not
     /// there is looked for in `genesis`, which is only read.
     pub(crate) fn open(folder: PathBuf, genesis: &Path) -> Result<Self, Error> {
@@ -30,7 +36,10 @@ impl Blobs {
         for (name, size) in file::list(&folder)? {
             match name.parse() {
                 Ok(name) => drop(sizes.insert(name, size)),
-                Err(_) => fs::remove_file(folder.join(name)).at(&folder)?,
+                Err(_) if Self::is_own_file(&name) => {
+                    fs::remove_file(folder.join(name)).at(&folder)?
+                }
+                Err(_) => {}
             }
         }
         Ok(Self {

@@ -5,7 +5,7 @@ use crate::{
     options::{create_folder, create_json, read_json},
     output::Output,
 };
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use lantern_client::parse_amount;
 use lantern_net::{NetworkFolder, Peers};
 use lantern_protocol::{Genesis, Millis, Network, Parameters};
@@ -131,10 +131,7 @@ impl Args {
             }
         }
 
-        ensure!(
-            (4..=1024).contains(&by_key.len()),
-            "a network needs from 4 to 1024 validators"
-        );
+        super::check_size(by_key.len())?;
         Ok(by_key
             .into_values()
             .map(|(_, descriptor)| descriptor)

@@ -155,6 +155,7 @@ impl Cluster {
                 listen,
                 admin,
                 verify_threads,
+                witness: Some("witness".into()),
                 ..Config::default()
             };
             adjust(&mut config);
@@ -213,6 +214,12 @@ impl Cluster {
             .collect();
         children.iter_mut().for_each(|child| child.kill().unwrap());
         children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+
+    /// Kills those of `ids` that run, and destroys their witnesses, as a reboot does.
+    pub fn reboot(&mut self, ids: &[ValidatorId]) {
+        self.kill(ids);
+        (ids.iter()).for_each(|&id| fs::remove_file(self.path(id, "witness")).unwrap());
     }
 
     /// Kills those of `ids` that run, starts them all, and waits until they vote.

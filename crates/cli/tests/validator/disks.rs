@@ -12,7 +12,7 @@ use std::{fs, process::Command};
 
 const FIRST_SEGMENT: &str = "store/log/00000000000000000000.log";
 
-fn back_up(cluster: &Cluster) {
+pub fn back_up(cluster: &Cluster) {
     let copy = Command::new("cp")
         .arg("-R")
         .args(["store", "backup"])
@@ -21,7 +21,7 @@ fn back_up(cluster: &Cluster) {
     assert!(copy.unwrap().success());
 }
 
-fn restore_backup(cluster: &Cluster) {
+pub fn restore_backup(cluster: &Cluster) {
     fs::remove_dir_all(cluster.path(0, "store")).unwrap();
     fs::rename(cluster.path(0, "backup"), cluster.path(0, "store")).unwrap();
 }
@@ -95,6 +95,11 @@ async fn a_backup_that_is_declared_recovers() {
 }
 
 #[tokio::test]
+async fn a_backup_that_only_the_witness_knows_of_recovers() {
+    recovers_from(restore_backup).await;
+}
+
+#[tokio::test]
 async fn a_backup_that_is_not_declared_is_found_out() {
     let mut cluster = Cluster::new().await;
     cluster.kill(&[0, 3]);
@@ -113,11 +118,11 @@ async fn a_backup_that_is_not_declared_is_found_out() {
         .await;
     cluster.assert_settled(&[0, 1, 2], 1).await;
 
-    cluster.kill(&[0]);
+    cluster.reboot(&[0]);
     restore_backup(&cluster);
     cluster.start(0, "");
     let phase =
-        async || Some(cluster.status(0).await.phase).filter(|phase| *phase != Phase::Joining);
+        async || Some(cluster.status(0).await.phase).filter(|phase| *phase != Phase::Doubting);
     assert_eq!(
         eventually("the end of joining", phase).await,
         Phase::Recovering

@@ -341,12 +341,13 @@ impl Peer {
             && self
                 .status
                 .as_ref()
-                .is_some_and(|status| status.phase == Phase::Voting)
+                .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
     }
 
-    /// A validator whose clock is wrong, or whose disk is full, says that it votes, and turns every batch down.
+    /// A validator whose clock is slow, or whose disk is full, answers reads but turns every batch down.
     fn takes_batches(&self, now: Instant, skew: Millis) -> bool {
         self.clock_offset > -(skew as i64)
+            && (self.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
             && self
                 .refused
                 .is_none_or(|at| now >= at + tuning::SILENT_AFTER)

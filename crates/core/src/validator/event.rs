@@ -47,6 +47,8 @@ pub enum Event {
     OldDisk,
     /// It began to recover.
     Recovering,
+    /// It doubts its disk, and no quorum of voters has reported in time.
+    DoubtLasts,
     /// It raised its fence for a peer.
     Fenced,
     /// It refused a peer's report, which had a lock that no honest validator can hold.

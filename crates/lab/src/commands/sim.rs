@@ -21,6 +21,9 @@ pub struct Args {
     /// Give depth a price, and add attackers that try to leave more locks behind than they have paid for.
     #[arg(long)]
     hoarders: bool,
+    /// Honest machines also reboot, get old disks that nobody declares, and have their clocks set far wrong
+    #[arg(long)]
+    reboots: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -33,6 +36,7 @@ pub fn run(
         too_many_liars,
         worst,
         hoarders,
+        reboots,
         narrate,
     }: Args,
     json: bool,
@@ -45,6 +49,7 @@ pub fn run(
             too_many_liars,
             worst,
             hoarders,
+            reboots,
             narrate,
         },
     );

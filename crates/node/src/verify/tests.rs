@@ -40,6 +40,7 @@ fn hub() -> Hub {
             ..Config::default()
         },
         Network::new(genesis).unwrap().into(),
+        crate::witness::WitnessFile::none(),
     )
 }
 

@@ -197,6 +197,10 @@ const REQUESTS: &[Sample<Request>] = &[
         recipients: vec![1],
         from: START,
     },
+    |_| Request::ReportInDoubt {
+        through: 7,
+        after: None,
+    },
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
@@ -370,6 +374,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Follow { .. }
         | Request::Fetch(_)
         | Request::Report { .. }
+        | Request::ReportInDoubt { .. }
         | Request::Padding(_) => 0,
     }
 }

@@ -11,7 +11,8 @@ enum Stage {
     #[default]
     Storm,
     /// A validator cannot vote while it recovers, so for liveness it counts among the `f`. While
-    /// those and the liars are more than `f`, nothing could be promised, so the liars behave.
+    /// those and the liars are more than `f`, nothing could be promised, so the liars behave. One
+    /// that doubts its disk needs one more peer than that. If there is none, its operator vouches for it.
     Truce,
     /// Gateways reach every validator, and no validator reaches another. Payments must go through.
     Islands,
@@ -122,7 +123,9 @@ impl Calm {
         let lacks = |transfers, &id| scene.cluster.validator(id).status().checkpoint < transfers;
         match self.stage {
             Stage::Storm | Stage::Over => None,
-            Stage::Truce => (recovering(scene) > 0).then_some("P10 Amnesia: a recovery"),
+            Stage::Truce => {
+                (recovering(scene) + doubting(scene).len() > 0).then_some("P10 Amnesia: a recovery")
+            }
             Stage::Checkpoint(transfers) => scene
                 .plan
                 .honest
@@ -159,7 +162,16 @@ impl Calm {
 
         let recovering = recovering(scene);
         let faults = scene.cluster.founding.network.faults();
-        let needs_truce = recovering > 0 && recovering + scene.plan.faulty.len() > faults;
+        let doubting = doubting(scene);
+        let away = recovering + usize::from(!doubting.is_empty());
+        let needs_truce = away > 0 && away + scene.plan.faulty.len() > faults;
+        let forgetful_faulty =
+            (scene.plan.faulty.values()).filter(|role| !matches!(role, Role::Liar(_)));
+        if recovering + forgetful_faulty.count() >= faults {
+            doubting
+                .into_iter()
+                .for_each(|id| scene.cluster.vouch_for_disk(id));
+        }
         for (&validator, role) in &scene.plan.faulty {
             if let Role::Liar(kind) = role
                 && (needs_truce || self.stage == Stage::Truce)
@@ -185,6 +197,18 @@ fn recovering(scene: &Scene) -> usize {
         .iter()
         .filter(|&&id| scene.cluster.is_amnesiac(id))
         .count()
+}
+
+/// The honest validators that doubt their disks, which are whole.
+fn doubting(scene: &Scene) -> Vec<Party> {
+    let is_in_vain = |&id: &Party| scene.cluster.is_doubting(id) && !scene.cluster.is_amnesiac(id);
+    scene
+        .plan
+        .honest
+        .iter()
+        .copied()
+        .filter(is_in_vain)
+        .collect()
 }
 
 /// Whether every honest validator votes, and has settled the same transfers, all that are owed among them.

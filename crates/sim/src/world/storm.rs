@@ -1,7 +1,7 @@
 //! The faults. Each seed picks a few kinds, and leaves out the rest: a fault that always strikes can hide
 //! what another would show.
 
-use super::{Gateways, Scene, plan::Role};
+use super::{Gateways, Options, Scene, machines::Machines, plan::Role};
 use crate::{Conditions, MemoryDisk, Party};
 use lantern_checker::{Event, Fault};
 use lantern_protocol::{Millis, ValidatorId};
@@ -27,10 +27,11 @@ pub struct Storm {
     heal_at: Millis,
     backups: BTreeMap<ValidatorId, MemoryDisk>,
     twins: Vec<[Party; 2]>,
+    machines: Option<Machines>,
 }
 
 impl Storm {
-    pub fn new(scene: &mut Scene) -> Self {
+    pub fn new(scene: &mut Scene, options: Options) -> Self {
         let Scene {
             dice,
             plan,
@@ -57,6 +58,7 @@ impl Storm {
             heal_at: 0,
             backups: BTreeMap::new(),
             twins,
+            machines: options.reboots.then(|| Machines::new(scene)),
         };
         storm.divide_twins(scene);
         storm
@@ -70,6 +72,10 @@ impl Storm {
             if scene.happens(gap) {
                 self.strike(scene, gateways, fault);
             }
+        }
+
+        if let Some(machines) = &mut self.machines {
+            machines.beat(scene);
         }
 
         if scene.happens(2_000) {
@@ -92,6 +98,8 @@ impl Storm {
                 self.heal_at = scene.now() + 500 + span;
                 partition(scene, victim);
             }
+            FaultKind::Skew
+                if (self.machines.as_ref()).is_some_and(|machines| machines.steps_clock) => {}
             FaultKind::Skew => {
                 let party = scene.dice.below(scene.cluster.parties());
                 let skew = scene.plan.parameters.skew_ms;

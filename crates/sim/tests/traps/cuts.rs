@@ -199,7 +199,8 @@ fn checkpoints_beside_a_laggard(is_fenced: bool) -> u64 {
         }
 
         if is_fenced {
-            let through = cluster.time(LIAR).wall - 3_000;
+            let through =
+                cluster.time(LIAR).wall - cluster.founding.network.parameters().fence_age();
             cluster.tell(
                 LIAR,
                 [2],

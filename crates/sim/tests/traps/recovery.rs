@@ -73,9 +73,10 @@ fn recovery_needs_a_quorum_of_others_and_resumes_after_a_crash() {
 #[test]
 fn a_liars_fence_stops_no_live_batch() {
     let mut cluster = cluster();
+    cluster.skew(cluster.client(), -2_000);
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
     for _ in 0..10 {
-        for age in [0, 3_000] {
+        for age in [0, 5_000] {
             let through = cluster.time(LIAR).wall - age;
             cluster.tell(
                 LIAR,

@@ -1,0 +1,154 @@
+//! The witness, and starts that have none.
+
+#![cfg(target_os = "linux")]
+
+use crate::{
+    cluster::{ALL, Cluster, eventually},
+    disks::{back_up, restore_backup},
+    operating::assert_refused,
+};
+use lantern_protocol::wire::Phase;
+use std::{fs, os::unix::fs::PermissionsExt as _, process::Command};
+
+/// Waits until validator 0 has said for the `nth` time that it waits in vain, and sees that it still does.
+async fn goes_on_doubting(cluster: &Cluster, nth: usize) {
+    let has_warned =
+        async || (cluster.log(0).matches("lantern trust").count() == nth).then_some(());
+    eventually("a warning", has_warned).await;
+    assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+    assert_eq!(cluster.get(0, "/ready").await, None);
+    assert_eq!(cluster.metric(0, "doubting").await, 1.0);
+}
+
+#[tokio::test]
+async fn an_old_disk_that_comes_back_with_a_reboot_waits_for_the_other_voter() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0]);
+    back_up(&cluster);
+
+    cluster.restart(&[0]).await;
+    cluster.kill(&[2, 3]);
+    for id in [0, 1] {
+        assert_eq!(cluster.refusals(id, &cluster.run(2, 0..1, 5)).await, []);
+    }
+    cluster.kill(&[1]);
+    cluster.reboot(&[0]);
+    restore_backup(&cluster);
+
+    for id in [0, 2, 3] {
+        cluster.start(id, "");
+    }
+    eventually("a reason to wait", async || {
+        let log = cluster.log(0);
+        (log.contains("lantern trust") || log.contains("an old one")).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.get(0, "/ready").await, None);
+
+    cluster.restart(&[0, 1]).await;
+    assert_ne!(cluster.refusals(0, &cluster.run(2, 0..1, 6)).await, []);
+}
+
+#[tokio::test]
+async fn with_one_dark_a_reboot_waits_until_its_operator_speaks() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[3]);
+    cluster.reboot(&[0]);
+    cluster.start(0, "");
+    goes_on_doubting(&cluster, 1).await;
+
+    let mut status = Command::new(env!("CARGO_BIN_EXE_lantern"));
+    status
+        .args(["status", "--direct", "--network"])
+        .arg(cluster.config(0).network);
+    eventually("the reason in the status", async || {
+        let said = String::from_utf8(status.output().unwrap().stdout).unwrap();
+        said.contains("Validator 0 is doubting").then_some(())
+    })
+    .await;
+
+    // A kill does not end the doubt.
+    cluster.kill(&[0]);
+    cluster.start(0, "");
+    goes_on_doubting(&cluster, 2).await;
+
+    cluster.kill(&[0]);
+    assert!(cluster.lantern(0, "trust").status.success());
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+    cluster.kill(&[0]);
+    assert_refused(&cluster, "trust", "is not overruled");
+
+    let mut config = cluster.config(0);
+    config.trust_disk = true;
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    cluster.reboot(&[0]);
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 1..2, 1)).await;
+}
+
+#[tokio::test]
+async fn a_network_that_reboots_together_comes_back_by_itself() {
+    let mut cluster = Cluster::new().await;
+    cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
+    cluster.reboot(&ALL);
+    cluster.restart(&ALL).await;
+    cluster.pay(&ALL, &cluster.run(1, 10..20, 1)).await;
+    cluster.assert_settled(&ALL, 20).await;
+}
+
+#[tokio::test]
+async fn with_one_dark_a_network_starts_for_the_first_time_after_a_reboot() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&ALL);
+    for id in ALL {
+        fs::remove_dir_all(cluster.path(id, "store")).unwrap();
+        assert!(cluster.lantern(id, "init").status.success());
+    }
+    cluster.reboot(&ALL);
+    cluster.restart(&[0, 1, 2]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+}
+
+#[tokio::test]
+async fn with_no_setting_the_witness_outlives_a_kill_and_is_believed_only_if_it_is_private() {
+    let mut cluster = Cluster::with(u64::MAX, |config| config.witness = None).await;
+    let witnesses = ALL.map(|id| {
+        let log = cluster.log(id);
+        let (_, rest) = log.split_once("witness=").unwrap();
+        rest.split_whitespace().next().unwrap().to_owned()
+    });
+    cluster.kill(&ALL);
+    back_up(&cluster);
+    cluster.restart(&[0, 1, 2]).await;
+
+    cluster.kill(&ALL);
+    restore_backup(&cluster);
+    fs::set_permissions(&witnesses[1], fs::Permissions::from_mode(0o666)).unwrap();
+    for (id, phase) in [(0, Phase::Recovering), (1, Phase::Doubting)] {
+        cluster.start(id, "");
+        assert_eq!(cluster.status(id).await.phase, phase);
+        cluster.kill(&[id]);
+    }
+    witnesses
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+}
+
+#[tokio::test]
+async fn a_witness_that_has_missed_some_writes_says_nothing() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0]);
+    let earlier = fs::read(cluster.path(0, "witness")).unwrap();
+    cluster.restart(&[0]).await;
+    cluster.kill(&ALL);
+    fs::write(cluster.path(0, "witness"), earlier).unwrap();
+    cluster.start(0, "");
+    assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+
+    cluster.kill(&[0]);
+    let mut config = cluster.config(0);
+    config.witness = Some("store/witness".into());
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    assert_refused(&cluster, "validator", "inside the store");
+}

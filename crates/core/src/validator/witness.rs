@@ -1,0 +1,111 @@
+//! The witness: what a machine remembers of its log, outside the log, until it next boots (P10).
+//!
+//! Nothing on a disk can show that the disk has not gone back, since that would go back with it. So a driver keeps a
+//! [`Testimony`] somewhere that a killed process leaves intact, and a reboot destroys. It then needs no sync, and is
+//! either exact or gone. Three rules make it safe to believe:
+//!
+//! - It is rewritten after each sync, before the validator is told. So no vote rests on a record beyond it.
+//! - It is also rewritten before each write. So a log that goes beyond it was written without it, and it is out of date.
+//! - A start that doubts its disk leaves none until it has joined. Otherwise a crash would end the doubt.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::Position;
+use lantern_safety::{Record, Replay, WallTime};
+
+/// What outlives the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Testimony {
+    /// Nothing is known.
+    #[default]
+    Nothing,
+    /// A whole log ends at one of these positions, or between them.
+    Seen {
+        /// The end of the last sync.
+        synced: Position,
+        /// The end of the last write that began.
+        written: Position,
+    },
+    /// An operator has said that the log is whole, when it ended at this index.
+    Word(u64),
+}
+
+/// What kind of start a log calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// It is whole. If a recovery was under way, that goes on.
+    Restart,
+    /// Nothing shows whether it is whole.
+    Doubt,
+    /// It is empty or declared old, or may have gone back to the middle of a recovery.
+    Recovery,
+    /// It has gone back, so it recovers too.
+    Rollback,
+}
+
+/// Follows the log as it is written.
+#[derive(Clone, Copy, Debug)]
+pub struct Witness {
+    synced: Option<Position>,
+    written: Position,
+    /// Whether a later start could rely on the log, as it is written so far.
+    is_reliable: bool,
+}
+
+impl Witness {
+    /// Holds a log that has been wholly replayed against `testimony`, and distrusts it if need be.
+    pub(super) fn judge(replay: &mut Replay, testimony: Testimony) -> (Self, Start) {
+        let end = replay.position();
+        let (mut start, latest) = match testimony {
+            Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
+            Testimony::Seen { written, .. } if end <= written => (Start::Restart, written),
+            Testimony::Word(index) if end.index == index => (Start::Restart, end),
+            _ => (Start::Doubt, end),
+        };
+        // An old copy of a recovery has a fence that later votes have passed, and an incarnation that they have used.
+        if !replay.is_trusted() || (start == Start::Doubt && replay.is_recovering()) {
+            start = Start::Recovery;
+        }
+        if matches!(start, Start::Recovery | Start::Rollback) {
+            replay.distrust(WallTime(latest.incarnation));
+        }
+
+        let synced = match (start, testimony) {
+            (Start::Restart, _) => Some(end),
+            // Until the recovery's first record is durable, only this shows that the log is old.
+            (Start::Rollback, Testimony::Seen { synced, .. }) => Some(synced),
+            _ => None,
+        };
+        let witness = Self {
+            synced,
+            written: end,
+            is_reliable: start == Start::Restart,
+        };
+        (witness, start)
+    }
+
+    /// Notes the next record. Keep the [`testimony`](Self::testimony) before writing it.
+    pub fn on_append(&mut self, record: &Record) {
+        self.written.index += 1;
+        if let Record::Recovery(state) = record {
+            self.written.incarnation = state.incarnation().0;
+            self.is_reliable |= !state.is_restarting();
+        }
+    }
+
+    /// Notes that all which had been appended when `earlier` was copied is durable. Keep the
+    /// [`testimony`](Self::testimony) before telling the validator.
+    pub fn on_synced(&mut self, earlier: Self) {
+        if earlier.is_reliable {
+            self.synced = Some(earlier.written);
+        }
+    }
+
+    /// What the next start must be told.
+    pub fn testimony(&self) -> Testimony {
+        let written = self.written;
+        (self.synced).map_or(Testimony::Nothing, |synced| Testimony::Seen {
+            synced,
+            written,
+        })
+    }
+}

@@ -1,0 +1,172 @@
+//! The file that holds the [`Testimony`], which shows at a start whether the disk has gone back.
+//!
+//! It is never synced, so it is believed only within the boot that wrote it. It should be in memory, where no copy of a
+//! disk includes it. Such places are open to every user, so it is believed only if nobody else can have written it. A file
+//! that fails any of this says nothing, which costs only time: the validator doubts its disk.
+
+use crate::{Config, Error, hub::halt};
+use lantern_core::validator::Testimony;
+use lantern_protocol::{Digest, Network, decode, encode};
+use rustix::{fs::OFlags, process::geteuid};
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
+    path::{Path, PathBuf},
+};
+
+/// The unit and the container image make this folder for it.
+const OWN_FOLDER: &str = "/run/lantern";
+const SHARED_FOLDER: &str = "/dev/shm";
+
+/// The kernel draws this at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// The file is a seal, a length and a testimony, padded to this. One small write replaces it, so a kill cannot tear it.
+const SIZE: usize = 128;
+
+pub(crate) struct WitnessFile {
+    pub path: PathBuf,
+    /// The file, and what its contents are sealed with: a hash of the store's owner and of this boot.
+    open: Option<(File, Digest)>,
+    testimony: Testimony,
+}
+
+impl WitnessFile {
+    /// Opens the witness of `owner`'s store, and locks it against other processes.
+    pub fn open(config: &Config, network: &Network, owner: Digest) -> Result<Self, Error> {
+        let store = std::path::absolute(&config.store)?;
+        let store = fs::canonicalize(&store).unwrap_or(store);
+        let path = match &config.witness {
+            Some(path) => path.clone(),
+            None => usual_path(network, owner, &store),
+        };
+        let folder = fs::canonicalize(std::path::absolute(&path)?.with_file_name(""));
+        if folder.is_ok_and(|folder| folder.starts_with(&store)) {
+            return Err(Error::Witness(
+                path,
+                "it is inside the store, and would go back with it",
+            ));
+        }
+
+        let mut witness = Self {
+            path,
+            open: None,
+            testimony: Testimony::Nothing,
+        };
+        match witness.read(owner) {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                let problem = "another process with this key has it open";
+                return Err(Error::Witness(witness.path, problem));
+            }
+            Err(error) => tracing::warn!(
+                path = %witness.path.display(), %error,
+                "there can be no witness, so every start will doubt the disk; set `witness` to a file of this user's own"
+            ),
+        }
+        Ok(witness)
+    }
+
+    #[cfg(test)]
+    pub fn none() -> Self {
+        Self {
+            path: PathBuf::new(),
+            open: None,
+            testimony: Testimony::Nothing,
+        }
+    }
+
+    fn read(&mut self, owner: Digest) -> io::Result<()> {
+        let key = Digest::of(&[&owner.0, &fs::read(BOOT_ID)?]);
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
+            .open(&self.path)?;
+        let about = file.metadata()?;
+        let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
+        if !is_private || !about.is_file() || about.nlink() != 1 {
+            return Err(io::Error::other("it is not this user's alone"));
+        }
+        if ![0, SIZE as u64].contains(&about.len()) {
+            return Err(io::Error::other("it holds something else"));
+        }
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::ErrorKind::WouldBlock.into(),
+            TryLockError::Error(error) => error,
+        })?;
+
+        // A new file takes its room now, so that no later write can fail for lack of it.
+        let mut bytes = [0; SIZE];
+        match about.len() {
+            0 => file.write_all_at(&bytes, 0)?,
+            _ => file.read_exact_at(&mut bytes, 0)?,
+        }
+        let testimony = unseal(key, &bytes).unwrap_or_default();
+        (self.open, self.testimony) = (Some((file, key)), testimony);
+        Ok(())
+    }
+
+    /// Whether what it is told will outlive this process.
+    pub fn is_kept(&self) -> bool {
+        self.open.is_some()
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        self.testimony
+    }
+
+    /// Replaces the testimony, or ends the process: one that is out of date could vouch for an old disk.
+    pub fn keep(&mut self, testimony: Testimony) {
+        self.testimony = testimony;
+        if let Some((file, key)) = &self.open
+            && let Err(error) = file.write_all_at(&seal(*key, testimony), 0)
+        {
+            halt(format_args!(
+                "cannot write {}: {error}",
+                self.path.display()
+            ));
+        }
+    }
+}
+
+/// It is named for the key and not for the store, so that a copy in another folder answers to the same witness. But test
+/// networks are founded again and again with the same keys, so there the store's place counts too.
+fn usual_path(network: &Network, owner: Digest, store: &Path) -> PathBuf {
+    let user = geteuid().as_raw();
+    let place = match network.genesis().test {
+        true => store.as_os_str().as_encoded_bytes(),
+        false => &[],
+    };
+    let name = Digest::of(&[&owner.0, &user.to_le_bytes(), place]);
+    let is_ours = fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user);
+    let folder = if is_ours { OWN_FOLDER } else { SHARED_FOLDER };
+    Path::new(folder).join(format!("lantern-{name}.witness"))
+}
+
+fn seal(key: Digest, testimony: Testimony) -> Vec<u8> {
+    let body = encode(&testimony);
+    let seal = Digest::of(&[&key.0, &body]);
+    let mut bytes = [&seal.0[..], &[body.len() as u8], &body].concat();
+    bytes.resize(SIZE, 0);
+    bytes
+}
+
+fn unseal(key: Digest, bytes: &[u8; SIZE]) -> Option<Testimony> {
+    let (&length, rest) = bytes[size_of::<Digest>()..].split_first()?;
+    let testimony = decode(rest.get(..length.into())?).ok()?;
+    (seal(key, testimony) == bytes).then_some(testimony)
+}
+
+#[test]
+fn a_testimony_is_believed_only_by_the_owner_and_the_boot_that_wrote_it() {
+    let (ours, another) = (Digest([1; 32]), Digest([2; 32]));
+    let bytes = seal(ours, Testimony::Word(7)).try_into().unwrap();
+    assert_eq!(unseal(ours, &bytes), Some(Testimony::Word(7)));
+    assert_eq!(unseal(another, &bytes), None);
+    assert_eq!(unseal(ours, &[0; SIZE]), None);
+}
