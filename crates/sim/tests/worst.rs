@@ -84,6 +84,7 @@ fn it_votes_late_before_a_status() {
 fn it_keeps_every_peer_fenced() {
     let mut cluster = cluster();
     let stale = batch(&cluster, 1);
+    cluster.run(cluster.founding.network.parameters().skew_ms);
     let before = HONEST.map(|id| cluster.count(id, Event::Fenced));
     cluster.run(3_500);
 

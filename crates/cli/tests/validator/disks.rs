@@ -5,7 +5,7 @@ use crate::{
     wire::batch,
 };
 use lantern_protocol::{
-    Certificate, Entry, Vote,
+    Certificate, Entry, ValidatorId, Vote,
     wire::{Phase, Reply, Request, RequestError},
 };
 use std::{fs, process::Command};
@@ -163,4 +163,44 @@ async fn a_full_disk_stops_the_validator_and_loses_no_vote() {
     for sender in 1..=last {
         assert_ne!(cluster.refusals(0, &cluster.run(sender, 0..1, 2)).await, []);
     }
+}
+
+/// Every vote is still in its log, and its peers have the blobs, or later ones. One is down, so it could not recover.
+#[tokio::test]
+async fn a_damaged_blob_does_not_cost_a_validator_its_votes() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let checkpoint = async |cluster: &Cluster, voters: &[ValidatorId], first: u64| {
+        cluster
+            .pay(voters, &cluster.run(1, first..first + 2_000, 1))
+            .await;
+        for &id in voters {
+            let is_made =
+                async || (cluster.status(id).await.checkpoint >= first + 2_000).then_some(());
+            eventually("a checkpoint", is_made).await;
+        }
+    };
+    let damage = |cluster: &Cluster| {
+        for blob in fs::read_dir(cluster.path(0, "store/blobs")).unwrap() {
+            fs::write(blob.unwrap().path(), "damaged").unwrap();
+        }
+    };
+
+    checkpoint(&cluster, &ALL, 0).await;
+    cluster.kill(&[0, 3]);
+    damage(&cluster);
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
+
+    // Only validator 0 knows of this vote, and the others then move on without it.
+    cluster.kill(&ALL[1..]);
+    assert_eq!(cluster.refusals(0, &cluster.run(3, 0..1, 5)).await, []);
+    cluster.kill(&[0]);
+    cluster.restart(&[1, 2, 3]).await;
+    checkpoint(&cluster, &[1, 2, 3], 2_000).await;
+    cluster.kill(&[3]);
+    damage(&cluster);
+    cluster.restart(&[0]).await;
+    assert_ne!(cluster.refusals(0, &cluster.run(3, 0..1, 6)).await, []);
+    cluster.assert_settled(&[0, 1, 2], 4_002).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
 }

@@ -55,6 +55,21 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// The same log, on a `checkpoint` that is no earlier. Replay passes over whatever that holds already.
+    pub fn moved_to(&self, checkpoint: Checkpoint) -> Self {
+        let [old, new] = [&self.checkpoint, &checkpoint].map(|one| one.claim.state.transfers);
+        assert!(new >= old, "a settled slot never reopens");
+        Self {
+            installed: if new > old {
+                Installed::pending(new)
+            } else {
+                self.installed
+            },
+            checkpoint,
+            ..*self
+        }
+    }
+
     /// The state of `snapshot`, or of the genesis if there is none.
     pub(super) fn state_of(snapshot: Option<&Self>, network: &Network) -> State {
         snapshot.map_or(network.genesis().state, |snapshot| {
