@@ -1,11 +1,14 @@
 //! The played peers. Each has its own key, its own port and its own connection in each direction, so the
 //! real validator pays for them what it would for real ones.
 //!
-//! They answer its polls, fetches and requests for reports, and they poll its feed. They hold no locks and
+//! They answer its polls, fetches and requests for reports or the time, and they poll its feed. They hold no locks and
 //! finish no transfers, since the played gateways abandon none.
 
 use super::{REAL, Stage};
-use crate::{line::lock, testnet::Node};
+use crate::{
+    line::lock,
+    testnet::{Node, played_status},
+};
 use anyhow::{Context, Result};
 use lantern_core::validator::poll_interval;
 use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, SendQueue};
@@ -182,6 +185,7 @@ impl Peer {
                     yours: None,
                 })));
             }
+            Request::Status => return Some(Reply::Status(played_status())),
             Request::Blob(_) => return Some(Reply::Rejected(RequestError::NotKept)),
             Request::Propose(cut) if self.id == FIRST => stage.on_cut(&cut.statement),
             Request::Endorse(claim) if self.id == FIRST && stage.endorses(&claim.statement) => {
