@@ -550,5 +550,24 @@ with a new test, and also waits for that.
 | `an_instance_that_reaches_no_gateway…` | The payout is asked for before the first instance is cut off, and funded after, since an instance that has reached no quorum takes none. |
 | `books_of_the_second_version…` | The version that is too new is 6, and not 5. |
 | The helper `withdraw` | It asks again on `catching_up`. |
+## Fences allow for a gateway's clock
+[V10](bugs/V10-liars-fence.md) moved the youngest fence that a peer may ask for, from W to Δ + W. These tests pinned the old bound, and now pin the new one.
+
+- Three in `safety/src/recovery/tests.rs` wait or subtract `SKEW` more.
+- `a_liars_fence_stops_no_live_batch` asks for fences 5 s old and not 3, and its batch is dated 2 s earlier, so its margin is the same.
+- `a_liars_fences_spoil_no_cut`, and the liars `lies-in-recovery` and `worst`, ask for the youngest fence that is allowed, as before.
+- `it_keeps_every_peer_fenced` waits Δ more before the same 3.5 s, and makes the same assertions.
+
+`lies-in-recovery` also reports the deepest transfer that it has seen, in one case of six where it reported nothing. After [V9](bugs/V9-late-rival.md), none of the 200 seeds with hoarders happened to reach `report_refused`, which that test requires. The seeds are unchanged.
+
+Verdict: awaited.
+
+## Old disks meet a witness
+- `a_backup_that_is_not_declared_is_found_out` now reboots too, or [the witness](bugs/V1-old-disk.md) would find the backup before any peer could. It waits for the end of `doubting`, where it waited for the end of `joining`.
+- The simulator's undeclared rollback takes the witness back with the disk, so that its tests and seeds still reach the peers' check.
+- `power_cuts.rs` and `golden.rs` no longer call `sync_watermark`, which is part of `sync` ([V3](bugs/V3-watermark.md)).
+- `bad_descriptors_are_refused` expects "from 4 to 120" ([J1](bugs/J1-committee-size.md)).
+- Of the tests that came with outside testing, those that rebooted beside `f` dark or mute validators now set `trust_disk`, since the timeout is gone from the default. The ignored one, with 614,400 locks, is now a smaller one with 8,192.
+  The replay of the runbook's remedy for a fast clock ended early once its first vote was refused, so it now asserts that refusal. The test of a hung disk waits for `/health` to fail, and not for 20 s.
 
 Verdict: awaited.

@@ -1,0 +1,24 @@
+# J22: After a lost disk, a validator may sign a second transfer where its first vote can never count
+
+> 2027-01-02, `c5ff2a6`. **No fix is possible.**
+
+## How it showed
+
+A sender gets one validator's vote, and shows it to nobody. That validator loses its disk, recovers, and votes for a rival. The sender holds two of its signatures for one slot.
+
+## The cause
+
+No honest party knows of the first vote, so the validator cannot tell this from a slot in which it never voted. To refuse both, it would have to refuse every account's next transfer for ever.
+To have peers record each vote before it leaves would add a round trip, which makes this another protocol.
+
+## The fix
+
+None. The first vote's batch is behind a quorum's fence, so it can never be part of a certificate, and no money is spent twice.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+Expected to fail: `a_vote_that_only_its_sender_saw_binds_a_validator_that_loses_its_disk`. It first checks that nobody will vote on the first batch.

@@ -1,0 +1,26 @@
+# V2: A recovery on a slow clock lets money be spent twice
+
+> 2027-01-02, `c5ff2a6`. **Fixed.**
+
+## How it showed
+
+In outside testing, a wiped validator started 20 s slow, recovered at once without the last 18 s of locks, and voted against its own votes. It was also found as K2.
+
+## The cause
+
+The fence came from the validator's own clock, and nothing checked that.
+
+## The fix
+
+Validators [ask each other the time](../../crates/core/src/validator/replica/clocks.rs). A fence counts only once `f + 1` peers show that its clock was not Δ slow, and is otherwise taken again. The process waits 3Δ before it takes one.
+A doubting start does the same.
+
+The first version took the fence from the time as peers limit it. Then `f` liars and one slow peer could have lowered the fence of a validator whose own clock was right. It now comes from the validator's own clock, so two honest clocks must be wrong.
+
+## What it cost
+
+A recovery takes up to 3Δ longer, less the time to load. Each validator asks each peer for its status every 5 s, and `Status` may be relayed.
+
+## Tests
+
+`a_recovery_that_begins_on_a_slow_clock_gives_no_second_vote`, `a_reboot_on_a_slow_clock_gives_no_second_vote`, the planted bug `slow-clock-is-believed`, and clock steps in the simulator's `--reboots`.

@@ -1,0 +1,23 @@
+# V7: A damaged blob makes a validator delete its intact log
+
+> 2027-01-02, `c5ff2a6`. **Fixed.**
+
+## How it showed
+
+One validator's blobs were overwritten while another was down. It wiped its store, could not recover, and had not voted 90 s later.
+
+## The cause
+
+A lost blob was treated as any other damage, though peers have the blobs and nobody has the log's votes.
+
+## The fix
+
+Before it loads, it [fetches](../../crates/node/src/refetch.rs) the missing blobs, or a later checkpoint if its peers have moved on, and replays the same log on that. It prefers one that over `f` peers hold, asks all peers at once, and chooses again every 30 s.
+
+## What it cost
+
+If no peer ever has that checkpoint or a later one, it stays `loading` until its operator moves the store aside. It dials its peers itself, with no relay. Damage to the small `base` file still costs the log, since that says where replay begins.
+
+## Tests
+
+`a_damaged_blob_does_not_cost_a_validator_its_votes`, with the same checkpoint and with a later one. It failed before the fix. No test has a lying peer.
