@@ -380,6 +380,7 @@ async fn slow_indexer(shop: &Shop) -> String {
             cursor: "next".into(),
             more: is_out && !search.contains_key("cursor"),
             restarted: false,
+            incomplete: false,
         };
         let mut sent: Vec<_> = committee.ledger.borrow().values().copied().collect();
         sent.retain(|transfer| transfer.sender == account && is_out && !page.more);
