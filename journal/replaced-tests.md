@@ -569,5 +569,8 @@ Verdict: awaited.
 - `bad_descriptors_are_refused` expects "from 4 to 120" ([J1](bugs/J1-committee-size.md)).
 - Of the tests that came with outside testing, those that rebooted beside `f` dark or mute validators now set `trust_disk`, since the timeout is gone from the default. The ignored one, with 614,400 locks, is now a smaller one with 8,192.
   The replay of the runbook's remedy for a fast clock ended early once its first vote was refused, so it now asserts that refusal. The test of a hung disk waits for `/health` to fail, and not for 20 s.
+## Scripted validators' clocks are ten seconds ahead, and not 35,000 years
+[The reasons](bugs/G2-ready-with-a-slow-clock.md). `a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again` set validators' clocks to `1 << 50`, only so that they would not count as behind.
+A clock over a minute ahead of the gateway's now counts as not voting too. So they are set ten seconds ahead. Nothing else in the test changed.
 
 Verdict: awaited.

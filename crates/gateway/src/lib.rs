@@ -14,7 +14,7 @@ mod server;
 pub mod trace;
 
 pub use config::{Config, KnownClient, Sibling, Tls};
-pub use engine::{Engine, Outcomes, Padding, Submitter, Subscription};
+pub use engine::{Engine, Outcomes, Padding, Pause, Submitter, Subscription};
 pub use http::openapi_json;
 pub use lantern_core::gateway::Settings;
 pub use server::{Error, Server, run};

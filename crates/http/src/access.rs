@@ -16,6 +16,9 @@ const SHARES: usize = 4;
 /// How many requests of one class may wait for room. Each holds its headers meanwhile.
 pub(crate) const MAX_WAITING: usize = 1_024;
 
+/// How many long answers of one class may wait for room. Each holds what it is to be made from meanwhile.
+const MAX_UNMADE: usize = 32;
+
 /// How many WebSockets of one class get frequent pings. If all did, idle ones could keep a few cores busy.
 const MAX_HEARTBEATS: usize = 1_024;
 
@@ -47,6 +50,8 @@ pub(crate) struct Class {
     pub sockets: ClassBudget,
     /// For requests that wait for room in the budget.
     pub waiting: Places,
+    /// For long answers that wait for room, before they are made.
+    pub unmade: Places,
     /// For streamed answers, such as feeds.
     pub streams: Places,
     /// For WebSockets that get frequent pings.
@@ -59,6 +64,7 @@ impl Class {
             requests: ClassBudget::new(total, share),
             sockets: ClassBudget::new(total / 2, share / 2),
             waiting: Places::new(MAX_WAITING),
+            unmade: Places::new(MAX_UNMADE),
             streams: Places::new(limits.connections / 2),
             heartbeats: Places::new(MAX_HEARTBEATS),
         })
@@ -88,6 +94,11 @@ impl ClassBudget {
     pub fn is_overdrawn(&self, identity: Identity) -> bool {
         self.budget.held_by(identity) > self.share + self.share / 2
             || self.budget.held() > self.total + self.total / 4
+    }
+
+    /// Whether the class is so far past its limit that it cannot wait to see who reads.
+    pub fn is_spent(&self) -> bool {
+        self.budget.held() > 2 * self.total
     }
 }
 

@@ -6,6 +6,7 @@
 //! | What | Charged as | When it runs out |
 //! |---|---|---|
 //! | A connection | a place | The idlest of whoever holds most is closed. |
+//! | The tables of an HTTP/2 connection | a place for each 64 KB that they have ever held | Whoever holds most is closed. |
 //! | A request, or a WebSocket message | bytes, taken before its body is read | It waits, and evicts what is stalled, or is slow and from a much heavier client. |
 //! | An answer, until it has been written | bytes | A client that does not read is hung up on. |
 //! | A streamed answer, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. |
@@ -18,6 +19,7 @@
 mod access;
 mod caller;
 mod connection;
+mod frames;
 mod request;
 mod server;
 pub mod websocket;
@@ -26,13 +28,14 @@ mod yielding;
 pub use access::{Access, Token};
 pub use caller::Caller;
 pub use request::Refusal;
-pub use server::Server;
+pub use server::{Interrupted, Server};
 
 /// What a [`Server`] may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Open connections. Each takes up to 35 KB, with `head_bytes` at its least. One that is new or speaks HTTP/2 can
     /// take twice that, so only a quarter may be of those kinds. Half as many may carry a streamed answer.
+    /// HTTP/2 connections also have 32 KB each for their streams, and share 8 KB more for each of this number.
     pub connections: usize,
     /// The bytes of all strangers' requests and answers. One address may hold a quarter of them. A client with a
     /// token has a budget of its own beside this one: such a quarter, times its weight.

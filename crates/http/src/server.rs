@@ -4,6 +4,7 @@ use crate::{
     Access, Limits, Refusal,
     access::Directory,
     connection::{Connection, Tables},
+    frames::Counted,
     request,
     yielding::Yielding,
 };
@@ -42,6 +43,9 @@ const FEWEST_CONNECTIONS: usize = 16;
 /// What one HTTP/2 connection may have under way. Each request is charged to a budget as well.
 const H2_REQUESTS: u32 = 1_024;
 
+/// How many of its streams may break the protocol before it is closed. Each is remembered for a while.
+const H2_BROKEN_STREAMS: usize = 32;
+
 /// How much of its body an HTTP/2 request can send before it has room, and how much a whole connection can.
 const H2_REQUEST_WINDOW: u32 = 64 << 10;
 const H2_CONNECTION_WINDOW: u32 = 256 << 10;
@@ -53,14 +57,19 @@ pub struct Server {
     access: Access,
     tls: Option<TlsAcceptor>,
     refuse: fn(Refusal) -> Response,
+    interrupted: Interrupted,
 }
+
+/// For a path, what to say to a request that was taken from the router before it had answered.
+pub type Interrupted = fn(&str) -> Option<fn() -> Response>;
 
 /// What all connections share.
 pub(crate) struct Site {
     pub router: TowerToHyperService<Router>,
     pub limits: Limits,
     pub directory: Directory,
-    pub tables: Tables,
+    pub interrupted: Interrupted,
+    pub tables: Arc<Tables>,
     pub refuse: fn(Refusal) -> Response,
     tls: Option<TlsAcceptor>,
 }
@@ -74,6 +83,7 @@ impl Server {
             access: Access::default(),
             tls: None,
             refuse: Refusal::into_response,
+            interrupted: |_| None,
         }
     }
 
@@ -92,6 +102,15 @@ impl Server {
         Self { refuse, ..self }
     }
 
+    /// Answers so where a request may have had an effect by the time that it is evicted. On other paths it is refused
+    /// as [`Refusal::Overloaded`].
+    pub fn with_interruptions(self, interrupted: Interrupted) -> Self {
+        Self {
+            interrupted,
+            ..self
+        }
+    }
+
     /// Serves `router` until `stop`, and then gives requests under way a moment to finish. Dropping the future
     /// closes every connection at once.
     pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) {
@@ -99,7 +118,8 @@ impl Server {
             router: TowerToHyperService::new(router.with_state(())),
             limits: self.limits,
             directory: Directory::new(&self.limits, &self.access),
-            tables: tables(self.limits.connections, &self.access),
+            tables: Arc::new(tables(self.limits.connections, &self.access)),
+            interrupted: self.interrupted,
             refuse: self.refuse,
             tls: self.tls,
         });
@@ -165,6 +185,7 @@ fn protocols(limits: &Limits, spawner: Spawner) -> Builder<Spawner> {
         .http2()
         .max_header_list_size(limits.head_bytes as u32)
         .max_concurrent_streams(H2_REQUESTS)
+        .max_local_error_reset_streams(H2_BROKEN_STREAMS)
         .initial_stream_window_size(H2_REQUEST_WINDOW)
         .initial_connection_window_size(H2_CONNECTION_WINDOW);
     builder
@@ -192,6 +213,7 @@ async fn converse(
     watcher: Watcher,
 ) {
     let protocols = protocols(&site.limits, Spawner(connection.clone()));
+    let socket = Counted::new(socket, connection.clone());
     let service = service_fn(move |request| {
         Box::pin(request::answer(request::admit(
             site.clone(),

@@ -4,8 +4,8 @@
 //! another transfer in the same slot, whoever is in both sets has signed twice.
 
 use super::{Effect, context::Context, tuning::evidence as tuning};
-use crate::limits::BoundedMap;
-use lantern_protocol::{DoubleVote, Receipt, Slot, Transfer, ValidatorId};
+use crate::{limits::BoundedMap, validator::certificate_weight};
+use lantern_protocol::{DoubleVote, Predecessor, Receipt, Slot, Transfer, ValidatorId};
 use std::collections::BTreeSet;
 
 pub struct Evidence {
@@ -18,7 +18,7 @@ pub struct Evidence {
 impl Evidence {
     pub fn new(context: &Context) -> Self {
         Self {
-            sightings: BoundedMap::new(context.hasher(), tuning::MAX_SLOTS),
+            sightings: BoundedMap::new(context.hasher(), tuning::MAX_BYTES),
             caught: BTreeSet::new(),
         }
     }
@@ -49,10 +49,11 @@ impl Evidence {
         }
 
         let slot = votes.transfer().slot();
-        match self.sightings.get_mut(&slot) {
-            Some(seen) => *seen = votes,
-            None => _ = self.sightings.get_or_insert_with(slot, 1, || votes),
-        }
-        self.sightings.pop_oldest_if(|_| false);
+        let run = votes.inclusion.earlier.len() * Predecessor::SIZE;
+        let bytes = (certificate_weight(&votes.certificate) + run)
+            .max(tuning::MAX_BYTES / tuning::MAX_SLOTS);
+        self.sightings.remove(&slot);
+        self.sightings.get_or_insert_with(slot, bytes, || votes);
+        while self.sightings.pop_oldest_if(|_| false).is_some() {}
     }
 }

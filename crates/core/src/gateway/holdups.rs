@@ -7,7 +7,8 @@
 //!
 //! These hints prove nothing. The honest validators are a quorum, so Byzantine ones cannot keep a
 //! query from being released. They can have a slow one released with it, if only a few honest
-//! validators wait for that. The new read is then as slow as the old.
+//! validators wait for that. But no honest validator waits for a quick one. So released queries share a
+//! read only if the very same validators wait for them.
 
 use lantern_protocol::ValidatorId;
 use std::collections::BTreeSet;
@@ -17,6 +18,8 @@ pub struct Holdups {
     hinted: BTreeSet<ValidatorId>,
     /// For each query that has not been released: how many of those do not wait for it.
     ready: Vec<Option<usize>>,
+    /// For each query: which of them do.
+    waiters: Vec<BTreeSet<ValidatorId>>,
 }
 
 impl Holdups {
@@ -24,6 +27,7 @@ impl Holdups {
         Self {
             hinted: BTreeSet::new(),
             ready: vec![Some(0); queries],
+            waiters: vec![BTreeSet::new(); queries],
         }
     }
 
@@ -31,6 +35,15 @@ impl Holdups {
     pub fn forget_hints(&mut self) {
         self.hinted.clear();
         self.ready.iter_mut().flatten().for_each(|count| *count = 0);
+        self.waiters.iter_mut().for_each(BTreeSet::clear);
+    }
+
+    pub fn has_hinted(&self, validator: ValidatorId) -> bool {
+        self.hinted.contains(&validator)
+    }
+
+    pub fn waiters(&self, query: usize) -> &BTreeSet<ValidatorId> {
+        &self.waiters[query]
     }
 
     /// Takes a validator's hint that it is `waiting` for some queries. Those that have `finished` wait for
@@ -50,6 +63,9 @@ impl Holdups {
 
         let mut released = Vec::new();
         for (query, ready) in self.ready.iter_mut().enumerate() {
+            if waiting.contains(&query) {
+                self.waiters[query].insert(from);
+            }
             let Some(count) = ready else { continue };
             *count += usize::from(!waiting.contains(&query));
             if *count + finished >= quorum {

@@ -87,6 +87,8 @@ pub enum Input {
     },
     /// A client no longer waits for these transfers. They get no outcome.
     Withdraw { ticket: Ticket, slots: Vec<Slot> },
+    /// The same for all of this ticket's transfers, within moments. It is never used again.
+    Close(Ticket),
     /// A client asks a question. It ends in [`Effect::Answered`].
     Call {
         client: Client,
@@ -101,6 +103,8 @@ pub enum Input {
         account: Address,
         cursor: Option<Cursor>,
     },
+    /// A subscriber has much left to read, or has read it. While it is paused, no receipts are fetched for it.
+    Pause { ticket: Ticket, is_paused: bool },
     /// A subscriber has gone.
     Unsubscribe(Ticket),
     /// A validator spoke, on the link that proves its key.

@@ -7,9 +7,9 @@ use super::{
     context::RequestId,
     tuning::{peers as tuning, round::LIFETIME},
 };
-use crate::limits::RelayLimit;
+use crate::{limits::RelayLimit, validator::MAX_BATCH_AGE};
 use lantern_protocol::{
-    Millis, Network, Position, ValidatorId,
+    Network, Parameters, Position, ValidatorId,
     api::ValidatorView,
     wire::{Phase, Reply, RequestError, Status},
 };
@@ -274,7 +274,7 @@ impl Peers {
             id,
             name: member.name.clone(),
             reachable: peer.is_reachable(now),
-            voting: peer.is_serving(now) && peer.takes_batches(now, network.parameters().skew_ms),
+            voting: peer.is_serving(now) && peer.takes_batches(now, network.parameters()),
             round_trip_ms: peer.round_trip.map(|time| time.0),
             vote_ms: peer.vote_time.map(|time| time.0),
             lag: peer
@@ -344,9 +344,10 @@ impl Peer {
                 .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
     }
 
-    /// A validator whose clock is slow, or whose disk is full, answers reads but turns every batch down.
-    fn takes_batches(&self, now: Instant, skew: Millis) -> bool {
-        self.clock_offset > -(skew as i64)
+    /// A validator whose clock is far from ours, or whose disk is full, answers reads but turns every batch down.
+    fn takes_batches(&self, now: Instant, parameters: &Parameters) -> bool {
+        let oldest = MAX_BATCH_AGE.0.max(parameters.delay_ms);
+        (1 - parameters.skew_ms as i64..oldest as i64).contains(&self.clock_offset)
             && (self.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
             && self
                 .refused

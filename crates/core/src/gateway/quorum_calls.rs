@@ -12,15 +12,19 @@ use super::{
     Client, Response, Ticket,
     context::{Context, RequestId},
     deliveries::Deliveries,
+    long_turns::LongTurns,
     tuning::quorum_calls as tuning,
 };
 use lantern_protocol::{
     Address, BASE_DEPTH, MAX_DEPTH, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
-    wire::{AccountInfo, Delivery, Reply, Request},
+    wire::{AccountInfo, Delivery, Reply, Request, RequestError},
 };
 use lantern_safety::Instant;
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 struct QuorumCall {
     client: Client,
@@ -29,8 +33,13 @@ struct QuorumCall {
     request: Request,
     started: Instant,
     asked_at: Instant,
-    /// Whether it is a delivery that waits for its turn to be sent.
+    /// Whether it is sent only in its turn: a delivery that waits for one, or a question whose answer may be long.
     is_queued: bool,
+    /// When it was first sent. No reply that it has is older.
+    first_sent: Option<Instant>,
+    /// Who has said that it is busy, since it was last asked. And whether more than `f` ever have.
+    busy: BTreeSet<ValidatorId>,
+    is_long: bool,
     /// How often it has been asked again.
     repeats: u32,
     replies: BTreeMap<ValidatorId, Reply>,
@@ -42,6 +51,7 @@ struct QuorumCall {
 pub struct QuorumCalls {
     open: BTreeMap<RequestId, QuorumCall>,
     deliveries: Deliveries,
+    long_turns: LongTurns,
     bytes: usize,
 }
 
@@ -131,7 +141,14 @@ impl QuorumCalls {
         to: Vec<ValidatorId>,
         request: Request,
     ) -> RequestId {
+        let must_wait =
+            account(&request).is_some_and(|account| self.long_turns.must_wait(client, &account));
+        let to = if must_wait { Vec::new() } else { to };
+        let first_sent = (!to.is_empty()).then_some(context.now);
         let id = context.ask(to, request.clone());
+        if must_wait {
+            self.long_turns.push(client, id);
+        }
         let call = QuorumCall {
             client,
             caller: Some((ticket, context.now)),
@@ -139,7 +156,10 @@ impl QuorumCalls {
             request,
             started: context.now,
             asked_at: context.now,
-            is_queued: false,
+            is_queued: must_wait,
+            first_sent,
+            busy: BTreeSet::new(),
+            is_long: false,
             repeats: 0,
             replies: BTreeMap::new(),
         };
@@ -150,6 +170,10 @@ impl QuorumCalls {
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
+        if reply == Reply::Rejected(RequestError::Busy) {
+            return self.hear_busy(context, from, id);
+        }
+
         let Some(call) = self
             .open
             .get_mut(&id)
@@ -165,10 +189,72 @@ impl QuorumCalls {
         call.bytes = call.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
-        if call.answer_if_ready(context) {
-            self.close(id);
-        }
+        self.finish_if_ready(context, id);
         self.make_room(context);
+    }
+
+    fn hear_busy(&mut self, context: &Context, from: ValidatorId, id: RequestId) {
+        let call = self.open.get_mut(&id);
+        let Some(call) = call.filter(|call| account(&call.request).is_some()) else {
+            return;
+        };
+        call.busy.insert(from);
+        if call.busy.len() > context.network.faults() {
+            call.is_long = true;
+            if !std::mem::replace(&mut call.is_queued, true) {
+                self.long_turns.push(call.client, id);
+            }
+        }
+    }
+
+    /// Puts the long question whose turn it is to those who have yet to answer it.
+    fn take_long_turn(&mut self, context: &mut Context) {
+        let long = self.open.values().filter(|call| call.is_long);
+        self.long_turns
+            .set_long(long.filter_map(|call| Some((call.client, account(&call.request)?))));
+
+        let asker = |id| Some(self.open.get(&id)?.client);
+        let Some((id, has_begun)) = self.long_turns.turn(context.now, asker) else {
+            return;
+        };
+        let call = self
+            .open
+            .get_mut(&id)
+            .expect("only an open call has a turn");
+        if has_begun {
+            call.ask_the_silent(context, id);
+        } else if context.now >= call.asked_at + tuning::ASK_THE_BUSY_AFTER {
+            call.repeats += 1;
+            call.asked_at = context.now;
+            let busy = std::mem::take(&mut call.busy).into_iter().collect();
+            context.ask_again(id, busy, call.request.clone());
+            self.finish_if_ready(context, id);
+        }
+    }
+
+    /// Answers and closes a call, if it has replies enough. Long account information also serves all who were
+    /// waiting for their turn to ask the same, by the time that it was first asked for.
+    fn finish_if_ready(&mut self, context: &mut Context, id: RequestId) {
+        if !self.open[&id].answer_if_ready(context) {
+            return;
+        }
+        let call = self.close(id);
+        if !call.is_queued || !matches!(call.request, Request::AccountInfo(_)) {
+            return;
+        }
+
+        let response = call.conclude(context).expect("it has just been answered");
+        let is_served = |other: &QuorumCall| {
+            other.is_queued
+                && other.request == call.request
+                && Some(other.started) <= call.first_sent
+        };
+        for (_, other) in self.open.extract_if(.., |_, other| is_served(other)) {
+            self.bytes -= other.bytes;
+            if let Some((ticket, _)) = other.caller {
+                context.answer(ticket, Ok(response.clone()));
+            }
+        }
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -207,6 +293,7 @@ impl QuorumCalls {
         });
         self.bytes = self.open.values().map(|call| call.bytes).sum();
 
+        self.take_long_turn(context);
         self.deliveries.retain(|id| self.open.contains_key(&id));
         while let Some(id) = self.deliveries.pop(context.now, context.network.size()) {
             let call = self
@@ -244,10 +331,28 @@ impl QuorumCalls {
         while self.bytes > tuning::MAX_BYTES - tuning::MAX_BYTES / 8
             && let Some((_, Reverse(id))) = ranked.pop()
         {
-            if let Some((ticket, _)) = self.close(id).caller {
-                context.answer(ticket, Err(Code::Overloaded.into()));
+            let call = self.close(id);
+            // "Overloaded" would say that the receipt has gone nowhere.
+            let has_effect =
+                call.first_sent.is_some() && matches!(call.request, Request::Deliver(_));
+            let code = if has_effect {
+                Code::Unavailable
+            } else {
+                Code::Overloaded
+            };
+            if let Some((ticket, _)) = call.caller {
+                context.answer(ticket, Err(code.into()));
             }
         }
+    }
+}
+
+/// The account that a question is about.
+fn account(request: &Request) -> Option<Address> {
+    match request {
+        Request::AccountInfo(account) => Some(*account),
+        Request::Undecided(query, _) => Some(query.account),
+        _ => None,
     }
 }
 
@@ -263,6 +368,8 @@ impl QuorumCall {
 
     fn ask_the_silent(&mut self, context: &mut Context, id: RequestId) {
         self.asked_at = context.now;
+        self.first_sent.get_or_insert(context.now);
+        self.busy.clear();
         let silent = context
             .peers
             .up()

@@ -54,6 +54,14 @@ pub struct AuditId {
     pub started: Instant,
 }
 
+/// A query, and who asked it.
+#[derive(Clone, Copy)]
+struct Asked {
+    client: Client,
+    query: Query,
+    reader: Reader,
+}
+
 /// One validator's result, whose counters match the root that it signed.
 struct CheckedResult {
     counters: Vec<Counters>,
@@ -66,7 +74,7 @@ struct OpenRead {
     read: Read,
     digest: Digest,
     /// One for each query, until they time out.
-    readers: Vec<Reader>,
+    readers: Vec<Asked>,
     started: Instant,
     asked_at: Instant,
     barriers: BTreeMap<ValidatorId, Signed<ReadBarrier>>,
@@ -79,12 +87,14 @@ struct OpenRead {
     forwardings: u32,
     results: BTreeMap<ValidatorId, CheckedResult>,
     holdups: Holdups,
+    /// The queries that it has released, while they wait for the other validators' hints.
+    leaving: Vec<usize>,
 }
 
 pub struct Reads {
-    waiting: Calls<(Query, Reader)>,
-    /// The queries that slow reads have released (see `holdups`). They go in a read by themselves.
-    released: Vec<(Query, Reader)>,
+    waiting: Calls<Asked>,
+    /// The queries that slow reads have released (see `holdups`). Each has the validators that were waiting for it.
+    released: Vec<(Asked, BTreeSet<ValidatorId>)>,
     open: BTreeMap<RequestId, OpenRead>,
     /// Who is owed an answer. The first read to prove the query gives it.
     callers: BTreeSet<(Query, Ticket)>,
@@ -130,8 +140,15 @@ impl Reads {
     /// Queues a query for the next read. If that evicts a caller's, the caller is told. An audit is
     /// not, since the feed repeats it in time.
     pub fn ask(&mut self, context: &mut Context, client: Client, query: Query, reader: Reader) {
-        if let Some((query, reader)) = self.waiting.push(client, (query, reader)) {
-            self.fail(context, query, reader, Code::Overloaded);
+        if let Some(asked) = self.waiting.push(
+            client,
+            Asked {
+                client,
+                query,
+                reader,
+            },
+        ) {
+            self.fail(context, asked, Code::Overloaded);
         }
     }
 
@@ -149,18 +166,7 @@ impl Reads {
 
         match reply {
             Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
-            Reply::ReadWaiting(waiting) => {
-                // A query may be released from one read after another, so that must end when its reader stops waiting.
-                let is_wanted = |&(query, reader): &(Query, Reader)| match reader {
-                    Reader::Caller(ticket) => self.callers.contains(&(query, ticket)),
-                    Reader::Audit(audit) => context.now < audit.started + tuning::CALLER_TIMEOUT,
-                };
-                let released = open.release(context, from, &waiting);
-                self.released.extend(released.into_iter().filter(is_wanted));
-
-                // One that does not fit is not lost, since it is still in its first read.
-                self.released.truncate(MAX_QUERIES);
-            }
+            Reply::ReadWaiting(waiting) => open.add_hint(context, from, &waiting),
             Reply::ReadResult(counters, result) if result.signer == from => {
                 let is_new = open.add_result(counters, &result);
                 if is_new {
@@ -190,7 +196,7 @@ impl Reads {
         }
     }
 
-    fn fail(&mut self, context: &mut Context, query: Query, reader: Reader, code: Code) {
+    fn fail(&mut self, context: &mut Context, Asked { query, reader, .. }: Asked, code: Code) {
         if let Reader::Caller(ticket) = reader
             && self.callers.remove(&(query, ticket))
         {
@@ -203,9 +209,9 @@ impl Reads {
         let mut ended = Vec::new();
         for (&id, open) in &mut self.open {
             if context.now >= open.started + tuning::CALLER_TIMEOUT {
-                let queries = open.read.queries.iter().copied();
-                timed_out.extend(queries.zip(open.readers.drain(..)));
+                timed_out.append(&mut open.readers);
             }
+            self.released.extend(open.release(context));
             if open.has_ended(context) {
                 ended.push(id);
             } else if !open.is_late(context) {
@@ -217,13 +223,32 @@ impl Reads {
         if context.peers.is_outage(context.now) {
             timed_out.extend(iter::from_fn(|| self.waiting.pop()));
         }
-        for (query, reader) in timed_out {
-            self.fail(context, query, reader, Code::Unavailable);
+        for asked in timed_out {
+            self.fail(context, asked, Code::Unavailable);
         }
+        self.sort_released(context);
 
         if context.peers.has_quorum() {
             self.start_what_is_due(context);
         }
+    }
+
+    /// Puts first the released queries of the clients that have fewest.
+    fn sort_released(&mut self, context: &Context) {
+        // A query may be released from one read after another, so that must end when its reader stops waiting.
+        self.released.retain(|(asked, _)| match asked.reader {
+            Reader::Caller(ticket) => self.callers.contains(&(asked.query, ticket)),
+            Reader::Audit(audit) => context.now < audit.started + tuning::CALLER_TIMEOUT,
+        });
+
+        let mut counts = BTreeMap::<Client, usize>::new();
+        for (asked, _) in &self.released {
+            *counts.entry(asked.client).or_default() += 1;
+        }
+        (self.released).sort_by_cached_key(|(asked, _)| counts[&asked.client]);
+
+        // One that does not fit is not lost, since it is still in its first read.
+        self.released.truncate(MAX_QUERIES);
     }
 
     /// Starts a read of the queries that wait, and one of those that were released, if each is due and has room.
@@ -239,19 +264,24 @@ impl Reads {
         // These have waited once already, and are thought to be quick, so unanswered reads do not hold them back.
         let is_due = now >= self.released_pace.due_after(Duration::ZERO);
         if !self.released.is_empty() && is_due && self.make_room() {
-            let queries = std::mem::take(&mut self.released);
+            let first = self.released[0].1.clone();
+            let alike = self
+                .released
+                .extract_if(.., |(_, waiters)| *waiters == first);
+            let queries: Vec<_> = alike.map(|(asked, _)| asked).collect();
             self.released_pace.sent(now, queries.len());
             self.start(context, queries);
         }
     }
 
-    fn start(&mut self, context: &mut Context, queries: Vec<(Query, Reader)>) {
-        let (queries, readers) = queries.into_iter().unzip();
+    fn start(&mut self, context: &mut Context, readers: Vec<Asked>) {
+        let queries = readers.iter().map(|asked| asked.query).collect();
         let read = Read { queries };
         let id = context.ask_all(Request::Read(read.clone()));
         let open = OpenRead {
             digest: read.id(),
             holdups: Holdups::new(read.queries.len()),
+            leaving: Vec::new(),
             read,
             readers,
             started: context.now,
@@ -307,8 +337,8 @@ impl Reads {
 
 impl OpenRead {
     fn audits(&self) -> impl Iterator<Item = AuditId> {
-        self.readers.iter().filter_map(|reader| match reader {
-            Reader::Audit(audit) => Some(*audit),
+        self.readers.iter().filter_map(|asked| match asked.reader {
+            Reader::Audit(audit) => Some(audit),
             Reader::Caller(_) => None,
         })
     }
@@ -353,22 +383,29 @@ impl OpenRead {
         true
     }
 
-    /// Takes a validator's hint of which queries it is `waiting` for. Returns those that should now go without them.
-    fn release(
-        &mut self,
-        context: &Context,
-        from: ValidatorId,
-        waiting: &[u16],
-    ) -> Vec<(Query, Reader)> {
+    /// Takes a validator's hint of which queries it is `waiting` for.
+    fn add_hint(&mut self, context: &Context, from: ValidatorId, waiting: &[u16]) {
         let quorum = context.network.quorum();
-        if self.readers.is_empty() || self.barriers.len() >= quorum || !self.is_slow(context.now) {
+        if !self.readers.is_empty() && self.barriers.len() < quorum && self.is_slow(context.now) {
+            let finished = self.barriers.keys().copied();
+            self.leaving
+                .extend(self.holdups.add_hint(from, waiting, finished, quorum));
+        }
+    }
+
+    /// The queries that should now go without the others, once all validators have had time to say whether they wait.
+    fn release(&mut self, context: &Context) -> Vec<(Asked, BTreeSet<ValidatorId>)> {
+        let has_said = |peer| self.holdups.has_hinted(peer) || self.barriers.contains_key(&peer);
+        if self.leaving.is_empty()
+            || (context.now < self.asked_at + tuning::WAIT_FOR_HINTS
+                && !context.peers.up().all(has_said))
+        {
             return Vec::new();
         }
 
-        let finished = self.barriers.keys().copied();
-        let released = self.holdups.add_hint(from, waiting, finished, quorum);
-        let with_reader = |leaf: usize| (self.read.queries[leaf], self.readers[leaf]);
-        released.into_iter().map(with_reader).collect()
+        let with_waiters =
+            |leaf| Some((*self.readers.get(leaf)?, self.holdups.waiters(leaf).clone()));
+        self.leaving.drain(..).filter_map(with_waiters).collect()
     }
 
     fn is_slow(&self, now: Instant) -> bool {

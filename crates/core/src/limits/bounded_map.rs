@@ -45,6 +45,16 @@ impl<K: Copy + Eq + Hash, V> BoundedMap<K, V> {
         })
     }
 
+    /// Removes the value at `key`, if there is one. That searches the whole map.
+    pub fn remove(&mut self, key: &K) {
+        if self.values.remove(key).is_some() {
+            let at = self.order.iter().position(|(other, _)| other == key);
+            self.weight -= at
+                .and_then(|at| self.order.remove(at))
+                .map_or(0, |(_, weight)| weight);
+        }
+    }
+
     /// Removes the oldest value, if it `has_expired` or the map is over its capacity.
     pub fn pop_oldest_if(&mut self, has_expired: impl FnOnce(&V) -> bool) -> Option<V> {
         let (key, weight) = self.order.pop_front_if(|(key, _)| {

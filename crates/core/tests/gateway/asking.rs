@@ -2,7 +2,7 @@
 
 use crate::{
     scripted::{OPENING_BALANCE, Role, validator_key},
-    world::{World, wallet},
+    world::{EPOCH, World, wallet},
 };
 use lantern_core::{
     Time,
@@ -295,12 +295,30 @@ fn a_validator_whose_clock_is_far_behind_does_not_count_as_voting() {
     assert!(views.iter().all(|view| view.reachable && !view.voting));
 }
 
+/// They would refuse its batches as too old. It must not call itself ready, even before it has sent any.
+#[test]
+fn validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow() {
+    for (ahead, is_voting) in [(50_000, true), (90_000, false)] {
+        let mut world = World::new(4, 40);
+        for validator in &mut world.validators {
+            validator.clock = EPOCH + ahead;
+        }
+        world.run(2_000);
+        let views = world.gateways[0].validators();
+        assert!(
+            views
+                .iter()
+                .all(|view| view.reachable && view.voting == is_voting)
+        );
+    }
+}
+
 /// Otherwise a gateway would call itself ready, and the network safe to upgrade, while validators' disks are full.
 #[test]
 fn a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again() {
     let mut world = World::new(4, 40);
     for validator in &mut world.validators {
-        validator.clock = 1 << 50;
+        validator.clock = EPOCH + 10_000;
     }
     let voting = |world: &World| {
         let views = world.gateways[0].validators();

@@ -263,3 +263,14 @@ fn what_an_honest_validator_turns_down_after_an_outage_is_soon_batched_again() {
     world.run(500);
     assert_eq!(world.confirmed.len(), 1_000);
 }
+
+#[test]
+fn closing_a_stream_takes_its_transfers_out_of_the_queue() {
+    let mut world = backlog();
+    world.submit(0, 2, pay(&world, 20_999..21_000, 1));
+    world.input(0, Input::Close(1));
+    world.run(10_000);
+    assert!(batched(&world) < 15_000, "{} were sent", batched(&world));
+    assert_eq!(world.gateways[0].load().0, 0);
+    assert!(world.unanswered.iter().all(|(_, ticket, _)| *ticket != 2));
+}

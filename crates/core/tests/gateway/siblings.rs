@@ -6,7 +6,7 @@ use crate::{
     scripted::{OPENING_BALANCE, Role},
     world::World,
 };
-use lantern_core::gateway::{Input, Settings};
+use lantern_core::gateway::{Input, Settings, SiblingMessage};
 use lantern_protocol::{SignedTransfer, api::Code};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -331,4 +331,29 @@ fn a_copy_is_not_voted_on_again_however_late_in_the_backlog_it_comes() {
     assert!(early.len() >= 2_000);
     assert_eq!(world.confirmed.len(), 60_000 + early.len());
     assert_eq!(batched(&world), 60_000);
+}
+
+/// The first gateway is cut off. Its home's refusal of one transfer crosses a withdrawal, and a rival for the slot.
+#[test]
+fn a_siblings_refusal_is_not_applied_to_a_rival() {
+    let settings = Settings {
+        siblings: 1,
+        ..Settings::default()
+    };
+    let mut world = World::with_settings(4, 100, settings);
+    set_links(&mut world, 0..1, 0..4, false);
+    world.run(3_000);
+
+    let [first, rival] = [u64::MAX / 2, 1].map(|amount| world.transfer(7, 0, 8, amount));
+    let slots = vec![first.transfer.slot()];
+    let refusal = SiblingMessage::Unconfirmed(slots.clone(), Code::InsufficientFunds.into());
+    world.submit(0, 1, vec![first]);
+    world.input(0, Input::Sibling(0, refusal.clone()));
+    assert_eq!(world.codes(), [Code::InsufficientFunds]);
+
+    world.submit(0, 1, vec![first]);
+    world.input(0, Input::Withdraw { ticket: 1, slots });
+    world.submit(0, 2, vec![rival]);
+    world.input(0, Input::Sibling(0, refusal));
+    assert_eq!(world.codes()[1..], [Code::Pending]);
 }

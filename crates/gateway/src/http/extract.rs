@@ -86,7 +86,23 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Problem> {
     if json.trim_ascii_start().first() != Some(&b'{') {
         return Err(problem(Code::Invalid, "the body must be a JSON object"));
     }
+    if has_long_string(json) {
+        return Err(problem(Code::Invalid, "a string in the body is too long"));
+    }
     serde_json::from_slice(json).map_err(|error| problem(Code::Invalid, error))
+}
+
+/// No field's text is near this long. Serde would quote all of it in its error, at up to seven bytes for one.
+fn has_long_string(json: &[u8]) -> bool {
+    const LONGEST: usize = 1 << 10;
+    let (mut began, mut is_escaped) = (None, false);
+    json.iter().enumerate().any(|(at, &byte)| {
+        if byte == b'"' && !is_escaped {
+            began = began.xor(Some(at));
+        }
+        is_escaped = byte == b'\\' && !is_escaped;
+        began.is_some_and(|began| at - began > LONGEST)
+    })
 }
 
 /// What another extractor finds in a request's path, query or headers.
@@ -101,4 +117,25 @@ impl<T: FromRequestParts<S, Rejection: Display>, S: Sync> FromRequestParts<S> fo
             .map(Self)
             .map_err(Fault::invalid)
     }
+}
+
+#[test]
+fn an_error_does_not_quote_a_long_body() {
+    use lantern_protocol::{Receipt, Slot};
+    for text in ["\x7f", r#"\""#, r"\\"] {
+        let body = format!(r#"{{"inclusion":"{}"}}"#, text.repeat(100_000));
+        let problem = parse::<Receipt>(body.as_bytes()).unwrap_err();
+        assert!(problem.detail.len() < 100, "{} bytes", problem.detail.len());
+    }
+
+    let sender = lantern_protocol::Address([7; 32]);
+    let spaces = " ".repeat(10_000);
+    let body = format!(r#"{{"sender":"{sender}",{spaces}"note":"\\",{spaces}"sequence":1}}"#);
+    assert_eq!(
+        parse(body.as_bytes()),
+        Ok(Slot {
+            sender,
+            sequence: 1
+        })
+    );
 }

@@ -55,11 +55,15 @@ impl Holes {
 
     /// The subscribers that a poll from `from` serves, earliest hole first, of those whose holes
     /// are `wanted`.
-    pub fn served_from(&self, from: Position, wanted: impl Fn(&Hole) -> bool) -> Vec<Ticket> {
+    pub fn served_from(
+        &self,
+        from: Position,
+        wanted: impl Fn(Ticket, &Hole) -> bool,
+    ) -> Vec<Ticket> {
         let within = self
             .open
             .iter()
-            .filter(|(_, hole)| begins_within(hole, from) && wanted(hole));
+            .filter(|&(&ticket, hole)| begins_within(hole, from) && wanted(ticket, hole));
         let mut tickets: Vec<_> = within.map(|(&ticket, hole)| (hole.from, ticket)).collect();
         tickets.sort_unstable();
         tickets

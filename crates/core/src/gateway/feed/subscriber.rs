@@ -28,7 +28,13 @@ pub struct Subscriber {
     pub audit: Option<Audit>,
     /// When its latest audit began.
     pub audited: Option<Instant>,
+    /// Whether its next audit should not wait for the usual time.
+    pub needs_audit: bool,
+    /// Whether it has had a new loss since its latest audit began.
+    pub has_new_loss: bool,
     pub client: Client,
+    /// Whether it is to be given no receipts for now. It keeps its holes meanwhile.
+    pub is_paused: bool,
     /// The names of the payments that it has been given, in two generations.
     seen: Names,
     seen_earlier: Names,
@@ -78,6 +84,10 @@ impl Subscribers {
         self.all.contains_key(&ticket)
     }
 
+    pub fn is_paused(&self, ticket: Ticket) -> bool {
+        self.all[&ticket].is_paused
+    }
+
     pub fn get_mut(&mut self, ticket: Ticket) -> Option<&mut Subscriber> {
         self.all.get_mut(&ticket)
     }
@@ -93,7 +103,10 @@ impl Subscribers {
             next_heartbeat: context.now,
             audit: None,
             audited: None,
+            needs_audit: false,
+            has_new_loss: false,
             client,
+            is_paused: false,
             seen: Names::with_hasher(context.hasher()),
             seen_earlier: Names::with_hasher(context.hasher()),
         };
@@ -199,7 +212,11 @@ impl Subscribers {
                 .get_mut(&ticket)
                 .expect("a poll serves only subscribers");
             let payments = payments(&subscriber.account);
-            if shared.bytes >= tuning::COPIED_PER_PAGE && !payments.is_empty() {
+            let must_wait = subscriber.is_paused
+                && payments
+                    .iter()
+                    .any(|found| !subscriber.has_seen(found.name));
+            if must_wait || (shared.bytes >= tuning::COPIED_PER_PAGE && !payments.is_empty()) {
                 shared.left_out.push(ticket);
                 continue;
             }
