@@ -3,10 +3,13 @@
 //! It is never synced, so it is believed only within the boot that wrote it. It should be in memory, where no copy of a
 //! disk includes it. Such places are open to every user, so it is believed only if nobody else can have written it. A file
 //! that fails any of this says nothing, which costs only time: the validator doubts its disk.
+//!
+//! It also holds how far ahead the clock has been in this boot, which spares most recoveries their wait.
 
 use crate::{Config, Error, hub::halt};
+use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::validator::Testimony;
-use lantern_protocol::{Digest, Network, decode, encode};
+use lantern_protocol::{Digest, Millis, Network, decode, encode};
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
     fs::{self, File, TryLockError},
@@ -22,14 +25,21 @@ const SHARED_FOLDER: &str = "/dev/shm";
 /// The kernel draws this at each boot.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The file is a seal, a length and a testimony, padded to this. One small write replaces it, so a kill cannot tear it.
+/// The file is a seal, a length and the [`Contents`], padded to this. One small write replaces it, so a kill cannot tear it.
 const SIZE: usize = 128;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Contents {
+    testimony: Testimony,
+    /// The latest time of day that the clock's readings have implied for the boot.
+    booted: Millis,
+}
 
 pub(crate) struct WitnessFile {
     pub path: PathBuf,
     /// The file, and what its contents are sealed with: a hash of the store's owner and of this boot.
     open: Option<(File, Digest)>,
-    testimony: Testimony,
+    contents: Contents,
 }
 
 impl WitnessFile {
@@ -52,7 +62,7 @@ impl WitnessFile {
         let mut witness = Self {
             path,
             open: None,
-            testimony: Testimony::Nothing,
+            contents: Contents::default(),
         };
         match witness.read(owner) {
             Ok(()) => {}
@@ -73,7 +83,7 @@ impl WitnessFile {
         Self {
             path: PathBuf::new(),
             open: None,
-            testimony: Testimony::Nothing,
+            contents: Contents::default(),
         }
     }
 
@@ -106,8 +116,8 @@ impl WitnessFile {
             0 => file.write_all_at(&bytes, 0)?,
             _ => file.read_exact_at(&mut bytes, 0)?,
         }
-        let testimony = unseal(key, &bytes).unwrap_or_default();
-        (self.open, self.testimony) = (Some((file, key)), testimony);
+        let contents = unseal(key, &bytes).unwrap_or_default();
+        (self.open, self.contents) = (Some((file, key)), contents);
         Ok(())
     }
 
@@ -117,14 +127,24 @@ impl WitnessFile {
     }
 
     pub fn testimony(&self) -> Testimony {
-        self.testimony
+        self.contents.testimony
+    }
+
+    /// The latest time of day that the clock's readings have implied for the boot.
+    pub fn booted(&self) -> Millis {
+        self.contents.booted
+    }
+
+    pub fn raise_booted(&mut self, booted: Millis) {
+        self.contents.booted = self.contents.booted.max(booted);
+        self.keep(self.testimony());
     }
 
     /// Replaces the testimony, or ends the process: one that is out of date could vouch for an old disk.
     pub fn keep(&mut self, testimony: Testimony) {
-        self.testimony = testimony;
+        self.contents.testimony = testimony;
         if let Some((file, key)) = &self.open
-            && let Err(error) = file.write_all_at(&seal(*key, testimony), 0)
+            && let Err(error) = file.write_all_at(&seal(*key, self.contents), 0)
         {
             halt(format_args!(
                 "cannot write {}: {error}",
@@ -148,25 +168,29 @@ fn usual_path(network: &Network, owner: Digest, store: &Path) -> PathBuf {
     Path::new(folder).join(format!("lantern-{name}.witness"))
 }
 
-fn seal(key: Digest, testimony: Testimony) -> Vec<u8> {
-    let body = encode(&testimony);
+fn seal(key: Digest, contents: Contents) -> Vec<u8> {
+    let body = encode(&contents);
     let seal = Digest::of(&[&key.0, &body]);
     let mut bytes = [&seal.0[..], &[body.len() as u8], &body].concat();
     bytes.resize(SIZE, 0);
     bytes
 }
 
-fn unseal(key: Digest, bytes: &[u8; SIZE]) -> Option<Testimony> {
+fn unseal(key: Digest, bytes: &[u8; SIZE]) -> Option<Contents> {
     let (&length, rest) = bytes[size_of::<Digest>()..].split_first()?;
-    let testimony = decode(rest.get(..length.into())?).ok()?;
-    (seal(key, testimony) == bytes).then_some(testimony)
+    let contents = decode(rest.get(..length.into())?).ok()?;
+    (seal(key, contents) == bytes).then_some(contents)
 }
 
 #[test]
 fn a_testimony_is_believed_only_by_the_owner_and_the_boot_that_wrote_it() {
     let (ours, another) = (Digest([1; 32]), Digest([2; 32]));
-    let bytes = seal(ours, Testimony::Word(7)).try_into().unwrap();
-    assert_eq!(unseal(ours, &bytes), Some(Testimony::Word(7)));
+    let contents = Contents {
+        testimony: Testimony::Word(7),
+        booted: 1,
+    };
+    let bytes = seal(ours, contents).try_into().unwrap();
+    assert_eq!(unseal(ours, &bytes), Some(contents));
     assert_eq!(unseal(another, &bytes), None);
     assert_eq!(unseal(ours, &[0; SIZE]), None);
 }
