@@ -11,7 +11,7 @@
 //! counterexample, which shows both that the rule is needed and that the model can fail.
 //!
 //! These are models written from the rules of a validator, not their code, which the simulator runs.
-//! They leave out paging, timers, floods, clocks that step back and disks rolled back undeclared.
+//! They leave out paging, timers, floods, clocks that step back, and the witness, which only picks the kind of start.
 
 pub mod checkpoints;
 pub mod payments;

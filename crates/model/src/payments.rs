@@ -106,10 +106,23 @@ pub struct Scenario {
     pub crashes: u8,
     /// The validators that lose their disks, in this order.
     pub losses: &'static [usize],
+    /// How each of those starts again. One that is not listed here is [`Start::Wiped`].
+    pub starts: &'static [Start],
     /// The account that is read, once, at any time.
     pub read: Option<Account>,
     /// The rule that is weakened.
     pub flaw: Option<Flaw>,
+}
+
+/// A start with no witness to say that the disk is whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// Its disk is empty or known to be old, so it recovers.
+    Wiped,
+    /// Its machine has rebooted, so it doubts its disk, which is whole.
+    Rebooted,
+    /// As that, but the disk has gone back to before all that happens here.
+    RolledBack,
 }
 
 /// A weakened rule.
@@ -149,6 +162,10 @@ pub enum Flaw {
     NoLimitOnIssue,
     /// A recovering validator counts itself in its quorum.
     RecoverWithSelf,
+    /// It counts a peer that doubts its disk.
+    RecoverWithDoubters,
+    /// A validator that doubts its disk counts itself, as if after a timeout.
+    DoubtWithSelf,
     /// It adopts locks, but does not follow the feeds.
     RecoverWithoutFollowing,
     /// Of two reported locks it keeps the first, and votes for that.
@@ -166,6 +183,10 @@ pub enum Flaw {
 impl Scenario {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+
+    fn start(&self, loss: usize) -> Start {
+        self.starts.get(loss).copied().unwrap_or(Start::Wiped)
     }
 
     fn signed(&self) -> Set {

@@ -5,13 +5,14 @@
 mod common;
 
 use common::{breaks, holds};
-use lantern_model::payments::{Account::*, Flaw::*, Transfer::*, *};
+use lantern_model::payments::{Account::*, Flaw::*, Start::*, Transfer::*, *};
 
 const QUIET: Scenario = Scenario {
     batches: &[],
     decoys: &[],
     crashes: 0,
     losses: &[],
+    starts: &[],
     read: None,
     flaw: None,
 };
@@ -65,6 +66,16 @@ const RUN_AND_LOSS: Scenario = Scenario {
     ..LOSS
 };
 
+const ROLLBACK: Scenario = Scenario {
+    starts: &[RolledBack],
+    ..LOSS
+};
+const ROLLBACK_AND_LOSS: Scenario = Scenario {
+    batches: &[(1, &[ToMia]), (3, &[ToNed])],
+    starts: &[RolledBack, Wiped],
+    ..TWO_LOSSES
+};
+
 macro_rules! sound {
     ($($(#[$attribute:meta])* $name:ident: $scenario:expr;)*) => {$(
         #[test]
@@ -91,6 +102,10 @@ sound! {
     a_read_of_money_spent_on_arrival: HONEST_READ;
     a_lost_disk: LOSS;
     two_lost_disks: TWO_LOSSES;
+    a_rollback: ROLLBACK;
+    a_rollback_and_a_lost_disk: ROLLBACK_AND_LOSS;
+    a_rollback_and_then_a_reboot: Scenario { starts: &[RolledBack, Rebooted], ..ROLLBACK_AND_LOSS };
+    a_reboot_and_then_a_rollback: Scenario { starts: &[Rebooted, RolledBack], ..ROLLBACK_AND_LOSS };
     a_run_and_a_lost_disk: RUN_AND_LOSS;
     a_run_whose_voters_both_forget_it: Scenario { batches: &[(1, &[ToMia, ThenToMia]), (1, &[ToNed])], decoys: &[AllToNed], ..TWO_LOSSES };
     a_read_and_a_lost_disk: READ_AFTER_LOSS;
@@ -126,6 +141,8 @@ traps! {
     a_fence_must_allow_for_skew: LOSS, FenceWithoutSkew => UNIQUE;
     a_batch_from_the_future_escapes_the_fence: LOSS, NoLimitOnIssue => UNIQUE;
     recovery_needs_a_quorum_of_others: LOSS, RecoverWithSelf => UNIQUE;
+    a_doubt_needs_a_quorum_of_others: ROLLBACK, DoubtWithSelf => UNIQUE;
+    recovery_must_not_count_a_doubter: ROLLBACK_AND_LOSS, RecoverWithDoubters => UNIQUE;
     recovery_must_follow_the_feeds: LOSS, RecoverWithoutFollowing => UNIQUE;
     conflicting_reports_must_silence_both: LOSS, AdoptFirst => UNIQUE;
     a_read_must_admit_to_a_dropped_rival: READ_OF_THREE_RIVALS, DropInSilence => FRESH;

@@ -1,6 +1,6 @@
 //! The three honest validators, all that they have signed, and every step that can come next.
 
-use super::{BATCHES, Flaw, Scenario, Transfer, properties, store::Store};
+use super::{BATCHES, Flaw, Scenario, Start, Transfer, properties, store::Store};
 use crate::{ENOUGH, HONEST, Set, Time, members};
 use stateright::{Model, Property};
 
@@ -11,6 +11,8 @@ pub enum Phase {
     /// With the honest peers whose reports it has taken.
     Joining(Set),
     Recovering(Set),
+    /// With the fence that it asks for, too.
+    Doubting(Set, Time),
 }
 
 /// Where a validator is in round one of the read.
@@ -123,12 +125,20 @@ impl World {
     }
 
     pub fn report(&mut self, asker: usize, peer: usize, scenario: &Scenario) -> Option<()> {
-        let recovering = match (self.nodes[asker].phase, self.nodes[peer].phase) {
-            (Phase::Recovering(_), Phase::Voting) => true,
-            (Phase::Joining(_), Phase::Voting | Phase::Joining(_)) => false,
+        let own_fence = self.nodes[asker].store.fence;
+        let (recovering, through) = match (self.nodes[asker].phase, self.nodes[peer].phase) {
+            (Phase::Recovering(_), Phase::Voting) => (true, own_fence),
+            (Phase::Recovering(_), Phase::Doubting(..))
+                if scenario.has(Flaw::RecoverWithDoubters) =>
+            {
+                (true, own_fence)
+            }
+            (Phase::Doubting(_, fence), Phase::Voting | Phase::Doubting(..)) => (true, fence),
+            (Phase::Joining(_), Phase::Voting | Phase::Joining(_) | Phase::Doubting(..)) => {
+                (false, own_fence)
+            }
             _ => return None,
         };
-        let through = self.nodes[asker].store.fence;
         if recovering && !scenario.has(Flaw::NoFence) {
             self.nodes[peer].store.fence = self.nodes[peer].store.fence.max(through);
         }
@@ -141,7 +151,9 @@ impl World {
         if recovering {
             node.store.adopt_report(&theirs, through, scenario);
         }
-        if let Phase::Joining(heard) | Phase::Recovering(heard) = &mut node.phase {
+        if let Phase::Joining(heard) | Phase::Recovering(heard) | Phase::Doubting(heard, _) =
+            &mut node.phase
+        {
             *heard |= 1 << peer;
         }
         Some(())
@@ -153,6 +165,9 @@ impl World {
             Phase::Joining(heard) => members(heard).count() + 1,
             Phase::Recovering(heard) => {
                 members(heard).count() + usize::from(scenario.has(Flaw::RecoverWithSelf))
+            }
+            Phase::Doubting(heard, _) => {
+                members(heard).count() + usize::from(scenario.has(Flaw::DoubtWithSelf))
             }
         };
         (signers >= ENOUGH).then(|| self.nodes[validator].phase = Phase::Voting)
@@ -210,28 +225,32 @@ impl World {
             }
             Step::Crash(validator) => {
                 let Node { disk, phase, .. } = self.nodes[validator];
-                let recovering = matches!(phase, Phase::Recovering(_));
+                let phase = match phase {
+                    Phase::Recovering(_) => Phase::Recovering(0),
+                    Phase::Doubting(_, fence) => Phase::Doubting(0, fence),
+                    Phase::Voting | Phase::Joining(_) => Phase::Joining(0),
+                };
                 self.crashes += 1;
-                self.restart(
-                    validator,
-                    disk,
-                    if recovering {
-                        Phase::Recovering(0)
-                    } else {
-                        Phase::Joining(0)
-                    },
-                );
+                self.restart(validator, disk, phase);
             }
             Step::LoseDisk(validator) => {
+                let start = scenario.start(self.now.into());
                 self.now += 1;
-                let mut disk = Store::default();
+                let mut disk = match start {
+                    Start::Rebooted => self.speak(validator),
+                    Start::Wiped | Start::RolledBack => Store::default(),
+                };
                 disk.fence = self.now - u8::from(scenario.has(Flaw::FenceWithoutSkew));
-                self.restart(validator, disk, Phase::Recovering(0));
+                let phase = match start {
+                    Start::Wiped => Phase::Recovering(0),
+                    Start::Rebooted | Start::RolledBack => Phase::Doubting(0, disk.fence),
+                };
+                self.restart(validator, disk, phase);
             }
             Step::Report(asker, peer) => self.report(asker, peer, scenario)?,
             Step::Lie(to, transfer) => {
                 let Node { phase, store, .. } = &mut self.nodes[to];
-                matches!(phase, Phase::Recovering(_)).then_some(())?;
+                matches!(phase, Phase::Recovering(_) | Phase::Doubting(..)).then_some(())?;
                 store.adopt(transfer, scenario);
             }
             Step::Join(validator) => {
