@@ -35,7 +35,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let wallet = args.wallet.open(args.client.connect()?)?;
+    let wallet = args.wallet.open_to_pay(&args.client).await?;
     let network = wallet.client().network().clone();
     let mut payments = table::read(&args.file, network.genesis().decimals, out, |row| {
         ensure!(row.amount > 0, Invalid::ZeroAmount);

@@ -35,7 +35,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
-    let wallet = args.wallet.open(args.client.connect()?)?;
+    let wallet = match args.depth {
+        Some(_) => args.wallet.open_to_pay(&args.client).await?,
+        None => args.wallet.open(args.client.connect()?)?,
+    };
     let network = wallet.client().network().clone();
     let mut stake = wallet.client().stake(wallet.address()).await?;
 

@@ -1,7 +1,10 @@
 //! `lantern wallet`: makes a wallet, or brings one back from its recovery phrase.
 
-use crate::{options::WalletOptions, output::Output};
-use anyhow::{Result, ensure};
+use crate::{
+    options::{RESTORED, WalletOptions, cannot_write},
+    output::Output,
+};
+use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Error, KeyFile, Phrase};
 use serde_json::json;
 use std::io::{IsTerminal as _, read_to_string, stdin};
@@ -49,6 +52,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 read_to_string(stdin())
             }?);
             let address = setup.create(&Phrase::parse(&words)?)?.address();
+            let mark = setup.wallet.folder().join(RESTORED);
+            std::fs::write(&mark, "").with_context(|| cannot_write(&mark))?;
             let value = json!({ "address": address, "warning": RESTORE_WARNING });
             out.print(&value, format!("Restored {address}\n\n{RESTORE_WARNING}"));
         }

@@ -210,6 +210,22 @@ fn a_restored_wallet_is_not_wedged_by_a_transfer_that_is_shown_once() {
 }
 
 #[test]
+fn a_gateway_that_sits_on_a_lost_wallets_transfer_is_not_given_its_rival() {
+    let net = Net::start("");
+    let was_sent = Arc::new(AtomicBool::new(false));
+    let seen = was_sent.clone();
+    let holder = hostile(&net, "/v1/transfers", move |_| seen.store(true, Relaxed));
+
+    net.restore_alice();
+    let gateways = before_the_honest(&net, &[holder]);
+    let pay = format!("pay {} 1 --wallet restored{gateways}", net.address("bob"));
+    net.run(&pay).ok();
+    assert!(!was_sent.load(Relaxed));
+    net.run(&pay).ok();
+    assert!(was_sent.load(Relaxed), "later payments use the gateways");
+}
+
+#[test]
 fn a_delivery_is_not_left_to_one_gateways_word() {
     let mut net = Net::start("");
     net.run(&format!("pay {} 1 --receipt paid.json", net.address("bob")))

@@ -16,8 +16,8 @@ export const HEAD_START_MS = 1500;
 export const MAX_PAUSE_MS = 2000;
 /** After this long with no answer, a connection counts as dead, and the gateway is asked again. */
 const ATTEMPT_MS = 20_000;
-/** The longest answer or event, in characters. */
-export const MAX_ANSWER = 32 << 20;
+/** The longest answer or event, in characters. With 100 validators, an honest gateway's longest event has 36 million. */
+export const MAX_ANSWER = 40 << 20;
 /** The same in bytes, for a binary receipt. As JSON it would be up to seven times as long. */
 const MAX_BINARY_ANSWER = 5 << 20;
 

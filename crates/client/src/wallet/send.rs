@@ -5,8 +5,8 @@ use crate::{Error, Hint};
 use lantern_protocol::{
     Bundle, MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
 };
-use std::slice;
-use tokio::time::{Instant, timeout};
+use std::{future, slice};
+use tokio::time::{Instant, sleep, timeout};
 
 impl Wallet {
     /// Pays, and returns the receipt. After [`Error::Pending`] or a crash, call this again with the same
@@ -101,8 +101,19 @@ impl Wallet {
     /// Finds the account's pending transfers, in the outbox and on the network, and sees each one decided.
     /// Signs nothing, so it needs no passphrase. Returns how many there were.
     pub async fn finish(&self) -> Result<usize, Error> {
+        let oldest = self.pending(1).await?.pop();
         let Synced { tally, adopted, .. } = self.sync().await?;
-        Ok(adopted + self.send_through(tally.next.saturating_sub(1)).await?)
+        let sent = self.send_through(tally.next.saturating_sub(1)).await?;
+
+        if let Some(oldest) = oldest {
+            let slots = oldest.signed.transfer.sequence..tally.next;
+            let unproved = self.transact(move |books| Ok(books.last_unproved(slots)?));
+            if let Some(last) = unproved.await? {
+                self.fetch_unknown(oldest.signed.transfer.sequence..last + 1)
+                    .await?;
+            }
+        }
+        Ok(adopted + sent)
     }
 
     /// Sends until nothing up to `sequence` is pending. Returns how many transfers it sent.
@@ -148,6 +159,8 @@ impl Wallet {
     /// Sends `pending`, and records whatever is proved about it.
     async fn send(&self, pending: &[SignedTransfer]) -> Result<(), Error> {
         let mut bundles = Vec::new();
+        // Every slot before this is known to be settled.
+        let mut settled = 0;
         let outcome = match pending {
             [only] => self
                 .client
@@ -155,9 +168,16 @@ impl Wallet {
                 .await
                 .map(|receipt| bundles.push(bundle(receipt.into_inner()))),
             _ => {
-                self.client
-                    .pay_all(pending, |bundle| bundles.push(bundle.into_inner()))
-                    .await
+                // Validators say nothing of slots that they settled long ago. Only a read shows that.
+                let read = async {
+                    sleep(self.client.timeout() / 3).await;
+                    settled = self.counters().await.map_or(0, |counters| counters.next);
+                    future::pending().await
+                };
+                tokio::select! {
+                    outcome = self.client.pay_all(pending, |bundle| bundles.push(bundle.into_inner())) => outcome,
+                    never = read => never,
+                }
             }
         };
         let outcome = match outcome {
@@ -172,25 +192,24 @@ impl Wallet {
             Ok(bundles.iter().try_for_each(|bundle| books.decide(bundle))?)
         })
         .await?;
-        if let Err(Error::ReceiptExpired) = outcome {
-            let next = pending[0].transfer.sequence + 1;
-            return self
-                .transact(move |books| Ok(books.settle_before(next).map(drop)?))
-                .await;
+        match &outcome {
+            Err(Error::ReceiptExpired) => settled = pending[0].transfer.sequence + 1,
+            Err(Error::Pending(hint)) if hint.code == Some(Code::ReceiptExpired) => {
+                settled = self
+                    .counters()
+                    .await
+                    .map_or(settled, |counters| counters.next);
+            }
+            Err(Error::Pending(_)) => {}
+            _ => return outcome,
         }
-        if let Err(Error::Pending(Hint {
-            code: Some(Code::ReceiptExpired),
-            ..
-        })) = outcome
-            && let Ok(counters) = self.counters().await
-            && self
-                .transact(move |books| Ok(books.settle_before(counters.next)?))
-                .await?
-                > 0
+        match self
+            .transact(move |books| Ok(books.settle_before(settled)?))
+            .await?
         {
-            return Ok(());
+            0 if !matches!(outcome, Err(Error::ReceiptExpired)) => outcome,
+            _ => Ok(()),
         }
-        outcome
     }
 }
 

@@ -52,7 +52,11 @@ impl Scene {
             .iter()
             .chain(ledger.locks.iter().map(|lock| &lock.transfer))
         {
-            assert_eq!(*slots.entry(transfer.slot()).or_insert(transfer), transfer);
+            assert_eq!(
+                *slots.entry(transfer.slot()).or_insert(transfer),
+                transfer,
+                "a slot was signed twice"
+            );
         }
     }
 }
@@ -352,6 +356,43 @@ async fn a_slot_that_settled_with_no_receipt_may_hold_any_payment() {
 }
 
 #[tokio::test]
+async fn a_run_that_settled_long_ago_does_not_stay_pending() {
+    for (pruned, fate) in [(false, Fate::Confirmed), (true, Fate::Settled)] {
+        let scene = Scene::new();
+        let wallet = scene.open(&[Holds { heartbeats: true }]).await;
+        for signed in wallet
+            .sign(&[payment(1, "a"), payment(2, "b")])
+            .await
+            .unwrap()
+        {
+            let transfer = signed.transfer;
+            scene
+                .fake
+                .ledger()
+                .settled
+                .insert(transfer.slot(), transfer);
+        }
+        scene.fake.ledger().pruned = pruned;
+
+        // A loaded machine may need longer for the read.
+        let mut is_finished = false;
+        for seconds in [3, 30] {
+            let client = wallet
+                .client()
+                .clone()
+                .with_timeout(Duration::from_secs(seconds));
+            let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+            is_finished = is_finished || wallet.finish().await.is_ok();
+        }
+        let sent = wallet.sent(2).await.unwrap();
+        assert!(
+            is_finished && sent.iter().all(|sent| sent.fate == fate),
+            "{sent:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_new_key_does_not_inherit_the_outbox_of_another() {
     // One outbox has a row, one only a tally, and one is from before outboxes named their owners.
     for (has_row, is_old) in [(true, false), (false, false), (true, true)] {
@@ -387,4 +428,20 @@ async fn a_new_key_does_not_inherit_the_outbox_of_another() {
             1
         );
     }
+}
+
+/// An open bug: see `journal/bugs/K4-a-restore-signs-a-rival.md`.
+#[tokio::test]
+#[should_panic(expected = "a slot was signed twice")]
+async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on() {
+    let scene = Scene::new();
+    let lost = scene.open(&[Refuses(Code::Invalid)]).await;
+    let held = lost.pay(payment(100, "a")).await;
+    assert!(matches!(held, Err(Error::Pending(_))));
+
+    let folder = tempfile::tempdir().unwrap();
+    KeyFile::create(folder.path(), &scene.phrase, 0, None).unwrap();
+    let restored = Wallet::open(folder.path(), scene.fake.client(&[Honest]).await).unwrap();
+    restored.pay(payment(200, "b")).await.unwrap();
+    scene.assert_never_signed_twice();
 }
