@@ -25,3 +25,4 @@ After a reboot or a step of the clock, a recovery takes up to 3Δ longer, less t
 ## Tests
 
 `a_recovery_that_begins_on_a_slow_clock_gives_no_second_vote`, `a_reboot_on_a_slow_clock_gives_no_second_vote`, `a_recovery_fences_off_the_votes_of_a_clock_that_has_been_set_back` on real processes, the planted bug `slow-clock-is-believed`, and clock steps in the simulator's `--reboots`.
+The outside check's `wipe-clock-behind`, on five seeds and debug builds, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md).

@@ -41,7 +41,8 @@ pub struct Folder {
 impl Folder {
     /// Takes the localnet at `path`, which is founded first if it is not there.
     pub fn open(path: &Path, validators: u16, parameters: Parameters, out: Output) -> Result<Self> {
-        if !path.join(LOCK).exists() {
+        let is_new = !path.join(LOCK).exists();
+        if is_new {
             create_folder(path, |draft| {
                 Self {
                     path: draft.into(),
@@ -57,10 +58,16 @@ impl Folder {
             "{} is running already; stop it, or use another --dir",
             path.display()
         );
-        Ok(Self {
+        let folder = Self {
             path: std::path::absolute(path)?,
             _lock: Some(lock),
-        })
+        };
+
+        // The stores were made in the draft, and their witnesses are named for that. Without one, a first start is only slower.
+        for id in (0..validators).filter(|_| is_new) {
+            lantern_node::trust(&lantern_node::Config::load(&folder.validator(id))?).ok();
+        }
+        Ok(folder)
     }
 
     pub fn path(&self) -> &Path {
