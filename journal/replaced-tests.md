@@ -574,3 +574,13 @@ Verdict: awaited.
 A clock over a minute ahead of the gateway's now counts as not voting too. So they are set ten seconds ahead. Nothing else in the test changed.
 
 Verdict: awaited.
+
+## Shares of a busy validator
+[The reasons](bugs/L3-attackers-take-the-processor.md). Three things changed in `node`'s unit tests, and one in the simulator's liars.
+
+- `no_class_starves` demands the new shares exactly, 80, 13 and 7 percent, where it demanded 57, 29 and 14.
+- Peers' share of a backlog now depends on the time that gateways get. So the set-ups in `debts.rs` say that gateways get four cores, as at the full load. No limit changed, and a new test has a small validator.
+- The test of shedding gained a case, that a peer's batch is not shed, and its name says so.
+- The liar that stalls now lets its questions about the time through. Without them it could no longer join, and so listed nothing.
+
+Verdict: awaited.

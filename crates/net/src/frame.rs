@@ -13,6 +13,7 @@
 use crate::{
     Error, Grant,
     connection::{Stream, within},
+    records::Allowance,
 };
 use borsh::BorshSerialize;
 use bytes::{BufMut as _, Bytes};
@@ -107,6 +108,7 @@ pub struct Reader {
     /// The pieces so far of one message, if this side takes pieces. A server does not: it must make room for a
     /// message before it reads any of it.
     pieces: Option<Vec<u8>>,
+    records: Allowance,
 }
 
 enum Form {
@@ -117,11 +119,12 @@ enum Form {
 }
 
 impl Reader {
-    pub(crate) fn new(half: ReadHalf<Stream>, takes_pieces: bool) -> Self {
+    pub(crate) fn new(half: ReadHalf<Stream>, takes_pieces: bool, records: Allowance) -> Self {
         Self {
             half,
             form: Form::Plain,
             pieces: takes_pieces.then(Vec::new),
+            records,
         }
     }
 
@@ -135,6 +138,8 @@ impl Reader {
     pub async fn length(&mut self) -> Result<usize, Error> {
         loop {
             let word = within(DEAD_AFTER, self.half.read_u32_le()).await?;
+            self.records
+                .earn((word & !(PACKED | PIECE | LAST_PIECE)) as usize);
             if word & (PACKED | PIECE) == PIECE && self.pieces.is_some() {
                 let Some(message) = self.read_piece(word).await? else {
                     continue;

@@ -7,10 +7,11 @@
 //! always stopped. So each socket uses BBR, and restarts it before that falls due. A restart keeps the congestion
 //! window, and finds the bandwidth afresh as a new connection would, so the link still yields to real congestion.
 
+use crate::records::{Allowance, RecordCounter};
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
 use tokio::{
@@ -40,11 +41,12 @@ fn restart_bbr(_: &socket2::Socket) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// A TCP connection that restarts BBR as it writes.
+/// A TCP connection that restarts BBR as it writes, and counts the TLS records that it reads.
 pub(crate) struct Socket {
     stream: TcpStream,
     /// `None` if it keeps the system's congestion control.
     next_restart: Option<Instant>,
+    records: RecordCounter,
 }
 
 impl Socket {
@@ -57,13 +59,19 @@ impl Socket {
         Ok(Self {
             stream,
             next_restart: has_bbr.then(|| Instant::now() + RESTART_EVERY),
+            records: RecordCounter::new(),
         })
+    }
+
+    pub fn allowance(&self) -> Allowance {
+        self.records.allowance.clone()
     }
 
     fn for_writing(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
         let Self {
             stream,
             next_restart,
+            ..
         } = self.get_mut();
         if next_restart.is_some_and(|due| Instant::now() >= due) {
             let is_restarted = restart_bbr(&socket2::SockRef::from(&*stream)).is_ok();
@@ -79,7 +87,9 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        Poll::Ready(self.records.count(&buffer.filled()[before..]))
     }
 }
 
@@ -127,6 +137,7 @@ async fn a_write_restarts_bbr_when_that_is_due_and_loses_no_bytes() {
         .unwrap();
 
     let mut socket = Socket {
+        records: RecordCounter::new(),
         stream,
         next_restart: Some(Instant::now()),
     };

@@ -59,7 +59,7 @@ impl Default for Config {
             trust_disk: false,
             listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
             admin: (Ipv4Addr::LOCALHOST, 7401).into(),
-            disk_budget_mib: const { NonZeroU32::new(10 << 10).unwrap() },
+            disk_budget_mib: const { NonZeroU32::new(16 << 10).unwrap() },
             archive: false,
             signatures: Backend::default(),
             gateways: Vec::new(),
@@ -115,4 +115,19 @@ fn the_example_file_shows_the_defaults() {
         toml::from_str(include_str!("../../../deploy/validator.toml")),
         Ok(Config::default())
     );
+}
+
+/// With 40 million accounts, 150,000 transfers a second, and 33 liars among 100 that waste their own turns.
+#[test]
+fn at_the_full_load_the_default_budget_outlasts_liars_turns_for_years() {
+    let parameters = lantern_protocol::Parameters::default();
+    let bytes_per_second = 150_000.0 * 160.0;
+    let turn = parameters.checkpoint_turn_ms as f64 / 1_000.0;
+    let room = Config::default().budget().unwrap() as f64 * 15.0 / 16.0 - 2.0 * 44.0 * 40e6;
+
+    // A checkpoint falls due, waits for a turn to begin, and is made within that one.
+    let usual = parameters.checkpoint_bytes as f64 / bytes_per_second + 1.5 * turn;
+    let wasted_turns = ((room / bytes_per_second - usual) / turn).floor();
+    let years = usual / 0.33_f64.powf(wasted_turns + 1.0) / (365.0 * 86_400.0);
+    assert!(years > 10.0, "payments would pause every {years} years");
 }

@@ -29,6 +29,8 @@ use std::{
 const MARKER: &str = "lab.json";
 /// In a gateway's folder: the network folder of the loads beside it, if their links go through relays.
 const CLIENTS: &str = "clients";
+/// The budget with which the scenarios were written and measured. It is below the default, so logs are pruned sooner.
+const DISK_BUDGET_MIB: NonZeroU32 = NonZeroU32::new(10 << 10).unwrap();
 /// How long nodes may take to load the largest state and find each other.
 const STARTUP: Duration = Duration::from_secs(300);
 
@@ -267,7 +269,7 @@ impl Files {
             disk_budget_mib: spec
                 .disk_budget_mib
                 .and_then(NonZeroU32::new)
-                .unwrap_or(usual.disk_budget_mib),
+                .unwrap_or(DISK_BUDGET_MIB),
             gateways: spec
                 .gateways()
                 .map(|gateway| spec.key(gateway).key().address())

@@ -421,8 +421,12 @@ fn a_stranger_that_repeats_a_validators_relayed_message_pays_for_it() {
 }
 
 #[test]
-fn a_batch_that_has_waited_long_is_shed_unless_it_is_a_listed_gateways() {
-    for (source, shed) in [(Source::Gateway(0), 0), (Source::Stranger(0), 1)] {
+fn a_batch_that_has_waited_long_is_shed_only_if_it_is_a_strangers() {
+    for (source, shed) in [
+        (Source::Gateway(0), 0),
+        (Source::Validator(1), 0),
+        (Source::Stranger(0), 1),
+    ] {
         let hub = hub();
         let [batch, _] = forgery(&hub, 7, 0);
         send(&hub, &connect(&hub, source, 0), batch);

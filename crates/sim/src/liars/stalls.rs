@@ -17,7 +17,11 @@ impl Lie for Stalls {
     fn ask(&mut self, mouth: &mut Mouth, audience: Audience, ask: RequestFrame) {
         if matches!(
             ask.request,
-            Request::Follow { .. } | Request::Fetch(_) | Request::Report { .. } | Request::Blob(_)
+            Request::Status
+                | Request::Follow { .. }
+                | Request::Fetch(_)
+                | Request::Report { .. }
+                | Request::Blob(_)
         ) {
             mouth.said.push_back(Effect::Request(audience, ask));
         }

@@ -1,0 +1,24 @@
+# K12: A store went 31% over its budget
+
+> 2027-01-02, `848d9f4`. **Open.**
+
+## How it showed
+
+Outside testing saw 5.5 MB in a store with a budget of 4 MiB, once, while its syncs were stalled. We did not reproduce that run. Three deliveries of 4,000 transfers take a store over a budget of 1 MiB every time.
+
+## The cause
+
+The pruner looks at the disk after records have been written, and relies on margins of 1/8 for old log and 1/32 for the rest. A burst can be larger: one record is up to 1.3 MB, and all that waited for a stalled sync is written at once.
+By reading, the burst does not grow with the budget, and the default's least margin is 512 MiB.
+
+## The fix
+
+None. The rules would have to count their own appends against the room that the pruner last reported. We did not attempt it.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.

@@ -1,0 +1,41 @@
+# L3: Attackers take two thirds of a validator, and the backlog grows without bound
+
+> 2027-01-02, `848d9f4`. **Fixed.**
+
+## How it showed
+
+Five of the worst validators among 16, and 2,000 hostile senders a second, beside half of the load that the rest could carry. Outside testing saw 11,900 and 16,500 of 20,000 settled each second, and payments wait over 25 s.
+The same had broken P5 [at third size](../incidents/thirty-three-attackers.md).
+
+## The cause
+
+Five things added up. Attackers' limits were parts of a core, not of what the validator had. The queue that lets work in was charged only for verifying. The backlog stayed at the gateway, so a validator thought itself nearly calm.
+Finishing was charged to nobody. And collectors' batches were shed while hand-overs were not, so finishing did work and made no certificates.
+
+## The fix
+
+One change for each. They belong together: outside testing found that the first two alone starve finishing.
+
+1. Listed gateways get 12/17 of each fair queue, and not 4/9 (`fair.rs`).
+2. The first queue is charged for receiving, the rules and lookups too. The least penalty for an invalid message doubled, to stay above those charges.
+3. From a wait of 40 ms, any `f` peers get at most a sixteenth of what gateways got, and never more than before (`debts.rs`).
+4. While gateways' messages wait, an address with an overdue lock and over 64 open gets no vote (`replica/leftovers.rs`).
+5. Only strangers' batches are shed.
+
+## What it cost
+
+A validator that catches up while it votes through a backlog gets 2/17 of its queue for that, and not 2/9. In a backlog, an unlisted gateway that has one lock stuck for 700 ms can have only one batch in flight, and a sender that equivocates through it can cause that for 10 s.
+Neither was measured. An attacker with many addresses gets 64 locks for each.
+
+## Tests
+
+Unit tests in `fair.rs`, `debts.rs` and `verify/tests.rs`, and `traps/abandoning.rs`. The second change has no test of its own.
+
+The scenarios ran on eight cores of a machine that others were loading heavily, so the figures are rough.
+
+| Scenario | Settled a second | Payments, p99 and slowest | Slowest read | Limits |
+|---|---|---|---|---|
+| `worst-and-direct` | 20,150 of 20,000 | 0.32 and 0.89 s | 1.6 s | Kept |
+| `worst-and-direct-seven` | 27,860 of 28,000 | 1.28 and 2.2 s | 2.9 s | **Missed** its p99 of 1 s, at a load average of 87 |
+
+In both the backlog did not grow, and the checker found nothing.
