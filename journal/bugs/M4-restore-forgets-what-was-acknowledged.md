@@ -9,7 +9,7 @@ With the send log intact, a restored service refunded a payment again, called a 
 The send log held only the last run, and payouts' cancellations.
 
 ## The fix
-Each write appends the records that it touched to the log, after its commit and before its answer. The instance's row says how much of the log the books hold, and a check-in copies back the rest (`books/recall.rs`). Records only move forward, so logs can be copied in any order, or twice. A repeated request is logged again, in case the first crashed between commit and entry. While an instance is awaited, only deposits are recorded, since its log may cancel an invoice.
+Each write appends the records that it touched to the log, after its commit and before its answer. The instance's row says how much of the log the books hold, and a check-in copies back the rest (`books/recall.rs`). Records only move forward, so logs can be copied in any order, or twice. In case of a crash between commit and entry, the books keep each instance's last entry, unless it is of receipts, which the network can give again. A repeated request is logged again too. While an instance is awaited, only deposits are recorded, since its log may cancel an invoice.
 
 ## What it cost
 A second sync for each write, and a log that grows about as fast as the database, whose old files the operator deletes. The database is version 5. A backup taken during a halt needs resuming again. The speed was not measured.

@@ -12,7 +12,7 @@ Only a gap or a shortfall put the books in doubt. One gateway was followed. A su
 Every start, check-in and broken connection puts the books in doubt before anything more is recorded. The gateways are dealt into up to three feeds, each with its own cursor. Doubt is dated after every invoice, whatever the clocks say. Raising `opening_balance` lowers `missing`. If all the gateways that are followed lie, a busy shop can still be misled, as the guide says.
 
 ## What it cost
-Each receipt is verified up to three times. A shop that is paid without a pause holds the unpaid invoices from before an interruption until its next pause.
+Each receipt is verified up to three times. A shop that is paid without a pause holds the unpaid invoices from before an interruption until its next pause. Any gateway that it follows can cause that, by hanging up.
 
 ## Tests
 In `crates/merchant/tests/service/missing.rs`: the two `an_invoice_does_not_expire_while_the_feed_catches_up…`, `giving_up_one_payment…` and `one_gateway_cannot_hide_a_deposit…`.

@@ -8,6 +8,13 @@ ALTER TABLE payouts ADD COLUMN resolved_below BIGINT;
 -- Books of an earlier version are not new, whether or not anything was written to them.
 UPDATE totals SET writes = 1;
 
+-- Each instance's latest entry for its send log, in case it crashed between the commit and the log.
+CREATE TABLE last_entries (
+    id TEXT PRIMARY KEY,
+    start BIGINT NOT NULL,
+    line TEXT NOT NULL
+);
+
 -- Nothing changes this row, so PostgreSQL's note of the transaction that wrote it changes only in a restore.
 CREATE TABLE birthmark (
     id BIGINT PRIMARY KEY

@@ -106,6 +106,9 @@ impl Merchant {
             if let Ok(secret) = wallet.secret_for("deposit links") {
                 salt = payout::hashed_reference(&[&secret.0]);
             }
+        } else if let (None, Some(logs)) = (&config.wallet, &config.send_logs) {
+            let name = records::Instance::KEYLESS.to_owned() + &config.instance_name();
+            log = Some(SendLog::open(logs.join(name))?);
         }
         let books = Books::open(&config, network, log, salt).await?;
         Ok(Arc::new(Self {

@@ -295,7 +295,7 @@ pub(crate) struct Treasury {
     pub spent_today: u128,
 }
 
-/// One copy of the service that holds the key.
+/// One copy of the service that has a send log.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Instance {
     /// Its name, and the id of its send log.
@@ -306,6 +306,25 @@ pub(crate) struct Instance {
     pub seen_at: u64,
     /// The books hold every entry of its send log before this position.
     pub logged: u64,
+}
+
+impl Instance {
+    /// What begins the name of an instance without the key. No setting can give a name that does.
+    pub const KEYLESS: &str = "keyless.";
+
+    pub fn has_key(&self) -> bool {
+        !self.id.starts_with(Self::KEYLESS)
+    }
+}
+
+/// An instance's latest entry for its send log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastEntry {
+    /// The instance.
+    pub id: String,
+    /// Its position in the log.
+    pub start: u64,
+    pub line: String,
 }
 
 /// Where one indexer's history resumes, or a payment feed other than the first.

@@ -86,11 +86,14 @@ impl Entry {
     }
 
     /// The line break comes first, so that a line which a crash cut short cannot spoil the next.
-    pub fn to_line(&self) -> Vec<u8> {
-        let mut line = vec![b'\n'];
-        serde_json::to_writer(&mut line, self).expect("an entry is plain JSON");
-        line.push(b'\n');
-        line
+    pub fn to_line(&self) -> String {
+        let json = serde_json::to_string(self).expect("an entry is plain JSON");
+        format!("\n{json}\n")
+    }
+
+    /// Whether it records receipts, which the network can give again.
+    pub fn has_receipts(&self) -> bool {
+        !self.received.is_empty() || !self.payout_bundles.is_empty()
     }
 
     fn followed_by(mut self, next: Self) -> Self {
@@ -115,7 +118,7 @@ pub struct SendLog {
     /// The position after the last entry.
     end: u64,
     /// The last entry and its position, until it is on the disk.
-    unwritten: Option<(u64, Vec<u8>)>,
+    unwritten: Option<(u64, String)>,
     /// How many bytes the disk refused, if the last run could not be written.
     refused: Option<usize>,
     /// Whether its folder is a copy, such as a backup, of one that may have gone on without it.
@@ -239,9 +242,9 @@ impl SendLog {
         Ok(())
     }
 
-    /// Makes `line` durable at `position`, which is not before the end. Call this before telling anyone of its
+    /// Makes `line` durable at `position`, as the last entry. Call this before telling anyone of its
     /// write. If it fails or is dropped, [`Self::flush`] finishes it.
-    pub async fn append(&mut self, position: u64, line: Vec<u8>) -> Result<(), Error> {
+    pub async fn append(&mut self, position: u64, line: String) -> Result<(), Error> {
         self.end = position + line.len() as u64;
         self.unwritten = Some((position, line));
         self.flush().await
@@ -250,7 +253,7 @@ impl SendLog {
     /// Fails for as long as the disk refuses what it last refused.
     pub async fn flush(&mut self) -> Result<(), Error> {
         if let Some((position, line)) = self.unwritten.clone() {
-            self.on_disk(move |folder| write_at(folder, position, &line))
+            self.on_disk(move |folder| write_at(folder, position, line.as_bytes()))
                 .await?;
             self.unwritten = None;
         }

@@ -13,7 +13,7 @@
 use super::{Books, Write, payouts::PayoutWrite, slots::outbox_row, sql};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
-    records::{DepositLink, Instance, OutboxRow, Totals},
+    records::{DepositLink, Instance, LastEntry, OutboxRow, Totals},
     send_log::{Entry, SendLog, Switch},
 };
 use lantern_protocol::{Reference, SignedTransfer};
@@ -175,7 +175,7 @@ impl Books {
         let mut cancelled = Vec::new();
         for (log, held) in &logs {
             halt = self.copy_back(log, *held).await?.or(halt);
-            if has_started && log.is_copy {
+            if has_started && log.is_copy && !log.instance().starts_with(Instance::KEYLESS) {
                 halt = Some("The send log is a copy. If it is from a backup, it has forgotten what came after.".into());
             }
             cancelled.extend(log.old_cancellations().await?);
@@ -256,6 +256,24 @@ impl Write<'_> {
         self.instances.iter().find(|row| row.id == log.instance())
     }
 
+    /// Logs this instance's last write, if it crashed or gave up between the commit and the entry.
+    pub(super) async fn finish_last_entry(&mut self) -> Result<(), Error> {
+        let is_short = |log: &&mut SendLog| {
+            let own = self.instances.iter().find(|row| row.id == log.instance());
+            own.is_some_and(|row| row.logged > log.end())
+        };
+        let Some(log) = self.turn.log.as_mut().filter(is_short) else {
+            return Ok(());
+        };
+        let found = sql::find::<LastEntry>(&mut self.db, "id", &[log.instance()]).await?;
+        for LastEntry { start, line, .. } in found {
+            if log.end() < start + line.len() as u64 {
+                log.append(start, line).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// This instance's log, and how much of it the books hold. SQLite serves one machine, so the logs that this
     /// machine kept under other names are read too: nobody else will.
     async fn logs_at_hand(&mut self) -> Result<Vec<(SendLog, u64)>, Error> {
@@ -287,7 +305,13 @@ impl Write<'_> {
         let has_started = self.books.check_ins() == 0 && !logs.is_empty();
         if is_lapse_hidden || (has_started && sql::is_sqlite(&self.db)) {
             let is_at_hand = |id: &str| logs.iter().any(|(log, _)| log.instance() == id);
-            for row in self.instances.iter().filter(|row| !is_at_hand(&row.id)) {
+            // A service that has gained or lost its `wallet` keeps its log in another place, and has lost none.
+            let has_key =
+                |(log, _): &(SendLog, u64)| !log.instance().starts_with(Instance::KEYLESS);
+            let is_alike = |row: &Instance| row.has_key() == logs.iter().any(has_key);
+            let is_awaited =
+                |row: &&Instance| !is_at_hand(&row.id) && (is_lapse_hidden || is_alike(row));
+            for row in self.instances.iter().filter(is_awaited) {
                 let lineage = AWAITED.into();
                 let row_now = Instance {
                     lineage,

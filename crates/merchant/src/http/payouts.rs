@@ -323,7 +323,7 @@ pub struct TreasuryView {
     pub instances: Vec<InstanceView>,
 }
 
-/// One copy of the service that holds the key.
+/// One copy of the service that has a send log.
 #[derive(Serialize, ToSchema)]
 pub struct InstanceView {
     pub id: String,

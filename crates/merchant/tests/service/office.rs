@@ -270,7 +270,7 @@ async fn books_and_a_send_log_of_the_fourth_version_are_upgraded_with_nothing_lo
     shop.execute(
         "ALTER TABLE totals DROP COLUMN writes; ALTER TABLE totals DROP COLUMN era; DROP TABLE birthmark;
          ALTER TABLE instances DROP COLUMN logged; ALTER TABLE payouts DROP COLUMN resolved_below;
-         DELETE FROM history_cursors; UPDATE totals SET version = 4",
+         DROP TABLE last_entries; DELETE FROM history_cursors; UPDATE totals SET version = 4",
     )
     .await;
     shop.lose_entries();

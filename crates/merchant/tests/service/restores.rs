@@ -280,10 +280,13 @@ async fn restore_the_whole_machine(is_copied: bool) {
 
     shop.go_back_to(backup).await;
     for (bytes, path) in files {
-        if is_copied {
-            fs::remove_file(&path).unwrap();
-        }
-        fs::write(path, bytes).unwrap();
+        let target = if is_copied {
+            path.with_extension("copy")
+        } else {
+            path.clone()
+        };
+        fs::write(&target, bytes).unwrap();
+        fs::rename(target, path).unwrap();
     }
     shop.pay(NO_REFERENCE, 10_000);
     shop.start().await;
@@ -469,11 +472,7 @@ async fn books_that_are_made_anew_beside_an_old_send_log_pay_nothing_again() {
     shop.assert_balanced().await;
 }
 
-/// A known issue: it has no send log.
-#[tokio::test]
-#[should_panic(expected = "the invoice is forgotten")]
-async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
-    let mut shop = Shop::keyless().await;
+async fn restore_an_invoice(mut shop: Shop) {
     let backup = shop.back_up().await;
     let path = format!("/v1/invoices/{}", shop.invoice(900).await);
     shop.go_back_to(backup).await;
@@ -483,4 +482,40 @@ async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
         "open",
         "the invoice is forgotten"
     );
+    shop.treasury_once("signing").await;
+}
+
+#[tokio::test]
+async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
+    let mut shop = Shop::keyless().await;
+    shop.keep_a_send_log().await;
+    restore_an_invoice(shop).await;
+}
+
+/// A known issue: on PostgreSQL, a service with neither `wallet` nor `send_logs` has no disk that it knows to last.
+#[tokio::test]
+#[should_panic(expected = "the invoice is forgotten")]
+async fn a_service_with_no_send_log_keeps_its_invoices_through_a_restore() {
+    restore_an_invoice(Shop::keyless().await).await;
+}
+
+/// The caller got no answer, and has since seen that the payout is cancelled.
+#[tokio::test]
+async fn a_write_that_crashed_before_its_entry_is_logged_at_the_next_start() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    // A start's own entries are out of the way.
+    shop.linger().await;
+    shop.act(&path, "cancel").await;
+    shop.stop().await;
+    let entries = shop.send_log("a").join("entries-0000000000");
+    let bytes = fs::read(&entries).unwrap();
+    fs::write(entries, &bytes[..bytes.len() - 10]).unwrap();
+    shop.start().await;
+
+    shop.go_back_to(backup).await;
+    shop.pay(NO_REFERENCE, 10_000);
+    shop.start().await;
+    shop.paid("new", 100).await;
+    assert_eq!(shop.sent(), [100]);
 }

@@ -280,7 +280,8 @@ async fn an_instance_that_cannot_read_its_send_log_does_not_start() {
 
 #[tokio::test]
 async fn a_service_without_the_key_records_what_is_sent_by_hand() {
-    let shop = Shop::keyless().await;
+    let mut shop = Shop::keyless().await;
+    shop.keep_a_send_log().await;
     shop.pay(NO_REFERENCE, 1_250);
     let by_hand = Transfer {
         sender: shop.config.account,
@@ -294,4 +295,8 @@ async fn a_service_without_the_key_records_what_is_sent_by_hand() {
     shop.once("/v1/treasury", "balance", "250").await;
     shop.assert_balanced().await;
     eventually(async || (shop.text("/health").await == "ok\n").then_some(())).await;
+
+    shop.has_key = true;
+    shop.restart().await;
+    assert_eq!(shop.paid("a", 100).await["sequence"], 1);
 }
