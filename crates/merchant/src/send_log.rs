@@ -137,7 +137,7 @@ impl SendLog {
                 replace(&folder, RUN, &encode(&Vec::<SignedTransfer>::new()))?;
                 let id = hex::encode(rand::random::<[u8; 4]>());
                 replace(&folder, ID, id.as_bytes())?;
-                for parent in folder.ancestors().skip(1).take(2) {
+                for parent in fs::canonicalize(&folder)?.ancestors().skip(1).take(2) {
                     File::open(parent)?.sync_all()?;
                 }
             }
