@@ -135,6 +135,11 @@ impl Round {
             if rejection == RequestError::NotReady {
                 // It may be waiting to hear from peers that it cannot reach.
                 relay::offer(context, vec![from]);
+            } else if self.quorum_at.is_none()
+                && context.now >= self.issued + tuning::BUSY_BEFORE_RELAY
+            {
+                // Its disk may be full. Only a checkpoint frees that, and all its signers must hear each other.
+                relay::offer(context, context.peers.up().collect());
             }
             return;
         }

@@ -429,3 +429,19 @@ fn a_resend_gets_its_receipt_though_the_only_refuser_has_none() {
     world.run(60_000);
     assert_eq!((world.confirmed.len(), world.codes()), (2, vec![]));
 }
+
+/// Full disks are freed only by a checkpoint, whose signers may have no other way to each other.
+#[test]
+fn everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum() {
+    let offered = |busy| {
+        let mut world = World::new(4, 20);
+        world.cast(0..busy, Role::Busy);
+        world.submit(0, 1, many(&world, 1));
+        world.run(5_000);
+        let mut requests = world.requests();
+        let offer = requests.find(|(_, request)| matches!(request, Request::OfferToRelay(_)));
+        offer.map(|(to, _)| to.to_vec())
+    };
+    assert_eq!(offered(1), None);
+    assert_eq!(offered(2), Some(vec![0, 1, 2, 3]));
+}

@@ -24,6 +24,9 @@ pub struct Args {
     /// Honest machines also reboot, get old disks that nobody declares, and have their clocks set far wrong
     #[arg(long)]
     reboots: bool,
+    /// Give validators disk budgets that fill, and make one slow to read the answers of its peers.
+    #[arg(long)]
+    cramped: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -37,6 +40,7 @@ pub fn run(
         worst,
         hoarders,
         reboots,
+        cramped,
         narrate,
     }: Args,
     json: bool,
@@ -50,6 +54,7 @@ pub fn run(
             worst,
             hoarders,
             reboots,
+            cramped,
             narrate,
         },
     );

@@ -5,6 +5,7 @@
 //! encoding and verification, and `reader` has them wait for a slow validator. `faults` breaks things, `script` lets a test be a gateway by hand, and
 //! `watch` holds each honest validator to what it has signed.
 
+mod budget;
 mod faults;
 mod host;
 mod reader;
@@ -56,6 +57,8 @@ pub struct Conditions {
     pub pruning: Option<Millis>,
     /// How many bytes a validator that starts may park, if not the usual.
     pub parked_bytes: Option<usize>,
+    /// The bytes of log that each validator has room for, if that is limited.
+    pub budget: Option<u64>,
 }
 
 impl Default for Conditions {
@@ -75,6 +78,7 @@ impl Default for Conditions {
             tick: TICK,
             pruning,
             parked_bytes,
+            budget: None,
         }
     }
 }

@@ -59,6 +59,9 @@ impl Scene {
         plan.honest
             .iter()
             .for_each(|&validator| cluster.start(validator));
+        if options.cramped {
+            cluster.starve(dice.pick(&plan.honest), dice.pick(&[1, 10, 50]));
+        }
         if plan.validators == 100 {
             cluster.reach("full_committee");
         }

@@ -1,0 +1,32 @@
+# J4: With tiny budgets, or links only through relays, some seeds never settle
+
+> 2027-01-02, `9ac1d19`. **Partly fixed.**
+
+## How it showed
+
+The simulator now keeps a disk budget by the pruner's rule (`--cramped`). With budgets of 4 to 30 KB, 254 of 1,200 seeds did not settle within 30 s of calm.
+We looked at seventy that were still stuck after three minutes. They were of two kinds.
+
+## The cause
+
+1. **Full disks, and validators that reach each other only through gateways.** A gateway offered to relay for validators that were behind or not ready, and not for those that were busy.
+   So nobody heard a cut or a signature, no checkpoint came, and nobody voted again. This can happen at any size of budget.
+2. **Open locks that take half of the budget.** Each needs its room twice, and no checkpoint frees it. A validator that is short of room gives no vote, not even one that would finish them.
+   So they stay open for good. It needs no attacker, but by arithmetic it takes about twenty million open locks at the default budget.
+
+## The fix
+
+The first is fixed. If a batch has no quorum after 2 s, and a validator still says that it is busy, the gateway offers a relay to every validator. All the signers of a checkpoint need one, and not only the full ones.
+With that, 15 of 5,000 seeds with budgets of 10 to 30 KB did not settle. In each, the budget was 10 KB, and the locks took about half of it.
+
+The second is open, and no fix was tried. To vote again on what is locked already would not be enough, since most of those transfers also need new locks at other validators that are just as full.
+Room would have to be kept for that, which Byzantine collectors could not take. Raising the budget ends it.
+
+## What it cost
+
+While votes have stopped, validators also try to reach their silent peers through gateways.
+
+## Tests
+
+`everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/core/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
+`so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), is expected to fail.
