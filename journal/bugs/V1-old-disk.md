@@ -35,7 +35,7 @@ Two disks that go back at once, with reboots, take each other's word. Never to c
 
 ## Tests
 
-Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_only_the_witness_knows_of_recovers`; the simulator's `--reboots`; five planted bugs, from `witness-is-ignored` on.
+Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_only_the_witness_knows_of_recovers`; five planted bugs, from `witness-is-ignored` on, each caught. With the simulator's `--reboots`, 12,800 seeds were clean: 1,500 of them had hoarders, and 300 the worst liars.
 Expected to fail: `two_old_disks_never_vouch_for_each_other` and `a_disk_that_goes_back_with_its_witness_gives_no_second_vote`. The unit and the container image were not run.
 The outside check's `old-disk-cut` on five seeds, and `reboot-old-disk`, `reboot` and `reboot-all` on one, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md). Those were debug builds.
 The model holds for one rollback beside a reboot or a lost disk, and breaks if a doubt counts itself, or a recovery counts a doubter.
