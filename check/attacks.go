@@ -14,6 +14,7 @@ import (
 var attackActs = []Act{
 	{"reboot", 1, false, (*Scene).reboot},
 	{"reboot-all", 1, true, (*Scene).rebootAll},
+	{"reboot-beside-faulty", 0, true, (*Scene).reboot},
 	{"reboot-old-disk", 2, true, (*Scene).rebootOldDisk},
 	{"lopsided", 0, true, (*Scene).lopsided},
 	{"padded", 0, true, (*Scene).padded},
