@@ -582,5 +582,8 @@ Verdict: awaited.
 - Peers' share of a backlog now depends on the time that gateways get. So the set-ups in `debts.rs` say that gateways get four cores, as at the full load. No limit changed, and a new test has a small validator.
 - The test of shedding gained a case, that a peer's batch is not shed, and its name says so.
 - The liar that stalls now lets its questions about the time through. Without them it could no longer join, and so listed nothing.
+## A power cut on one machine is also a reboot
+`scripts/one-machine` lost what a victim had not synced, but all its machines share `/dev/shm`. So a validator would have found its witness after a power cut, and skipped the doubting start that a real one makes (V1).
+The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
 Verdict: awaited.
