@@ -20,4 +20,4 @@ Cursors are longer. One from a run that a restored backup never knew starts agai
 
 ## Tests
 
-`a_cursor_misses_nothing_over_a_restore_even_if_the_clock_was_ahead`, with a right clock too. `upgrading.rs` uses an old cursor.
+`a_cursor_misses_nothing_over_a_restore_even_if_the_clock_was_ahead`, with a right clock too. `upgrading.rs` uses an old cursor. With real processes and a clock that was a day fast, the follower now gets the new payment.

@@ -20,4 +20,4 @@ Eight more bytes of memory for each sender. Each checkpoint that a liar shows ca
 
 ## Tests
 
-`one_liar_cannot_make_an_audit_fail` on real validators, and `a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_audit`.
+`one_liar_cannot_make_an_audit_fail` on real validators, and `a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_audit`. Both fail without their fixes.

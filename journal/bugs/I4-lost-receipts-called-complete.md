@@ -22,4 +22,4 @@ Each new row is read once more, and each batch is hashed and verified once more.
 
 ## Tests
 
-`mending.rs` does nine kinds of harm before and after an audit, on both databases. The four cases that first showed this failed before the fix. [Two older tests were replaced](../replaced-tests.md).
+`mending.rs` does nine kinds of harm before and after an audit, on both databases. The four cases that first showed this failed before the fix. [Two older tests were replaced](../replaced-tests.md). Databases that `8fbde3f` had written, on SQLite and on two ClickHouse shards, were upgraded with no damage reported and their cursors good.

@@ -20,4 +20,4 @@ An operator who lowers the budget at the very upgrade may be refused once, and t
 
 ## Tests
 
-`an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away`, on real validators.
+`an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away`, on real validators. It fails without the refusal. The first reproduction now ends in that refusal, with the log whole.

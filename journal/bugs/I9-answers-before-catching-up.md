@@ -20,4 +20,4 @@ Those answers are refused for a second or two after each start, while no quorum 
 
 ## Tests
 
-`candour.rs`, and `explorer.test.ts` in Chromium, which fails on the old explorer.
+`candour.rs`, and `explorer.test.ts` in Chromium, which fails on the old explorer. With real processes and 24,259 transfers missing, the explorer showed no balance. In a default run of the outside check, no indexer denied a transfer, and D71 to D74 held.

@@ -166,6 +166,7 @@ impl Indexer {
 
     /// Why it has stopped.
     pub async fn failure(mut self) -> String {
+        eventually("a stop", async || self.task.is_finished().then_some(())).await;
         (&mut self.task).await.unwrap().unwrap_err().to_string()
     }
 
