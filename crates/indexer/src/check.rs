@@ -71,7 +71,11 @@ impl Piece {
         let [stored, wanted] = [spans, Span::of(&rows)].map(by_second);
         let is_spanned = |(second, wanted): (&u64, &Span)| {
             stored.get(second).is_some_and(|stored| {
-                stored.head.first <= wanted.head.first && wanted.head.last <= stored.head.last
+                let (stored, wanted) = (stored.head, wanted.head);
+                // A span that is lost between two others hid its rows until the later one was written.
+                stored.first <= wanted.first
+                    && wanted.last <= stored.last
+                    && wanted.transfers <= stored.transfers
             })
         };
         Ok(Self {
