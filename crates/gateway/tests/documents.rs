@@ -39,3 +39,18 @@ fn the_example_settings_load_and_show_the_defaults() {
         file("deploy/network")
     );
 }
+
+#[test]
+fn the_protocols_page_gives_the_bytes_of_a_withdrawal() {
+    use lantern_protocol::{Address, Slot, api::StreamRequest};
+    let page = include_str!("../../../docs/protocol.md");
+    assert!(page.contains("StreamRequest { transfers: [SignedTransfer], withdrawn: [Slot] }"));
+
+    let (none, one) = (0u32.to_le_bytes(), 1u32.to_le_bytes());
+    let message = [&none[..], &one, &[7; 32], &9u64.to_le_bytes()].concat();
+    let slot = Slot {
+        sender: Address([7; 32]),
+        sequence: 9,
+    };
+    assert_eq!(StreamRequest::decode(&message).unwrap().withdrawn, [slot]);
+}

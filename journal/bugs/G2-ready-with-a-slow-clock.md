@@ -1,0 +1,25 @@
+# G2: `/ready` said 200 at a gateway that could pay nobody
+
+> 2027-01-02, `f95fbcd`. **Fixed.**
+
+## How it showed
+
+With the gateway's clock 90 s slow, validators refused every batch, and `/ready` said 200 again 4 s after each refusal.
+
+## The cause
+
+The gateway checked that a validator's clock was not behind its own, and not that it was too far ahead.
+
+## The fix
+
+A validator counts as voting only if its clock is less than a minute ahead of ours, which is the age of the oldest batch that it accepts. A validator whose disk is full or hung now says so itself, which is N8.
+
+A liar that answers polls and withholds its votes still counts as voting. No probe would help, since it could vote on that.
+
+## What it cost
+
+Nothing. [One older test](../replaced-tests.md#scripted-validators-clocks-are-ten-seconds-ahead-and-not-35000-years) needed truer clocks.
+
+## Tests
+
+`validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow`, in `core/tests/gateway/asking.rs`, failed with the fix taken out. A real gateway on a clock 90 s slow now answers 503, and went on doing so.
