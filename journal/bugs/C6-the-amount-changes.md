@@ -15,4 +15,4 @@ A link whose check ends after the screen has changed is dropped. Every button th
 A second before each payment.
 
 ## Tests
-"a shop cannot change the amount under the payer's finger", in `browser.test.ts`, in Chromium. It also presses each paying button as it appears. Outside testing's case failed before the fix, and passed after it. The header, and the wait after a change of window, have no test.
+"a shop cannot change the amount under the payer's finger", in `browser.test.ts`, in Chromium. It also presses each paying button as it appears, and as the window comes to the front. Outside testing's case failed before the fix, and passed after it. The demo's `browser.test.js` checks the header.

@@ -24,6 +24,8 @@ test("the demo, with one validator down", { timeout: 600_000 }, async (t) => {
     const [wallet] = await Promise.all([page.context().waitForEvent("page"), page.keyboard.press("Enter")]);
 
     await wallet.getByLabel("Passphrase").fill("a cup of tea");
+    // No page that opens the wallet may go on steering its tab.
+    assert.equal((await fetch(wallet.url())).headers.get("cross-origin-opener-policy"), "same-origin");
     for (const name of ["Create wallet", "I have written them down", "Get test funds", "Pay 12.50"]) {
       await wallet.getByRole("button", { name }).click();
     }

@@ -401,6 +401,9 @@ test("a shop cannot change the amount under the payer's finger", async (t) => {
   await heading(page, "Paid");
   await page.goto(`${url}/#${link(1)}`);
   await page.getByRole("button", { name: "Pay another 12.50", disabled: false }).waitFor();
+  // A window that hid the wallet closes, just as the payer presses.
+  await page.evaluate(`dispatchEvent(new Event("focus"));
+    [...document.querySelectorAll("button")].find((it) => it.textContent.startsWith("Pay another")).click()`);
   await press(page, "Cancel");
   await balance(page, "87.50");
   assert.equal(ledger.counters(carol.address).credited, "1250");
