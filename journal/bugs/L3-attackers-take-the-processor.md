@@ -29,13 +29,17 @@ Neither was measured. An attacker with many addresses gets 64 locks for each.
 
 ## Tests
 
-Unit tests in `fair.rs`, `debts.rs` and `verify/tests.rs`, and `traps/abandoning.rs`. The second change has no test of its own.
+Unit tests in `fair.rs`, `debts.rs` and `verify/tests.rs`, and `traps/abandoning.rs`. Those of the third, fourth and fifth changes were seen to fail without them. The second has no test of its own.
 
-The scenarios ran on eight cores of a machine that others were loading heavily, so the figures are rough.
+The scenarios ran on eight cores of a 32-core machine whose load average was 40 to 95, so the figures are rough. These are all the runs. The second of each is on the code that landed.
 
-| Scenario | Settled a second | Payments, p99 and slowest | Slowest read | Limits |
-|---|---|---|---|---|
-| `worst-and-direct` | 20,150 of 20,000 | 0.32 and 0.89 s | 1.6 s | Kept |
-| `worst-and-direct-seven` | 27,860 of 28,000 | 1.28 and 2.2 s | 2.9 s | **Missed** its p99 of 1 s, at a load average of 87 |
+| Scenario | Settled a second | Payments, p99 and slowest | Slowest finishing | Slowest read | Limits |
+|---|---|---|---|---|---|
+| `worst-and-direct` | 20,150 of 20,000 | 0.32 and 0.89 s | 6.9 s | 1.6 s | Kept |
+| | 20,040 | 1.31 and 2.2 s | 26.5 s | 2.1 s | **Missed** its p99 of 1 s |
+| `worst-and-direct-seven` | 27,860 of 28,000 | 1.28 and 2.2 s | 3.9 s | 2.9 s | **Missed** its p99 of 1 s |
+| | 28,050 | 0.38 and 0.66 s | 2.1 s | 1.0 s | Kept |
+| The same, without the fix | 16,390 | 30.7 s and never | 34 s | 20 s | Broke P5 |
 
-In both the backlog did not grow, and the checker found nothing.
+With the fix the backlog never grew, and the checker found nothing. We have not shown that the two misses were owed to the other load, so both scenarios must still be run on a quiet machine.
+The finishing time of 26.5 s is near the 30 s that P6 is held to.

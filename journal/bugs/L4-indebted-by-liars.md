@@ -5,7 +5,7 @@
 ## How it showed
 
 Two liars handed one honest validator two largest batches that conflicted in every slot. It sent everyone 8,192 proofs, and each peer then read nothing from it until that was paid for. Every read needed it.
-Outside testing saw reads take 24 and 32 s.
+Without the fix, the slowest read in the scenario `indebted` took 23 s.
 
 ## The cause
 
@@ -27,4 +27,4 @@ and liars that make one round's certificate grow vote by vote, for about 15 s. N
 
 ## Tests
 
-`traps/indebting.rs`, and a unit test in `finish/pacing.rs`. In the scenario `indebted`, the slowest read took 419 ms, against a limit of 6 s.
+`traps/indebting.rs`, and a unit test in `finish/pacing.rs`. Those of the two bounds failed without them. In the scenario `indebted`, the slowest read took 419 ms, against a limit of 6 s.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A liar keeps junk in a follower's queue under the id of its fetch, so nobody else is asked. In the simulator, forty payments took 10 s to spread, and a download had to start again and again.
+A liar keeps junk in a follower's queue under the id of its fetch, so nobody else is asked. In the simulator, forty payments took 10 s to spread, and a download took 18 s and five starts.
 
 ## The cause
 

@@ -13,11 +13,11 @@ A peer whose list of lacking entries was full was not polled, and a download sto
 
 ## The fix
 
-A full list is polled every 3 s all the same, whatever keeps it full (`follow/peer.rs`). That is half of the time after which a download is given up, so the next is chosen from fresh news.
+A peer whose list is full is polled all the same, whatever keeps it full (`follow/peer.rs`). So when a download is given up, the next is chosen from fresh news.
 
 ## What it cost
 
-One unused page from each peer every 3 s, while its list is full.
+At first, one unused page from each peer every 3 s. Since the fix for R1, such a poll skips to the end of the feed, and its answer is short.
 
 ## Tests
 
