@@ -14,6 +14,8 @@ nginx speaks HTTP/1.0 by default, where a closed connection is the normal end of
 
 Over HTTP/1.0 the indexer makes the statement twice from the same view, and sends its length first. A short answer is then an error at the proxy and at the client.
 
+The merchant service had the same flaw. It refuses HTTP/1.0 for its statement, and names the setting for nginx. `a_statement_is_not_sent_where_a_part_would_look_whole` tests that.
+
 ## What it cost
 
 Twice the queries, and a later first byte, for such a client.
