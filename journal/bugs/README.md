@@ -1,3 +1,134 @@
 # The bugs of `8fbde3f`
 
 > 2027-01-02, `8fbde3f`. **Kept up to date.**
+
+Outside testing of `8fbde3f` found these, but for those whose id begins with Z, which turned up while we mended the others. Each page says how the bug showed, what caused it,
+how it was fixed, what that cost, and which test shows it. Those that are not wholly fixed are also under [Known issues](../../README.md#known-issues).
+
+Rank 1 loses money or data, lets an outsider stop the network or a gateway, or is severe and cheap to mend. Rank 2 is the other wrong answers, hangs and holes. Rank 3 is the rest.
+
+| Id | Rank | What happened | Status |
+|---|---|---|---|
+| [V1](V1-old-disk.md) | 1 | An old disk that nobody declared votes again | Partly fixed |
+| [V2](V2-slow-clock.md) | 1 | A recovery on a slow clock lets money be spent twice | Fixed |
+| [N3](N3-fast-clock-remedy.md) | 1 | The runbook's remedy for a fast clock lets money be spent twice | Fixed |
+| [V3](V3-watermark.md) | 1 | After a power cut, damage drops synced votes in silence | Fixed |
+| [N7](N7-init-empties-a-store.md) | 1 | After one failed read, `init` empties a good store | Fixed |
+| [N6](N6-not-a-store.md) | 1 | A validator deletes other programs' files, and `recover` succeeds where there is no store | Fixed |
+| [V6](V6-fast-clock.md) | 1 | A clock that was once fast stops votes or checkpoints until that time comes | Fixed |
+| [V8](V8-lost-feed.md) | 1 | A restart waits on a peer's lost feed for as long as payments flow | Fixed |
+| [N9](N9-log-line.md) | 1 | A log line that cannot be written aborts the process | Fixed |
+| [N10](N10-hidden-setting.md) | 1 | `genesis verify` passes a hidden setting that cripples the network | Fixed |
+| [V7](V7-damaged-blob.md) | 2 | A damaged blob makes a validator delete its intact log | Fixed |
+| [N8](N8-shown-as-voting.md) | 2 | A validator with a hung or spent disk is shown as voting | Fixed |
+| [V9](V9-late-rival.md) | 2 | A late rival hides from a read a payment that every validator has locked | Fixed |
+| [V11](V11-empty-genesis-account.md) | 2 | An empty genesis account closes at a checkpoint | Fixed |
+| [V10](V10-liars-fence.md) | 3 | A liar's fence refuses batches that are within both bounds | Fixed |
+| [J1](J1-committee-size.md) | 3 | In a large committee, one reply can exceed a frame | Fixed |
+| [J2](J2-start-limit.md) | 3 | Ten starts in ten minutes leave a node down for good | Fixed |
+| [V4](V4-lopsided-logs.md) | 1 | One wallet halts the network by filling only some logs | Fixed |
+| [N2](N2-sockets-pile-up.md) | 1 | A stranger with no money kills a validator with sockets | Fixed |
+| [V5](V5-overtaken-download.md) | 1 | A laggard downloads a deleted checkpoint for ever | Fixed |
+| [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Fixed |
+| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Open |
+| [L3](L3-attackers-take-the-processor.md) | 2 | Attackers take two thirds of a validator, and the backlog grows without bound | Fixed |
+| [L4](L4-indebted-by-liars.md) | 2 | Liars cut an honest validator off with its own debts | Fixed |
+| [R1](R1-starved-laggard.md) | 2 | A laggard takes its peers for silent, and stays behind for minutes | Fixed |
+| [X4](X4-dripped-checkpoint.md) | 2 | A liar drips a checkpoint, and keeps a validator from voting for hours | Fixed |
+| [X5](X5-lying-backup.md) | 2 | A lying backup wastes an honest proposer's turn | Fixed |
+| [L5](L5-sitting-on-fetches.md) | 2 | A liar holds each fetch for 10 s | Partly fixed |
+| [J3](J3-abandoning-delays-reads.md) | 2 | Abandoning transfers faster than they are finished delays reads without bound | Partly fixed |
+| [J4](J4-cramped-seeds.md) | 2 | With tiny budgets, or links only through relays, some seeds never settle | Partly fixed |
+| [L6](L6-run-logged-by-its-square.md) | 3 | A run that is delivered one receipt at a time is logged by its square | Open |
+| [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | No fix is possible |
+| [J5](J5-default-budget.md) | 3 | Liars' own wasted turns outlast the default disk budget | Fixed |
+| [J6](J6-tiny-tls-records.md) | 3 | Peers' TLS work is charged to nobody | Fixed |
+| [K12](K12-burst-over-budget.md) | 3 | A store went 31% over its budget | Open |
+| [G5](G5-memory-over-http2.md) | 1 | One anonymous address exhausted a gateway's memory over HTTP/2 | Fixed |
+| [G6](G6-forged-transfers-piled-up.md) | 1 | Forged transfers piled up without limit | Fixed |
+| [G7](G7-a-frame-decoded-to-gigabytes.md) | 1 | One frame from each liar decoded to gigabytes | Fixed |
+| [G8](G8-asking-for-a-padded-receipt.md) | 1 | Asking for a padded receipt took gigabytes | Fixed |
+| [G9](G9-a-hostile-first-gateway.md) | 1 | A wallet's hostile first gateway blocked its payment at every honest one | Fixed |
+| [G1](G1-feed-missed-a-payment.md) | 1 | The feed could miss a payment, and report no gap | Fixed |
+| [G10](G10-a-sibling-that-confirms-nothing.md) | 1 | A sibling that could confirm nothing stopped its share of all wallets | Fixed |
+| [R2](R2-threads-outgrew-the-memory.md) | 2 | With 100 validators and no attack, a gateway's threads took it past 2 GB | Fixed |
+| [G3](G3-overloaded-after-voting.md) | 2 | 429, "did not take the request", for a transfer that went out for votes | Fixed |
+| [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Fixed |
+| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Partly fixed |
+| [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Fixed |
+| [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
+| [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
+| [J8](J8-questions-about-a-frozen-account.md) | 2 | Questions about one frozen account made everyone's fail | Fixed |
+| [J9](J9-a-slow-read-released-with-quick-ones.md) | 2 | A liar had a slow read released with the quick ones, and all of them failed | Fixed |
+| [G12](G12-rivals-stopped-lookups.md) | 2 | One client with no money kept everyone from fetching receipts | Fixed |
+| [J10](J10-errors-quoted-the-body.md) | 3 | A parse error quoted the body, and checking a receipt was charged to nobody | Fixed |
+| [J11](J11-closing-withdrew-nothing.md) | 3 | Closing a stream withdrew nothing, and a sibling's refusal could be applied to a rival | Fixed |
+| [K13](K13-no-bytes-for-withdrawing.md) | 3 | The protocol's page had no bytes for withdrawing | Fixed |
+| [C2](C2-a-link-is-paid-twice.md) | 1 | A restored wallet pays an invoice twice | Fixed |
+| [C4](C4-an-old-folder-pays-again.md) | 1 | An old folder pays an id twice | Fixed |
+| [C3](C3-last-months-rows.md) | 1 | `--paid-before` reports rows as paid that never were | Fixed |
+| [C5](C5-cancel-does-not-cancel.md) | 1 | Cancel in the browser wallet does not cancel | Fixed |
+| [C1](C1-prune-drops-the-only-receipt.md) | 1 | `prune` deletes the only copy of a receipt | Fixed |
+| [C6](C6-the-amount-changes.md) | 1 | A shop changes the amount under the payer's finger | Fixed |
+| [C7](C7-nothing-was-paid.md) | 1 | TypeScript says "Nothing was paid" of a payment that was | Fixed |
+| [C11](C11-silent-gateways.md) | 1 | Two silent gateways stop an account for ever | Fixed |
+| [C12](C12-a-stranger-stops-a-wallet.md) | 1 | Any stranger can stop a chosen wallet from paying | Fixed |
+| [C13](C13-shown-once.md) | 1 | A restored wallet is wedged by a transfer that is shown once | Fixed |
+| [C9](C9-a-delivery-on-one-word.md) | 2 | One lying gateway makes `deliver` succeed | Fixed |
+| [C8](C8-settled-but-called-pending.md) | 2 | A settled payment is called pending, or failed | Fixed |
+| [C10](C10-unwritten-output.md) | 2 | A result that could not be written exits with 0 | Fixed |
+| [C14](C14-empty-frames.md) | 2 | Empty frames hang a payout past its timeout | Fixed |
+| [C15](C15-a-hostile-cursor.md) | 2 | One hostile cursor ends a feed at every honest gateway | Fixed |
+| [C16](C16-a-padded-receipt.md) | 2 | A padded receipt makes every TypeScript payment throw | Fixed |
+| [C17](C17-frozen-or-spinning.md) | 2 | The TypeScript SDK can be frozen, or spin | Fixed |
+| [C18](C18-long-certificates.md) | 2 | A gateway exhausts a payout's memory | Fixed |
+| [C19](C19-another-keys-outbox.md) | 2 | A new key inherits the old key's outbox | Fixed |
+| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Partly fixed |
+| [J13](J13-links-read-differently.md) | 3 | Rust and TypeScript read some links differently | Fixed |
+| [M1](M1-lost-send-log-on-sqlite.md) | 1 | On SQLite, a lost or renamed send log goes unnoticed | Fixed |
+| [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Fixed |
+| [M4](M4-restore-forgets-what-was-acknowledged.md) | 1 | A restore refunds twice, revives a cancelled invoice, and undoes a halt | Fixed |
+| [M5](M5-feed-skips-forgotten-payments.md) | 1 | After a failover the feed skips the deposits that the database forgot | Fixed |
+| [M3](M3-approval-ordered-by-the-clock.md) | 1 | A clock that is ahead lets a payout be paid twice | Fixed |
+| [M6](M6-invoices-expire-after-an-outage.md) | 1 | After an outage, invoices that were paid in time expire | Fixed |
+| [M8](M8-daily-limit-and-a-fast-clock.md) | 1 | A clock that was once ahead switches the daily limit off | Fixed |
+| [M7](M7-database-vanishes.md) | 1 | If PostgreSQL's machine dies in a write, the service never writes again | Fixed |
+| [K5](K5-forgotten-invoices.md) | 2 | A restored database forgets invoices that it acknowledged | Partly fixed |
+| [K6](K6-answers-before-catching-up.md) | 2 | After a restore it calls confirmed payouts unsigned, and paid invoices open | Fixed |
+| [M9](M9-backdated-unit.md) | 2 | One backdated unit turns a refunded invoice into paid in time | Fixed |
+| [M11](M11-numbers-given-out-again.md) | 2 | After a restore, `?after=` hides new events | Fixed |
+| [M10](M10-undelivered-receipt.md) | 2 | A receipt that validators lack is never delivered, and falsifies the books | Fixed |
+| [M13](M13-keyless-balance.md) | 2 | A service with no key overstates its balance | Fixed |
+| [M12](M12-leader-with-a-failing-log.md) | 2 | A leader whose send log fails keeps the lead | Fixed |
+| [S2](S2-slow-indexer.md) | 2 | Restored books never learn from a slow indexer | Fixed |
+| [S3](S3-dead-leader-with-a-fast-clock.md) | 2 | A dead leader whose clock was ahead keeps the lead | Fixed |
+| [S4](S4-webhooks-put-off.md) | 2 | Webhooks that failed under a fast clock wait for that date | Fixed |
+| [M14](M14-unsynced-settings.md) | 2 | `init` and `key` sync nothing | Fixed |
+| [J12](J12-long-receipts.md) | 3 | The merchant service refuses a valid receipt of over 2 MiB | Fixed |
+| [J14](J14-deposit-links-without-a-backup.md) | 3 | With no backup, deposit links cannot be made again | Fixed |
+| [I1](I1-one-batch-stops-copying.md) | 1 | One batch makes every indexer impossible to copy | Fixed |
+| [I6](I6-complete-but-not-synced.md) | 1 | SQLite calls complete what it never synced | Fixed |
+| [I4](I4-lost-receipts-called-complete.md) | 1 | Lost receipts are called complete, and are never fetched again | Fixed |
+| [I5](I5-one-damaged-entry-stops-repair.md) | 1 | One damaged entry at a peer stops all repair from it | Fixed |
+| [I2](I2-searches-fill-the-disk.md) | 1 | Searches fill a SQLite indexer's disk | Fixed |
+| [I7](I7-settings-erase-an-archive.md) | 1 | One start with the packaged settings erases an archive | Fixed |
+| [I3](I3-wiped-shard-after-a-move.md) | 2 | After a move to a cold shard, a wiped shard is not mended | Fixed |
+| [K3](K3-every-indexer-is-down.md) | 2 | If every indexer is down while validators prune, receipts are lost | Partly fixed |
+| [J15](J15-clickhouse-that-cannot-sync.md) | 2 | A ClickHouse that cannot sync is accepted | Fixed |
+| [I9](I9-answers-before-catching-up.md) | 2 | An old or empty indexer answers as if it had caught up | Fixed |
+| [I8](I8-late-insert-stores-twice.md) | 2 | A late insert, or a second indexer, stores a payment twice | Fixed |
+| [I12](I12-complete-on-an-undecided-read.md) | 2 | A lying indexer hides a payment, and `history` says complete | Fixed |
+| [I11](I11-cursor-after-a-clock-error.md) | 2 | After a clock error and a restore, a cursor misses payments | Fixed |
+| [I10](I10-statement-breaks-off.md) | 2 | Behind a default nginx, a statement that breaks off looks whole | Fixed |
+| [I13](I13-a-checkpoint-nobody-holds.md) | 2 | One liar stops `lantern audit`, and an indexer's repair | Fixed |
+| [I14](I14-no-alert-when-cut-off.md) | 3 | No alert fires while an indexer is cut off | Fixed |
+| [I15](I15-export-dropped-and-status-aborts.md) | 3 | An export is dropped if the archive recovers, and `status` aborts without certificates | Fixed |
+| [J17](J17-too-many-in-doubt.md) | 2 | The lab cannot check ledgers when thousands of transfers are in doubt | Fixed |
+| [J18](J18-three-faults-of-the-tests.md) | 3 | A shared cache, a wrong count, and a test that could miss its bug | Fixed |
+| [J19](J19-slow-drains.md) | 3 | A backlog sometimes drains more slowly than its scenario allows | Open |
+| [J20](J20-image-never-built.md) | 3 | The container image has never been built | Open |
+| [J21](J21-split-vote-read.md) | 3 | A read does not count an equivocator's withheld certificate when the votes are split | No fix is possible |
+| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | No fix is possible |
+| [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | No fix is possible |
+| [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Open |
