@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The outside check](../runs/checks-while-mending.md#the-mended-code) of `9ac1d19` broke `D28/stops-and-says` once, in the act `disk-broken`. The validator stopped as it should, and lost nothing. But its last line was
+[The outside check](../runs/checks-while-mending.md#the-mended-code) of `9ac1d19` broke `D28/stops-and-says` in the act `disk-broken`, and so did one of its next two runs. The validator stopped as it should, and lost nothing. But its last line was
 `cannot write witness: No space left on device`. [The runbook](../../docs/operating.md#the-disk-is-full-or-failing) knows only `the disk is full` and `the disk failed`, and this line does not say what to do.
 
 ## The cause

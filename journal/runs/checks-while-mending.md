@@ -53,13 +53,46 @@ This is `scripts/test-promises`, on debug builds.
 
 | Commit | Seconds | Certified | Stalls | Broken, and how often | Note |
 |---|---|---|---|---|---|
-| `c8c5713` | 38 | 5,520 | None | Passed | |
-| `c8c5713` | 37 | 5,025 | None | Passed | |
+| `c8c5713` | 38 | 5,520 | None | Passed | With the lab's fixes, not yet committed |
+| `c8c5713` | 37 | 5,025 | None | Passed | The same |
+| `c5ff2a6` | 37 | 4,749 | None | Passed | |
+| `c5ff2a6` | 34 | 5,527 | None | Passed | |
+| `c5ff2a6` | 32 | 5,552 | None | Passed | |
+| `848d9f4` | 39 | 5,082 | None | Passed | |
+| `848d9f4` | 33 | 5,402 | None | Passed | |
+| `848d9f4` | 35 | 5,615 | None | Passed | |
+| `9ac1d19` | 35 | 4,897 | None | Passed | |
+| `9ac1d19` | 36 | 5,497 | None | Passed | |
+| `6e9666b` | 48 | 4,246 | None | Passed | The script itself. The others gave its flags by hand |
+| `49785a5` | 40 | 4,294 | None | Passed | |
+| `49785a5` | 41 | 4,701 | None | Passed | |
 
 ## The mended code
+
+No run of it spent money twice, or lost anything. **But none of the three runs of the default timetable passed.** They are the rows that give only a seed.
 
 | Commit | Flags | Seconds | Certified | Stalls | Broken, and how often | Note |
 |---|---|---|---|---|---|---|
 | `1fad841` | `-acts lopsided -faulty dark` | 54 | 669 | None | Passed | |
 | `1fad841` | `-acts download-interrupted -faulty dark` | 59 | 75,772 | None | `D71/denies` 3 | The check was wrong: a draft of its new rule refused "not yet" in an indexer's first 100 ms. With that mended, the same record passes |
 | `1fad841` | `-acts dials -faulty dark` | 30 | 4,993 | None | `D71/denies` 1 | As in the row above |
+| `c5ff2a6` | `-acts false-delivery,silent-gateways,babbling-gateway,replaying-gateway -faulty dark` | 53 | 16,329 | None | Passed | A debug build |
+| `c5ff2a6` | `-acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 77 | 25,171 | None | Passed | A debug build, and the SDK of `848d9f4` |
+| `848d9f4` | `-acts padded -faulty dark` | 48 | 37,301 | None | Passed | A debug build |
+| `9ac1d19` | `-seed 1` | 301 | 129,820 | None | `D28/stops-and-says` 1 | Z70, which is new. No money was spent twice |
+| `9ac1d19` | `-acts reboot,reboot-all` | 50 | 6,507 | None | Passed | The slowest payment took 17 s, after every machine rebooted |
+| `9ac1d19` | `-acts reboot-old-disk` | 114 | 1,608 | None | Passed | |
+| `9ac1d19` | `-acts preflights,bursts -faulty dark` | 134 | 36,788 | None | Passed | A gateway held at most 236 MiB |
+| `6e9666b` | `-acts old-disk-cut -lesser=false` | 21 | 3,849 | None | Passed | |
+| `6e9666b` | `-acts wipe-clock-behind -lesser=false` | 24 | 4,632 | None | Passed | |
+| `6e9666b` | `-seed 14 -faulty dark -acts wallet-lost` | 17 | 2,678 | None | Passed | |
+| `6e9666b` | `-acts reboot-beside-faulty -faulty dark` | 130 | 806 | None | `D17/slow-read` 61, `D6/hung` 1, `P10/never-back` 1, `P5/late` 38 | What the cure for V1 costs: the validator waited for its operator, and payments stopped. See K10 |
+| `6e9666b` | `-seed 2` | 273 | 112,761 | None | `D27/over-budget` 6, `D28/stops-and-says` 1 | Z70 again, and K12: 59% over a budget of 4 MiB for 8 s, after stalled syncs beside a flood |
+| `d022a17` | `-seed 3` | 263 | 114,941 | None | `D40/false-gap` 1 | By its symptom K11, which is only partly fixed. It came as every process was killed |
+
+Not run on this code: `-faulty dark`, `worst` and `fickle` over the whole timetable, and the acts `calm`, `rot`, `merchant-old-machine`, `indexers-away`, `wipe-beside-faulty` and `hoard`.
+
+## The faults of whole machines
+
+[`machine-faults`](../../docs/one-machine.md) ran once, on `9ac1d19`, and passed. All ten faults were witnessed, all 89,091 payments were confirmed, and the slowest took 8.6 s. Both validators that lost power doubted their disks,
+and voted again 14 s after they started. The logs hold no panic. The other three scenarios for one machine were not run.
