@@ -1,6 +1,6 @@
 # Z70: A validator that has no room for its witness does not say that the disk is full
 
-> 2027-01-02, `f95fbcd`. **Open.**
+> 2027-01-02, `f5de1a1`. **Fixed.**
 
 ## How it showed
 
@@ -9,12 +9,12 @@
 
 ## The cause
 
-The witness, which is new with the fix for V1, is written after each sync. If the disk fills between the two, `WitnessFile::keep` in `node/src/witness.rs` stops the process in words of its own.
+The witness, which is new with the fix for V1, is written after each sync. If the disk fills between the two, `WitnessFile::keep` in `node/src/witness.rs` stopped the process in words of its own.
 The file's room is taken in advance, so in earnest this needs a `witness` on a file system that copies on write. The check fills every file at once, so any of its runs may meet it.
 
 ## The fix
 
-None yet. That message should be worded as the store's are.
+It is worded by the same code as the store's errors, so it says `the disk is full` or `the disk failed`, and what to do.
 
 ## What it cost
 
@@ -22,4 +22,4 @@ Nothing.
 
 ## Tests
 
-`a_validator_with_no_room_for_its_witness_says_that_the_disk_is_full`, in `cli/tests/validator/faults.rs`, is expected to fail.
+`a_validator_with_no_room_for_its_witness_says_that_the_disk_is_full`, in `cli/tests/validator/faults.rs`, failed before the fix.

@@ -146,10 +146,7 @@ impl WitnessFile {
         if let Some((file, key)) = &self.open
             && let Err(error) = file.write_all_at(&seal(*key, self.contents), 0)
         {
-            halt(format_args!(
-                "cannot write {}: {error}",
-                self.path.display()
-            ));
+            halt(lantern_store::Error::of(&self.path, error));
         }
     }
 }
