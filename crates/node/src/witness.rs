@@ -1,8 +1,9 @@
 //! The file that holds the [`Testimony`], which shows at a start whether the disk has gone back.
 //!
 //! It is never synced, so it is believed only within the boot that wrote it. It should be in memory, where no copy of a
-//! disk includes it. Such places are open to every user, so it is believed only if nobody else can have written it. A file
-//! that fails any of this says nothing, which costs only time: the validator doubts its disk.
+//! disk includes it, and in case it is not, no copy of it is believed. Such places are open to every user, so it is believed
+//! only if nobody else can have written it. A file that fails any of this says nothing, which costs only time: the validator
+//! doubts its disk.
 //!
 //! It also holds how far ahead the clock has been in this boot, which spares most recoveries their wait.
 
@@ -12,10 +13,11 @@ use lantern_core::validator::Testimony;
 use lantern_protocol::{Digest, Millis, Network, decode, encode};
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File, Metadata, TryLockError},
     io,
     os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 /// The unit and the container image make this folder for it.
@@ -37,7 +39,7 @@ struct Contents {
 
 pub(crate) struct WitnessFile {
     pub path: PathBuf,
-    /// The file, and what its contents are sealed with: a hash of the store's owner and of this boot.
+    /// The file, and what its contents are sealed with: a hash of the store's owner, this boot and this very file.
     open: Option<(File, Digest)>,
     contents: Contents,
 }
@@ -88,7 +90,6 @@ impl WitnessFile {
     }
 
     fn read(&mut self, owner: Digest) -> io::Result<()> {
-        let key = Digest::of(&[&owner.0, &fs::read(BOOT_ID)?]);
         let file = File::options()
             .read(true)
             .write(true)
@@ -98,8 +99,10 @@ impl WitnessFile {
             .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
             .open(&self.path)?;
         let about = file.metadata()?;
+        let key = Digest::of(&[&owner.0, &identity(&about), &fs::read(BOOT_ID)?]);
         let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
         if !is_private || !about.is_file() || about.nlink() != 1 {
+            silence(&file, key)?;
             return Err(io::Error::other("it is not this user's alone"));
         }
         if ![0, SIZE as u64].contains(&about.len()) {
@@ -163,6 +166,21 @@ fn usual_path(network: &Network, owner: Digest, store: &Path) -> PathBuf {
     let is_ours = fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user);
     let folder = if is_ours { OWN_FOLDER } else { SHARED_FOLDER };
     Path::new(folder).join(format!("lantern-{name}.witness"))
+}
+
+/// What tells a file from its copies. A deleted file's number is soon used again, so its time of birth counts too, if that is kept.
+fn identity(about: &Metadata) -> Vec<u8> {
+    let born = (about.created().ok()).and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+    encode(&(about.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// Blanks a witness that we are about to run without, if that is what `file` is. It would vouch for the disk as it is now.
+fn silence(file: &File, key: Digest) -> io::Result<()> {
+    let mut bytes = [0; SIZE];
+    if file.read_exact_at(&mut bytes, 0).is_ok() && unseal(key, &bytes).is_some() {
+        file.write_all_at(&[0; SIZE], 0)?;
+    }
+    Ok(())
 }
 
 fn seal(key: Digest, contents: Contents) -> Vec<u8> {

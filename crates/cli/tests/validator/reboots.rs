@@ -152,3 +152,38 @@ async fn a_witness_that_has_missed_some_writes_says_nothing() {
     config.save(&cluster.path(0, "validator.toml")).unwrap();
     assert_refused(&cluster, "validator", "inside the store");
 }
+
+/// A container's volumes lie side by side on its host's disk, so one backup can hold both.
+#[tokio::test]
+async fn a_witness_that_comes_back_from_a_backup_says_nothing() {
+    let mut cluster = Cluster::new().await;
+    let [witness, copy] = ["witness", "copy"].map(|name| cluster.path(0, name));
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    fs::copy(&witness, &copy).unwrap();
+    cluster.restart(&[0]).await;
+
+    cluster.kill(&ALL);
+    restore_backup(&cluster);
+    fs::remove_file(&witness).unwrap();
+    fs::copy(&copy, &witness).unwrap();
+    cluster.start(0, "");
+    assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+}
+
+/// While a backup has a link to the witness, the validator runs without it. So it stays just as old as that backup.
+#[tokio::test]
+async fn a_witness_that_was_once_passed_over_is_not_believed_later() {
+    let mut cluster = Cluster::new().await;
+    let [witness, link] = ["witness", "link"].map(|name| cluster.path(0, name));
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    fs::hard_link(&witness, &link).unwrap();
+    cluster.restart(&[0]).await;
+
+    cluster.kill(&ALL);
+    restore_backup(&cluster);
+    fs::remove_file(link).unwrap();
+    cluster.start(0, "");
+    assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+}
