@@ -143,7 +143,7 @@ impl Cluster {
     }
 
     /// Validators whose stores are founded, and which have not started.
-    pub(crate) fn stopped(founding: Founding, conditions: Conditions, seed: u64) -> Self {
+    pub fn stopped(founding: Founding, conditions: Conditions, seed: u64) -> Self {
         let mut cluster = Self {
             founding: Rc::new(founding),
             conditions,
