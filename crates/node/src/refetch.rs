@@ -38,7 +38,6 @@ pub(crate) async fn refetch(
     peers: &[Dialer],
     ours: &Snapshot,
 ) -> Result<(), Error> {
-    let transfers = |checkpoint: &Checkpoint| checkpoint.claim.state.transfers;
     let mut fetched = BTreeSet::new();
     loop {
         let greetings = peers
@@ -47,25 +46,7 @@ pub(crate) async fn refetch(
         let greeted = join_all(greetings).await.into_iter().flatten().flatten();
         let (mut sources, shown): (Vec<_>, Vec<_>) = greeted.unzip();
 
-        // The latest that an honest peer holds, or failing that, anyone's. One that is no later stands for ours.
-        let later = |shown: Option<Checkpoint>| {
-            shown.filter(|shown| transfers(shown) > transfers(&ours.checkpoint))
-        };
-        let shown: Vec<_> = (shown.into_iter())
-            .map(|shown| later(shown).unwrap_or_else(|| ours.checkpoint.clone()))
-            .collect();
-        let holders = |one: &Checkpoint| {
-            shown
-                .iter()
-                .filter(|other| other.claim.state == one.claim.state)
-                .count()
-        };
-        let backed = shown.iter().filter(|one| holders(one) > network.faults());
-        let chosen = backed
-            .max_by_key(|one| transfers(one))
-            .or(shown.choose(&mut rand::rng()));
-
-        if let Some(chosen) = chosen {
+        if let Some(chosen) = choose(&ours.checkpoint, &shown, network.faults()) {
             let attempt = fetch_state(
                 store,
                 &mut sources,
@@ -79,6 +60,30 @@ pub(crate) async fn refetch(
         }
         sleep(PAUSE).await;
     }
+}
+
+/// The latest checkpoint that an honest peer holds, or failing that, anyone's. One that is no later stands for `ours`.
+fn choose<'a>(
+    ours: &'a Checkpoint,
+    shown: &'a [Option<Checkpoint>],
+    faults: usize,
+) -> Option<&'a Checkpoint> {
+    let transfers = |checkpoint: &Checkpoint| checkpoint.claim.state.transfers;
+    let later = |shown: &'a Option<Checkpoint>| {
+        (shown.as_ref()).filter(|shown| transfers(shown) > transfers(ours))
+    };
+    let choices: Vec<_> = (shown.iter())
+        .map(|shown| later(shown).unwrap_or(ours))
+        .collect();
+    // A peer that is behind holds none of them. If it counted for ours, liars could keep us asking for what nobody has.
+    let holders = |one: &Checkpoint| {
+        let held = shown.iter().flatten();
+        held.filter(|held| held.claim.state == one.claim.state)
+            .count()
+    };
+    let backed = choices.iter().filter(|one| holders(one) > faults);
+    let latest = backed.max_by_key(|one| transfers(one));
+    latest.or(choices.choose(&mut rand::rng())).copied()
 }
 
 /// Returns whether the store now has the whole state. `fetched` names the chunks that earlier attempts asked for.
@@ -187,6 +192,44 @@ impl Source {
                 Reply::Rejected(RequestError::Busy) => sleep(PAUSE).await,
                 reply => return Some(reply),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lantern_protocol::{State, StateClaim};
+
+    fn checkpoint(transfers: u64) -> Checkpoint {
+        let state = State {
+            manifest: Digest::of(&[&transfers.to_le_bytes()]),
+            accounts: 1,
+            transfers,
+        };
+        Checkpoint {
+            claim: StateClaim { state, time: 0 },
+            signatures: Vec::new(),
+        }
+    }
+
+    /// All that is ever chosen in place of checkpoint 5, beside one liar.
+    fn choices(shown: [Option<u64>; 3]) -> Vec<u64> {
+        let (ours, shown) = (checkpoint(5), shown.map(|shown| shown.map(checkpoint)));
+        let chosen = (0..200).map(|_| choose(&ours, &shown, 1).unwrap().claim.state.transfers);
+        Vec::from_iter(BTreeSet::from_iter(chosen))
+    }
+
+    #[test]
+    fn what_an_honest_peer_must_hold_goes_before_a_liars_later_checkpoint() {
+        assert_eq!(choices([Some(5), Some(5), Some(9)]), [5]);
+        assert_eq!(choices([Some(7), Some(7), Some(9)]), [7]);
+    }
+
+    #[test]
+    fn a_liar_and_a_laggard_do_not_hide_the_only_checkpoint_that_can_be_had() {
+        for liars in [None, Some(3), Some(5)] {
+            assert_eq!(choices([Some(7), Some(3), liars]), [5, 7]);
         }
     }
 }
