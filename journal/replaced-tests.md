@@ -532,6 +532,9 @@ Verdict: awaited.
 ## The outside check names each validator's witness
 A validator now keeps a witness outside its store (V1). The check sets `witness` to a file beside the store, if the build has that setting, so that it can take the file away in the new acts that reboot. In every older act the file
 stays, as it would in its default place, which is in memory. No older act, limit or check changed.
+
+**Checked by a reviewer who did not write the change.** As strict, by reading the setting and its removal. But the check therefore never runs the witness's default place, which one test of real processes does.
+
 ## An indexer now mends the damage that two tests only waited for
 [The reasons](bugs/I4-lost-receipts-called-complete.md). `an_altered_row_fails_the_audit` and `lost_keys_or_proofs_fail_the_audit` spoilt the database, and waited for `damage` at the next checkpoint. The scrub can now find that damage first, in other
 words, and it is then mended. In `mending.rs` the same changes (an amount, a recipient, lost proofs, lost keys) and others must set `damage`, keep `complete` empty while they last, and end with every receipt served.
@@ -560,7 +563,8 @@ with a new test, and also waits for that.
 
 `lies-in-recovery` also reports the deepest transfer that it has seen, in one case of six where it reported nothing. After [V9](bugs/V9-late-rival.md), none of the 200 seeds with hoarders happened to reach `report_refused`, which that test requires. The seeds are unchanged.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** As strict. Each bound moved by exactly Δ, and the unit test still pins it to the millisecond. A fence that is only W old is now tried in
+`a_liars_fence_stops_no_batch_that_is_within_both_bounds`. The liar gained a lie, and kept one case in six with an empty report.
 
 ## Old disks meet a witness
 - `a_backup_that_is_not_declared_is_found_out` now reboots too, or [the witness](bugs/V1-old-disk.md) would find the backup before any peer could. It waits for the end of `doubting`, where it waited for the end of `joining`.
@@ -569,6 +573,12 @@ Verdict: awaited.
 - `bad_descriptors_are_refused` expects "from 4 to 120" ([J1](bugs/J1-committee-size.md)).
 - Of the tests that came with outside testing, those that rebooted beside `f` dark or mute validators now set `trust_disk`, since the timeout is gone from the default. The ignored one, with 614,400 locks, is now a smaller one with 8,192.
   The replay of the runbook's remedy for a fast clock ended early once its first vote was refused, so it now asserts that refusal. The test of a hung disk waits for `/health` to fail, and not for 20 s.
+
+**Checked by a reviewer who did not write the change.** As strict, but for the test of a hung disk, whose 20 s had become 90. The reviewer put that limit back. The reboot and the witness that goes back keep the peers' check
+under test, and to refuse the early vote is more than the runbook's replay demanded. The control `payments_go_on_if_the_clock_was_never_wrong` went too, and showed nothing that its twin does not.
+
+The reviewer also added three seconds' cut to `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`, which [passed without its fix](bugs/V8-lost-feed.md#the-independent-attack), and now fails without it. Nobody else has checked those two changes.
+
 ## Scripted validators' clocks are ten seconds ahead, and not 35,000 years
 [The reasons](bugs/G2-ready-with-a-slow-clock.md). `a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again` set validators' clocks to `1 << 50`, only so that they would not count as behind.
 A clock over a minute ahead of the gateway's now counts as not voting too. So they are set ten seconds ahead. Nothing else in the test changed.
@@ -586,4 +596,4 @@ Verdict: awaited.
 `scripts/one-machine` lost what a victim had not synced, but all its machines share `/dev/shm`. So a validator would have found its witness after a power cut, and skipped the doubting start that a real one makes (V1).
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.

@@ -21,3 +21,7 @@ No network of 121 to 1,024 validators can be founded.
 ## Tests
 
 `a_committee_whose_receipts_might_not_fit_in_a_frame_is_refused`.
+
+## The independent attack
+
+With the old limit, the test fails. By reading, nodes still load a larger genesis, so an existing network goes on, but `genesis verify` no longer passes it.

@@ -21,3 +21,7 @@ A node that crashes at every start is retried every two seconds, for ever.
 ## Tests
 
 `every_unit_restarts_however_often_it_is_killed` reads the units. They were not run under systemd.
+
+## The independent attack
+
+With one unit's limit put back, the test fails.

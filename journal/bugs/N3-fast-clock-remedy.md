@@ -22,3 +22,7 @@ A validator does not join until enough peers have told it the time. With `f` dar
 ## Tests
 
 `a_fast_clock_gives_no_vote_on_a_batch_of_the_future` on real processes; `a_start_on_a_fast_clock_votes_on_no_batch_of_the_future`; `a_peers_clock_that_was_once_fast_does_not_excuse_ours`; the planted bug `fast-clock-is-believed`.
+
+## The independent attack
+
+With the limit on the rules' time taken out, the test on real processes gets its vote, and `a_peers_clock_that_was_once_fast_does_not_excuse_ours` fails too.

@@ -22,3 +22,7 @@ A store that has lost its label, its log and its `base`, and kept its blobs, mus
 ## Tests
 
 `a_folder_that_was_never_a_store_loses_no_file`, `recover_does_not_claim_to_have_marked_a_store_that_is_not_there`.
+
+## The independent attack
+
+With the two checks taken out, both tests fail.

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `init_never_empties_a_store_that_it_could_not_list`.
+
+## The independent attack
+
+With a failed listing taken for an empty one again, the test fails.

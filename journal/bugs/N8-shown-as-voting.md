@@ -21,3 +21,7 @@ A new phase, in version 4 of the wire and in `/v1/status`.
 ## Tests
 
 `a_validator_whose_disk_hangs_does_not_say_that_it_votes`, `status_does_not_count_a_validator_that_has_no_room_to_vote`.
+
+## The independent attack
+
+With each half taken out, its test fails. The test of a hung disk allowed 90 s, and again allows 20.

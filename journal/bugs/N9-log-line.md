@@ -21,3 +21,7 @@ Such a line is lost in silence.
 ## Tests
 
 `a_log_line_that_cannot_be_written_stops_nothing`.
+
+## The independent attack
+
+With the logger's own errors reported again, the test fails.

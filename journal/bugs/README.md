@@ -131,4 +131,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | No fix is possible |
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
 | [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | No fix is possible |
-| [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Open |
+| [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `an_operator_catches_an_opening_state_that_assembling_would_never_make`.
+
+## The independent attack
+
+With the check taken out, the test fails.

@@ -26,3 +26,8 @@ After a reboot or a step of the clock, a recovery takes up to 3Δ longer, less t
 
 `a_recovery_that_begins_on_a_slow_clock_gives_no_second_vote`, `a_reboot_on_a_slow_clock_gives_no_second_vote`, `a_recovery_fences_off_the_votes_of_a_clock_that_has_been_set_back` on real processes, the planted bug `slow-clock-is-believed`, and clock steps in the simulator's `--reboots`.
 The outside check's `wipe-clock-behind`, on five seeds and debug builds, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md).
+
+## The independent attack
+
+By reading only. A recovery that skips the wait cannot lower its fence early: until 3Δ have passed, it fences again only if peers confirm the clock now and did not before, and then the clock has risen.
+The witness knows only this machine's readings. So if the key was on another machine within the last 3Δ, that margin is lost, and only the peers' confirmation is left.

@@ -21,3 +21,7 @@ Two syncs for each commit, one after the other, so a vote waits for one more. On
 ## Tests
 
 `damage_to_a_record_that_was_synced_just_before_a_power_cut_is_noticed`.
+
+## The independent attack
+
+With the count's sync taken out, the test fails.

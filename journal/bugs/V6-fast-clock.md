@@ -24,3 +24,7 @@ A fast clock can still delay a recovering or rebooted validator for up to a minu
 
 `a_clock_that_was_fast_for_a_second_does_not_end_a_validators_votes`, `a_clock_that_was_fast_for_a_while_does_not_end_checkpoints`, `clocks_that_were_ahead_in_turn_do_not_stop_checkpoints`,
 `a_recovery_that_begins_on_a_fast_clock_ends_once_the_clock_is_set`, `a_fast_clock_costs_no_votes`, and `payments_go_on_after_a_clock_that_was_fast_is_set` on real processes.
+
+## The independent attack
+
+With the limit, the forgetting and the second fence all taken out, each of these tests fails but `a_fast_clock_costs_no_votes`, which guards against a harsher fix.

@@ -20,4 +20,9 @@ If no peer ever has that checkpoint or a later one, it stays `loading` until its
 
 ## Tests
 
-`a_damaged_blob_does_not_cost_a_validator_its_votes`, with the same checkpoint and with a later one. It failed before the fix. No test has a lying peer.
+`a_damaged_blob_does_not_cost_a_validator_its_votes`, with the same checkpoint and with a later one. It failed before the fix.
+
+## The independent attack
+
+A peer that showed an earlier checkpoint, or none, was counted as holding ours. So one laggard and one liar made ours look safe to choose, for ever, when the only honest holder had moved on. Now only those who show a checkpoint count for it.
+`a_liar_and_a_laggard_do_not_hide_the_only_checkpoint_that_can_be_had` failed before that. It tests the choice alone: false and stalled blobs were checked only by reading. A damaged `base` or `label` still counts as a lost disk.

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`.
+
+## The independent attack
+
+The test passed with the fix taken out: the asker got the lost feed's entries from other peers before it saw that the feed was lost. It is now cut off from those for three seconds, and without the fix it is still joining after two minutes.
