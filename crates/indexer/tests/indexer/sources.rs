@@ -1,7 +1,7 @@
 //! Validators and peers that lie, prune, or lose their disks.
 
 use crate::{
-    indexer::{Indexer, new_database},
+    indexer::{Indexer, eventually, new_database},
     world::{Conduct, Feed, World},
 };
 use axum::{Router, routing::get};
@@ -205,6 +205,34 @@ async fn a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_au
         .await;
     assert_eq!(status.complete.map(|proved| proved.transfers), Some(100));
     fresh.assert_exact(&world).await;
+}
+
+/// At full size a state has over a thousand blobs, so a liar could keep a new indexer from its holes for hours.
+#[tokio::test]
+async fn a_state_that_a_liar_sends_slowly_gives_way_to_one_that_is_surely_held() {
+    let world = World::new().await;
+    world.pay(100);
+    world.checkpoint();
+    world.pay(10);
+    world.hoard_checkpoint(0);
+
+    // The liar is heard first.
+    let public = world.script.lock().checkpoint.take();
+    let indexer = Indexer::start(&world);
+    let is_dripping = async || (world.script.lock().feeds[0].drips > 0).then_some(());
+    eventually("a request to the liar", is_dripping).await;
+    world.script.lock().checkpoint = public;
+
+    let is_proved = |status: &IndexerStatus| status.complete.is_some();
+    let status = indexer.wait_for("a proof", is_proved).await;
+    assert_eq!(status.complete.map(|proved| proved.transfers), Some(100));
+
+    // It has gone back to the liar's, which must not hold up the next either.
+    world.pay(5);
+    world.checkpoint();
+    let is_beyond = |status: &IndexerStatus| status.complete.unwrap().transfers > 100;
+    let status = indexer.wait_for("the next proof", is_beyond).await;
+    assert_eq!(status.complete.map(|proved| proved.transfers), Some(115));
 }
 
 /// Validators' disks are bounded, so this needs an archive or a second indexer that stayed up.
