@@ -4,9 +4,13 @@
 //! that position, which a restore from a backup can break if the clock was once ahead. So each start of the writer is a
 //! *run*, with a random name and the position from which it writes, and a cursor names the run that gave it out. It is
 //! good if the database remembers that run, and no later run began at or below its position.
+//!
+//! A reader who goes from the newest back has passed the place where a restore or a repair puts what it fetches again.
+//! Both begin a run, so such a cursor is good only in the run that gave it out.
 
 use crate::{position::Position, store::Salt};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::history::Order;
 
 /// How many runs are remembered. A cursor that has not been used for so many starts begins again.
 const MAX_RUNS: usize = 4_096;
@@ -46,7 +50,12 @@ impl Runs {
     }
 
     /// The position in a cursor, unless it must begin again.
-    pub fn read(&self, salt: Salt, cursor: &str) -> Result<Option<Position>, Malformed> {
+    pub fn read(
+        &self,
+        salt: Salt,
+        cursor: &str,
+        order: Order,
+    ) -> Result<Option<Position>, Malformed> {
         let number = |text| u64::from_str_radix(text, 16).map_err(|_| Malformed);
         let (names, position) = cursor.split_once('-').ok_or(Malformed)?;
         let (database, run) = match names.split_once('.') {
@@ -58,7 +67,7 @@ impl Runs {
         let mut later = self.0.iter().skip_while(|(name, _)| *name != run);
         let is_good = database == salt.name()
             && later.next().is_some()
-            && later.all(|&(_, first)| position < first);
+            && later.all(|&(_, first)| order == Order::Oldest && position < first);
         Ok(is_good.then_some(position))
     }
 }

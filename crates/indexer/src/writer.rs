@@ -299,23 +299,24 @@ impl<'a> Loader<'a> {
         }
         Arc::make_mut(&mut self.view.aside).extend(&survey.aside);
 
-        // A follower can pass hidden rows until the last of them is back, and a crash may come at any time before.
-        self.restart_followers_if(survey.misled_followers).await?;
+        // A follower can pass hidden rows until the last of them is back. So the new run is saved first and shown last,
+        // and no cursor that is given out meanwhile outlives either the repair or a crash.
+        let mut runs = self.view.runs.clone();
+        if survey.misled_followers {
+            Arc::make_mut(&mut runs).forget();
+        }
+        let View { store, aside, .. } = &self.view;
+        save(shared, store, RUNS_NOTE, encode(&*runs)).await?;
+        save(shared, store, ASIDE_NOTE, encode(&**aside)).await?;
+        self.show();
+
         for &piece in &survey.to_index {
-            let View { store, aside, .. } = &self.view;
             shared.insist(|| store.index(piece, aside)).await?;
         }
         self.recover(true).await?;
-        self.restart_followers_if(survey.misled_followers).await?;
 
+        self.view.runs = runs;
         shared.alarm.surveyed();
-        self.save_and_show().await
-    }
-
-    async fn restart_followers_if(&mut self, were_misled: bool) -> Result<(), StoreError> {
-        if were_misled {
-            Arc::make_mut(&mut self.view.runs).forget();
-        }
         self.save_and_show().await
     }
 }

@@ -10,7 +10,10 @@ use super::{
     problem::{Asked, Fault, Problems},
     turns::Visitor,
 };
-use crate::shared::View;
+use crate::{
+    shared::View,
+    store::{Head, Store},
+};
 use axum::{
     body::Body,
     http::{
@@ -27,6 +30,7 @@ use lantern_protocol::{
     history::{MAX_LIMIT, Order, Record, Search},
 };
 use serde::Deserialize;
+use std::sync::{Arc, Weak};
 use utoipa::IntoParams;
 
 const HEADER: &str = "issued,direction,counterparty,amount,reference,sender,sequence,id\r\n";
@@ -64,15 +68,17 @@ pub async fn statement(
         limit: Some(MAX_LIMIT),
         ..Search::account(account)
     };
+    let view = visitor.view()?;
     let statement = Statement {
-        view: visitor.view()?,
+        store: Arc::downgrade(&view.store),
+        head: view.head,
         visitor,
         account,
     };
 
     // The first page is made before the answer begins, so that a bad request still gets a problem.
     let (first, next) = statement.page(search).await?;
-    Fault::unless_whole(&statement.view)?;
+    Fault::unless_whole(&view)?;
     let length = match version {
         Version::HTTP_10 => {
             let rest = statement.length(next.clone()).await?;
@@ -102,11 +108,25 @@ pub async fn statement(
 
 struct Statement {
     visitor: Visitor,
-    view: View,
+    /// A repair opens the database afresh. A reader who stalls must not keep it from that.
+    store: Weak<Store>,
+    head: Head,
     account: Address,
 }
 
 impl Statement {
+    /// The database as far as it had got when the statement began, unless damage has been found since.
+    fn view(&self) -> Result<View, Fault> {
+        let view = self.visitor.view()?;
+        if view.alarm.damage().is_some() || Arc::as_ptr(&view.store) != self.store.as_ptr() {
+            return Err(Fault::unavailable("this indexer is mending damage"));
+        }
+        Ok(View {
+            head: self.head,
+            ..view
+        })
+    }
+
     /// How many bytes the pages from `next` on take.
     async fn length(&self, mut next: Option<Search>) -> Result<usize, Fault> {
         let mut length = 0;
@@ -120,16 +140,15 @@ impl Statement {
 
     /// The lines of one page, and the search for the next.
     async fn page(&self, search: Search) -> Result<(String, Option<Search>), Fault> {
-        let view = self.view.clone();
+        let view = self.view()?;
         let asked = search.clone();
         let page = self
             .visitor
             .in_turn(async move { Ok(view.page(&asked).await?) })
             .await?;
 
-        if self.view.alarm.damage().is_some() {
-            return Err(Fault::unavailable("this indexer is mending damage"));
-        }
+        // The damage may have been found while the page was read.
+        self.view()?;
 
         let lines = page
             .transfers
