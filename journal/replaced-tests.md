@@ -553,6 +553,17 @@ with a new test, and also waits for that.
 | `an_instance_that_reaches_no_gateway…` | The payout is asked for before the first instance is cut off, and funded after, since an instance that has reached no quorum takes none. |
 | `books_of_the_second_version…` | The version that is too new is 6, and not 5. |
 | The helper `withdraw` | It asks again on `catching_up`. |
+
+**Checked by a reviewer who did not write the change. As strict, with two repairs.** `lose_entries` leaves the log as the old tests had it, and their assertions are unchanged. Where a payout had to stay unsigned, it must now be refused, and still
+stay unsigned during the halt. The two repairs: the failover test looked at what gateways had seen without first lingering, as the old one did, so it lingers again. And the test of a cut-off instance no longer had
+that instance take a payout, so it now asserts the refusal.
+
+## A merchant service with no send log is refused
+`a_service_with_no_send_log_keeps_its_invoices_through_a_restore` was expected to fail, for [K5](bugs/K5-forgotten-invoices.md). Such settings are now refused, and `a_service_without_the_key_never_runs_without_a_send_log` takes its place.
+The fake gateway can also stall its subscribers, which no older test asks of it.
+
+Verdict: awaited.
+
 ## Fences allow for a gateway's clock
 [V10](bugs/V10-liars-fence.md) moved the youngest fence that a peer may ask for, from W to Δ + W. These tests pinned the old bound, and now pin the new one.
 

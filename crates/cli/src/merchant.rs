@@ -225,6 +225,9 @@ impl Init {
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);
         config.database = self.database.unwrap_or(config.database);
+        if config.wallet.is_none() && config.is_postgres() {
+            config.send_logs = Some("send-logs".into());
+        }
 
         let text = toml::to_string(&config)?;
         let file = File::options()

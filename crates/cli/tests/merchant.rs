@@ -37,6 +37,26 @@ fn init_opens_the_books_with_what_the_account_was_already_credited() {
     assert_eq!(opening_balance(&net, "offline.toml"), 7);
 }
 
+/// Without one, a restore of the database would forget invoices.
+#[test]
+fn a_service_without_the_key_never_runs_without_a_send_log() {
+    let net = Net::prepare("");
+    let account = net.address("bob");
+    for (file, database) in [("a.toml", "a.db"), ("b.toml", "postgres://127.0.0.1:1/b")] {
+        let options = format!("--config {file} --database {database} --opening-balance 0");
+        net.run(&format!(
+            "merchant init --name Shop --account {account} {options}"
+        ))
+        .ok();
+        assert!(Config::load(&net.path(file)).unwrap().send_logs.is_some());
+    }
+
+    // As an earlier version wrote them.
+    let settings = fs::read_to_string(net.path("b.toml")).unwrap();
+    fs::write(net.path("b.toml"), settings.replace("send_logs", "#")).unwrap();
+    net.run("merchant --config b.toml").fails("set `send_logs`");
+}
+
 /// The settings are a pipe here, which takes a write and refuses to sync it.
 #[test]
 fn a_key_is_shown_only_once_it_would_survive_a_power_cut() {

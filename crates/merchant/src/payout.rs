@@ -100,7 +100,7 @@ pub struct Payout {
     pub approved_at: Option<u64>,
     /// When the books recorded its receipt.
     pub confirmed_at: Option<u64>,
-    /// A second key has resolved that no transfer below this sequence number paid it.
+    /// No transfer below this sequence number paid it: a second key has resolved so, or it was cancelled then.
     pub resolved_below: Option<u64>,
 }
 
@@ -190,6 +190,14 @@ impl Payout {
             status,
             problem: None,
             ..self.clone()
+        }
+    }
+
+    /// A copy that holds no slot, and waits to be signed.
+    pub(crate) fn unsigned(&self) -> Self {
+        Self {
+            sequence: None,
+            ..self.moved_to(PayoutStatus::Unsigned)
         }
     }
 

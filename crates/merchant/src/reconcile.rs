@@ -51,6 +51,8 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         let known_missing = before.missing;
         let expected = credited.saturating_sub(known_missing);
         if !reaches(&merchant, expected, FEED_TIMEOUT).await? {
+            // A search brings new payments before old ones, and they may cover the sum.
+            books.doubt().await?;
             search = Some(start_search());
             reaches(&merchant, expected, SEARCH_TIMEOUT).await?;
         }

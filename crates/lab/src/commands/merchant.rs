@@ -178,6 +178,7 @@ pub async fn configure(
     let config = Config {
         webhook: Some(Endpoint::new(format!("http://{}", hooks.local_addr()?))),
         database: postgres.unwrap_or(usual.database.clone()),
+        send_logs: Some("send-logs".into()),
         ..usual
     };
     fs::write(files.root.join("merchant.toml"), toml::to_string(&config)?)?;

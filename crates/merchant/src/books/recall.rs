@@ -10,7 +10,12 @@
 //! Each check-in begins a new *era*. Its number is added to those of later payments and events, so that none is
 //! given out twice, and it tells the feed to start again from the cursor in the books.
 
-use super::{Books, Write, payouts::PayoutWrite, slots::outbox_row, sql};
+use super::{
+    Books, Write,
+    payouts::{PayoutWrite, Refunded},
+    slots::outbox_row,
+    sql,
+};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
     records::{DepositLink, Instance, LastEntry, OutboxRow, Totals},
@@ -357,13 +362,21 @@ impl Write<'_> {
             .flat_map(|it| it.idempotency_key)
             .collect();
 
+        // Another log may have brought an invoice's refunds already.
+        let lacking: Vec<_> = ids.iter().filter(|id| !known.contains_key(id)).collect();
+        let refunds = sql::find::<Payout>(&mut self.db, "invoice", &lacking).await?;
+
         for logged in logged {
             let mut invoice = known.remove(&logged.id).unwrap_or_else(|| {
                 // The key may have been used again while nobody knew of this log.
                 let key = logged.idempotency_key.clone();
                 let key = key.filter(|key| taken.insert(key.clone()));
+                let own = refunds.iter().filter(|it| it.invoice == Some(logged.id));
+                let sums = own.map(|refund| Refunded::by(Some(refund)));
                 Invoice {
                     id: logged.id,
+                    refunding: sums.clone().map(|it| u128::from(it.pending)).sum(),
+                    refunded: sums.map(|it| u128::from(it.confirmed)).sum(),
                     ..Invoice::new(logged.terms(), key, logged.created_at)
                 }
             });
@@ -390,12 +403,14 @@ impl Write<'_> {
 }
 
 /// How far a payout has got. No restore takes one back.
-fn progress(payout: &Payout) -> (u8, Option<u64>, bool, bool) {
+///
+/// A payout that loses its slot may be signed for a later one, or cancelled. So those two are ordered by slot.
+fn progress(payout: &Payout) -> impl Ord + use<> {
     let stage = match payout.status {
-        PayoutStatus::Confirmed => 3,
-        PayoutStatus::Signed => 2,
-        PayoutStatus::Cancelled => 1,
-        _ => 0,
+        PayoutStatus::Confirmed => (2, None, false),
+        PayoutStatus::Signed => (1, payout.sequence, true),
+        PayoutStatus::Cancelled => (1, payout.resolved_below, false),
+        _ => (0, None, false),
     };
     let (approved, claimed) = (payout.approved_by.is_some(), payout.requested_by.is_some());
     (stage, payout.resolved_below, approved, claimed)
@@ -443,10 +458,7 @@ impl PayoutWrite<'_> {
 
         // A signature that is not in the run has either been confirmed since, or was not sent from here.
         let without_signature = |payout: Payout| match payout.status {
-            PayoutStatus::Signed if sent_for(&payout).is_none() => Payout {
-                sequence: None,
-                ..payout.moved_to(PayoutStatus::Unsigned)
-            },
+            PayoutStatus::Signed if sent_for(&payout).is_none() => payout.unsigned(),
             _ => payout,
         };
         let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
@@ -466,23 +478,30 @@ impl PayoutWrite<'_> {
         let mut outbox = Vec::new();
         for mut payout in logged {
             let stored = self.latest(payout.id).or(known.get(&payout.id)).cloned();
-            match &stored {
-                Some(stored) if stored.sequence.is_some() && stored.requested_by.is_none() => {
-                    // The books learned of its transfer, and now learn of its request.
-                    if payout.requested_by.is_some() {
-                        self.save(Some(stored), stored.claimed_by(&payout));
-                    }
-                    if stored.status == PayoutStatus::Confirmed || payout.confirmed_at.is_none() {
-                        continue;
-                    }
+            let is_unclaimed = |it: &&Payout| it.sequence.is_some() && it.requested_by.is_none();
+            let unclaimed = stored.as_ref().filter(is_unclaimed);
+            if let Some(stored) = unclaimed.filter(|_| payout.requested_by.is_some()) {
+                // The books learned of its transfer, and now learn of its request.
+                self.save(Some(stored), stored.claimed_by(&payout));
+                if stored.status == PayoutStatus::Confirmed {
+                    continue;
                 }
-                Some(stored) if progress(stored) >= progress(&payout) => continue,
-                _ => {}
             }
             let stored = self.latest(payout.id).cloned().or(stored);
+            if stored
+                .as_ref()
+                .is_some_and(|it| progress(it) >= progress(&payout))
+            {
+                continue;
+            }
 
             if let Some(slot) = payout.sequence {
                 if !self.make_room(&mut payout, holders.get(&slot)).await? {
+                    // It has lost its slot, and is still owed.
+                    let is_owed = payout.is_pending() && payout.requested_by.is_some();
+                    if is_owed && stored.as_ref().is_none_or(Payout::is_cancellable) {
+                        self.save(stored.as_ref(), payout.unsigned());
+                    }
                     continue;
                 }
                 holders.insert(slot, payout.clone());

@@ -9,7 +9,7 @@
 //! - The books lacked at most what they could not explain *before* the read. Payments in flight
 //!   inflate this bound. When it is zero, the books are proved complete.
 //!
-//! The books are *in doubt* from when money goes missing, or a feed admits a gap or is interrupted, until
+//! The books are *in doubt* from when a search for money begins, or a feed admits a gap or is interrupted, until
 //! they are proved whole. Meanwhile an invoice is held open if what they lack could have paid it. So neither an outage nor
 //! pruning expires an invoice that was paid in time. An invoice opened after the last sign of loss, or with
 //! more due than could be lacking, expires as usual. So one lost receipt, or lost dust, holds few.

@@ -301,7 +301,8 @@ async fn after_a_failover_nobody_signs_until_the_instance_with_the_forgotten_sig
     shop.start().await;
     shop.assert_catching_up("third", 30_000).await;
     // The account can now cover the payout that waits.
-    shop.pay(&"0".repeat(32), 50_000);
+    shop.pay(NO_REFERENCE, 50_000);
+    shop.linger().await;
     shop.treasury_once("awaiting_instances").await;
     assert_eq!(shop.act(&new, "cancel").await["code"], "catching_up");
     assert_eq!(shop.committee.seen.borrow().len(), 2);

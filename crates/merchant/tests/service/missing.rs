@@ -179,6 +179,15 @@ async fn an_invoice_does_not_expire_while_the_feed_catches_up_after_a_broken_con
     shop.assert_paid_through(hang_up).await;
 }
 
+/// No break shows yet, and it is the search that brings new payments before the old one.
+#[tokio::test]
+async fn an_invoice_does_not_expire_while_a_search_catches_up_beside_stalled_feeds() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.linger().await;
+    let stall = async |shop: &mut Shop| shop.gateways.iter().for_each(|it| it.stall());
+    shop.assert_paid_through(stall).await;
+}
+
 /// Nobody else pays this shop. The operator gives up an old search, just as the guide says.
 #[tokio::test]
 async fn giving_up_one_payment_does_not_expire_the_invoice_of_another() {

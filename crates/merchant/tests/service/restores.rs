@@ -7,18 +7,18 @@ use crate::{
 };
 use lantern_merchant::{Scope, records::Amount};
 use serde_json::{Value, json};
-use std::fs;
+use std::{fs, path::PathBuf};
 
 impl Shop {
     /// Copies every table, in one transaction, while the service runs.
-    async fn dump(&self) {
+    pub async fn dump(&self) {
         let copy = |table| format!("CREATE TABLE old_{table} AS SELECT * FROM {table};");
         self.under_the_lock(TABLES.split_whitespace().map(copy).collect())
             .await;
     }
 
     /// Puts the dump of `tables` back, in one transaction, while the service runs.
-    async fn restore(&self, tables: &str) {
+    pub async fn restore(&self, tables: &str) {
         let put =
             |table| format!("DELETE FROM {table}; INSERT INTO {table} SELECT * FROM old_{table};");
         self.under_the_lock(tables.split_whitespace().map(put).collect())
@@ -26,7 +26,7 @@ impl Shop {
     }
 
     /// As a snapshot of the database's machine, with its memory, does: the lineage stays the same.
-    async fn revert(&self) {
+    pub async fn revert(&self) {
         self.restore(&TABLES.replace("birthmark", "")).await;
     }
 
@@ -40,9 +40,23 @@ impl Shop {
     }
 
     /// Starts another instance beside those that run. Requests go to it from now on.
-    async fn start_as(&mut self, instance: &str) {
+    pub async fn start_as(&mut self, instance: &str) {
         self.config.instance = Some(instance.into());
         self.start().await;
+    }
+
+    /// Each file of the first instance's send log.
+    fn read_send_log(&self) -> Vec<(Vec<u8>, PathBuf)> {
+        let files = fs::read_dir(self.send_log("a")).unwrap();
+        let paths = files.map(|file| file.unwrap().path());
+        paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
+    }
+
+    /// Leaves the first instance's log as a crash between its last commit and that entry does.
+    pub fn tear_last_entry(&self) {
+        let entries = self.send_log("a").join("entries-0000000000");
+        let bytes = fs::read(&entries).unwrap();
+        fs::write(entries, &bytes[..bytes.len() - 10]).unwrap();
     }
 
     async fn link(&self) -> String {
@@ -53,7 +67,7 @@ impl Shop {
     }
 
     /// A shop with a payout that the account cannot cover, and that payout's path.
-    async fn with_a_waiting_payout() -> (Self, String) {
+    pub async fn with_a_waiting_payout() -> (Self, String) {
         let shop = Self::funded(1_000).await;
         let path = shop.withdraw("waiting", 2_000).await;
         shop.once(&path, "status", "awaiting_funds").await;
@@ -271,10 +285,7 @@ async fn a_send_log_under_another_name_is_not_overlooked() {
 async fn restore_the_whole_machine(is_copied: bool) {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
-    let files = fs::read_dir(shop.send_log("a"))
-        .unwrap()
-        .map(|file| file.unwrap().path());
-    let files: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    let files = shop.read_send_log();
     shop.act(&path, "cancel").await;
     shop.linger().await;
 
@@ -310,6 +321,26 @@ async fn a_send_log_that_is_copied_back_with_the_database_halts_the_treasury() {
 #[should_panic(expected = "a cancelled payout was sent")]
 async fn a_cancellation_holds_through_a_snapshot_of_the_whole_machine() {
     restore_the_whole_machine(false).await;
+}
+
+/// The network does tell which slots were used.
+#[tokio::test]
+async fn a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let files = shop.read_send_log();
+    shop.paid("first", 100).await;
+
+    shop.go_back_to(backup).await;
+    for (bytes, path) in files {
+        fs::write(path, bytes).unwrap();
+    }
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    shop.act("/v1/treasury", "resume").await;
+    shop.paid("first", 100).await;
+    shop.paid("second", 200).await;
+    assert_eq!(shop.sent(), [100, 200]);
 }
 
 #[tokio::test]
@@ -472,31 +503,16 @@ async fn books_that_are_made_anew_beside_an_old_send_log_pay_nothing_again() {
     shop.assert_balanced().await;
 }
 
-async fn restore_an_invoice(mut shop: Shop) {
-    let backup = shop.back_up().await;
-    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
-    shop.go_back_to(backup).await;
-    shop.start().await;
-    assert_eq!(
-        shop.get(&path).await["status"],
-        "open",
-        "the invoice is forgotten"
-    );
-    shop.treasury_once("signing").await;
-}
-
 #[tokio::test]
 async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
     let mut shop = Shop::keyless().await;
     shop.keep_a_send_log().await;
-    restore_an_invoice(shop).await;
-}
-
-/// A known issue: on PostgreSQL, a service with neither `wallet` nor `send_logs` has no disk that it knows to last.
-#[tokio::test]
-#[should_panic(expected = "the invoice is forgotten")]
-async fn a_service_with_no_send_log_keeps_its_invoices_through_a_restore() {
-    restore_an_invoice(Shop::keyless().await).await;
+    let backup = shop.back_up().await;
+    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(shop.get(&path).await["status"], "open");
+    shop.treasury_once("signing").await;
 }
 
 /// The caller got no answer, and has since seen that the payout is cancelled.
@@ -508,9 +524,7 @@ async fn a_write_that_crashed_before_its_entry_is_logged_at_the_next_start() {
     shop.linger().await;
     shop.act(&path, "cancel").await;
     shop.stop().await;
-    let entries = shop.send_log("a").join("entries-0000000000");
-    let bytes = fs::read(&entries).unwrap();
-    fs::write(entries, &bytes[..bytes.len() - 10]).unwrap();
+    shop.tear_last_entry();
     shop.start().await;
 
     shop.go_back_to(backup).await;

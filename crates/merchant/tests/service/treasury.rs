@@ -243,6 +243,7 @@ async fn an_instance_that_reaches_no_gateway_lets_another_sign() {
     let connected = shop.client.clone();
     shop.client = Client::new(connected.network().clone(), &["http://127.0.0.1:1"]).unwrap();
     shop.restart().await;
+    shop.assert_catching_up("b", 100).await;
     shop.pay(NO_REFERENCE, 5_000);
 
     // The first instance keeps running, and its name comes first.

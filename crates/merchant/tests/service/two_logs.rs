@@ -1,0 +1,178 @@
+//! Send logs are copied back in any order, and a payout's story may be split between two. It ends the same.
+
+use crate::{
+    gateway::{key, now},
+    shop::{NO_REFERENCE, Shop, TABLES, path_of},
+};
+use lantern_merchant::{Scope, records::Amount};
+use lantern_protocol::Transfer;
+use serde_json::json;
+
+const EITHER_ORDER: [[&str; 2]; 2] = [["a", "b"], ["b", "a"]];
+
+const AWAY: &str = "../away";
+
+impl Shop {
+    async fn hand_over_to(&mut self, instance: &str) {
+        self.stop().await;
+        self.start_as(instance).await;
+    }
+
+    /// Stops everything, and moves the log of `instance` to where no other looks, as if to its own machine.
+    async fn leave(&mut self, instance: &str) {
+        self.stop().await;
+        std::fs::rename(self.send_log(instance), self.send_log(AWAY)).unwrap();
+    }
+
+    /// Restores `backup`, and starts the instances in `order`.
+    async fn replay(&mut self, backup: String, order: [&str; 2]) {
+        self.go_back_to(backup).await;
+        for instance in order {
+            self.start_as(instance).await;
+        }
+    }
+
+    /// Has the first slot taken from elsewhere, by a transfer that leaves too little for any payout.
+    fn beat_the_first_slot(&self) {
+        let by_hand = Transfer {
+            sender: self.config.account,
+            sequence: 0,
+            recipient: key(7).address(),
+            amount: 900,
+            reference: Default::default(),
+        };
+        self.committee.certify(by_hand, now());
+        self.committee.holds_transfers.send_replace(false);
+    }
+
+    /// Funds the account, and checks that only a new payout is sent.
+    async fn assert_nothing_waits(&self) {
+        self.pay(NO_REFERENCE, 10_000);
+        let before = self.sent();
+        self.paid("new", 100).await;
+        assert_eq!(
+            self.sent()[before.len()..],
+            [100],
+            "a cancelled payout was sent"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_refund_may_come_back_before_its_invoice() {
+    for order in EITHER_ORDER {
+        let mut shop = Shop::funded(10_000).await;
+        shop.config.limits.per_payout = Some(Amount(100));
+        let finance = shop.add_key("finance", &[Scope::Approve]).await;
+        shop.hand_over_to("b").await;
+        let backup = shop.back_up().await;
+
+        let id = shop.invoice(900).await;
+        shop.pay(&id, 1000);
+        let refund = json!({"payment": shop.payment_of(&id).await});
+        let refund = path_of(&shop.insist("/v1/refunds", "k", refund).await);
+        shop.hand_over_to("a").await;
+        shop.committee.holds_transfers.send_replace(true);
+        shop.treasury_once("signing").await;
+        shop.post_as(&finance, &format!("{refund}/approve"), "k", json!({}))
+            .await;
+        shop.once(&refund, "status", "signed").await;
+
+        shop.replay(backup, order).await;
+        let invoice = shop.invoice_once(&id, "status", "paid").await;
+        assert_eq!(invoice["refunding"], "1000", "{order:?}");
+        shop.committee.holds_transfers.send_replace(false);
+        let invoice = shop.invoice_once(&id, "refunded", "1000").await;
+        assert_eq!(invoice["refunding"], "0");
+        assert_eq!(shop.sent(), [1000]);
+    }
+}
+
+/// One instance signs a payout, which loses its slot. The other sees that, and takes the cancellation.
+async fn cancel_a_beaten_payout(is_signed_in_backup: bool) {
+    for order in EITHER_ORDER {
+        let mut shop = Shop::funded(1_000).await;
+        shop.hand_over_to("b").await;
+        shop.hand_over_to("a").await;
+        let mut backup = shop.back_up().await;
+        let path = shop.pocket("beaten", 500).await;
+        if is_signed_in_backup {
+            backup = shop.back_up().await;
+        }
+        shop.stop().await;
+        shop.beat_the_first_slot();
+        shop.start_as("b").await;
+        shop.once(&path, "status", "awaiting_funds").await;
+        assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
+
+        shop.replay(backup, order).await;
+        shop.assert_nothing_waits().await;
+        assert_eq!(shop.get(&path).await["status"], "cancelled");
+    }
+}
+
+#[tokio::test]
+async fn a_cancellation_outranks_a_logged_signature_that_lost_its_slot() {
+    cancel_a_beaten_payout(false).await;
+}
+
+#[tokio::test]
+async fn a_cancellation_outranks_a_restored_signature_that_lost_its_slot() {
+    cancel_a_beaten_payout(true).await;
+}
+
+/// Its instance is given up for lost, and comes back once another has learned of the winner from the network.
+#[tokio::test]
+async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let path = shop.pocket("beaten", 500).await;
+
+    shop.leave("a").await;
+    shop.go_back_to(backup).await;
+    shop.beat_the_first_slot();
+    shop.start_as("b").await;
+    shop.retire_the_absent().await;
+    shop.treasury_once("halted").await;
+    shop.act("/v1/treasury", "resume").await;
+    std::fs::rename(shop.send_log(AWAY), shop.send_log("a")).unwrap();
+
+    shop.start_as("a").await;
+    shop.treasury_once("signing").await;
+    assert_eq!(shop.get(&path).await["amount"], "500", "it is forgotten");
+    shop.pay(NO_REFERENCE, 10_000);
+    shop.once(&path, "status", "confirmed").await;
+    shop.assert_balanced().await;
+}
+
+/// A known issue: neither the backup nor any log at hand says that the second instance exists.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout was sent")]
+async fn an_instance_that_no_other_ever_saw_is_waited_for() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.dump().await;
+    shop.hand_over_to("b").await;
+    shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    shop.leave("b").await;
+
+    shop.restore(TABLES).await;
+    shop.start_as("a").await;
+    shop.assert_nothing_waits().await;
+}
+
+/// A known issue: an entry is logged after its commit, and only by the instance that made it.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout was sent")]
+async fn what_one_instance_has_shown_of_a_write_that_crashed_in_another_holds() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    shop.linger().await;
+    shop.act(&path, "cancel").await;
+    shop.stop().await;
+    shop.tear_last_entry();
+    shop.start_as("b").await;
+    shop.once(&path, "status", "cancelled").await;
+
+    shop.replay(backup, ["a", "b"]).await;
+    shop.assert_nothing_waits().await;
+}

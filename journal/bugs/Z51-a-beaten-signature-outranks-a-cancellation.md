@@ -1,0 +1,18 @@
+# Z51: After a restore, a signature that lost its slot outranks a cancellation
+
+> 2027-01-02, `f5de1a1`. **Fixed.**
+
+## How it showed
+A payout was signed, lost its slot to a transfer made elsewhere, waited for funds, and was cancelled. After a restore with every send log whole, it was sent. It showed on SQLite and on PostgreSQL.
+
+## The cause
+Copying a log back kept whichever record had got further, and `signed` always counted as further than `cancelled`. The winner of the slot then freed the payout to be signed again.
+
+## The fix
+A cancellation notes the account's next slot, in `resolved_below`. It outranks any signature for an earlier slot, whether that comes from the backup, an entry or a log's last run. Of two signatures, the later slot wins.
+
+## What it cost
+A cancelled payout now shows `resolved_below`.
+
+## Tests
+In `crates/merchant/tests/service/two_logs.rs`: the two `a_cancellation_outranks…`, each with the logs in both orders. Both failed before the fix on SQLite, and the second on PostgreSQL too.
