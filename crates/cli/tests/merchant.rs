@@ -8,7 +8,7 @@ use serde_json::Value;
 use std::{
     fs,
     io::{self, Write as _},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{SocketAddr, TcpStream},
     process::{Command, Stdio},
 };
 
@@ -114,10 +114,7 @@ fn open_invoice(config: &Config) -> io::Result<Value> {
 #[test]
 fn strangers_who_hold_connections_shut_out_neither_the_shop_nor_a_payer() {
     let net = Net::prepare("");
-    let listen = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let listen = harness::reserve_address();
     let account = net.address("bob");
     net.run(&format!(
         "merchant init --name Shop --account {account} --opening-balance 0 --listen {listen}"

@@ -96,10 +96,7 @@ impl Scene {
         net.launch(Server::Gateway(0));
         let (indexer, url) = serve(&net, "indexer --data history --listen 127.0.0.1:0");
 
-        let listen = std::net::TcpListener::bind("127.0.0.1:0")
-            .unwrap()
-            .local_addr()
-            .unwrap();
+        let listen = harness::reserve_address();
         net.run(&format!(
             "merchant init --name Shop --wallet localnet/wallets/shop --listen {listen}"
         ))

@@ -41,11 +41,9 @@ pub fn reserve_ports(count: u16) -> io::Result<u16> {
     )))
 }
 
-/// Holds a port that was chosen elsewhere until this process ends, unless it is in use.
-pub fn hold_port(port: u16) {
-    if let Ok(socket) = bind_alone(port) {
-        keep(socket);
-    }
+/// Holds a port that was chosen elsewhere until this process ends, unless it is in use. Says whether it was free.
+pub fn hold_port(port: u16) -> bool {
+    bind_alone(port).map(keep).is_ok()
 }
 
 /// Binds `port` only if no other socket has, so that two processes never hold the same one. Then lets a server share it.

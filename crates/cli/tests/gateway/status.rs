@@ -42,10 +42,7 @@ async fn a_feed_resumes_at_another_gateway_after_its_gateway_and_a_source_die() 
 #[tokio::test]
 async fn status_readiness_and_metrics_follow_the_validators() {
     let mut net = Net::start("");
-    let admin = std::net::TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let admin = crate::harness::reserve_address();
     reconfigure(&mut net, |config| config.admin = Some(admin));
 
     let spare = |net: &Net| {

@@ -5,16 +5,16 @@
 #![allow(dead_code, reason = "each test file uses a part of it")]
 
 use lantern_client::{Client, KeyFile};
-use lantern_net::NetworkFolder;
+use lantern_net::{NetworkFolder, hold_port, reserve_ports};
 use lantern_protocol::{Address, Network, SecretKey, SignedTransfer, Transfer};
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
+    net::{Ipv4Addr, SocketAddr},
     ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::Mutex,
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
@@ -33,6 +33,11 @@ pub fn lantern(folder: &Path, args: &str) -> Command {
         .env("LANTERN_NETWORK", "localnet/network")
         .env("LANTERN_WALLET", "localnet/wallets/alice");
     command
+}
+
+/// An address for a server that starts later, or restarts. Nobody else is given its port meanwhile.
+pub fn reserve_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, reserve_ports(1).unwrap()).into()
 }
 
 /// What a command printed with `--json`, and its exit code.
@@ -153,8 +158,7 @@ impl Net {
         };
         let dir = tempfile::tempdir().unwrap();
 
-        // A port is free until its server starts, and again while it is down, so two tests could draw the same.
-        static DRAWN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
+        // The command holds its ports only while it runs. If another test has taken one since, we draw again.
         loop {
             Outcome::of(&mut lantern(
                 dir.path(),
@@ -163,16 +167,14 @@ impl Net {
             .ok();
 
             let folder = NetworkFolder::load(&dir.path().join("localnet/network")).unwrap();
-            let ports = ports(dir.path(), &folder);
-            let mut drawn = DRAWN.lock().unwrap();
-            if drawn.is_disjoint(&ports) {
-                drawn.extend(ports);
+            if ports(dir.path(), &folder).into_iter().all(hold_port) {
                 return Self {
                     running: BTreeMap::new(),
                     folder,
                     dir,
                 };
             }
+            std::fs::remove_dir_all(dir.path().join("localnet")).unwrap();
         }
     }
 

@@ -43,7 +43,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let files = Files::open(&args.dir)?;
     // The first nodes dial out before the last ones listen, and a killed node leaves its port idle.
-    (files.spec.port..files.spec.floor_port(0)?).for_each(lantern_net::hold_port);
+    (files.spec.port..files.spec.floor_port(0)?).for_each(|port| _ = lantern_net::hold_port(port));
 
     let scenario = args
         .scenario
