@@ -522,6 +522,19 @@ None had failed before the fixes. No assertion was removed or loosened.
 | TypeScript's "padding that a payer put in a receipt is not delivered with it" | It uses the fake gateway, and compares what the ledger was given. | Its own server could not answer the read that now proves a delivery ([C9](bugs/C9-a-delivery-on-one-word.md)). |
 
 The merchant's fake committee also changed. A read now gives as `next` one past the sender's last settled slot, and not the count of them, since one of its tests settles a later slot alone.
+
+**Checked by a reviewer who did not write the changes, by reading. As strict.** The first test still demands that every shown transfer is finished before one is signed, and the refusal that it now skips has a test of its own.
+The second keeps its assertions, and its gateway now does what it says. The third compares the same receipt, as it came over HTTP, so padding would still fail it. A real read's `next` is one past the last settled slot too.
+
+## TypeScript's fake gateway and indexer
+They changed with the wallets' fixes, in `test/support/fake.ts`.
+
+| Change | Verdict, by a reviewer who did not write it, by reading |
+|---|---|
+| The ledger takes `POST /v1/receipts`, and keeps the receipt. | As strict. No older test sent one there. |
+| A read can say `undecided`, and the indexer can serve single receipts. | As strict. Both are off unless a test asks, and the answers are then what they were. |
+| `inOrderFor` salts each URL by itself, into its own share of the ranks. It tried one salt for all, which takes 40,320 tries on average for eight. | As strict. The shares rise and do not overlap, so the sender's order is still the order given. |
+
 ## The outside check lets an indexer say "not yet"
 An indexer that has not caught up now answers 503 where it said 404, and marks its pages `incomplete` (I9). [The check](../check/README.md) ignored every 503, so it would have passed an indexer that never caught up with a lookup.
 Now "not yet" for a transfer that it has shown is right only after a fault of that indexer's, and for at most 60 s with a quorum. A 404 is wrong, as before. The check also searches for the transfer by its reference, and holds that list
