@@ -53,7 +53,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
-    let review = args.repeat.review(wallet, &payments).await;
+    let review = args.repeat.review(wallet.in_order(), &payments).await;
     let (wallet, review) =
         review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 

@@ -4,6 +4,7 @@ mod harness;
 
 use harness::{Net, Server::*, eventually};
 use lantern_client::{Payment, Wallet};
+use lantern_protocol::MAX_RUN;
 use serde_json::json;
 use std::fs;
 
@@ -231,6 +232,23 @@ fn last_months_transfers_are_not_taken_for_the_rest_of_this_months() {
 }
 
 #[test]
+fn a_payout_that_stops_again_resumes_with_the_same_sequences() {
+    let net = Net::start("--indexer");
+    write_deposits(&net, &[1, 2, 3]);
+    net.run("payout wages.csv --id january").ok();
+    write_deposits(&net, &[1]);
+    net.run("payout wages.csv --id february").ok();
+
+    net.restore_alice();
+    let resume = "payout wages.csv --id february --wallet restored --paid-before=3";
+    for rows in [&[1, 2][..], &[1, 2, 3]] {
+        write_deposits(&net, rows);
+        assert_eq!(net.run(resume).ok()["signed_before"], rows.len() - 1);
+    }
+    assert_eq!(net.balance(net.address("bob")), 100_600);
+}
+
+#[test]
 fn a_payout_with_a_repeated_row_can_be_resumed() {
     let net = Net::start("--indexer");
     write_deposits(&net, &[1, 2, 1]);
@@ -362,4 +380,88 @@ fn a_receipt_is_pruned_only_once_an_indexer_shows_it() {
         unproved.fails("do not pay again")["code"],
         "receipt_expired"
     );
+}
+
+/// A payment of 0.01 to Bob, stamped with `key`.
+fn cent(net: &Net, key: &str) -> Payment {
+    let payment = Payment {
+        recipient: net.address("bob"),
+        amount: 1,
+        key: Some(key.into()),
+        ..Payment::default()
+    };
+    payment.stamped(net.address("alice"))
+}
+
+fn open(net: &Net, folder: &str) -> Wallet {
+    let client = net.client().with_indexers(&net.folder.peers.indexers);
+    Wallet::open(&net.path(folder), client.unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile() {
+    for has_word in [false, true] {
+        let net = Net::start("--indexer");
+        let bob = net.address("bob");
+        let rows = MAX_RUN + 2;
+        let payments: Vec<_> = (1..=rows)
+            .map(|row| cent(&net, &format!("payout/wages/{row}")))
+            .collect();
+
+        // It hangs after its first run. Its operator gives it up, and pays one more row from a restored wallet.
+        let hang = |done| {
+            if done == MAX_RUN {
+                let file = format!("{bob},0.01\n").repeat(MAX_RUN + 1);
+                fs::write(net.path("wages.csv"), file).unwrap();
+                net.restore_alice();
+                net.run("payout wages.csv --id wages --wallet restored")
+                    .ok();
+            }
+        };
+        let wallet = open(&net, "localnet/wallets/alice");
+        // The caller's word is about the time before the payout began.
+        let wallet = if has_word {
+            wallet.not_paid_before()
+        } else {
+            wallet
+        };
+        assert_eq!(wallet.pay_all(&payments, hang).await.unwrap().len(), rows);
+        assert_eq!(net.balance(bob), 100_000 + rows as u64);
+    }
+}
+
+#[tokio::test]
+async fn a_list_in_another_order_pays_nobody_twice() {
+    let net = Net::start("--indexer");
+    let [rent, tea, lunch] = ["rent", "tea", "lunch"].map(|key| cent(&net, key));
+    let lost = open(&net, "localnet/wallets/alice");
+    lost.pay(rent.clone()).await.unwrap();
+
+    net.restore_alice();
+    let restored = open(&net, "restored");
+    restored.pay(tea.clone()).await.unwrap();
+    restored.pay_all(&[tea, rent, lunch], drop).await.unwrap();
+    assert_eq!(net.balance(net.address("bob")), 100_003);
+}
+
+#[tokio::test]
+async fn an_old_folder_does_not_send_a_pending_row_that_another_copy_paid_in_an_earlier_slot() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    sign_and_die(&net, 100, &["coffee", "rent"]).await;
+
+    net.restore_alice();
+    let rent = format!("pay {bob} 1 --id rent");
+    let receipt = net.run(&format!("{rent} --wallet restored")).ok();
+    let outcomes = [net.run(&rent), net.run("finish")];
+    assert_eq!(net.balance(bob), 100_100, "the rent was paid twice");
+    for held in outcomes {
+        assert_eq!(held.fails("would pay it twice")["code"], "pending");
+    }
+
+    // Once the other copy has used that slot, the old folder works again.
+    net.run(&format!("pay {bob} 2 --wallet restored")).ok();
+    assert_eq!(net.run(&rent).ok()["inclusion"], receipt["inclusion"]);
+    net.run(&format!("pay {bob} 4 --id tea")).ok();
+    assert_eq!(net.balance(bob), 100_700);
 }

@@ -3,9 +3,10 @@
 use super::{Fate, Payment, Sent, Wallet, sync::Synced};
 use crate::{Error, Hint};
 use lantern_protocol::{
-    Bundle, MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
+    Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _,
+    api::Code,
 };
-use std::{future, slice};
+use std::{collections::HashSet, future, slice};
 use tokio::time::{Instant, sleep, timeout};
 
 impl Wallet {
@@ -72,10 +73,20 @@ impl Wallet {
         payments: &[Payment],
         mut progress: impl FnMut(usize),
     ) -> Result<Vec<Sent>, Error> {
-        self.check_all(payments).await?;
+        let synced = self.vet(payments, self.opened_at).await?;
+        let vetted = synced.as_ref().map(|synced| synced.tally);
+        self.sign_first(0, payments, synced).await?;
+        let tally = self.transact(|books| Ok(books.tally()?)).await?;
+        let mut vetted = vetted.or(tally).unwrap_or_default().next;
+
         let mut slots = Vec::with_capacity(payments.len());
         for run in payments.chunks(MAX_RUN) {
-            let signed = self.sign_first(run.len(), run, None).await?;
+            // Any time may have passed since the last run, and another folder may have paid this one meanwhile.
+            vetted = self
+                .transact(move |books| Ok(books.past_own(vetted)?))
+                .await?;
+            let synced = self.vet_from(vetted, run, self.opened_at).await?;
+            let signed = self.sign_first(run.len(), run, synced).await?;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);
             self.send_through(sequences.clone().max().unwrap_or(0))
                 .await?;
@@ -121,20 +132,16 @@ impl Wallet {
         let mut count = 0;
         loop {
             let turn = timeout(self.client.timeout(), self.sending.lock()).await;
-            let pending: Vec<_> = self
-                .pending(MAX_RUN)
-                .await?
-                .into_iter()
-                .map(|sent| sent.signed)
-                .collect();
+            let pending = self.pending(MAX_RUN).await?;
             if pending
                 .first()
-                .is_none_or(|first| first.transfer.sequence > sequence)
+                .is_none_or(|first| first.signed.transfer.sequence > sequence)
             {
                 return Ok(count);
             }
 
-            let _turn = turn.map_err(|_| Error::Pending(behind()))?;
+            let _turn = turn.map_err(|_| held("an earlier payment is still pending".into()))?;
+            let pending = self.sendable(pending).await?;
             let began = Instant::now();
             let sent = self.send(&pending).await;
             let left = self
@@ -154,6 +161,47 @@ impl Wallet {
                 sent?;
             }
         }
+    }
+
+    /// The first of `pending` that may be sent now. While they lay in the outbox, another folder may have paid one in
+    /// an earlier slot. So those in settled slots go first, which shows what took them, and a repeat is held back.
+    async fn sendable(&self, mut pending: Vec<Sent>) -> Result<Vec<SignedTransfer>, Error> {
+        let first = pending[0].signed.transfer.sequence;
+        if first < self.opened_at && pending.iter().any(|sent| stamp_of(sent).is_some()) {
+            let settled = match self.counters().await {
+                Err(Error::Unanswered(hint)) => return Err(Error::Pending(hint)),
+                counters => counters?.next,
+            };
+            if settled > first {
+                pending.retain(|sent| sent.signed.transfer.sequence < settled);
+            } else {
+                let taken = self.taken_stamps(first).await?;
+                let is_repeat = |sent| stamp_of(sent).is_some_and(|stamp| taken.contains(&stamp));
+                let repeat = pending.iter().position(is_repeat);
+                pending.truncate(repeat.unwrap_or(pending.len()));
+            }
+        }
+        if pending.is_empty() {
+            return Err(held(format!(
+                "another copy of this key has made the payment that this folder signed with sequence {first}, so \
+                 sending that would pay it twice. Use the other copy, or a restored one: this folder works again \
+                 once that has made a payment"
+            )));
+        }
+        Ok(pending.into_iter().map(|sent| sent.signed).collect())
+    }
+
+    /// The references of the transfers from elsewhere that have no key, in the slots before `end`.
+    async fn taken_stamps(&self, end: u64) -> Result<HashSet<Reference>, Error> {
+        // Whatever was signed together with the row at `end` lies within one run of it.
+        let slots = end.saturating_sub(MAX_RUN as u64)..end;
+        let recent = slots.clone();
+        let unproved = self.transact(move |books| Ok(books.last_unproved(recent)?));
+        if unproved.await?.is_some() {
+            self.fetch_unknown(slots.clone()).await?;
+        }
+        let taken = self.transact(move |books| Ok(books.unnamed(slots)?));
+        Ok(taken.await?.iter().map(|it| it.reference).collect())
     }
 
     /// Sends `pending`, and records whatever is proved about it.
@@ -220,10 +268,22 @@ fn bundle(receipt: Receipt) -> Bundle {
     }
 }
 
-fn behind() -> Hint {
-    Hint {
+/// The row's reference, if that is the [stamp](Payment::stamped) of its key.
+fn stamp_of(sent: &Sent) -> Option<Reference> {
+    let transfer = sent.signed.transfer;
+    let payment = Payment {
+        key: Some(sent.key.clone()?),
+        ..Payment::default()
+    };
+    let stamp = payment.stamped(transfer.sender).reference;
+    (stamp == transfer.reference).then_some(stamp)
+}
+
+/// The wallet's own reason for leaving a transfer pending.
+fn held(detail: String) -> Error {
+    Error::Pending(Hint {
         gateway: "the wallet".into(),
         code: None,
-        detail: "an earlier payment is still pending".into(),
-    }
+        detail,
+    })
 }

@@ -445,3 +445,42 @@ async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on()
     restored.pay(payment(200, "b")).await.unwrap();
     scene.assert_never_signed_twice();
 }
+
+/// An open bug: see `journal/bugs/Z42-a-pending-row-pays-again.md`.
+#[tokio::test]
+#[should_panic(expected = "the order was paid twice")]
+async fn a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys_payment() {
+    let scene = Scene::new();
+    let order = Payment {
+        reference: "5e".repeat(16).parse().unwrap(),
+        ..payment(100, "order")
+    };
+    let old = scene.open(&[Honest]).await;
+    old.sign(&[payment(1, "coffee"), order.clone()])
+        .await
+        .unwrap();
+
+    let folder = tempfile::tempdir().unwrap();
+    KeyFile::create(folder.path(), &scene.phrase, 0, None).unwrap();
+    let restored = Wallet::open(folder.path(), old.client().clone()).unwrap();
+    restored.pay(order).await.unwrap();
+
+    _ = scene.open(&[Honest]).await.finish().await;
+    let paid = scene.fake.ledger().settled.len();
+    assert_eq!(paid, 1, "the order was paid twice");
+}
+
+/// An open bug: see `journal/bugs/Z43-a-call-outlasts-its-timeout.md`.
+#[tokio::test]
+#[should_panic(expected = "it outlasted its timeout")]
+async fn a_payment_ends_by_its_timeout() {
+    let scene = Scene::new();
+    let (timeout, never) = (Duration::from_secs(9), Duration::from_secs(60));
+    let client = scene.fake.client(&[Silent, Honest]).await;
+    let client = client.with_hedge(never).with_copy_after(never);
+    let wallet = Wallet::open(scene.folder.path(), client.with_timeout(timeout)).unwrap();
+
+    let payment = wallet.pay(payment(100, "a"));
+    let ended = tokio::time::timeout(timeout * 10 / 9, payment).await;
+    assert!(ended.is_ok(), "it outlasted its timeout");
+}
