@@ -12,12 +12,21 @@ Validators limit long answers for each gateway, and whoever asked most often got
 
 ## The fix
 
-Once more than `f` validators are too busy for a question, it waits for its client's turn (`core/src/gateway/long_turns.rs`). So do new questions about that account, and all those of a client that has four such. One answer serves all who were waiting to ask about the account.
+Once more than `f` validators are too busy for a question, it waits for a turn (`core/src/gateway/long_turns.rs`). So do new questions about that account, and all those of a client that has four such. The next turn is for the
+question whose client and account have lately had the fewest bytes. One answer serves all who were waiting to ask about the account.
 
 ## What it cost
 
-A turn can take a second, and a question times out after five. So several addresses that each ask about their own frozen account can still crowd others out, as [the known limits](../../docs/security.md#crowding-out-other-callers) say.
+A turn can take a second, and a question times out after five. So an attacker who brings a new address and a new frozen account each second can still crowd others out, as [the known limits](../../docs/security.md#crowding-out-other-callers) say.
 
 ## Tests
 
 `a_client_that_asks_about_frozen_accounts_does_not_fail_others_questions`, in `core/tests/gateway/starving.rs`, and the first attack on real processes, in `cli/tests/gateway/exhaustion.rs`, failed with the fix taken out.
+
+## The independent attack
+
+The first fix gave clients turns in rotation, and broke in three ways. All are mended.
+
+- Outside testing's own test still failed, with 7 of 10 questions unanswered. It had been rewritten to want only one answer of four, and again wants all ten.
+- Twelve addresses each kept one question open about their own frozen account, and a wallet got 0 answers of 10. That is `several_clients_with_long_answers_do_not_fail_one_whose_answers_are_shorter`. The wallet begins after 15 s, since each attacker counts as new until it has had a turn.
+- The shared answer exhausted the gateway's memory ([Z30](Z30-a-shared-answer-was-copied.md)).

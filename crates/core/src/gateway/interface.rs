@@ -9,7 +9,7 @@ use lantern_protocol::{
     wire::{ReplyFrame, RequestFrame},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Who is charged for a request. The driver decides what counts as one client.
 pub type Client = u64;
@@ -155,7 +155,8 @@ impl Call {
 pub enum Response {
     Deliver(Delivered),
     Receipt(Box<Receipt>),
-    AccountInfo(Box<AccountView>),
+    /// It may be long, and all who asked together share it.
+    AccountInfo(Arc<AccountView>),
     Read(ReadProof),
     Undecided(Vec<Signed<UndecidedPage>>),
 }

@@ -1,33 +1,37 @@
 //! Taking turns at questions whose answers are long, such as those about a frozen account.
 //!
 //! A validator gives each gateway an allowance for long answers, and beyond it says that it is busy. Whoever asked most
-//! often would get all of that. So once more than `f` validators have said so of a question, it waits for its client's
-//! turn, and is then put again and again, alone. New questions about that account wait likewise, unsent, and so do
+//! often would get all of that. So once more than `f` validators have said so of a question, it waits for a turn,
+//! and is then put again and again, alone. New questions about that account wait likewise, unsent, and so do
 //! all those of a client that has several such.
+//!
+//! A turn can take a second, so a question would time out before a few clients had each had one. The next turn is
+//! therefore for the question whose client and account have lately had least of the allowance.
 
-use super::{Client, calls::Calls, context::RequestId, tuning::quorum_calls as tuning};
+use super::{Client, context::RequestId, tuning::quorum_calls as tuning};
 use lantern_protocol::Address;
 use lantern_safety::Instant;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
+/// Who asks, and about which account.
+pub type Question = (Client, Address);
+
+#[derive(Default)]
 pub struct LongTurns {
-    waiting: Calls<RequestId>,
+    /// The questions that wait for a turn, or have one.
+    waiting: BTreeSet<RequestId>,
     /// Whose turn it is, and when that ends.
     current: Option<(RequestId, Instant)>,
     /// The accounts that validators were too busy to tell of, in questions that are still open: all, and each client's.
     accounts: BTreeSet<Address>,
     by_client: BTreeMap<Client, BTreeSet<Address>>,
-}
-
-impl Default for LongTurns {
-    fn default() -> Self {
-        Self {
-            waiting: Calls::new(tuning::MAX_BYTES / tuning::OVERHEAD_BYTES),
-            current: None,
-            accounts: BTreeSet::new(),
-            by_client: BTreeMap::new(),
-        }
-    }
+    /// The bytes that turns have lately cost, for each client and each account. And when those are next halved.
+    used_by: BTreeMap<Client, usize>,
+    used_on: BTreeMap<Address, usize>,
+    halve_at: Option<Instant>,
 }
 
 impl LongTurns {
@@ -38,7 +42,7 @@ impl LongTurns {
     }
 
     /// Takes the open questions that validators were too busy for.
-    pub fn set_long(&mut self, questions: impl Iterator<Item = (Client, Address)>) {
+    pub fn set_long(&mut self, questions: impl Iterator<Item = Question>) {
         self.accounts.clear();
         self.by_client.clear();
         for (client, account) in questions {
@@ -47,28 +51,59 @@ impl LongTurns {
         }
     }
 
-    /// Has a question wait for a turn. One that this pushes out just times out.
-    pub fn push(&mut self, client: Client, id: RequestId) {
-        let _ = self.waiting.push(client, id);
+    /// Has a question wait for a turn.
+    pub fn push(&mut self, id: RequestId) {
+        self.waiting.insert(id);
     }
 
-    /// The question whose turn it is, and whether that has just begun. `asker` gives the client of one that is open.
+    /// Notes that a question has taken so many `bytes` of the allowance.
+    pub fn charge(&mut self, (client, account): Question, bytes: usize) {
+        *self.used_by.entry(client).or_default() += bytes;
+        *self.used_on.entry(account).or_default() += bytes;
+    }
+
+    /// The question whose turn it is, and whether that has just begun. `open` finds a question that is still open.
     pub fn turn(
         &mut self,
         now: Instant,
-        asker: impl Fn(RequestId) -> Option<Client>,
+        open: impl Fn(RequestId) -> Option<Question>,
     ) -> Option<(RequestId, bool)> {
-        if let Some((id, until)) = self.current
-            && let Some(client) = asker(id)
+        self.forget(now);
+        if let Some((id, until)) = self.current.take()
+            && let Some(question) = open(id)
         {
             if now < until {
+                self.current = Some((id, until));
                 return Some((id, false));
             }
-            self.push(client, id);
+            self.charge(question, tuning::WHOLE_TURN_BYTES);
         }
 
-        let next = std::iter::from_fn(|| self.waiting.pop()).find(|&id| asker(id).is_some());
-        self.current = next.map(|id| (id, now + tuning::LONG_TURN));
-        next.map(|id| (id, true))
+        // Of equals the newest goes, since it has most time left, and its answer may serve the others too.
+        self.waiting.retain(|&id| open(id).is_some());
+        let waiting = self.waiting.iter().filter_map(|&id| Some((id, open(id)?)));
+        let (id, question) =
+            waiting.min_by_key(|&(id, question)| (self.used(question), Reverse(id)))?;
+        self.charge(question, tuning::LEAST_TURN_BYTES);
+        self.current = Some((id, now + tuning::LONG_TURN));
+        Some((id, true))
+    }
+
+    fn used(&self, (client, account): Question) -> usize {
+        self.used_by.get(&client).unwrap_or(&0) + self.used_on.get(&account).unwrap_or(&0)
+    }
+
+    /// Halves what has been used, if that is due, and forgets what is then less than any turn costs.
+    fn forget(&mut self, now: Instant) {
+        if self.halve_at.is_some_and(|due| now < due) {
+            return;
+        }
+        self.halve_at = Some(now + tuning::HALVE_USE_AFTER);
+        let halve = |bytes: &mut usize| {
+            *bytes /= 2;
+            *bytes >= tuning::LEAST_TURN_BYTES
+        };
+        self.used_by.retain(|_, bytes| halve(bytes));
+        self.used_on.retain(|_, bytes| halve(bytes));
     }
 }

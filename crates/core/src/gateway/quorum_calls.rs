@@ -12,7 +12,7 @@ use super::{
     Client, Response, Ticket,
     context::{Context, RequestId},
     deliveries::Deliveries,
-    long_turns::LongTurns,
+    long_turns::{LongTurns, Question},
     tuning::quorum_calls as tuning,
 };
 use lantern_protocol::{
@@ -24,6 +24,7 @@ use lantern_safety::Instant;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
 struct QuorumCall {
@@ -147,7 +148,7 @@ impl QuorumCalls {
         let first_sent = (!to.is_empty()).then_some(context.now);
         let id = context.ask(to, request.clone());
         if must_wait {
-            self.long_turns.push(client, id);
+            self.long_turns.push(id);
         }
         let call = QuorumCall {
             client,
@@ -202,7 +203,7 @@ impl QuorumCalls {
         if call.busy.len() > context.network.faults() {
             call.is_long = true;
             if !std::mem::replace(&mut call.is_queued, true) {
-                self.long_turns.push(call.client, id);
+                self.long_turns.push(id);
             }
         }
     }
@@ -211,10 +212,10 @@ impl QuorumCalls {
     fn take_long_turn(&mut self, context: &mut Context) {
         let long = self.open.values().filter(|call| call.is_long);
         self.long_turns
-            .set_long(long.filter_map(|call| Some((call.client, account(&call.request)?))));
+            .set_long(long.filter_map(QuorumCall::question));
 
-        let asker = |id| Some(self.open.get(&id)?.client);
-        let Some((id, has_begun)) = self.long_turns.turn(context.now, asker) else {
+        let open = |id| self.open.get(&id)?.question();
+        let Some((id, has_begun)) = self.long_turns.turn(context.now, open) else {
             return;
         };
         let call = self
@@ -239,6 +240,9 @@ impl QuorumCalls {
             return;
         }
         let call = self.close(id);
+        if let Some(question) = call.question().filter(|_| call.is_queued) {
+            self.long_turns.charge(question, call.median_reply());
+        }
         if !call.is_queued || !matches!(call.request, Request::AccountInfo(_)) {
             return;
         }
@@ -361,6 +365,17 @@ fn size(message: &impl borsh::BorshSerialize) -> usize {
 }
 
 impl QuorumCall {
+    fn question(&self) -> Option<Question> {
+        Some((self.client, account(&self.request)?))
+    }
+
+    /// The length of its replies, of which it has at least one. A few liars cannot choose it.
+    fn median_reply(&self) -> usize {
+        let mut sizes: Vec<_> = self.replies.values().map(size).collect();
+        sizes.sort_unstable();
+        sizes[sizes.len() / 2]
+    }
+
     fn queue(&mut self, id: RequestId, deliveries: &mut Deliveries) {
         self.is_queued = true;
         deliveries.push(self.client, id, size(&self.request) as u64);
@@ -434,7 +449,7 @@ impl QuorumCall {
                     tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(quorum)
                 };
                 (self.replies.len() >= enough)
-                    .then(|| Response::AccountInfo(Box::new(merge(*address, infos.collect()))))
+                    .then(|| Response::AccountInfo(Arc::new(merge(*address, infos.collect()))))
             }
             _ if self.replies.len() < quorum => None,
             Request::Deliver(_) => {

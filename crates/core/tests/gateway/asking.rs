@@ -1,6 +1,7 @@
 //! Lookups, looks, deliveries and reads.
 
 use crate::{
+    backlog::set_links,
     scripted::{OPENING_BALANCE, Role, validator_key},
     world::{EPOCH, World, wallet},
 };
@@ -62,8 +63,8 @@ fn a_look_takes_the_median_account_and_anyones_locks() {
         panic!()
     };
     assert_eq!(
-        (view.next, view.balance, view.pending),
-        (1, OPENING_BALANCE - 7, vec![stuck])
+        (view.next, view.balance, &view.pending),
+        (1, OPENING_BALANCE - 7, &vec![stuck])
     );
 }
 
@@ -311,6 +312,25 @@ fn validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_s
                 .all(|view| view.reachable && view.voting == is_voting)
         );
     }
+}
+
+/// The gateway has lost its link to one honest validator, so it needs the vote of a liar who only answers polls.
+#[test]
+#[should_panic(expected = "it counts a quorum as voting")]
+fn a_validator_that_withholds_its_votes_does_not_count_as_voting() {
+    let mut world = World::new(4, 40);
+    for validator in &mut world.validators {
+        validator.clock = EPOCH + 30_000;
+    }
+    world.cast(0..1, Role::Selective);
+    set_links(&mut world, 0..1, 3..4, false);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
+    world.run(20_000);
+    assert!(world.confirmed.is_empty());
+
+    let views = world.gateways[0].validators();
+    let voting = views.iter().filter(|view| view.voting).count();
+    assert_eq!(voting, 2, "it counts a quorum as voting");
 }
 
 /// Otherwise a gateway would call itself ready, and the network safe to upgrade, while validators' disks are full.
@@ -593,4 +613,32 @@ fn requests_that_wait_for_one_batch_share_the_memory_of_its_long_certificate() {
             "a copy was made"
         );
     }
+}
+
+/// No quorum answers, and more deliveries come than the gateway has room for. Only the first few have been sent.
+#[test]
+fn an_evicted_delivery_is_called_overloaded_only_if_it_was_never_sent() {
+    let mut world = paid();
+    let receipt = long_receipt(&world).verified(&world.network).unwrap();
+    world.cast(0..7, Role::Dark);
+    for ticket in 0..400 {
+        let (client, call) = (ticket, Call::Deliver(receipt.clone()));
+        world.input(
+            0,
+            Input::Call {
+                client,
+                ticket,
+                call,
+            },
+        );
+        world.run(1);
+    }
+
+    let code = |effect: &Effect| match effect {
+        Effect::Answered { ticket, result } => Some((*ticket, result.as_ref().err()?.code)),
+        _ => None,
+    };
+    let evicted: Vec<_> = world.effects.iter().filter_map(code).collect();
+    assert_eq!(evicted[0], (0, Code::Unavailable));
+    assert_eq!(evicted[evicted.len() - 1].1, Code::Overloaded);
 }

@@ -357,3 +357,31 @@ fn a_siblings_refusal_is_not_applied_to_a_rival() {
     world.input(0, Input::Sibling(0, refusal));
     assert_eq!(world.codes()[1..], [Code::Pending]);
 }
+
+/// The first gateway is cut off, and passes the transfer home. Validators may have seen it, if it was batched before that.
+#[test]
+fn a_homes_overloaded_is_passed_on_only_for_a_transfer_that_has_gone_nowhere_else() {
+    for (was_batched, code) in [(false, Code::Overloaded), (true, Code::Pending)] {
+        let settings = Settings {
+            siblings: 1,
+            ..Settings::default()
+        };
+        let mut world = World::with_settings(4, 100, settings);
+        let signed = world.transfer(7, 0, 8, 1);
+        world.cast(0..4, Role::Busy);
+        if was_batched {
+            world.submit(0, 1, vec![signed]);
+            world.run(200);
+        }
+        set_links(&mut world, 0..1, 0..4, false);
+        world.run(15_000);
+        if !was_batched {
+            world.submit(0, 1, vec![signed]);
+        }
+
+        let slots = vec![signed.transfer.slot()];
+        let refusal = SiblingMessage::Unconfirmed(slots, Code::Overloaded.into());
+        world.input(0, Input::Sibling(0, refusal));
+        assert_eq!(world.codes(), [code]);
+    }
+}

@@ -1,6 +1,6 @@
-//! Making answers that hold receipts.
+//! Making answers that hold receipts, or an account's locks.
 //!
-//! Anyone can pad a receipt to megabytes, and then ask for it many times. So a long answer is made only once there is
+//! Anyone can make either megabytes long, and then ask for it many times. So a long answer is made only once there is
 //! room for it, and on a thread that carries no votes.
 
 use crate::Engine;
@@ -9,6 +9,9 @@ use lantern_protocol::{Certificate, Inclusion};
 
 /// A usual receipt of 100 validators takes a fifth of this, as JSON.
 pub const LONG: usize = 64 << 10;
+
+/// A signed transfer takes no more than this, as JSON.
+pub const SIGNED_TRANSFER: usize = 450;
 
 /// About how long these receipts are as JSON, and no less. Those of one run list its transfers once between them.
 pub fn json_length(inclusions: &[Inclusion], certificate: &Certificate) -> usize {
