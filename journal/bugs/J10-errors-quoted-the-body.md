@@ -21,3 +21,8 @@ One more pass over each JSON body.
 ## Tests
 
 `an_error_does_not_quote_a_long_body` and `a_flood_from_one_client_puts_off_another_by_one_turn`, in the gateway's crate, failed with the fix taken out. The first attack now gets 172 bytes, and five addresses make a gateway hold 203 MiB.
+
+## The independent attack
+
+The merchant service had the same fault in its `POST /v1/receipts`, where a shop hands in what a payer gave it: 100 KB got a refusal of 700 KB. It now makes the same check, which is `lantern_http::has_long_string`.
+`the_refusal_of_a_receipt_does_not_quote_a_long_body`, in `merchant/tests/service/payments.rs`, failed before that. The indexer takes no bodies.

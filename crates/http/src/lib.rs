@@ -20,6 +20,7 @@ mod access;
 mod caller;
 mod connection;
 mod frames;
+mod json;
 mod request;
 mod server;
 pub mod websocket;
@@ -27,6 +28,7 @@ mod yielding;
 
 pub use access::{Access, Token};
 pub use caller::Caller;
+pub use json::has_long_string;
 pub use request::Refusal;
 pub use server::{Interrupted, Server};
 

@@ -11,7 +11,7 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use lantern_http::Caller;
+use lantern_http::{Caller, has_long_string};
 use lantern_protocol::api::{Code, Problem};
 use serde::de::DeserializeOwned;
 use std::{convert::Infallible, fmt::Display};
@@ -90,19 +90,6 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Problem> {
         return Err(problem(Code::Invalid, "a string in the body is too long"));
     }
     serde_json::from_slice(json).map_err(|error| problem(Code::Invalid, error))
-}
-
-/// No field's text is near this long. Serde would quote all of it in its error, at up to seven bytes for one.
-fn has_long_string(json: &[u8]) -> bool {
-    const LONGEST: usize = 1 << 10;
-    let (mut began, mut is_escaped) = (None, false);
-    json.iter().enumerate().any(|(at, &byte)| {
-        if byte == b'"' && !is_escaped {
-            began = began.xor(Some(at));
-        }
-        is_escaped = byte == b'\\' && !is_escaped;
-        began.is_some_and(|began| at - began > LONGEST)
-    })
 }
 
 /// What another extractor finds in a request's path, query or headers.

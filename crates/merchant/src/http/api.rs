@@ -11,9 +11,11 @@ use crate::{
 };
 use axum::{
     Json,
+    body::Bytes,
     extract::{Path, Query, State},
     http::HeaderMap,
 };
+use lantern_http::has_long_string;
 use lantern_protocol::{Bundle, Receipt, Verify};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -260,13 +262,12 @@ pub async fn receipt(
     post, path = "/receipts", tag = "Payments", request_body = Receipt,
     responses((status = 200, description = "Its payment", body = Payment)),
 )]
-pub async fn take_receipt(
-    State(merchant): Service,
-    caller: Key,
-    receipt: Body<Receipt>,
-) -> Answer<Payment> {
+pub async fn take_receipt(State(merchant): Service, caller: Key, body: Bytes) -> Answer<Payment> {
     caller.needs(&[Scope::Invoices, Scope::Deposits])?;
-    let Json(receipt) = receipt?;
+    if has_long_string(&body) {
+        return Err(Error::Invalid("A string in the body is too long.".into()));
+    }
+    let Json(receipt) = Json::<Receipt>::from_bytes(&body)?;
     let bundle = Bundle {
         inclusions: vec![receipt.inclusion.clone()],
         certificate: receipt.certificate.clone(),

@@ -317,3 +317,14 @@ async fn the_longest_receipt_can_be_handed_in() {
     assert_eq!(shop.post("/v1/receipts", "k", receipt).await["invoice"], id);
     shop.invoice_once(&id, "status", "paid").await;
 }
+
+/// A shop hands in whatever its payer gave it.
+#[tokio::test]
+async fn the_refusal_of_a_receipt_does_not_quote_a_long_body() {
+    let shop = Shop::open().await;
+    let body = json!({"inclusion": "\x7f".repeat(100_000)});
+    let refusal = shop.post("/v1/receipts", "k", body).await;
+    assert_eq!(refusal["code"], "invalid");
+    let length = refusal.to_string().len();
+    assert!(length < 1_000, "{length} bytes");
+}
