@@ -607,7 +607,7 @@ The reviewer also added three seconds' cut to `a_restart_asks_again_of_a_peer_th
 [The reasons](bugs/G2-ready-with-a-slow-clock.md). `a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again` set validators' clocks to `1 << 50`, only so that they would not count as behind.
 A clock over a minute ahead of the gateway's now counts as not voting too. So they are set ten seconds ahead. Nothing else in the test changed.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change. As strict.** No assertion or wait differs, and the test still needs validators to count as voting before and after the refusal, so the new clocks hide nothing.
 
 ## Shares of a busy validator
 [The reasons](bugs/L3-attackers-take-the-processor.md). Three things changed in `node`'s unit tests, and one in the simulator's liars.
@@ -621,3 +621,20 @@ Verdict: awaited.
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
 **Checked by a reviewer who did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.
+Verdict: awaited.
+
+## Outside testing's cases against gateways were rewritten
+They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A reviewer who did not write that change compared them, and ran all 20 originals once against the fixed code. Nineteen passed.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| A flood of questions about a frozen account, on real processes | It wanted one answer of four, and not ten of ten | **Weaker, and it hid a bug.** The original failed, with three of ten. [The gateway is mended](bugs/J8-questions-about-a-frozen-account.md), and the test has its first timing and assertion again. |
+| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. **Weaker on time:** beside long receipts that payment no longer has only 3 s. It is left so, since a busy machine could miss that. The original met it. |
+| Forgers, on real processes | Replaced by two unit tests of the lane | Narrower, since it measures no process. But it bounds the lane exactly. The original passed. |
+| A shop's feed with long receipts | 7 validators and not 31, and a reader that stops for 3 s and not one at 4 Mbit/s | Different. It wants all 48 payments once each on one connection, where the original wanted one. It no longer reaches the longer time to write, which now has its own test. |
+| A swollen vote, and a hostile first gateway | Shared set-up. The liars wait 2 s after their frames, and not 5 | As strict. The limits are the same. |
+| `starving.rs` | 5 s for 40, 2 s for 10, 20 s for 100, and ten receipts of ten for twelve of fifteen. More orders, loads and accomplices | Stricter. |
+| The cap on HTTP/2 connections | Gates in place of pacing. All 200 that fit must be answered, and not 1,000 of 3,000 or 540 of 600 | As strict, and it no longer depends on speed. |
+| A token's connection behind a proxy | It is idle, among twice as many strangers, and must then be answered | As strict. |
+
+`follow`, in `cli/tests/gateway/main.rs`, now looks for a line's end only in a chunk that has one. That changes no check.

@@ -20,4 +20,8 @@ A slow subscriber falls behind, and may meet a gap if validators prune meanwhile
 
 ## Tests
 
-`a_payer_cannot_stop_a_shops_feed_with_long_receipts`, in `cli/tests/gateway/exhaustion.rs`, and `a_paused_subscriber_is_given_nothing_until_it_resumes_and_holds_up_no_other`, in `core/tests/gateway/feed.rs`, failed with the fix taken out. The first is the attack at a smaller scale. The longer time to write has no test.
+`a_payer_cannot_stop_a_shops_feed_with_long_receipts`, in `cli/tests/gateway/exhaustion.rs`, and `a_paused_subscriber_is_given_nothing_until_it_resumes_and_holds_up_no_other`, in `core/tests/gateway/feed.rs`, failed with the fix taken out. The first is the attack at a smaller scale.
+
+## The independent attack
+
+Outside testing's own test passes at its full size, with 31 validators and a shop that reads at 4 Mbit/s. The longer time to write now has `a_long_answer_has_longer_to_be_read`, in `http/tests/serving.rs`, which failed with that taken out.

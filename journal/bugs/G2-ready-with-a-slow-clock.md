@@ -1,6 +1,6 @@
 # G2: `/ready` said 200 at a gateway that could pay nobody
 
-> 2027-01-02, `f95fbcd`. **Fixed.**
+> 2027-01-02, `f95fbcd`. **Partly fixed.**
 
 ## How it showed
 
@@ -23,3 +23,10 @@ Nothing. [One older test](../replaced-tests.md#scripted-validators-clocks-are-te
 ## Tests
 
 `validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow`, in `core/tests/gateway/asking.rs`, failed with the fix taken out. A real gateway on a clock 90 s slow now answers 503, and went on doing so.
+
+## The independent attack
+
+A gateway lost its link to one honest validator of four, and a liar answered its polls and no batch. After 20 s it had paid nobody, and still counted a quorum as voting.
+`a_validator_that_withholds_its_votes_does_not_count_as_voting` shows it, and is expected to fail.
+
+No mend was built. To count unanswered batches would also take every healthy gateway out of its load balancer in a backlog, and a liar could still vote for an accomplice. Wallets go on to another gateway after 5 s.

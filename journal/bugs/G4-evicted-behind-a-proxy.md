@@ -1,6 +1,6 @@
 # G4: Behind a proxy, one address evicted the holders of tokens
 
-> 2027-01-02, `f95fbcd`. **Fixed.**
+> 2027-01-02, `f95fbcd`. **Partly fixed.**
 
 ## How it showed
 
@@ -21,3 +21,10 @@ Over HTTP/2 a proxy's clients share a connection, so it cannot be one client's. 
 ## Tests
 
 `behind_a_proxy_one_address_cannot_evict_a_tokens_connection`, in `http/tests/serving.rs`, failed with the fix taken out.
+
+## The independent attack
+
+Outside testing's own test passes. Through a proxy that speaks HTTP/2, one stranger that left a long answer unread had the connection closed, and with it a token's feed.
+`behind_an_http2_proxy_one_address_cannot_end_a_tokens_request` shows it, and is expected to fail.
+
+No mend was built. Once the library has an answer's bytes, the server can free them only by closing the connection. It could refuse HTTP/2 from proxies, which would stop every gateway that is set up so.

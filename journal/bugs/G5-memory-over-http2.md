@@ -16,7 +16,7 @@ An answer with no body was charged to nobody, and a preflight's answer repeated 
 - `http/src/frames.rs` counts frames as they arrive, so it also sees streams that the library refuses by itself, and small pieces of bodies. A connection takes a place for each 64 KB that its tables may ever have held. Tokens and proxies have their own such places.
 - Once a budget is at twice its limit, a connection may have only 32 KB unsent. Before, each connection's first answer was always kept.
 
-The merchant service and the indexer run this same server. They were not attacked separately.
+The merchant service and the indexer run this same server.
 
 ## What it cost
 
@@ -28,3 +28,10 @@ Each failed with the fix taken out: `answers_that_are_all_headers_are_charged_un
 
 The first attacks, on a debug build with default settings, now peak at 144 and 181 MiB. A flood of oversized headers peaks at 108. Those three, G6's and J10's then ran together for three minutes, against four validators.
 The gateway held about 370 MiB from the first minute on, and at most 396. A token's holder was paid within 1.8 s each time, and another address within 0.6 s. G7's and G8's attacks were not in that run.
+
+## The independent attack
+
+Outside testing's own two tests pass at their full size. The merchant service and the indexer were then each attacked for 150 s with unread preflights, idle bursts, and 1,024 unread requests a connection for their OpenAPI files, all at once.
+Each held about 200 MiB, and kept answering. The merchant service took up to 6 s for that, on a very busy machine.
+
+By reading, the TypeScript SDK sends only headers that are allowed. No honest client with many requests on one connection was tried.

@@ -21,3 +21,7 @@ While forgers fill the lane, good transfers that share a piece with a forged one
 ## Tests
 
 `what_forgers_send_does_not_pile_up_in_their_lane` and `a_suspects_transfer_does_not_keep_the_memory_of_the_message_that_it_came_in`, in `gateway/src/engine/intake.rs`, failed with the fix taken out. Under the first attack a real gateway stayed near 100 MiB for 55 s.
+
+## The independent attack
+
+Outside testing's own test, with 6,000 forgers on real processes, passes.

@@ -21,3 +21,8 @@ Liars can delay honest validators' long answers, such as pages of the feed. Usua
 ## Tests
 
 `byzantine_validators_cannot_swell_a_vote_in_memory`, in `cli/tests/gateway/exhaustion.rs`, was stopped at 2,000 MiB with both fixes taken out. It now peaks at 425, which is mostly the 33 frames themselves. `long_answers_are_checked_on_a_few_threads` tries another list.
+
+## The independent attack
+
+Outside testing's own test passes. By reading, a liar's `Conflict` refusals are kept for up to a round's 10 s, at about 180 bytes each. But each has a signature to check, and all liars together get under two threads for that.
+So they can hold a few hundred megabytes at most. That was not measured.

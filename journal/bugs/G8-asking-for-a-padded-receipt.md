@@ -25,3 +25,7 @@ With no room, a request for a long receipt gets 429, and a payment 202.
 ## Tests
 
 `many_requests_for_long_receipts_take_no_more_than_their_budget`, in `cli/tests/gateway/exhaustion.rs`, is the first attack at a smaller scale. It held 562 MiB with the fix taken out, and 105 with it. `protocol/tests/protocol/longest.rs` checks the bound. The limit on kept votes has no test.
+
+## The independent attack
+
+Outside testing's own test passes at its full size: 31 validators, 1,900 requests, and another's payment within 3 s. A look at a frozen account was a long answer that this fix did not cover ([Z30](Z30-a-shared-answer-was-copied.md)).

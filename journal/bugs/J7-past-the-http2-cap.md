@@ -21,3 +21,7 @@ An attacker with thousands of addresses can hold those places with slow payments
 ## Tests
 
 `past_the_cap_on_http2_connections_those_that_fit_are_still_answered` and `requests_that_never_end_do_not_keep_most_http2_places`, in `http/tests/serving.rs`. With nothing spared, none of 200 were answered.
+
+## The independent attack
+
+Outside testing's own two tests pass unchanged. No new attack was tried.
