@@ -621,7 +621,6 @@ A clock over a minute ahead of the gateway's now counts as not voting too. So th
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
 **Checked by a reviewer who did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.
-Verdict: awaited.
 
 ## Outside testing's cases against gateways were rewritten
 They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A reviewer who did not write that change compared them, and ran all 20 originals once against the fixed code. Nineteen passed.
