@@ -637,3 +637,8 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 | A token's connection behind a proxy | It is idle, among twice as many strangers, and must then be answered | As strict. |
 
 `follow`, in `cli/tests/gateway/main.rs`, now looks for a line's end only in a chunk that has one. That changes no check.
+## The test of a damaged blob pays until its checkpoints come
+`a_damaged_blob_does_not_cost_a_validator_its_votes` had not failed. But it paid once and waited for a checkpoint, as a test of audits did that then failed now and then. Both now share one set-up, which pays again if no checkpoint comes.
+Its assertions are the same, and the count of settled transfers is still exact.
+
+Verdict: awaited.

@@ -25,4 +25,4 @@ If no peer ever has that checkpoint or a later one, it stays `loading` until its
 ## The independent attack
 
 A peer that showed an earlier checkpoint, or none, was counted as holding ours. So one laggard and one liar made ours look safe to choose, for ever, when the only honest holder had moved on. Now only those who show a checkpoint count for it.
-`a_liar_and_a_laggard_do_not_hide_the_only_checkpoint_that_can_be_had` failed before that. It tests the choice alone: false and stalled blobs were checked only by reading. A damaged `base` or `label` still counts as a lost disk.
+`a_liar_and_a_laggard_do_not_hide_the_only_checkpoint_that_can_be_had` failed before that. It tests the choice alone: false and stalled blobs were checked only by reading. A damaged `base` or `label` still counts as a lost disk: without `base`, nothing shows that a peer's checkpoint is no earlier than ours.

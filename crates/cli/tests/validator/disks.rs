@@ -5,7 +5,7 @@ use crate::{
     wire::batch,
 };
 use lantern_protocol::{
-    Certificate, Entry, ValidatorId, Vote,
+    Certificate, Entry, Vote,
     wire::{Phase, Reply, Request, RequestError},
 };
 use std::{fs, process::Command};
@@ -169,23 +169,13 @@ async fn a_full_disk_stops_the_validator_and_loses_no_vote() {
 #[tokio::test]
 async fn a_damaged_blob_does_not_cost_a_validator_its_votes() {
     let mut cluster = Cluster::with(200_000, |_| {}).await;
-    let checkpoint = async |cluster: &Cluster, voters: &[ValidatorId], first: u64| {
-        cluster
-            .pay(voters, &cluster.run(1, first..first + 2_000, 1))
-            .await;
-        for &id in voters {
-            let is_made =
-                async || (cluster.status(id).await.checkpoint >= first + 2_000).then_some(());
-            eventually("a checkpoint", is_made).await;
-        }
-    };
     let damage = |cluster: &Cluster| {
         for blob in fs::read_dir(cluster.path(0, "store/blobs")).unwrap() {
             fs::write(blob.unwrap().path(), "damaged").unwrap();
         }
     };
 
-    checkpoint(&cluster, &ALL, 0).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
     cluster.kill(&[0, 3]);
     damage(&cluster);
     cluster.restart(&[0]).await;
@@ -196,11 +186,11 @@ async fn a_damaged_blob_does_not_cost_a_validator_its_votes() {
     assert_eq!(cluster.refusals(0, &cluster.run(3, 0..1, 5)).await, []);
     cluster.kill(&[0]);
     cluster.restart(&[1, 2, 3]).await;
-    checkpoint(&cluster, &[1, 2, 3], 2_000).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&[1, 2, 3], paid).await;
     cluster.kill(&[3]);
     damage(&cluster);
     cluster.restart(&[0]).await;
     assert_ne!(cluster.refusals(0, &cluster.run(3, 0..1, 6)).await, []);
-    cluster.assert_settled(&[0, 1, 2], 4_002).await;
+    cluster.assert_settled(&[0, 1, 2], paid + 2).await;
     assert_eq!(cluster.status(0).await.position.incarnation, 0);
 }

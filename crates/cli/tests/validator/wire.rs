@@ -1,13 +1,18 @@
 //! A sender and its gateway, by hand.
 
 use crate::cluster::{Cluster, eventually, wallet};
+use futures_util::future::join_all;
 use lantern_net::{Connection, Frame};
 use lantern_protocol::{
     Certificate, Entry, Reference, SignedBatch, SignedTransfer, Transfer, ValidatorId, Verify as _,
     Vote, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
 };
-use std::{ops::Range, time::SystemTime};
+use std::{
+    ops::Range,
+    time::{Duration, SystemTime},
+};
+use tokio::time::timeout;
 
 /// A batch of `transfers`, issued now.
 pub fn batch(transfers: &[SignedTransfer]) -> SignedBatch {
@@ -109,6 +114,27 @@ impl Cluster {
         for &id in voters {
             self.deliver(id, &entry).await;
         }
+    }
+
+    /// Has wallet 1, which has made `paid` transfers, pay until `voters` all hold one newer checkpoint. Returns how many
+    /// transfers that holds, and how many the wallet has made by then.
+    ///
+    /// A cut can come when a batch is logged and not yet settled, or one of them can miss it. An idle network makes no other.
+    pub async fn pay_until_checkpoint(&self, voters: &[ValidatorId], mut paid: u64) -> (u64, u64) {
+        const EVERY_TURN_TWICE: Duration = Duration::from_secs(12);
+        eventually("a checkpoint of all", async || {
+            let before = self.status(voters[0]).await.settled;
+            self.pay(voters, &self.run(1, paid..paid + 2_000, 1)).await;
+            paid += 2_000;
+            let made = eventually("a checkpoint", async || {
+                let held = join_all(voters.iter().map(|&id| self.status(id))).await;
+                let size = held[0].checkpoint;
+                (size > before && held.iter().all(|it| it.checkpoint == size))
+                    .then_some((size, paid))
+            });
+            timeout(EVERY_TURN_TWICE, made).await.ok()
+        })
+        .await
     }
 
     pub async fn deliver(&self, id: ValidatorId, entry: &Entry) {
