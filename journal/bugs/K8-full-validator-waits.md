@@ -27,3 +27,10 @@ Deliveries can still use up the room that is kept, since they need no vote. That
 
 `one_whose_disk_is_full_waits_no_turn…` in `validator/budget.rs` has turns of an hour, and failed without the fix. `pruner.rs` has a unit test of the room that is kept.
 The outside check that found it, with the same seed, kept P5: validators went beyond their budgets after 4 ms, and the slowest single payment took 8.2 s. One run of the old binary here did not break P5 either, so the test above is the evidence.
+
+## The independent attack
+
+The twin was a validator that is short of room just after a checkpoint, beside `f` liars that answer polls and withhold their votes. They seem able, so its plea waited four turns, and in the simulator no payment was certified for 120 s.
+A plea now also counts at once at a validator that has tried an unfrozen lock seven times in vain, which takes about nine seconds. Payments still wait for the checkpoint itself: a turn or two, and more if those turns are liars'.
+The test is `liars_that_answer_polls…` in `traps/pleas.rs`, and `nor_by_freezing_an_account` shows that a frozen account does not count.
+A flood that keeps locks from being finished ([J3](J3-abandoning-delays-reads.md)) can now also make liars' pleas count in every turn.

@@ -24,10 +24,18 @@ Reviewing the first version changed three things:
 ## What it cost
 
 Liars can force a checkpoint every four or five turns on an idle network, and every turn while an honest validator is away too.
-Liars that answer polls and withhold votes can still make one victim wait up to five turns, but only a sender that fills a whole budget in that time gets there.
 A plea is a cut dated zero, which older builds drop, so no format changed.
 
 ## Tests
 
 `traps/pleas.rs` in the simulator, and `validator/lopsided.rs` with real processes. All but the one that bounds liars' pleas failed with pleading turned off.
 The scenario `lopsided` confirmed all 4,800 payments, the slowest in 156 ms, and kept every limit.
+
+## The independent attack
+
+**Pleas could be replayed.** Nothing in a plea was dated, so a liar could repeat an honest validator's old one for ever, and so make over `f` seem to be in trouble. In the simulator three liars of ten
+got 40 checkpoints in 40 turns with nobody away. A plea now says when it was signed, and one that is older than a turn and a message's delay is dropped. `they_gain_nothing_by_repeating…` failed without that.
+
+**Liars that withheld only their votes** stopped payments for 120 s. That is mended under [K8](K8-full-validator-waits.md).
+
+By reading, a checkpoint in every turn does not shorten the life of receipts by much, since the log is pruned only when its room is wanted. It does give a download only about two turns, if the state changes meanwhile. We did not run that.

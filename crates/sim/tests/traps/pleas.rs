@@ -3,6 +3,7 @@
 use super::*;
 use lantern_core::validator::{Disk, DiskPressure};
 use lantern_protocol::{Cut, Entry, Millis, Position, Signed, SignedBatch, wire::Request};
+use lantern_sim::liars::Kind;
 
 const TURN: Millis = 3_000;
 
@@ -110,8 +111,12 @@ fn a_validator_that_a_checkpoint_did_not_free_gets_another() {
 
 /// Ten validators, of which `down` are, that have just made a checkpoint. Nothing that they log will make another due.
 fn just_after_a_checkpoint(down: ValidatorId) -> Cluster {
+    just_after_a_checkpoint_with(down, TURN)
+}
+
+fn just_after_a_checkpoint_with(down: ValidatorId, turn: Millis) -> Cluster {
     let parameters = Parameters {
-        checkpoint_turn_ms: TURN,
+        checkpoint_turn_ms: turn,
         checkpoint_bytes: 100_000,
         ..Default::default()
     };
@@ -124,7 +129,7 @@ fn just_after_a_checkpoint(down: ValidatorId) -> Cluster {
         .collect();
     let certificate = cluster.collect(&cluster.batch(&run), &voters, &[]);
     cluster.tell(cluster.client(), voters, Request::Certify(certificate));
-    assert!(cluster.run_until(20 * TURN, |cluster| {
+    assert!(cluster.run_until(20 * turn, |cluster| {
         cluster.validator(0).snapshot().is_some()
     }));
     cluster
@@ -142,27 +147,81 @@ fn a_cramped_validator_that_payments_wait_for_gets_a_checkpoint_at_once() {
     );
 }
 
-#[test]
-fn liars_pleas_bring_a_checkpoint_only_every_few_turns() {
-    const TURNS: u64 = 40;
-    let mut cluster = just_after_a_checkpoint(0);
-    assert!(!cluster.validator(0).is_indispensable());
+/// The plea that `signer` would sign now.
+fn plea(cluster: &Cluster, signer: ValidatorId) -> Request {
+    let plea = Cut {
+        time: 0,
+        position: Position {
+            incarnation: cluster.time(signer).wall,
+            index: 0,
+        },
+        entries: Vec::new(),
+        parked: Vec::new(),
+    };
+    let key = &cluster.founding.keys[usize::from(signer)];
+    Request::Propose(Signed::new(&cluster.founding.network, signer, key, plea))
+}
 
-    let founding = cluster.founding.clone();
+const TURNS: u64 = 40;
+
+/// How many checkpoints are made in [`TURNS`], while three liars plead, and pass on `others`.
+fn made_by_pleas(mut cluster: Cluster, others: &[Request]) -> u64 {
+    assert!(!cluster.validator(0).is_indispensable());
     for _ in 0..2 * TURNS {
         for liar in 7..10 {
-            let plea = Cut {
-                time: 0,
-                position: Position::default(),
-                entries: Vec::new(),
-                parked: Vec::new(),
-            };
-            let key = &founding.keys[usize::from(liar)];
-            let plea = Signed::new(&founding.network, liar, key, plea);
-            cluster.tell(liar, 0..7, Request::Propose(plea));
+            for plea in others.iter().cloned().chain([plea(&cluster, liar)]) {
+                cluster.tell(liar, 0..7, plea);
+            }
         }
         cluster.run(TURN / 2);
     }
-    let made = cluster.count(0, Event::Checkpointed) - 1;
+    cluster.count(0, Event::Checkpointed) - 1
+}
+
+#[test]
+fn liars_pleas_bring_a_checkpoint_only_every_few_turns() {
+    let made = made_by_pleas(just_after_a_checkpoint(0), &[]);
     assert!((1..=TURNS / 4).contains(&made), "{made} were made");
+}
+
+#[test]
+fn they_gain_nothing_by_repeating_an_honest_validators_old_plea() {
+    let mut cluster = just_after_a_checkpoint(0);
+    let old = [0, 1].map(|honest| plea(&cluster, honest));
+    cluster.run(2 * TURN);
+    let made = made_by_pleas(cluster, &old);
+    assert!((1..=TURNS / 4).contains(&made), "{made} were made");
+}
+
+#[test]
+fn nor_by_freezing_an_account() {
+    let mut cluster = just_after_a_checkpoint(0);
+    for (amount, voters) in [(1, 0..5), (2, 5..10)] {
+        let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, ALICE, amount)]);
+        cluster.tell(cluster.client(), voters, Request::Vote(rival));
+    }
+    let made = made_by_pleas(cluster, &[]);
+    assert!((1..=TURNS / 4).contains(&made), "{made} were made");
+}
+
+/// They seem able, so only the payments that fail can show that the one that pleads is needed.
+#[test]
+fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_plea_wait() {
+    const TURN: Millis = 30_000;
+    let mut cluster = just_after_a_checkpoint_with(0, TURN);
+    (7..10).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
+    cluster.cramp(0, DiskPressure::High);
+    let payment = cluster.batch(&[cluster.founding.transfer(ALICE, 0, BOB, 1)]);
+    cluster.tell(cluster.client(), 0..10, Request::Vote(payment));
+
+    let began = cluster.now();
+    assert!(
+        cluster.run_until(10 * TURN, |cluster| cluster.count(0, Event::Checkpointed)
+            > 1)
+    );
+    let took = cluster.now() - began;
+    assert!(took < 2 * TURN, "payments stopped for {took} ms");
+
+    cluster.cramp(0, DiskPressure::Normal);
+    assert!(cluster.run_until(TURN, |cluster| cluster.account(1, ALICE).next == 1));
 }

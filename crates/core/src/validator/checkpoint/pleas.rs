@@ -2,10 +2,11 @@
 //!
 //! A sender chooses what each validator logs, so one log can fill while the rest stay small. A validator that needs a
 //! checkpoint therefore *pleads* for one, once a turn, and that makes one due at whoever hears it. A plea is a cut dated zero.
+//! Its position says when it was signed, since anyone who has seen a plea can send it again.
 //!
 //! A Byzantine validator can plead too, and checkpoints in every turn would overtake laggards' downloads. So a plea counts
-//! at once only if the validators that plead or are out of reach are more than `f`, when payments may be waiting for it.
-//! Otherwise it counts once our snapshot is a few turns old.
+//! at once only if the validators that plead or are out of reach are more than `f`, or if our locks fail to settle. Payments
+//! may then be waiting for it. Otherwise it counts once our snapshot is a few turns old.
 
 use super::schedule::Timing;
 use crate::validator::{
@@ -13,8 +14,8 @@ use crate::validator::{
     replica::Replica,
     tuning::checkpoint::{PLEA_LASTS_TURNS, TURNS_BEFORE_JOINING_PLEA, TURNS_BETWEEN_PLEAS},
 };
-use lantern_protocol::{Cut, ValidatorId, wire::Request};
-use lantern_safety::Instant;
+use lantern_protocol::{Cut, Position, ValidatorId, wire::Request};
+use lantern_safety::{Duration, Instant, WallTime};
 use std::collections::BTreeMap;
 
 /// The time of a cut that is a plea.
@@ -22,6 +23,21 @@ const PLEA: u64 = 0;
 
 pub(super) fn is_plea(cut: &Cut) -> bool {
     cut.time == PLEA
+}
+
+/// What a plea has in place of a position.
+fn signed_now(replica: &Replica) -> Position {
+    Position {
+        incarnation: replica.now().wall.0,
+        index: 0,
+    }
+}
+
+/// Whether the signer, if it were still in need, would have pleaded again since.
+fn is_stale(replica: &Replica, plea: &Cut) -> bool {
+    let on_its_way = Duration(replica.network().parameters().fence_age());
+    WallTime(plea.position.incarnation)
+        < replica.now().wall - (Timing::of(replica).turn + on_its_way)
 }
 
 #[derive(Debug, Default)]
@@ -37,7 +53,10 @@ pub(super) struct Pleas {
 }
 
 impl Pleas {
-    pub fn on_plea(&mut self, replica: &Replica, peer: ValidatorId) {
+    pub fn on_plea(&mut self, replica: &Replica, peer: ValidatorId, plea: &Cut) {
+        if is_stale(replica, plea) {
+            return;
+        }
         let until = replica.now().steady + Timing::of(replica).turn * PLEA_LASTS_TURNS;
         self.heard.insert(peer, until);
     }
@@ -73,8 +92,12 @@ impl Pleas {
         let turn = Timing::of(replica).turn;
 
         self.heard.retain(|_, until| now < *until);
+        // Byzantine validators may answer polls, and withhold only their votes.
+        let are_locks_failing = (replica.overdue().failed_at())
+            .is_some_and(|at| at > self.moved_at && now < at + turn * PLEA_LASTS_TURNS);
         let is_granted = !self.heard.is_empty()
             && (now >= self.moved_at + turn * TURNS_BETWEEN_PLEAS
+                || are_locks_failing
                 || self.peers_in_trouble(replica, net) > replica.network().faults());
         self.granted_since = is_granted.then(|| self.granted_since.unwrap_or(now));
 
@@ -84,7 +107,7 @@ impl Pleas {
             self.plead_at = now + turn;
             let plea = replica.safety().sign_claim(Cut {
                 time: PLEA,
-                position: replica.safety().position(),
+                position: signed_now(replica),
                 entries: Vec::new(),
                 parked: Vec::new(),
             });
