@@ -22,9 +22,14 @@ A second link with a debt of its own would separate the two wholly. We left it o
 
 ## What it cost
 
-With thousands of equivocations a second, a holder learns of one a period or two later. By arithmetic, among 100 validators the first largest batch can still hold a collector's polls for about 5 s,
-and liars that make one round's certificate grow vote by vote, for about 15 s. Neither grows with the length of the attack.
+With thousands of equivocations a second, a holder learns of one a period or two later. By arithmetic, among 100 validators the first largest batch can still hold a collector's polls for about 5 s.
+That does not grow with the length of the attack.
 
 ## Tests
 
 `traps/indebting.rs`, and a unit test in `finish/pacing.rs`. Those of the two bounds failed without them. In the scenario `indebted`, the slowest read took 419 ms, against a limit of 6 s.
+
+## The independent attack
+
+The certificate that grows vote by vote was real. Among 31 validators, ten silent liars that each covered one more run had a collector send everyone ten certificates in half a second.
+After two for one batch, it now waits 1.5 s between them, so it sends at most six. A whole certificate still goes at once. `liars_that_vote_one_by_one…` in `traps/indebting.rs` failed without that.

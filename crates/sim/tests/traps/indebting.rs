@@ -1,7 +1,11 @@
 //! Peers charge a validator for all that it sends, and its polls wait behind that. So liars must not make it send much.
 
 use super::*;
-use lantern_protocol::wire::Request;
+use lantern_core::validator::{Disk, Record};
+use lantern_protocol::{
+    Shortfall, Signed, Vote, decode, encode,
+    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, VoteRefusal},
+};
 
 const SENDERS: usize = 2_048;
 
@@ -71,4 +75,49 @@ fn a_collector_whose_peers_are_slow_to_answer_sends_them_less() {
     cluster.run(500);
     let sent = voted(&cluster) - first.len();
     assert!((1..second.len() / 2).contains(&sent), "it sent {sent}");
+}
+
+/// Each liar's vote completes the quorum for one more run, and every peer must verify each certificate whole.
+#[test]
+fn liars_that_vote_one_by_one_get_only_a_few_certificates_sent() {
+    const LIARS: u16 = 10;
+    let (mut cluster, first_liar, [transfers, _]) = with_rivals(31);
+    let founding = cluster.founding.clone();
+    cluster.crash(1);
+    cluster.run(2_000);
+    let handed = cluster.batch(&transfers[..LIARS.into()]);
+    cluster.tell(first_liar, [0], Request::Finish(handed));
+    assert!(cluster.run_until(1_000, |cluster| cluster.count(2, Event::Voted) > 0));
+    cluster.run(100);
+
+    let disk = cluster.disk(2);
+    let mut records = (disk.first()..).map_while(|index| disk.record(index));
+    let header = records.find_map(|record| match decode(&record) {
+        Ok(Record::Voted(signed, _)) => Some(signed.batch.header()),
+        _ => None,
+    });
+    let header = header.unwrap();
+    for nth in 0..LIARS {
+        let liar = first_liar + nth;
+        let key = &founding.keys[usize::from(liar)];
+        let refused = (0..LIARS).filter(|&run| run != nth);
+        let shortfalls = refused.map(|run| Shortfall { run, accepted: 0 }).collect();
+        let reply = Reply::Vote {
+            header,
+            vote: Vote::new(&founding.network, liar, key, &header, shortfalls),
+            refusals: vec![VoteRefusal::Unopened; usize::from(LIARS) - 1],
+        };
+        let payload = encode(&RelayPayload::Reply(ReplyFrame { id: 0, reply }));
+        let message = RelayedMessage { to: 0, payload };
+        let relayed = Signed::new(&founding.network, liar, key, message);
+        cluster.tell(cluster.client(), [0], Request::Relayed(relayed));
+        cluster.run(50);
+    }
+
+    assert!(
+        cluster.run_until(2_000, |cluster| cluster.validator(2).status().settled
+            == u64::from(LIARS))
+    );
+    let sent = cluster.count(0, Event::Finished);
+    assert!(sent <= 3, "it sent {sent}");
 }
