@@ -24,7 +24,7 @@ One change for each. They belong together: outside testing found that the first 
 
 ## What it cost
 
-A validator that catches up while it votes through a backlog gets 2/17 of its queue for that, and not 2/9. In a backlog, an unlisted gateway that has one lock stuck for 700 ms can have only one batch in flight, and a sender that equivocates through it can cause that for 10 s.
+A validator that catches up while it votes through a backlog gets 2/17 of its queue for that, and not 2/9. In a backlog, an unlisted gateway that has one lock stuck for 700 ms can have only one batch in flight.
 Neither was measured. An attacker with many addresses gets 64 locks for each.
 
 ## Tests
@@ -43,3 +43,10 @@ The scenarios ran on eight cores of a 32-core machine whose load average was 40 
 
 With the fix the backlog never grew, and the checker found nothing. We have not shown that the two misses were owed to the other load, so both scenarios must still be run on a quiet machine.
 The finishing time of 26.5 s is near the 30 s that P6 is held to.
+
+## The independent attack
+
+**One sender could block an unlisted gateway.** It equivocated once, with a long run. In a backlog the gateway then got no vote for 10 s, and each further frozen account bought 10 s more.
+Frozen accounts are now counted apart, and once each, so that takes over 64 of them in every 10 s. `one_sender_that_equivocates…` in `traps/abandoning.rs` failed without that. The scenarios were not run again with this change.
+
+The second change still has no test.

@@ -5,6 +5,7 @@ use lantern_protocol::{
     Millis,
     wire::{Request, RequestError},
 };
+use std::ops::Range;
 
 #[test]
 fn beside_gateways_that_wait_a_stranger_gets_no_vote_until_what_it_left_is_finished() {
@@ -32,6 +33,44 @@ fn beside_gateways_that_wait_a_stranger_gets_no_vote_until_what_it_left_is_finis
     cluster.run(100);
     let again = cluster.batch(&[cluster.founding.transfer(0, 1, 0, 1)]);
     assert!(cluster.vote(0, &again).is_ok());
+}
+
+/// A gateway that is not listed is one address, and cannot know that a sender has signed a rival.
+#[test]
+fn one_sender_that_equivocates_through_a_strangers_gateway_does_not_block_it() {
+    const FROZEN: usize = 100;
+    let mut cluster = Cluster::new(Founding::new(4, &[1_000; 300], Parameters::default()));
+    let founding = cluster.founding.clone();
+    let pay_themselves = |senders: Range<usize>, amount| -> Vec<_> {
+        let pay_itself = |sender| founding.transfer(sender, 0, sender, amount);
+        senders.map(pay_itself).collect()
+    };
+    let elsewhere = cluster.add_client();
+    let freeze = |cluster: &mut Cluster, shown: &[SignedTransfer], rivals: &[SignedTransfer]| {
+        cluster.tell(elsewhere, [2, 3], Request::Vote(cluster.batch(rivals)));
+        cluster.collect(&cluster.batch(shown), &[0, 1], &[]);
+        cluster.fall_behind(0, 50);
+        cluster.run(3_000);
+    };
+
+    let run: Vec<_> = (0..100)
+        .map(|sequence| founding.transfer(0, sequence, 0, 1))
+        .collect();
+    freeze(&mut cluster, &run, &pay_themselves(0..1, 2));
+
+    // Honest payments are in flight, as they always are.
+    for senders in [1..100, 100..101] {
+        let batch = cluster.batch(&pay_themselves(senders, 1));
+        assert_eq!(cluster.vote(0, &batch).err(), None);
+        cluster.run(100);
+    }
+    assert!(cluster.run_until(5_000, |cluster| cluster.account(0, 100).next == 1));
+
+    // An address that freezes many accounts must still wait.
+    let [shown, rivals] = [1, 2].map(|amount| pay_themselves(101..101 + FROZEN, amount));
+    freeze(&mut cluster, &shown, &rivals);
+    let batch = cluster.batch(&pay_themselves(299..300, 1));
+    assert_eq!(cluster.vote(0, &batch).err(), Some(RequestError::Busy));
 }
 
 /// How long a read of the shop takes, after it has been paid 20,480 abandoned transfers a second for eight seconds.
