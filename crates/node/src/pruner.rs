@@ -197,7 +197,9 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
 
     // The next checkpoint writes the locks again before their old records can go, so they need their room twice.
-    let reserved = states + hub.status().map_or(0, |status| status.lock_bytes);
+    let locks = hub.status().map_or(0, |status| status.lock_bytes);
+    // All that waits for a slow sync will be written at once.
+    let reserved = states + locks + hub.unsynced_bytes.load(Relaxed);
     let used = blobs + log.bytes_from(0);
     let needed = reserved + log.bytes_from(keep_from);
     hub.metrics.disk_used.set(used as i64);
