@@ -616,6 +616,20 @@ A clock over a minute ahead of the gateway's now counts as not voting too. So th
 - Peers' share of a backlog now depends on the time that gateways get. So the set-ups in `debts.rs` say that gateways get four cores, as at the full load. No limit changed, and a new test has a small validator.
 - The test of shedding gained a case, that a peer's batch is not shed, and its name says so.
 - The liar that stalls now lets its questions about the time through. Without them it could no longer join, and so listed nothing.
+
+Verdict, by someone who did not write them: as strict. The shares are pinned as exactly as before, and the old limits on debts hold unchanged for a validator at the full load. Shedding is tested for one more class. The liar that stalls can do more than it could.
+
+## Two tests of lopsided logs became one
+`a_stranger_cannot_stop_the_network_by_filling_two_logs` in `validator/standstills.rs` was dropped as a copy of `a_stranger_that_fills_two_logs_of_four…` in `validator/lopsided.rs`, which took over its restart of every validator.
+
+Verdict, by someone who did not make the change: the attack is the same, but the merged test no longer asked for a payment *before* the restart, as it once had. That is back.
+After the restart it is stricter than the dropped one, since it needs a checkpoint at both victims and the votes of all four. The dropped one's reserve of 10 played no part in the attack.
+
+## The open half of L5 has 22 validators, and not 7
+`nor_do_they_if_the_follower_is_busy` is expected to fail, and with seven it no longer did. [The reason](bugs/L5-sitting-on-fetches.md#the-independent-attack). Its limit and its workload are unchanged.
+
+Verdict: awaited.
+
 ## A power cut on one machine is also a reboot
 `scripts/one-machine` lost what a victim had not synced, but all its machines share `/dev/shm`. So a validator would have found its witness after a power cut, and skipped the doubting start that a real one makes (V1).
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.

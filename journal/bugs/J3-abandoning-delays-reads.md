@@ -25,3 +25,8 @@ After an outage, an unlisted gateway with that many payments in flight is told `
 ## Tests
 
 `traps/abandoning.rs`. `nor_does_a_liar` is expected to fail.
+
+## The independent attack
+
+By reading only. The same limit for each validator, on batches that take new locks, would not be enough: a lock counts for 60 s, so 33 liars could still add 18,000 a second, and they can also hand transfers to collectors.
+It could also stop finishing for that minute after an outage. We did not build it.

@@ -22,3 +22,7 @@ A client of the validators' protocol must not split its frames into records of u
 ## Tests
 
 `a_flood_of_tiny_records…` in `net/src/connection.rs`.
+
+## The independent attack
+
+An honest writer whose socket had the least send buffer that Linux allows sent 2 MiB without tripping the count. That is now a test beside the other.

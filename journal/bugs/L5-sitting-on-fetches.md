@@ -26,3 +26,8 @@ A starved validator may fetch something twice, if its slow answers bring no news
 ## Tests
 
 `traps/sitting.rs`. Its last case of fetching is expected to fail.
+
+## The independent attack
+
+The test of the open half stopped failing at `32b0445`, but the bug is still there. Since then a follower drops what it has from its lists, so a slow claim binds nobody once 16 entries or fewer are lacking, and each liar claims only four at first.
+Forty payments spread in about 0.5 s among 4 to 16 validators, and in 10 s among 19 and 31. The test now has 22. We tried no further fix.

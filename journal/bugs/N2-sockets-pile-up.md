@@ -25,4 +25,7 @@ With under about 5,000 open files, strangers get fewer places. The admin port co
 ## Tests
 
 `validator/sockets.rs`. The dialling test fails with the binary of `8fbde3f`. The other two failed with the first version of the fix: a flood at either port under a limit of 512 files, and a lookup with no descriptor.
-No test shows a newcomer getting in while the strangers' thread is busy; that rests on the tests of `Places`.
+
+## The independent attack
+
+The dialling test now also has a newcomer from another address, which must be served while the flood goes on. It was, within 5 s, on a machine with a load average of 90.
