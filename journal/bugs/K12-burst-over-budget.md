@@ -1,6 +1,6 @@
 # K12: A store went 31% over its budget
 
-> 2027-01-02, `848d9f4`. **Open.**
+> 2027-01-02, `848d9f4`. **Partly fixed.**
 
 ## How it showed
 
@@ -13,7 +13,10 @@ By reading, the burst does not grow with the budget, and the default's least mar
 
 ## The fix
 
-None. The rules would have to count their own appends against the room that the pruner last reported. We did not attempt it.
+What waits for a sync now counts towards the budget before it is written, so a stalled disk hides nothing.
+
+**What is left.** The budget is still checked only after a record has been accepted. One record, or what comes between two checks, can exceed the margin of a budget of under about 40 MiB.
+To refuse by size, the rules would have to know the room in bytes. A validator that the others need also [goes beyond its budget](K8-full-validator-waits.md) on purpose.
 
 ## What it cost
 
@@ -21,4 +24,4 @@ Nothing.
 
 ## Tests
 
-`a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.
+`a_disk_that_hangs_does_not_hide…` in `validator/faults.rs` has the stalled disk. `a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.
