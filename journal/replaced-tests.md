@@ -655,4 +655,8 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 `a_damaged_blob_does_not_cost_a_validator_its_votes` had not failed. But it paid once and waited for a checkpoint, as a test of audits did that then failed now and then. Both now share one set-up, which pays again if no checkpoint comes.
 Its assertions are the same, and the count of settled transfers is still exact.
 
+## The overtaken download pays until its checkpoint comes
+`a_download_that_is_overtaken…` in `validator/standstills.rs` failed once in its set-up. Its log showed one checkpoint, and then none for 90 s. It needs one that holds over 4,000 of a round's 24,000 transfers.
+If a cut falls just before that, the rest are too few to make another due, and the network is right to make none. It now pays another round in that case. Its goal, its faults and its assertion are unchanged.
+
 Verdict: awaited.
