@@ -18,3 +18,6 @@ A lasting subscription holds a place at every gateway in its list, and verifies 
 
 ## Tests
 `a_cursor_that_no_gateway_reads_…` and `a_feed_that_looks_healthy_cannot_hide_a_payment`, in `cli/tests/hostile_gateways.rs`, and `hostile.test.ts`. Outside testing's four cases failed before the fix, and passed after it.
+
+## The independent attack
+With the Rust client's two checks of a cursor taken out, the merchant's `a_stored_cursor_that_gateways_refuse_does_not_end_the_feed` was still waiting when it was stopped after 135 s.

@@ -19,3 +19,5 @@ In `crates/merchant/tests/service/restores.rs`: `all_that_was_acknowledged…`. 
 
 ## The independent attack
 The first fix let such a service run with no log, and forget. The refusal closes that for `lantern merchant`. A program that builds its `Config` by hand can still leave the log out.
+
+The test of the keyless log, and that of the refusal, each fail with their fix taken out.

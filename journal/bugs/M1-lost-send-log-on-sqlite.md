@@ -16,3 +16,6 @@ After losing a log, the operator must retire its instance, and resume. Moving th
 
 ## Tests
 In `crates/merchant/tests/service/restores.rs`: `a_send_log_that_is_lost_is_waited_for`, `a_send_log_under_another_name_is_not_overlooked` and `a_send_log_that_is_copied_back…`.
+
+## The independent attack
+On SQLite, with real processes, the service went on paying and expiring invoices under a new host name at each start, with its wallet's folder renamed, and with a dead gateway first in its list. None of those halted it.

@@ -23,4 +23,6 @@ Two more small queries in each write.
 In `crates/merchant/tests/service/restores.rs`: `a_cancellation_holds_through_a_restore_that_keeps_the_lineage`, `a_cancellation_holds_when_another_instance_starts_first` and `an_instance_that_the_backup_lacks_is_waited_for`.
 
 ## The independent attack
-The page said "Fixed", though it named two cases that were left. They now have a row in the README, and the first has a test that is expected to fail: `an_instance_that_no_other_ever_saw_is_waited_for`, in `two_logs.rs`. A restore during a check-in was attacked only by reading, and nothing was found.
+The page said "Fixed", though it named two cases that were left. They now have a row in the README, and the first has a test that is expected to fail: `an_instance_that_no_other_ever_saw_is_waited_for`, in `two_logs.rs`.
+
+`restores_that_interrupt_check_ins_lose_nothing` restores twice in quick succession under two instances, and passed on both databases. By reading, the second case also covers an instance that is paused within its check-in while memory is reverted.

@@ -15,4 +15,4 @@ It comes back unsigned.
 Nothing.
 
 ## Tests
-In `crates/merchant/tests/service/two_logs.rs`: `a_payout_is_not_forgotten_because_its_slot_was_taken`.
+In `crates/merchant/tests/service/two_logs.rs`: `a_payout_is_not_forgotten_because_its_slot_was_taken`, which fails with the fix taken out.

@@ -7,6 +7,8 @@ use crate::{
 use lantern_merchant::{Scope, records::Amount};
 use lantern_protocol::Transfer;
 use serde_json::json;
+use std::time::Duration;
+use tokio::time::sleep;
 
 const EITHER_ORDER: [[&str; 2]; 2] = [["a", "b"], ["b", "a"]];
 
@@ -143,6 +145,39 @@ async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
     shop.pay(NO_REFERENCE, 10_000);
     shop.once(&path, "status", "confirmed").await;
     shop.assert_balanced().await;
+}
+
+/// Each restore comes a little longer after the one before, so that some fall within the check-ins which that began.
+#[tokio::test]
+async fn restores_that_interrupt_check_ins_lose_nothing() {
+    let mut shop = Shop::funded(1_000).await;
+    let first = shop.config.public_url.clone();
+    shop.start_as("b").await;
+    let urls = [first, shop.config.public_url.clone()];
+    shop.dump().await;
+
+    let mut cancelled = Vec::new();
+    for round in 0..12 {
+        shop.config.public_url = urls[round % 2].clone();
+        let path = shop.withdraw(&round.to_string(), 2_000).await;
+        shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+        cancelled.push(path);
+
+        shop.revert().await;
+        let again = async {
+            sleep(Duration::from_millis(4 * round as u64)).await;
+            if round % 3 == 0 {
+                shop.restore(TABLES).await;
+            } else {
+                shop.revert().await;
+            }
+        };
+        tokio::join!(shop.text("/v1/invoices"), again);
+        for path in &cancelled {
+            shop.once(path, "status", "cancelled").await;
+        }
+    }
+    shop.assert_nothing_waits().await;
 }
 
 /// A known issue: neither the backup nor any log at hand says that the second instance exists.
