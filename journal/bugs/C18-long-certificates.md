@@ -16,3 +16,6 @@ If the hostile gateway is the only one, the outbox on disk still grows by each l
 
 ## Tests
 `client/tests/long_certificates.rs`, which also sees every row paid. Outside testing's case failed before the fix, and passed after it.
+
+## The independent attack
+With the limit lifted, the test failed: 128 rows took 424 MiB. The outbox's growth on disk was not attacked, and is as stated above.

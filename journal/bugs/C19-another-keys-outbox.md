@@ -16,3 +16,6 @@ The outbox's format is 4.
 
 ## Tests
 `a_new_key_does_not_inherit_the_outbox_of_another`, in `client/tests/sdk/wallet.rs`, which also upgrades an older outbox. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+With the owner's check taken out, its test failed. Outboxes that `8fbde3f` wrote were upgraded, and accepted for their own key.

@@ -16,3 +16,10 @@ A restored wallet with no indexer needs that word for every named payment. In Ru
 
 ## Tests
 `a_link_is_not_paid_again_while_the_indexer_is_down`, in `cli/tests/restoring.rs`; `a_restored_wallet_signs_no_named_payment_without_the_callers_word`, in `client/tests/sdk/wallet.rs`; `repeats.test.ts`; and the restored wallet in `browser.test.ts`. Outside testing's cases for the command and TypeScript failed before the fix, and passed after it.
+
+## The independent attack
+With the review taken out of the Rust wallet, its test of the caller's word failed. A list in another order was still paid twice: see [Z41](Z41-a-list-in-another-order.md).
+
+With real processes, `8fbde3f` paid an id, a link and a payout, pruned, and restored a second folder. The new command upgraded both folders and a backup, paid nothing twice, and paid a new id with no indexer in reach.
+
+By reading, an indexer that once gives a cursor that skips a transfer is never asked for it again. The wallet then stays `unsure` until it is given another indexer.

@@ -18,3 +18,7 @@ An operator may have to look up two sequences. If the only matches are last mont
 
 ## Tests
 `last_months_transfers_are_not_taken_for_the_rest_of_this_months` and `a_payout_with_a_repeated_row_can_be_resumed`, in `cli/tests/restoring.rs`. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+By reading, no match was found that misreports a row when the operator's word is true. If only last month's transfers match, the history is the same as if they were this month's, so only that word can decide,
+and the wallet asks for it. A payout that stops a second time resumes with the same sequences: `a_payout_that_stops_again_resumes_with_the_same_sequences`.

@@ -18,3 +18,8 @@ The outbox's format is 4. A new named payment waits for an older pending one, an
 
 ## Tests
 In `cli/tests/restoring.rs`: `an_old_folders_pending_rows_…`, `a_row_that_was_beaten_here_…` and `what_validators_have_pruned_…`. `a_slot_that_settled_with_no_receipt_may_hold_any_payment`, in `client/tests/sdk/wallet.rs`. `repeats.test.ts`. Outside testing's five cases failed before the fix, and passed after it.
+
+## The independent attack
+With the Rust fix taken out, the three tests of the command and the SDK's test failed. Two more routes paid twice: [Z40](Z40-a-paused-payout-pays-again.md) and [Z42](Z42-a-pending-row-pays-again.md).
+
+By reading, a narrow one is left. A process is paused between its review and its signature, another copy pays that id, and a third process in the first folder catches up meanwhile.

@@ -16,3 +16,6 @@ A second before each payment.
 
 ## Tests
 "a shop cannot change the amount under the payer's finger", in `browser.test.ts`, in Chromium. It also presses each paying button as it appears, and as the window comes to the front. Outside testing's case failed before the fix, and passed after it. The demo's `browser.test.js` checks the header.
+
+## The independent attack
+Without the wait on focus, the test in `browser.test.ts` failed. Without the header, the demo's test failed.

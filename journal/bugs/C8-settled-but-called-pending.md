@@ -16,3 +16,6 @@ One read for each transfer that waits that long.
 
 ## Tests
 `what_validators_have_pruned_…` and `a_receipt_is_pruned_only_…`, in `cli/tests/restoring.rs`, `a_run_that_settled_long_ago_does_not_stay_pending`, and `repeats.test.ts`. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+With the read taken out of a run's wait, `a_run_that_settled_long_ago_does_not_stay_pending` failed. Nothing else was tried.

@@ -16,3 +16,6 @@ A read for each delivery.
 
 ## Tests
 `a_delivery_is_not_left_to_one_gateways_word`, in `cli/tests/hostile_gateways.rs`; `a_delivery_goes_on_until_a_read_counts_it`, in `client/tests/sdk/client.rs`; `hostile.test.ts`. Outside testing's case failed before the fix, and passed after it.
+
+## The independent attack
+With a gateway's word believed again, `a_delivery_goes_on_until_a_read_counts_it` failed. Nothing else was tried.

@@ -16,3 +16,6 @@ Nothing.
 
 ## Tests
 `test/differential.ts`, which CI runs, showed both differences before the fix. Each SDK's link tests have the cases.
+
+## The independent attack
+With the Rust fix taken out, `odd_spellings_are_read_as_the_typescript_sdk_reads_them` failed. Nothing else was tried.

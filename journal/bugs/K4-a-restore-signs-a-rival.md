@@ -24,3 +24,9 @@ A restored wallet's first payment takes a few more reads, and a third of the tim
 ## Tests
 `a_gateway_that_sits_on_a_lost_wallets_transfer_is_not_given_its_rival`, in `cli/tests/hostile_gateways.rs`.
 `a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on`, in `client/tests/sdk/wallet.rs`, shows what is left, and is expected to fail.
+
+## The independent attack
+A wallet's only gateway answered one read with nonsense. The command then gave up on the validators without a warning, and sent its first transfer to that gateway. It now goes to the validators whatever the gateways do.
+`a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read` failed before that change.
+
+By reading, a first payment that stays pending is sent again through the gateways. The race for the slot was not attacked.

@@ -30,6 +30,16 @@ fn hostile(
     words: &str,
     answer: impl Fn(&mut TcpStream) + Send + Sync + 'static,
 ) -> String {
+    let words = words.to_owned();
+    hostile_if(net, move |request| request.contains(&words), answer)
+}
+
+/// The same, for each request that `is_taken`.
+fn hostile_if(
+    net: &Net,
+    is_taken: impl Fn(&str) -> bool + Send + Sync + 'static,
+    answer: impl Fn(&mut TcpStream) + Send + Sync + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let host = listener.local_addr().unwrap();
     let (alice, honest) = (net.address("alice"), &net.folder.peers.gateways[0]);
@@ -42,7 +52,7 @@ fn hostile(
         .unwrap();
     let url = format!("http://{host}{salt}");
 
-    let (honest, words) = (honest.replace("http://", ""), words.to_owned());
+    let honest = honest.replace("http://", "");
     let serve = Arc::new(move |mut near: TcpStream| -> io::Result<()> {
         let mut far = TcpStream::connect(&honest)?;
         let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
@@ -50,7 +60,7 @@ fn hostile(
         let mut bytes = [0; 1 << 16];
         while let Ok(length @ 1..) = near.read(&mut bytes) {
             let request = String::from_utf8_lossy(&bytes[..length]).replacen(&salt, "", 1);
-            if request.contains(&words) {
+            if is_taken(&request) {
                 answer(&mut near);
                 break;
             }
@@ -223,6 +233,24 @@ fn a_gateway_that_sits_on_a_lost_wallets_transfer_is_not_given_its_rival() {
     assert!(!was_sent.load(Relaxed));
     net.run(&pay).ok();
     assert!(was_sent.load(Relaxed), "later payments use the gateways");
+}
+
+#[test]
+fn a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read() {
+    let net = Net::start("");
+    let (was_sent, has_lied) = (Arc::new(AtomicBool::new(false)), AtomicBool::new(false));
+    let seen = was_sent.clone();
+    let is_first_read = move |request: &str| {
+        seen.fetch_or(request.contains("/v1/transfers"), Relaxed);
+        request.contains("/v1/reads") && !has_lied.swap(true, Relaxed)
+    };
+    let holder = hostile_if(&net, is_first_read, |socket| reply(socket, "{}"));
+
+    net.restore_alice();
+    let bob = net.address("bob");
+    net.run(&format!("pay {bob} 1 --wallet restored --gateway {holder}"))
+        .ok();
+    assert!(!was_sent.load(Relaxed));
 }
 
 #[test]
