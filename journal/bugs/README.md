@@ -40,10 +40,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J3](J3-abandoning-delays-reads.md) | 2 | Abandoning transfers faster than they are finished delays reads without bound | Partly fixed |
 | [J4](J4-cramped-seeds.md) | 2 | With tiny budgets, or links only through relays, some seeds never settle | Partly fixed |
 | [L6](L6-run-logged-by-its-square.md) | 3 | A run that is delivered one receipt at a time is logged by its square | Open |
-| [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | No fix is possible |
+| [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | Open |
 | [J5](J5-default-budget.md) | 3 | Liars' own wasted turns outlast the default disk budget | Fixed |
 | [J6](J6-tiny-tls-records.md) | 3 | Peers' TLS work is charged to nobody | Fixed |
-| [K12](K12-burst-over-budget.md) | 3 | A store went 31% over its budget | Open |
+| [K12](K12-burst-over-budget.md) | 3 | A store went 31% over its budget | Partly fixed |
 | [G5](G5-memory-over-http2.md) | 1 | One anonymous address exhausted a gateway's memory over HTTP/2 | Fixed |
 | [G6](G6-forged-transfers-piled-up.md) | 1 | Forged transfers piled up without limit | Fixed |
 | [G7](G7-a-frame-decoded-to-gigabytes.md) | 1 | One frame from each liar decoded to gigabytes | Fixed |
@@ -53,13 +53,13 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [G10](G10-a-sibling-that-confirms-nothing.md) | 1 | A sibling that could confirm nothing stopped its share of all wallets | Fixed |
 | [R2](R2-threads-outgrew-the-memory.md) | 2 | With 100 validators and no attack, a gateway's threads took it past 2 GB | Fixed |
 | [G3](G3-overloaded-after-voting.md) | 2 | 429, "did not take the request", for a transfer that went out for votes | Fixed |
-| [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Fixed |
+| [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Partly fixed |
 | [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Partly fixed |
-| [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Fixed |
+| [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Partly fixed |
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
 | [J8](J8-questions-about-a-frozen-account.md) | 2 | Questions about one frozen account made everyone's fail | Fixed |
-| [J9](J9-a-slow-read-released-with-quick-ones.md) | 2 | A liar had a slow read released with the quick ones, and all of them failed | Fixed |
+| [J9](J9-a-slow-read-released-with-quick-ones.md) | 2 | A liar had a slow read released with the quick ones, and all of them failed | Partly fixed |
 | [G12](G12-rivals-stopped-lookups.md) | 2 | One client with no money kept everyone from fetching receipts | Fixed |
 | [J10](J10-errors-quoted-the-body.md) | 3 | A parse error quoted the body, and checking a receipt was charged to nobody | Fixed |
 | [J11](J11-closing-withdrew-nothing.md) | 3 | Closing a stream withdrew nothing, and a sibling's refusal could be applied to a rival | Fixed |
@@ -86,14 +86,14 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Partly fixed |
 | [J13](J13-links-read-differently.md) | 3 | Rust and TypeScript read some links differently | Fixed |
 | [M1](M1-lost-send-log-on-sqlite.md) | 1 | On SQLite, a lost or renamed send log goes unnoticed | Fixed |
-| [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Fixed |
+| [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Partly fixed |
 | [M4](M4-restore-forgets-what-was-acknowledged.md) | 1 | A restore refunds twice, revives a cancelled invoice, and undoes a halt | Fixed |
 | [M5](M5-feed-skips-forgotten-payments.md) | 1 | After a failover the feed skips the deposits that the database forgot | Fixed |
 | [M3](M3-approval-ordered-by-the-clock.md) | 1 | A clock that is ahead lets a payout be paid twice | Fixed |
 | [M6](M6-invoices-expire-after-an-outage.md) | 1 | After an outage, invoices that were paid in time expire | Fixed |
 | [M8](M8-daily-limit-and-a-fast-clock.md) | 1 | A clock that was once ahead switches the daily limit off | Fixed |
 | [M7](M7-database-vanishes.md) | 1 | If PostgreSQL's machine dies in a write, the service never writes again | Fixed |
-| [K5](K5-forgotten-invoices.md) | 2 | A restored database forgets invoices that it acknowledged | Partly fixed |
+| [K5](K5-forgotten-invoices.md) | 2 | A restored database forgets invoices that it acknowledged | Fixed |
 | [K6](K6-answers-before-catching-up.md) | 2 | After a restore it calls confirmed payouts unsigned, and paid invoices open | Fixed |
 | [M9](M9-backdated-unit.md) | 2 | One backdated unit turns a refunded invoice into paid in time | Fixed |
 | [M11](M11-numbers-given-out-again.md) | 2 | After a restore, `?after=` hides new events | Fixed |
@@ -130,5 +130,15 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J21](J21-split-vote-read.md) | 3 | A read does not count an equivocator's withheld certificate when the votes are split | No fix is possible |
 | [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | No fix is possible |
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | No fix is possible |
+| [Z30](Z30-a-shared-answer-was-copied.md) |  | One answer about a frozen account was copied for all who waited | Fixed |
+| [Z40](Z40-a-paused-payout-pays-again.md) |  | A payout that was paused pays rows again | Fixed |
+| [Z41](Z41-a-list-in-another-order.md) |  | The Rust SDK pays an id twice if a list has another order | Fixed |
+| [Z42](Z42-a-pending-row-pays-again.md) |  | An old folder sends a pending row that another copy has paid | Partly fixed |
+| [Z43](Z43-a-call-outlasts-its-timeout.md) |  | A wallet's call can outlast its timeout | Open |
+| [Z44](Z44-tests-lose-their-ports.md) |  | Tests lost their ports while a server was down | Fixed |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Open |
+| [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
+| [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
+| [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
+| [Z54](Z54-shown-before-it-is-logged.md) |  | A write can be shown although its entry was never logged | Open |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
