@@ -16,13 +16,13 @@ Any blob within 6 s counted as progress, whoever sent it. And among checkpoints 
 
 ## The fix
 
-A checkpoint with few holders now gets *tries* of a limited length ([`choice.rs`](../../crates/core/src/validator/checkpoint/choice.rs)). The next goes to the peer that has been tried
-for the least time, and lasts that long and 12 s more. Whoever is charged for a try is always asked for something, so liars cannot waste an honest peer's by sitting on blobs.
+A checkpoint with few holders now gets *tries* of a limited length ([`choice.rs`](../../crates/core/src/validator/checkpoint/choice.rs)). They come in rounds, with one for each checkpoint on show.
+A round's tries share as much time as all earlier ones took, and each gets 12 s more. A holder is always asked for something, so liars cannot waste an honest peer's try by sitting on blobs.
 A download that had more than `f` holders ends once so many have moved on, and refused, that `f` or fewer are left.
 
-**The bound.** If an honest peer can serve its checkpoint in a time `T`, each other peer costs at most the greater of `4T` and 12 s. It must grow with `f`: the disk has room
-for one download, and a liar can serve all but the last chunk as fast as anyone. Two things come on top. If no honest peer was within reach for a while, liars' tries grew meanwhile,
-and they can add about twice that while. And the count begins again after each install, so a liar that really serves an older checkpoint gets new tries. That is progress, and needs a checkpoint that a quorum once signed.
+**The bound.** If an honest peer can serve its checkpoint in a time `T`, each other peer costs about `4T` at most, or 12 s for each round if that is more. It must grow with `f`: the disk has room
+for one download, and a liar can serve all but the last chunk as fast as anyone. Two things come on top. If no honest peer was within reach for a while, the tries grew meanwhile,
+and all the liars together can add about three times that while. And the count begins again after each install, so a liar that really serves an older checkpoint gets new tries. That is progress, and needs a checkpoint that a quorum once signed.
 
 ## What it cost
 
@@ -31,3 +31,11 @@ If honest peers are split between checkpoints, and none has more than `f` holder
 ## Tests
 
 [`drips.rs`](../../crates/sim/tests/drips.rs). The tests of both routes fail without the fix. The third shows that a slow honest download still ends beside a liar's.
+
+## The independent attack
+
+**It broke the bound.** The first fix kept a time for each peer, and tried whoever had the least. Liars hid while the laggard was cut off from the honest holders, whose times ran up. Then they showed themselves one by one, and
+each was owed the whole outage. Among ten validators, an outage of 120 s was followed by over 360 s of drips. With 33 liars, five minutes would have cost hours.
+
+Tries now go in rounds, by checkpoint and not by peer. `an_outage_does_not_buy_each_liar_as_long_again` failed before that. The older tests pass unchanged, but for a set-up that now takes the committee's size.
+By reading, the rule that ends a backed download held: a holder that has moved on is asked, and refuses.

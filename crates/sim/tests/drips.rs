@@ -3,23 +3,31 @@
 use lantern_core::validator::Event;
 use lantern_protocol::{Millis, Parameters, ValidatorId, wire::Request};
 use lantern_sim::{Cluster, Founding};
+use std::ops::Range;
 
 const LAGGARD: ValidatorId = 0;
 const LIAR: ValidatorId = 3;
-const PEERS: [ValidatorId; 3] = [1, 2, LIAR];
 
 /// As many as 40 million accounts have.
 const CHUNKS: usize = 1_200;
 
-/// Three validators, and the laggard, which is down.
-fn cluster() -> Cluster {
+fn peers(cluster: &Cluster) -> Range<ValidatorId> {
+    1..cluster.validators().end
+}
+
+fn liars(cluster: &Cluster) -> Range<ValidatorId> {
+    cluster.founding.network.quorum() as ValidatorId..cluster.validators().end
+}
+
+/// So many validators, of which the laggard is down.
+fn without_the_laggard(validators: usize) -> Cluster {
     let parameters = Parameters {
         checkpoint_bytes: 180_000,
         chunk_accounts: 1,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[100; CHUNKS], parameters));
-    cluster.corrupt(LIAR, None);
+    let mut cluster = Cluster::new(Founding::new(validators, &[100; CHUNKS], parameters));
+    liars(&cluster).for_each(|liar| cluster.corrupt(liar, None));
     cluster.crash(LAGGARD);
     cluster.run(5_000);
     cluster
@@ -28,40 +36,43 @@ fn cluster() -> Cluster {
 fn change_every_chunk(cluster: &mut Cluster, sequence: u64) {
     let pay = |wallet| cluster.founding.transfer(wallet, sequence, wallet, 1);
     let batch = cluster.batch(&(0..CHUNKS).map(pay).collect::<Vec<_>>());
-    let certificate = cluster.collect(&batch, &PEERS, &[]);
-    cluster.tell(cluster.client(), PEERS, Request::Certify(certificate));
+    let peers: Vec<_> = peers(cluster).collect();
+    let certificate = cluster.collect(&batch, &peers, &[]);
+    cluster.tell(cluster.client(), peers, Request::Certify(certificate));
 }
 
-/// Changes every chunk. Returns once validators 1 and 2 have signed that state, and before the liar has.
-fn sign_before_the_liar(cluster: &mut Cluster, sequence: u64) {
-    let signed = |cluster: &Cluster| [1, 2].map(|id| cluster.count(id, Event::Endorsed));
-    let before = signed(cluster);
+/// Changes every chunk. Returns once the honest peers have signed that state, and before any liar has.
+fn sign_before_the_liars(cluster: &mut Cluster, sequence: u64) {
+    let signed = |cluster: &Cluster, id| cluster.count(id, Event::Endorsed);
+    let honest = 1..liars(cluster).start;
+    let before: Vec<_> = honest.map(|id| (id, signed(cluster, id))).collect();
     change_every_chunk(cluster, sequence);
-    while signed(cluster)[0] == before[0] || signed(cluster)[1] == before[1] {
-        cluster.stall_jobs(LIAR, 1_000);
+    while (before.iter()).any(|&(id, count)| signed(cluster, id) == count) {
+        liars(cluster).for_each(|liar| cluster.stall_jobs(liar, 1_000));
         cluster.run(10);
     }
     cluster.run(100);
 }
 
 /// How many times every chunk had changed, in each peer's checkpoint.
-fn held(cluster: &Cluster) -> [usize; 3] {
-    PEERS.map(|id| cluster.validator(id).status().checkpoint as usize / CHUNKS)
+fn held(cluster: &Cluster) -> Vec<usize> {
+    let held = |id| cluster.validator(id).status().checkpoint as usize / CHUNKS;
+    peers(cluster).map(held).collect()
 }
 
 /// The laggard can rejoin only with the checkpoint of validator 2. The liar holds a newer one, which nobody else does.
 fn divided() -> Cluster {
-    let mut cluster = cluster();
+    let mut cluster = without_the_laggard(4);
 
     // Validator 1 signs the first checkpoint, and restarts before the liar's signature comes.
-    sign_before_the_liar(&mut cluster, 0);
+    sign_before_the_liars(&mut cluster, 0);
     cluster.crash(1);
     cluster.run(20_000);
     cluster.start(1);
     cluster.run(2_000);
 
     // The liar keeps its signature on the second to itself, and from now on ignores those two.
-    sign_before_the_liar(&mut cluster, 1);
+    sign_before_the_liars(&mut cluster, 1);
     cluster.cut_one_way(LIAR, 1);
     cluster.cut_one_way(LIAR, 2);
     cluster.run(20_000);
@@ -105,8 +116,8 @@ fn a_slow_honest_download_still_ends_beside_one() {
 /// All three show a checkpoint, and the laggard begins on it. The honest two then move on, and delete it.
 #[test]
 fn a_checkpoint_that_only_a_liar_has_kept_gives_way_too() {
-    let mut cluster = cluster();
-    sign_before_the_liar(&mut cluster, 0);
+    let mut cluster = without_the_laggard(4);
+    sign_before_the_liars(&mut cluster, 0);
     cluster.run(20_000);
     assert_eq!(held(&cluster), [1; 3]);
     let kept = cluster.disk(LIAR).clone();
@@ -143,4 +154,52 @@ fn a_checkpoint_that_only_a_liar_has_kept_gives_way_too() {
     drip(&mut cluster, 60_000);
     let status = cluster.validator(LAGGARD).status();
     assert!(cluster.is_voting(LAGGARD), "{:?}", status.fetching);
+}
+
+/// Among ten, validators 4 to 6 hold the checkpoint that the laggard needs, and the three liars a newer one.
+fn divided_among_ten() -> Cluster {
+    let mut cluster = without_the_laggard(10);
+    sign_before_the_liars(&mut cluster, 0);
+    (1..4).for_each(|id| cluster.crash(id));
+    cluster.run(20_000);
+    (1..4).for_each(|id| cluster.start(id));
+    cluster.run(2_000);
+
+    sign_before_the_liars(&mut cluster, 1);
+    for liar in liars(&cluster) {
+        (1..7).for_each(|id| cluster.cut_one_way(liar, id));
+    }
+    cluster.run(20_000);
+    assert_eq!(held(&cluster), [0, 0, 0, 1, 1, 1, 2, 2, 2]);
+    cluster
+}
+
+/// The laggard is cut off as it downloads from honest peers. The liars hide until then, and show themselves one by one.
+#[test]
+fn an_outage_does_not_buy_each_liar_as_long_again() {
+    const OUTAGE: Millis = 120_000;
+    let mut cluster = divided_among_ten();
+    liars(&cluster).for_each(|liar| cluster.cut(LAGGARD, liar));
+    cluster.start(LAGGARD);
+    let has_begun = |cluster: &Cluster| cluster.count(LAGGARD, Event::Installing) > 0;
+    assert!(cluster.run_until(30_000, has_begun));
+    (1..7).for_each(|id| cluster.cut(LAGGARD, id));
+    cluster.run(OUTAGE);
+
+    let began = cluster.now();
+    for liar in liars(&cluster) {
+        cluster.mend(LAGGARD, liar);
+        let appeared = cluster.now();
+        while cluster.now() < appeared + OUTAGE && !cluster.is_voting(LAGGARD) {
+            cluster.pause(liar, 1_900);
+            cluster.run(1_901);
+            if cluster.now() > began + 10_000 {
+                (1..7).for_each(|id| cluster.mend(LAGGARD, id));
+            }
+        }
+        cluster.cut(LAGGARD, liar);
+    }
+    let took = cluster.now() - began;
+    assert!(took < OUTAGE, "it was still fetching after {took} ms");
+    assert_eq!(cluster.violations(), [""; 0]);
 }

@@ -3,14 +3,14 @@
 //! One that more than `f` peers show is *backed*: an honest peer serves it, so it comes first and may take its time.
 //!
 //! Any other may be held by Byzantine peers alone, who can drip it for ever, and the disk has room for one at a time. So
-//! those get *tries* of a limited length. The next try goes to the peer that has been tried for the least time, and may last
-//! that long and [`FIRST_TRY`] more. So tries double, and no peer gets far ahead of an honest one. If that one can serve its
-//! checkpoint in a time `T`, each other peer costs at most the greater of `4T` and the first try.
+//! those get *tries* of a limited length, in *rounds*. A round has one try for each checkpoint that was on show as it began.
+//! They share as much time as all earlier tries took, and each gets [`FIRST_TRY`] more. So rounds double, and a checkpoint that
+//! is shown late earns nothing by that. If an honest peer can serve its own in a time `T`, each other costs about `4T` at most.
 
 use crate::validator::{follow::Follower, replica::Replica, tuning::checkpoint::FIRST_TRY};
 use lantern_protocol::{Checkpoint, ValidatorId};
 use lantern_safety::{Duration, Instant};
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeSet;
 
 fn transfers(checkpoint: &Checkpoint) -> u64 {
     checkpoint.claim.state.transfers
@@ -43,49 +43,60 @@ pub(super) fn newest_backed<'a>(
 /// One try at a checkpoint that is not backed.
 #[derive(Debug)]
 pub(super) struct Try {
-    /// The peers that showed it as the try began. The time is charged to them.
+    /// The peers that showed it as the try began.
     pub holders: Vec<ValidatorId>,
-    began: Instant,
-    /// For how long the least tried of them had been tried before.
-    before: Duration,
+    ends: Instant,
 }
 
 impl Try {
     pub fn is_over(&self, now: Instant) -> bool {
-        now >= self.began + self.before + FIRST_TRY
+        now >= self.ends
     }
 }
 
-/// For how long each peer has been tried, since our snapshot last moved.
+/// The tries since our snapshot last moved.
 #[derive(Debug, Default)]
-pub(super) struct Tries(BTreeMap<ValidatorId, Duration>);
+pub(super) struct Tries {
+    /// How long they have taken, up to `counted_until`.
+    spent: Duration,
+    counted_until: Instant,
+    /// The checkpoints that have yet to be tried in this round, by their transfers.
+    round: BTreeSet<u64>,
+    /// How long each try of this round may last.
+    length: Duration,
+}
 
 impl Tries {
-    /// The next try, at one of the checkpoints that are `wanted`.
+    /// The next try, at one of the checkpoints that are `wanted`. The newest comes first in its round.
     pub fn next<'a>(
-        &self,
+        &mut self,
         now: Instant,
         wanted: &[(ValidatorId, &'a Checkpoint)],
     ) -> Option<(&'a Checkpoint, Try)> {
-        let tried = |peer| self.0.get(&peer).copied().unwrap_or_default();
-        let &(peer, checkpoint) = (wanted.iter())
-            .min_by_key(|&&(peer, shown)| (tried(peer), Reverse(transfers(shown))))?;
+        // Nothing is wanted while a cut is awaited, and that must not send the oldest to the back of a new round.
+        if wanted.is_empty() {
+            return None;
+        }
+        let all: BTreeSet<_> = wanted.iter().map(|(_, shown)| transfers(shown)).collect();
+        self.round.retain(|waiting| all.contains(waiting));
+        if self.round.is_empty() {
+            self.length = FIRST_TRY + self.spent / all.len() as u64;
+            self.round = all;
+        }
 
-        let same = (wanted.iter()).filter(|(_, shown)| transfers(shown) == transfers(checkpoint));
+        let chosen = self.round.pop_last()?;
+        let mut same = (wanted.iter()).filter(|(_, shown)| transfers(shown) == chosen);
         let next = Try {
-            holders: same.map(|&(holder, _)| holder).collect(),
-            began: now,
-            before: tried(peer),
+            holders: same.clone().map(|&(holder, _)| holder).collect(),
+            ends: now + self.length,
         };
-        Some((checkpoint, next))
+        self.counted_until = now;
+        Some((same.next()?.1, next))
     }
 
-    /// Brings the holders' times up to date. They are raised and not added to, or Byzantine peers could show an honest
-    /// one's checkpoint in turn, and so run its time up in short tries.
-    pub fn charge(&mut self, now: Instant, under_way: &Try) {
-        for &holder in &under_way.holders {
-            let tried = self.0.entry(holder).or_default();
-            *tried = (*tried).max(under_way.before + (now - under_way.began));
-        }
+    /// Counts the time that the try under way has taken.
+    pub fn count(&mut self, now: Instant) {
+        self.spent = self.spent + (now - self.counted_until);
+        self.counted_until = now;
     }
 }
