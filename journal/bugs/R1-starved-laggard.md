@@ -43,3 +43,13 @@ Among 100 validators, an entry in a full list can be asked for up to 0.4 s later
 
 [`starved.rs`](../../crates/sim/tests/starved.rs) has four, for causes 1, 2, 4 and 5, and each fails without the fix. Cause 3 shows only in processor time, and rests on the table.
 The scenario with 100 real validators has not been run again since the fix.
+
+## The independent attack
+
+**The rest that a list takes let liars keep entries back for as long as they liked.** Each of 20 liars among 100 validators claimed four entries, and after 1.8 s sent one, a morsel of its own. Only a claim that brought nothing woke the
+lists that rested. So the liar, whose list never rested, claimed the other three again before the honest source was asked. The follower still lacked them after 70 s. With no rests it had them in 2.8 s.
+
+Now any answer that leaves something out wakes every list. That had a twin: four copies of the morsel counted as a whole answer, and even doubled the liar's window. An answer now ends at its first repeat.
+Each test in [`morsels.rs`](../../crates/sim/tests/morsels.rs) failed without its half. The cost is that liars can make a laggard search its lists again with each partial answer, which brings back cause 3 while they do.
+
+By reading, glances and the rule for silence held. We did not run 100 real validators either.
