@@ -30,3 +30,10 @@ While votes have stopped, validators also try to reach their silent peers throug
 
 `everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/core/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
 `so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), is expected to fail.
+
+## The independent attack
+
+The fix held. Seeds 20,000 to 20,599 with `--cramped` pass with it, and two fail without it. But the 150 seeds in CI passed without it, so CI now runs those two as well.
+By reading, a liar's `Busy` brings offers only while a quorum has not answered, and each validator's offers are still spaced out.
+
+With hoarders, budgets of 20 to 30 KB meet the open half often: [191 of 1,999 seeds](J16-simulator-missed-the-faults.md#what-the-sweeps-found).

@@ -27,6 +27,9 @@ pub struct Args {
     /// Give validators disk budgets that fill, and make one slow to read the answers of its peers.
     #[arg(long)]
     cramped: bool,
+    /// Make honest validators slow to read their peers' answers and stall their jobs, and let liars keep answers unread.
+    #[arg(long)]
+    sluggish: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -41,6 +44,7 @@ pub fn run(
         hoarders,
         reboots,
         cramped,
+        sluggish,
         narrate,
     }: Args,
     json: bool,
@@ -55,6 +59,7 @@ pub fn run(
             hoarders,
             reboots,
             cramped,
+            sluggish,
             narrate,
         },
     );

@@ -62,6 +62,14 @@ impl Scene {
         if options.cramped {
             cluster.starve(dice.pick(&plan.honest), dice.pick(&[1, 10, 50]));
         }
+        if options.sluggish {
+            for &validator in &plan.honest {
+                cluster.starve(validator, dice.pick(&[1, 10, 50]));
+            }
+            for &liar in plan.faulty.keys() {
+                cluster.keep_fetches_unread(liar);
+            }
+        }
         if plan.validators == 100 {
             cluster.reach("full_committee");
         }

@@ -28,6 +28,7 @@ pub struct Storm {
     backups: BTreeMap<ValidatorId, MemoryDisk>,
     twins: Vec<[Party; 2]>,
     machines: Option<Machines>,
+    stalls_jobs: bool,
 }
 
 impl Storm {
@@ -59,6 +60,7 @@ impl Storm {
             backups: BTreeMap::new(),
             twins,
             machines: options.reboots.then(|| Machines::new(scene)),
+            stalls_jobs: options.sluggish,
         };
         storm.divide_twins(scene);
         storm
@@ -76,6 +78,9 @@ impl Storm {
 
         if let Some(machines) = &mut self.machines {
             machines.beat(scene);
+        }
+        if self.stalls_jobs && scene.happens(2_000) {
+            stall_jobs(scene);
         }
 
         if scene.happens(2_000) {
@@ -170,6 +175,14 @@ impl Storm {
             }
         }
     }
+}
+
+fn stall_jobs(scene: &mut Scene) {
+    let victim = scene.dice.pick(&scene.plan.honest);
+    let span = (scene.dice.within(1..=8_000)).min(scene.plan.storm - scene.now());
+    (scene.cluster).narrate(format_args!("validator {victim}: jobs stall for {span} ms"));
+    scene.cluster.reach("stalled_jobs");
+    scene.cluster.stall_jobs(victim, span);
 }
 
 fn noise(scene: &mut Scene) {
