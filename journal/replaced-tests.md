@@ -510,7 +510,8 @@ The extra start could let an indexer fill a hole. But before it, the indexer mus
 [The reasons](bugs/J18-three-faults-of-the-tests.md). The lab's trial of an indexer required its rows to equal what validators had settled before the rows were read. Now it asks validators again afterwards, and the rows must lie
 between the two counts. If nothing settles meanwhile, that is the old rule. No confirmed transfer may be missing and none repeated, as before, and `merge` still compares the rows with a ledger exactly.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** As strict on a network at rest, by reading. The lower bound is the old one, and no limit or workload changed. If `k` transfers settle between the counts, up to `k` invented rows could
+pass for them. The old rule failed a right indexer in just that case, so it could not tell them apart either.
 
 ## Three wallet tests follow the wallets' fixes
 None had failed before the fixes. No assertion was removed or loosened.
@@ -540,13 +541,20 @@ An indexer that has not caught up now answers 503 where it said 404, and marks i
 Now "not yet" for a transfer that it has shown is right only after a fault of that indexer's, and for at most 60 s with a quorum. A 404 is wrong, as before. The check also searches for the transfer by its reference, and holds that list
 to the same rule. At the end the indexer must not be `incomplete`. No limit, timing or seed changed, and the indexers get one more request beside each lookup.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** Stricter. Every answer that failed before still does, and a 503, which was ignored, now can. We added one "not yet" from before any fault to the record of a run,
+and `D71/denies` broke. The first indexer has a fault every minute or so, so its allowance covers most of a default run. There it is the check at the end that has teeth.
 
 ## The outside check names each validator's witness
 A validator now keeps a witness outside its store (V1). The check sets `witness` to a file beside the store, if the build has that setting, so that it can take the file away in the new acts that reboot. In every older act the file
 stays, as it would in its default place, which is in memory. No older act, limit or check changed.
 
 **Checked by a reviewer who did not write the change.** As strict, by reading the setting and its removal. But the check therefore never runs the witness's default place, which one test of real processes does.
+
+**Checked by a reviewer who did not write the change.** As strict. Every older act copies, damages or deletes only `store`, and the budget is measured there, so the witness is left alone as it would be in memory.
+So the older acts with an old disk now test the witness, and only `reboot-old-disk` tests the peers' check.
+
+The reviewer also compared the whole check, and the list of promises, with those of the outside testing. The list differs by one link and by D81 to D94, which are new. No check was dropped, and no default, limit, act or draw
+from the seed changed. The default run gains `D83/memory`, and the search above.
 
 ## An indexer now mends the damage that two tests only waited for
 [The reasons](bugs/I4-lost-receipts-called-complete.md). `an_altered_row_fails_the_audit` and `lost_keys_or_proofs_fail_the_audit` spoilt the database, and waited for `damage` at the next checkpoint. The scrub can now find that damage first, in other
@@ -660,3 +668,11 @@ Its assertions are the same, and the count of settled transfers is still exact.
 If a cut falls just before that, the rest are too few to make another due, and the network is right to make none. It now pays another round in that case. Its goal, its faults and its assertion are unchanged.
 
 Verdict: awaited.
+
+**Checked by a reviewer who did not write the change.** Stricter, by reading. A validator keeps its witness open, so the cut finds it. One that is already down when the power goes keeps its witness, as every victim did before.
+This is the script's only difference from that of the outside testing, and its four scenarios are the same to the byte.
+
+## The tests of dripped checkpoints take the committee's size
+The helpers in `sim/tests/drips.rs` were for four validators, and now also serve [a test with ten](bugs/X4-dripped-checkpoint.md#the-independent-attack). With four they do what they did. No limit or assertion changed.
+
+The fixes of X4, X5, R1 and J4 themselves changed no older test or scenario. They only added to the simulator, and its new modes are off by default.

@@ -25,3 +25,8 @@ Nothing for the product. The run that showed it needs 54 machines, and was not r
 
 `a_few_that_settled_among_many_thousands_in_doubt_are_found`, in `checker/tests/promises/shards.rs`, has that run's numbers, and then 500 in place of seven. It failed without the fix.
 It also alters a settled transfer in two ways, and the checker must object.
+
+## The independent attack
+
+By reading only, and it held. A guess picks only among options that the record allows, and is dropped unless every cell adds up. The judge then settles the choice on the expected ledger, and compares all of it, as before.
+So the checker passes no ledger that a search without limits would fail.

@@ -31,3 +31,7 @@ Each failed with its fix taken out. The second tests only the rule: no test make
 1. `runs_that_share_a_cache_never_write_a_blob_that_one_of_them_may_be_reading`, in `lab/src/wallets.rs`.
 2. `a_transfer_that_settles_while_the_rows_are_read_may_be_among_them`, in `lab/src/history.rs`.
 3. `a_strangers_buffer_in_the_kernel_has_a_fixed_size`, in `cli/tests/validator/strangers.rs`.
+
+## The independent attack
+
+By reading only. The cache is written only under its lock, and only when it has no index, so never after a run has begun to read it. The count of rows has [its verdict](../replaced-tests.md#the-indexers-rows-lie-between-two-counts).

@@ -29,3 +29,4 @@ Nothing.
 ## Tests
 
 `scenarios/freeze.toml` and `scenarios/partition.toml` show it, at times, on ten idle cores. CI has no test that is expected to fail: one that misses a rate only now and then would make CI itself fail at random.
+Nor can the simulator show it. It has no TCP to lose packets on, and charges no processor time for votes, so it has no capacity to fall short of.

@@ -26,3 +26,11 @@ When the proposer is silent, a state that is quick to compute is signed up to 2 
 
 `a_backup_that_speaks_first_leaves_the_signers_free_to_undo` and `a_signature_for_a_backup_does_not_shut_out_one_for_the_proposer`, in
 [`cuts.rs`](../../crates/sim/tests/traps/cuts.rs). Each fails without its half of the fix.
+
+## The independent attack
+
+It held with the default times. We ran the first test with the proposer's clock 1.5, 2, 2.9 and 3.5 s behind, and with links of up to 2, 450 and 900 ms from the backup's cut on. The turn was kept in all twelve.
+Without the wait it was lost at 1.5 and 2 s.
+
+By reading, the wait is enough only while the margin exceeds the real difference between clocks and a message's delay. The margin is the lesser of `delay_ms` and a third of a turn. So on a network with turns of under 6 s,
+a proposer whose clock is nearly 2 s behind can still lose its turn to a lying backup.
