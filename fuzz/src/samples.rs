@@ -231,6 +231,7 @@ pub fn requests() -> Vec<Request> {
             fence: true,
             after: None,
         },
+        Request::Knows(vec![Digest::default()]),
         Request::ReportInDoubt {
             through: 7,
             after: None,
@@ -348,6 +349,11 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
         Reply::ReadWaiting(vec![0, 2]),
+        Reply::Known(Known {
+            held: vec![Digest::default()],
+            aside: Vec::new(),
+            cursor: START,
+        }),
         Reply::Relayed(signed(
             1,
             RelayedMessage {
