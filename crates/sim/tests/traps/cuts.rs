@@ -317,8 +317,9 @@ fn a_batch_certified_by_degrees_blocks_no_read_and_spoils_no_cut() {
 #[test]
 fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote() {
     const PARTS: u16 = 100;
-    let (mut cluster, _) = before_a_turn(5_000);
+    let (mut cluster, _) = before_a_turn(5_000 + CUT_IS_NOTICED);
     scatter(&mut cluster);
+    cluster.run(CUT_IS_NOTICED);
 
     let batch = cluster.batch(
         &RICH

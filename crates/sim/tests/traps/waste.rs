@@ -91,6 +91,7 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
         (FOLLOWER..=*feeds.end())
             .for_each(|peer| _ = (peer != FOLLOWER).then(|| cluster.cut(feed, peer)));
     }
+    cluster.run(CUT_IS_NOTICED);
 
     let padding = padding(&cluster);
     let everyone = FOLLOWER..=*feeds.end();
@@ -114,6 +115,7 @@ fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
     ));
     (2..100).for_each(|other| cluster.crash(other));
     cluster.cut(0, 1);
+    cluster.run(CUT_IS_NOTICED);
 
     let run = |wallet| (0..MAX_RUN as u64).map(move |at| (wallet, at));
     let slots = PADDERS.into_iter().flat_map(run);
