@@ -274,6 +274,14 @@ pub fn asks() -> Vec<Vec<u8>> {
         .collect()
 }
 
+fn known() -> Known {
+    Known {
+        held: vec![Digest::default()],
+        aside: Vec::new(),
+        cursor: START,
+    }
+}
+
 pub fn answers() -> Vec<Vec<u8>> {
     let Certificate { header, mut votes } = certificate(
         batch().batch.header(),
@@ -349,11 +357,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
         Reply::ReadWaiting(vec![0, 2]),
-        Reply::Known(Known {
-            held: vec![Digest::default()],
-            aside: Vec::new(),
-            cursor: START,
-        }),
+        Reply::Known(known()),
         Reply::Relayed(signed(
             1,
             RelayedMessage {

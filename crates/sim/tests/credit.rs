@@ -159,3 +159,52 @@ fn nor_do_checkpoints_that_fail_while_every_disk_has_room() {
     pays_for(&mut cluster, &[0, 1, 2], 50);
     assert_eq!(cluster.count(0, Event::Checkpointed), 0);
 }
+
+/// Validator 3 is dark, and validator 0 missed a payment while its disk was full. The other two hold it under different
+/// entries, and have restarted since they passed over each other's.
+#[test]
+fn what_was_set_aside_settles_though_a_peer_has_forgotten_its_id() {
+    const TURN: Millis = 30_000;
+    let mut cluster = Cluster::new(Founding::new(4, &[100, 100], Parameters::default()));
+    let founding = cluster.founding.clone();
+    cluster.corrupt(3, None);
+    cluster.crash(3);
+    for sequence in 0..20 {
+        cluster.pay(founding.transfer(1, sequence, 1, 1), &[0, 1, 2]);
+    }
+    cluster.cramp(0, DiskPressure::Full);
+
+    for holder in [1, 2] {
+        let batch = cluster.batch(&[founding.transfer(0, 0, 0, 1)]);
+        let certificate = cluster.collect(&batch, &[1, 2], &[3]);
+        cluster
+            .deliver(holder, Entry::Batch(batch.batch, certificate))
+            .unwrap();
+    }
+    cluster.run(6_000);
+    let batch = cluster.batch(&[founding.transfer(1, 20, 1, 1)]);
+    let certificate = cluster.collect(&batch, &[1, 2], &[3]);
+    cluster.tell(cluster.client(), [1, 2], Request::Certify(certificate));
+    cluster.run(6_000);
+    [1, 2].into_iter().for_each(|id| cluster.crash(id));
+    [1, 2].into_iter().for_each(|id| cluster.start(id));
+
+    let is_quiet =
+        |id, cluster: &Cluster| cluster.validator(id).rejects_batches() == Some(RequestError::Busy);
+    assert!(cluster.run_until(10 * TURN, |cluster| is_quiet(1, cluster)
+        && is_quiet(2, cluster)));
+    loop {
+        let wall = cluster.time(cluster.client()).wall;
+        let turn = (wall + 1).next_multiple_of(TURN);
+        cluster.run(turn + 100 - wall);
+        if matches!(founding.network.proposer(turn + TURN), Some((1 | 2, _))) {
+            break;
+        }
+    }
+
+    cluster.cramp(0, DiskPressure::High);
+    assert!(cluster.run_until(10_000, |cluster| cluster.account(0, 0).next == 1));
+    assert!(cluster.run_until(TURN, |cluster| {
+        cluster.validator(1).rejects_batches().is_none()
+    }));
+}
