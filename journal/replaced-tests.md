@@ -597,3 +597,13 @@ Verdict: awaited.
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
 **Checked by a reviewer who did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.
+Verdict: awaited.
+
+## Three set-ups wait until their cuts are noticed
+
+[The reasons](proposals/news-on-credit.md). `a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote` and the first two tests of `waste.rs` cut a validator off, and in the same moment give it
+over 8 MiB of news from a stranger. That is now refused until the validator has noticed that no quorum answers. So each set-up lets 4 s pass after its cut. No assertion or limit changed.
+
+The attacks of `stocks.rs` were expected to fail, and now must pass. Their disks now fill after two lost turns, since validators go quiet only then.
+
+Verdict: awaited.

@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `c8c5713`. **Open.**
+> 2027-01-02, `c8c5713`. **Partly fixed.**
 
 ## How it showed
 
@@ -24,13 +24,15 @@ So attackers can keep honest ledgers apart for as long as their stock lasts. A r
 
 ## The fix
 
-None has landed. The design is to take news that few others hold only *on credit*, and for all to *go quiet* round one validator when checkpoints stay away. It bounds each pause, and does not prevent them.
-It limits how honest validators catch up, so it may land only once it is shown to make nothing worse without attackers.
+News that few others hold is taken only *on credit* ([`credit.rs`](../../crates/core/src/validator/replica/credit.rs)), which bounds how far honest ledgers differ.
+If checkpoints stay away until a disk is full, all *go quiet* round one validator ([`quiet.rs`](../../crates/core/src/validator/replica/quiet.rs)), which ends the difference.
+That bounds each pause, and does not prevent them. [News on credit](../proposals/news-on-credit.md) has the rules, the runs, and what is still open.
 
 ## What it cost
 
-Nothing so far.
+What only a few validators hold spreads at about 1.5 MB a second from each. A stranger's deliveries can be refused as `Busy`. The wire has a new request, in version 4.
 
 ## Tests
 
-[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks. Each is expected to fail.
+[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the attacks. `nor_can_a_stranger_make_payments_pause` is expected to fail.
+[`credit.rs`](../../crates/sim/tests/credit.rs) shows what does not get worse without attackers.
