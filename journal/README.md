@@ -7,7 +7,7 @@ was written, in the words of that day. For the system as it is now, read [the de
 - [Incidents](#incidents) are failures and attacks, with their causes and fixes.
 - [Bugs](bugs/README.md) are what outside testing found in `8fbde3f`, and what we found while mending that: one page each, fixed or not.
 - [Runs](#runs) are measurements and checks, the failed ones too.
-- [Proposals](#proposals) were never built.
+- [Proposals](#proposals) were never built, or have not been accepted.
 - [Tests that were changed after they failed](replaced-tests.md) are listed apart, each with a verdict from someone who did not make the change.
 
 **If you read only five,** read [Agreeing on a state without an order](decisions/checkpoint-cuts.md), [Paying for locks](decisions/paying-for-locks.md), [One queue](decisions/one-queue.md),
@@ -177,3 +177,4 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 |---|---|---|
 | [Replacing a validator](proposals/design-replacing-a-validator.md) | Changing the committee without consensus. A validator that loses its disk meanwhile allows a double spend. | Unsound |
 | [Spending past a contested slot](proposals/design-spending-past-a-contest.md) | Freeing most of a frozen account's money. It can overdraw the account. | Unsound |
+| [News on credit](proposals/news-on-credit.md) | Bounding the halt that attackers can cause by spoiling checkpoints. It is built, and says which conditions for merging it has met. | A record |
