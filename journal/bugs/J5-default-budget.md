@@ -22,3 +22,8 @@ A validator fills up to 14 GiB of disk, and not 8.75.
 ## Tests
 
 A unit test in `node/src/config.rs` does the arithmetic on the defaults.
+
+## The independent attack
+
+By reading only. The arithmetic holds, for 160 bytes of log for each transfer. It leaves out padded batches, which make the log grow faster, and liars that spoil honest turns too ([L2](L2-spoiled-turns.md)).
+So the pause has become rare, and has not been removed. A validator whose settings name 10 GiB keeps the old odds.

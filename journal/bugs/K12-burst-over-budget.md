@@ -24,4 +24,4 @@ Nothing.
 
 ## Tests
 
-`a_disk_that_hangs_does_not_hide…` in `validator/faults.rs` has the stalled disk. `a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.
+`a_disk_that_hangs_does_not_hide…` in `validator/faults.rs` has the stalled disk, and failed without the fix. `a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.

@@ -34,3 +34,5 @@ The twin was a validator that is short of room just after a checkpoint, beside `
 A plea now also counts at once at a validator that has tried an unfrozen lock seven times in vain, which takes about nine seconds. Payments still wait for the checkpoint itself: a turn or two, and more if those turns are liars'.
 The test is `liars_that_answer_polls…` in `traps/pleas.rs`, and `nor_by_freezing_an_account` shows that a frozen account does not count.
 A flood that keeps locks from being finished ([J3](J3-abandoning-delays-reads.md)) can now also make liars' pleas count in every turn.
+
+The unit test of the room that is kept fails with that room taken out.

@@ -49,4 +49,4 @@ The finishing time of 26.5 s is near the 30 s that P6 is held to.
 **One sender could block an unlisted gateway.** It equivocated once, with a long run. In a backlog the gateway then got no vote for 10 s, and each further frozen account bought 10 s more.
 Frozen accounts are now counted apart, and once each, so that takes over 64 of them in every 10 s. `one_sender_that_equivocates…` in `traps/abandoning.rs` failed without that. The scenarios were not run again with this change.
 
-The second change still has no test.
+`no_class_starves` fails with the old shares put back. The second change still has no test, and what the new shares cost a laggard was not measured.
