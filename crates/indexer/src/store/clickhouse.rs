@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use shard::Shard;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -75,6 +75,8 @@ pub struct ClickHouse {
     shards: Vec<Shard>,
     writing: Mutex<Writing>,
     lease: Lease,
+    /// One key from each sample that lacked some.
+    missed_keys: Mutex<BTreeSet<KeyRow>>,
 }
 
 #[derive(Default)]
@@ -174,6 +176,7 @@ impl ClickHouse {
                 shards,
                 writing,
                 lease,
+                missed_keys: Mutex::default(),
             },
             label,
         ))
@@ -407,11 +410,9 @@ impl ClickHouse {
         head: Head,
     ) -> Result<(Vec<KeyRow>, Vec<KeyRow>)> {
         let mut source = "keys".to_owned();
-        if head.transfers > ALL_KEYS_UP_TO && !wanted.is_empty() {
-            wanted = wanted
-                .sample(&mut rand::rng(), KEYS_IN_A_SAMPLE)
-                .copied()
-                .collect();
+        let is_sampled = head.transfers > ALL_KEYS_UP_TO && !wanted.is_empty();
+        if is_sampled {
+            wanted = sample_of_keys(&wanted, &self.missed_keys.lock());
             source += &format!(
                 " PREWHERE key IN ({})",
                 list(wanted.iter().map(|row| row.key))
@@ -428,7 +429,13 @@ impl ClickHouse {
                 issued: columns.number(2, row)?,
             })
         });
-        Ok((wanted, found.await?))
+        let found = found.await?;
+        if is_sampled {
+            let mut missed = BTreeSet::from_iter(&wanted);
+            found.iter().for_each(|key| _ = missed.remove(key));
+            self.missed_keys.lock().extend(missed.pop_first());
+        }
+        Ok((wanted, found))
     }
 
     /// A key that is there twice does no harm, so none is deleted.
@@ -507,6 +514,14 @@ impl Writing {
         let (&number, &last) = oldest.expect("the store was recovered, and has a shard");
         (number, last, std::mem::replace(&mut self.is_retry, true))
     }
+}
+
+/// Some of `keys`, which are in order. Those that were `missed` before are among them, or else the survey could overlook
+/// the very damage that called for it.
+fn sample_of_keys(keys: &[KeyRow], missed: &BTreeSet<KeyRow>) -> Vec<KeyRow> {
+    let again = missed.iter().filter(|key| keys.binary_search(key).is_ok());
+    let drawn = keys.sample(&mut rand::rng(), KEYS_IN_A_SAMPLE);
+    again.chain(drawn).copied().collect()
 }
 
 fn named_twice() -> StoreError {
@@ -693,4 +708,20 @@ fn begins_within(Window { first, last }: Window) -> String {
 
 fn list(numbers: impl Iterator<Item = u64>) -> String {
     Vec::from_iter(numbers.map(|number| number.to_string())).join(", ")
+}
+
+#[test]
+fn a_key_that_one_sample_missed_is_in_every_later_one() {
+    let key = |key| KeyRow {
+        key,
+        position: 1,
+        issued: 1,
+    };
+    let keys = Vec::from_iter((0..100_000).map(key));
+    let missed = [key(7), key(100_000)].into();
+    for _ in 0..3 {
+        let sample = sample_of_keys(&keys, &missed);
+        assert!(sample.contains(&key(7)) && !sample.contains(&key(100_000)));
+        assert_eq!(sample.len(), KEYS_IN_A_SAMPLE + 1);
+    }
 }
