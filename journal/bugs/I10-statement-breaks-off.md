@@ -23,3 +23,7 @@ Twice the queries, and a later first byte, for such a client.
 ## Tests
 
 `a_statement_over_http_1_0_says_how_long_it_is`. Behind a default nginx, a kill now gives the client an error: 260,240 bytes read, and 4,968,721 more expected.
+
+## The independent attack
+
+Behind a default nginx, a kill again gave the client an error, after 259,960 of 5,228,961 bytes. The first reproduction does not catch that error, and so exits with 1 though the bug is gone. See also [Z60](Z60-a-statement-holds-up-a-repair.md).

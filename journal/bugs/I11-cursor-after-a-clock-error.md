@@ -21,3 +21,9 @@ Cursors are longer. One from a run that a restored backup never knew starts agai
 ## Tests
 
 `a_cursor_misses_nothing_over_a_restore_even_if_the_clock_was_ahead`, with a right clock too. `upgrading.rs` uses an old cursor. With real processes and a clock that was a day fast, the follower now gets the new payment.
+
+## The independent attack
+
+The fix missed lists that go from the newest back, as the explorer's do. What a repair or a restore fetches again is stored as the newest, which such a reader has passed. With a repair between two pages, a reader got 8 transfers of 18,
+and no page said `incomplete` or `restarted`, on both databases. Such a cursor is now good only in the run that gave it out, so it also starts again after a plain restart.
+`a_reader_who_goes_from_the_newest_back_misses_nothing_that_is_mended_meanwhile` tests that.

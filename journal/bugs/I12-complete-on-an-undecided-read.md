@@ -21,3 +21,7 @@ Whoever leaves an undecided payment to an account keeps its history from being c
 ## Tests
 
 `a_history_is_not_called_complete_on_a_read_that_is_undecided` on real validators, a unit test of `Totals`, and one in `statement.test.ts`.
+
+## The independent attack
+
+The test of `Totals` fails without its fix. The command and the TypeScript statement were only read, and no way was found to make either say complete on an undecided read.

@@ -21,3 +21,13 @@ Eight more bytes of memory for each sender. Each checkpoint that a liar shows ca
 ## Tests
 
 `one_liar_cannot_make_an_audit_fail` on real validators, and `a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_audit`. Both fail without their fixes.
+
+## The independent attack
+
+The fix missed a liar that does hold its checkpoint's state, and sends each blob just before the timeout. A state of 40 million accounts has 1,221 chunks, so that could last 3 hours for an indexer, and 6 for the command. Meanwhile the
+indexer would learn no holes, ask no peer, and, if it was new, answer "not yet".
+
+The indexer now drops a state that only liars may hold as soon as more than `f` validators show another. The command tries such a checkpoint first, so it may audit the last but one while a new one spreads.
+`a_state_that_a_liar_sends_slowly_gives_way_to_one_that_is_surely_held` and a new assertion in `one_liar_cannot_make_an_audit_fail` each failed before. If no checkpoint that is surely held can be fetched, the command can still be kept waiting.
+
+That older test also timed out now and then, [through a fault of its own](../replaced-tests.md#the-audits-test-pays-again-after-an-empty-checkpoint).

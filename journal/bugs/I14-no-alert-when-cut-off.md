@@ -21,3 +21,7 @@ The alert also fires during a catch-up of over a minute.
 ## Tests
 
 `deploy/alerts.test.yml` under `promtool`, and `one_that_is_cut_off_from_all_but_a_liar_says_so` for the gauge.
+
+## The independent attack
+
+The `promtool` case fails with the rules of `8fbde3f`, and with a rule on `following`. `scripts/test-prometheus` passes.

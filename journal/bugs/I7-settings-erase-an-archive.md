@@ -21,3 +21,7 @@ An operator who lowers the budget at the very upgrade may be refused once, and t
 ## Tests
 
 `an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away`, on real validators. It fails without the refusal. The first reproduction now ends in that refusal, with the log whole.
+
+## The independent attack
+
+By reading only. An ordinary validator also keeps as much log as fits its budget, so nothing in an unmarked store within the budget shows that it was an archive. Such a store loses nothing at that start, but is pruned once it has grown.

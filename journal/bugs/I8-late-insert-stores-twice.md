@@ -21,3 +21,8 @@ A restart on ClickHouse waits 5 s. There is one small insert a second, and two m
 ## Tests
 
 Both `an_insert_that_arrives` tests failed before. The first test of a second indexer passed without a fix, so its successor requires that one of the two is kept out. `an_indexer_that_has_lost_its_lease_stops_before_it_writes` covers a pause.
+
+## The independent attack
+
+The takeover was only read, and not staged. A `spans` insert is sent after its transfers are stored and the lease is checked again. So the new holder finds those transfers and writes the same spans to the same shard, and they count once.
+The wrong volume above therefore needs a new holder that starts with a survey. The tests of this page passed twice more on two shards. Recovery from a kill was measured at 8.3 s, where it was 3.1 s.
