@@ -675,8 +675,12 @@ Its assertions are the same, and the count of settled transfers is still exact.
 If a cut falls just before that, the rest are too few to make another due, and the network is right to make none. It now pays another round in that case. Its goal, its faults and its assertion are unchanged.
 ## The audit's test pays again after an empty checkpoint
 `one_liar_cannot_make_an_audit_fail` timed out once in its set-up, where it paid one batch and waited for a checkpoint that holds some of it. A cut can come when the batch is logged and not yet settled. The checkpoint then rightly holds
-no transfers, and an idle network makes no other. On two crowded cores that happened in 4 set-ups of 60. The set-up now pays another batch if no such checkpoint has come in 12 s, and the whole test passed 30 times of 30, ten at a time on two cores.
-The overall limit and every assertion are kept. It gained one: nobody asks the liar for a state that it alone shows ([I13](bugs/I13-a-checkpoint-nobody-holds.md)). The audit is then run again with two validators down, so that the liar's checkpoint is still tried, and must give way.
+no transfers, and an idle network makes no other. On two crowded cores that happened in 4 set-ups of 60. The set-up now pays another batch if no such checkpoint has come in 12 s.
+
+It had a second race, seen in 3 runs of 112. The next 500 transfers could make a checkpoint due, the three honest validators made it, and then none had enough log to take up the liar's cut. Now one of them is killed after the first
+checkpoint, and the test certifies 1,000 transfers itself. It then passed 108 times of 108, 36 at a time on four cores.
+
+The overall limit and every assertion are kept. It gained one: nobody asks the liar for a state that it alone shows ([I13](bugs/I13-a-checkpoint-nobody-holds.md)). The audit is then run again with only one honest validator up, so that the liar's checkpoint is still tried, and must give way.
 
 Verdict: awaited.
 
