@@ -512,8 +512,6 @@ between the two counts. If nothing settles meanwhile, that is the old rule. No c
 
 **Checked by a reviewer who did not write the change.** As strict on a network at rest, by reading. The lower bound is the old one, and no limit or workload changed. If `k` transfers settle between the counts, up to `k` invented rows could
 pass for them. The old rule failed a right indexer in just that case, so it could not tell them apart either.
-**Checked by a reviewer who did not write the change, by reading and in three runs. As strict** wherever the old rule could pass a right history. The lower bound is the old count, the upper is what validators have settled, and the two
-differ only if a transfer settles meanwhile. The checks for missing and repeated transfers are unchanged.
 
 ## Three wallet tests follow the wallets' fixes
 None had failed before the fixes. No assertion was removed or loosened.
@@ -545,7 +543,6 @@ to the same rule. At the end the indexer must not be `incomplete`. No limit, tim
 
 **Checked by a reviewer who did not write the change.** Stricter. Every answer that failed before still does, and a 503, which was ignored, now can. We added one "not yet" from before any fault to the record of a run,
 and `D71/denies` broke. The first indexer has a fault every minute or so, so its allowance covers most of a default run. There it is the check at the end that has teeth.
-**Checked by a reviewer who did not write the change, by reading. Stricter.** A 404 fails as before. A 503 `unavailable`, which was ignored, now needs a recent fault of that indexer's, and the closing list must end without `incomplete`.
 
 ## The outside check names each validator's witness
 A validator now keeps a witness outside its store (V1). The check sets `witness` to a file beside the store, if the build has that setting, so that it can take the file away in the new acts that reboot. In every older act the file
@@ -673,14 +670,6 @@ Its assertions are the same, and the count of settled transfers is still exact.
 ## The overtaken download pays until its checkpoint comes
 `a_download_that_is_overtaken…` in `validator/standstills.rs` failed once in its set-up. Its log showed one checkpoint, and then none for 90 s. It needs one that holds over 4,000 of a round's 24,000 transfers.
 If a cut falls just before that, the rest are too few to make another due, and the network is right to make none. It now pays another round in that case. Its goal, its faults and its assertion are unchanged.
-## The audit's test pays again after an empty checkpoint
-`one_liar_cannot_make_an_audit_fail` timed out once in its set-up, where it paid one batch and waited for a checkpoint that holds some of it. A cut can come when the batch is logged and not yet settled. The checkpoint then rightly holds
-no transfers, and an idle network makes no other. On two crowded cores that happened in 4 set-ups of 60. The set-up now pays another batch if no such checkpoint has come in 12 s.
-
-It had a second race, seen in 3 runs of 112. The next 500 transfers could make a checkpoint due, the three honest validators made it, and then none had enough log to take up the liar's cut. Now one of them is killed after the first
-checkpoint, and the test certifies 1,000 transfers itself. It then passed 108 times of 108, 36 at a time on four cores.
-
-The overall limit and every assertion are kept. It gained one: nobody asks the liar for a state that it alone shows ([I13](bugs/I13-a-checkpoint-nobody-holds.md)). The audit is then run again with only one honest validator up, so that the liar's checkpoint is still tried, and must give way.
 
 Verdict: awaited.
 
@@ -691,3 +680,14 @@ This is the script's only difference from that of the outside testing, and its f
 The helpers in `sim/tests/drips.rs` were for four validators, and now also serve [a test with ten](bugs/X4-dripped-checkpoint.md#the-independent-attack). With four they do what they did. No limit or assertion changed.
 
 The fixes of X4, X5, R1 and J4 themselves changed no older test or scenario. They only added to the simulator, and its new modes are off by default.
+
+## The audit's test pays again after an empty checkpoint
+`one_liar_cannot_make_an_audit_fail` timed out once in its set-up, where it paid one batch and waited for a checkpoint that holds some of it. A cut can come when the batch is logged and not yet settled. The checkpoint then rightly holds
+no transfers, and an idle network makes no other. On two crowded cores that happened in 4 set-ups of 60. The set-up now pays another batch if no such checkpoint has come in 12 s.
+
+It had a second race, seen in 3 runs of 112. The next 500 transfers could make a checkpoint due, the three honest validators made it, and then none had enough log to take up the liar's cut. Now one of them is killed after the first
+checkpoint, and the test certifies 1,000 transfers itself. It then passed 108 times of 108, 36 at a time on four cores.
+
+The overall limit and every assertion are kept. It gained one: nobody asks the liar for a state that it alone shows ([I13](bugs/I13-a-checkpoint-nobody-holds.md)). The audit is then run again with only one honest validator up, so that the liar's checkpoint is still tried, and must give way.
+
+Verdict: awaited.
