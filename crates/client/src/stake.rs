@@ -5,6 +5,7 @@
 
 use crate::{Client, Error, Fate, Payment, Wallet, format_money};
 use lantern_protocol::{Address, Parameters};
+use std::slice;
 
 /// What an account has staked, and what that has bought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,7 @@ impl Wallet {
     pub async fn buy_depth(&self, depth: usize, limit: u64) -> Result<Stake, Error> {
         // An earlier purchase may be pending, and the read must count it.
         self.finish().await?;
+        let synced = self.sync_before_signing().await?;
         let network = self.client().network();
         let stake = self.client().stake(self.address()).await?;
 
@@ -59,17 +61,16 @@ impl Wallet {
             });
         }
 
-        let key = Some(self.purchase_key(stake, price).await?);
-        let recipient = self.address().stake_address();
-        // The read has just shown what is lacking, whichever folder paid the rest.
-        self.not_paid_before()
-            .pay(Payment {
-                recipient,
-                amount: price,
-                key,
-                ..Payment::default()
-            })
+        let purchase = Payment {
+            recipient: self.address().stake_address(),
+            amount: price,
+            key: Some(self.purchase_key(stake, price).await?),
+            ..Payment::default()
+        };
+        // The read has shown what is lacking after the slots in `synced`, whichever folder paid the rest.
+        self.sign_first(1, slice::from_ref(&purchase), Some(synced))
             .await?;
+        self.not_paid_before().pay(purchase).await?;
         self.client().stake(self.address()).await
     }
 

@@ -34,8 +34,11 @@ impl Wallet {
         Ok(lantern_protocol::Digest::of(&[&signature.0]))
     }
 
-    /// Signs the first `count` of `payments`, but only if all of them could settle. `synced` saves a second read.
-    pub(super) async fn sign_first(
+    /// Signs the first `count` of `payments`, but only if all of them could settle.
+    ///
+    /// `synced` is the read after which the caller found them unpaid. Any time may have passed since, so nothing is
+    /// signed if another task or process has meanwhile moved the outbox past a transfer from elsewhere.
+    pub(crate) async fn sign_first(
         &self,
         count: usize,
         payments: &[Payment],
@@ -47,6 +50,7 @@ impl Wallet {
             .transact(move |books| unsigned(&books, &shared))
             .await?;
 
+        let checked = synced.as_ref().map(|synced| synced.settled);
         // A repeat needs neither the network nor the key.
         let credited = if new.is_empty() {
             0
@@ -68,6 +72,13 @@ impl Wallet {
                 .map(|payment| u128::from(payment.amount))
                 .sum();
             let mut tally = books.tally()?.unwrap_or_default();
+            if let Some(checked) = checked.filter(|_| needed > 0) {
+                let unchecked =
+                    tally.next.saturating_sub(checked) - books.own(checked..tally.next)?;
+                if unchecked > 0 {
+                    return Err(Error::UnknownTransfers(unchecked));
+                }
+            }
             afford(&network, credited, tally, needed)?;
 
             let mut sign = |payment: &Payment| {

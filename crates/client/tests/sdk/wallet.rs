@@ -2,7 +2,7 @@ use crate::fake::{FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened};
 use futures_util::future::join_all;
 use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Wallet};
 use lantern_protocol::{SignedTransfer, Transfer, api::Code};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, pin::Pin, task::Poll, time::Duration};
 use tempfile::TempDir;
 
 struct Scene {
@@ -28,6 +28,14 @@ impl Scene {
     /// Opens the folder afresh, as another process would.
     async fn open(&self, manners: &[Manner]) -> Wallet {
         Wallet::open(self.folder.path(), self.fake.client(manners).await).unwrap()
+    }
+
+    /// The same key in a new folder, which lasts as long as the `TempDir`.
+    async fn restore(&self) -> (Wallet, TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        KeyFile::create(folder.path(), &self.phrase, 0, None).unwrap();
+        let client = self.fake.client(&[Honest]).await;
+        (Wallet::open(folder.path(), client).unwrap(), folder)
     }
 
     /// A transfer that the same key signs somewhere else.
@@ -355,6 +363,61 @@ async fn a_slot_that_settled_with_no_receipt_may_hold_any_payment() {
     assert_eq!(*wallet.pay(rent).await.unwrap().transfer(), paid);
 }
 
+/// Runs `work` until it has had to wait `waits` times. Returns its result, if it ends sooner.
+async fn run_for<F: Future>(mut work: Pin<&mut F>, mut waits: usize) -> Option<F::Output> {
+    poll_fn(|context| match work.as_mut().poll(context) {
+        Poll::Ready(result) => Poll::Ready(Some(result)),
+        Poll::Pending if waits == 0 => Poll::Ready(None),
+        Poll::Pending => {
+            waits -= 1;
+            Poll::Pending
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn wherever_a_payment_is_paused_it_does_not_repeat_what_another_copy_pays_meanwhile() {
+    for waits in 0.. {
+        let scene = Scene::new();
+        let wallet = scene.open(&[Honest]).await;
+        let rent = payment(100, "rent").stamped(wallet.address());
+        let mut paused = Box::pin(wallet.pay(rent.clone()));
+        if let Some(outcome) = run_for(paused.as_mut(), waits).await {
+            outcome.unwrap();
+            break;
+        }
+
+        let (copy, _folder) = scene.restore().await;
+        _ = copy.pay(rent).await;
+        // Another process in the first folder moves its tally past that payment.
+        scene.open(&[Honest]).await.finish().await.unwrap();
+        _ = paused.await;
+        let paid = scene.fake.ledger().settled.len();
+        assert_eq!(paid, 1, "after a pause at wait {waits}");
+    }
+}
+
+#[tokio::test]
+async fn wherever_a_purchase_of_depth_is_paused_it_does_not_repeat_another_copys() {
+    for waits in 0.. {
+        let scene = Scene::new();
+        let wallet = scene.open(&[Honest]).await;
+        let mut paused = Box::pin(wallet.buy_depth(17, RESERVE));
+        if let Some(outcome) = run_for(paused.as_mut(), waits).await {
+            outcome.unwrap();
+            break;
+        }
+
+        let (copy, _folder) = scene.restore().await;
+        copy.buy_depth(17, RESERVE).await.unwrap();
+        scene.open(&[Honest]).await.finish().await.unwrap();
+        _ = paused.await;
+        let paid = scene.fake.ledger().settled.len();
+        assert_eq!(paid, 1, "after a pause at wait {waits}");
+    }
+}
+
 #[tokio::test]
 async fn a_run_that_settled_long_ago_does_not_stay_pending() {
     for (pruned, fate) in [(false, Fate::Confirmed), (true, Fate::Settled)] {
@@ -439,9 +502,7 @@ async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on()
     let held = lost.pay(payment(100, "a")).await;
     assert!(matches!(held, Err(Error::Pending(_))));
 
-    let folder = tempfile::tempdir().unwrap();
-    KeyFile::create(folder.path(), &scene.phrase, 0, None).unwrap();
-    let restored = Wallet::open(folder.path(), scene.fake.client(&[Honest]).await).unwrap();
+    let (restored, _folder) = scene.restore().await;
     restored.pay(payment(200, "b")).await.unwrap();
     scene.assert_never_signed_twice();
 }
@@ -460,9 +521,7 @@ async fn a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys
         .await
         .unwrap();
 
-    let folder = tempfile::tempdir().unwrap();
-    KeyFile::create(folder.path(), &scene.phrase, 0, None).unwrap();
-    let restored = Wallet::open(folder.path(), old.client().clone()).unwrap();
+    let (restored, _folder) = scene.restore().await;
     restored.pay(order).await.unwrap();
 
     _ = scene.open(&[Honest]).await.finish().await;
