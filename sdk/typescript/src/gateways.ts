@@ -144,8 +144,11 @@ export class Gateways {
     return this.#urls;
   }
 
-  /** The first success of `attempt`. Tries until `timeoutMs` or `outer` ends it, or every gateway says that it is no use. */
-  first<T>(timeoutMs: number, attempt: Attempt<T>, outer?: AbortSignal): Promise<T> {
+  /**
+   * The first success of `attempt`, beginning at the gateway `lead`. Tries until `timeoutMs` or `outer` ends it, or
+   * every gateway says that it is no use.
+   */
+  first<T>(timeoutMs: number, attempt: Attempt<T>, outer?: AbortSignal, lead = this.#urls[0]!): Promise<T> {
     const headStartMs = Math.min(HEAD_START_MS, lastCall(timeoutMs) / this.#urls.length);
     const failures = new Map<string, unknown>();
 
@@ -169,7 +172,7 @@ export class Gateways {
     return within(timeoutMs, outer, async (signal) => {
       // The next gateway's turn comes when this one fails, or has had its head start.
       let turn = Promise.resolve();
-      const tries = this.#urls.map((url) => {
+      const tries = this.#ledBy(lead).map((url) => {
         const mine = turn;
         let endTurn: () => void;
         turn = new Promise((resolve) => (endTurn = resolve));
@@ -178,8 +181,12 @@ export class Gateways {
       const won = await Promise.any(tries).catch(() => {
         throw new LanternError("unreachable", { cause: new AggregateError(failures.values()) });
       });
-      this.#urls = [won.url, ...this.#urls.filter((url) => url !== won.url)];
+      this.#urls = this.#ledBy(won.url);
       return won.value;
     });
+  }
+
+  #ledBy(lead: string): string[] {
+    return [lead, ...this.#urls.filter((url) => url !== lead)];
   }
 }

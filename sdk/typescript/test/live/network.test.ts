@@ -70,6 +70,20 @@ test("depth is bought once, within the limit, and nobody else's stake can be pai
   assert.equal((await client.balance(key.address)).amount, 700n);
 });
 
+test("a purchase of depth that was paused does not buy what another copy bought meanwhile", async (t) => {
+  const { network, client, gateways, cwd, funded } = await localnet(t, "--reserve", "1");
+  const { wallet, key } = await funded("10");
+  const other = new Client(network, gateways, { timeoutMs: 120_000 });
+  const copy = new Wallet(other, key, fileStore(join(cwd, "copy")));
+  t.mock.method(client, "stake").mock.mockImplementationOnce(async (account) => {
+    const stale = await other.stake(account);
+    await copy.buyDepth(48, 200n);
+    return stale;
+  });
+
+  assert.deepEqual(await wallet.buyDepth(64, 300n), { amount: 300n, depth: 64 });
+});
+
 test("payers are killed, and so are a validator and a gateway; a feed sees each order paid once", async (t) => {
   const { network, client, gateways, pids, funded } = await localnet(t);
   const [{ phrase }, count] = [await funded("100"), 30];
