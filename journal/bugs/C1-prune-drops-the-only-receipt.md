@@ -18,3 +18,7 @@ One pass over the account's history, and the timeout for each indexer that lacks
 
 ## Tests
 `a_receipt_is_pruned_only_once_an_indexer_shows_it`, in `cli/tests/restoring.rs`. Outside testing's case failed before the fix, and passed after it.
+
+## The independent attack
+`lantern prune` ran on a real network, against indexers that said 404 or 503, hung, gave empty pages once or for ever, left out the proofs, forged them, or gave another account's. It dropped nothing, and exited with 3 by its timeout.
+One that showed a single receipt again and again had that one dropped. One that said 503 twice, and then answered, had the rest dropped.

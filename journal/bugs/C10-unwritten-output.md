@@ -16,3 +16,6 @@ Nothing.
 
 ## Tests
 `a_result_that_could_not_be_written_is_not_a_success`, in `cli/tests/candour.rs`. Outside testing's case failed before the fix, and passed after it.
+
+## The independent attack
+`balance`, `history`, `receipt`, `finish`, `prune` and a repeated `pay` each exited with 3 when their output was `/dev/full`.

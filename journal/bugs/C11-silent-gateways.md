@@ -16,3 +16,9 @@ A transfer that has waited that long is queued at every gateway, which adds to a
 
 ## Tests
 `seven_silent_gateways_only_delay_a_payment`, in `cli/tests/hostile_gateways.rs`; `every_gateway_is_asked_before_the_timeout_however_short_it_is`; `hostile.test.ts`. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+In TypeScript, with the default timeout, seven gateways came before the honest one. They said `pending`, `overloaded` or `conflict`, or gave junk, silence or an endless answer. A new wallet paid each time.
+
+But `deliver` failed behind the silent and the endless ones: it reached the honest gateway after 10.5 s, and its read then waited for the seven again. That read now begins at the gateway that took the receipt.
+"seven silent gateways only delay a delivery…", in `hostile.test.ts`, failed before that fix. `lantern deliver` passed seven silent gateways in 8.4 s.

@@ -23,3 +23,6 @@ With the review taken out of the Rust wallet, its test of the caller's word fail
 With real processes, `8fbde3f` paid an id, a link and a payout, pruned, and restored a second folder. The new command upgraded both folders and a backup, paid nothing twice, and paid a new id with no indexer in reach.
 
 By reading, an indexer that once gives a cursor that skips a transfer is never asked for it again. The wallet then stays `unsure` until it is given another indexer.
+
+TypeScript held in 93 random histories of 16 links each, against the fake ledger. Each began in a store that the SDK of `8fbde3f` wrote, and went on with crashes, restores, old copies, pruned receipts, and indexers that were absent or left a payment out.
+In Chromium, a link was on show while a restored wallet paid it. Pay then said that it could not tell while the indexer lagged, and showed that receipt once it had caught up.

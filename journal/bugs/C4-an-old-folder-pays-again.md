@@ -22,4 +22,8 @@ In `cli/tests/restoring.rs`: `an_old_folders_pending_rows_…`, `a_row_that_was_
 ## The independent attack
 With the Rust fix taken out, the three tests of the command and the SDK's test failed. Two more routes paid twice: [Z40](Z40-a-paused-payout-pays-again.md) and [Z42](Z42-a-pending-row-pays-again.md).
 
-By reading, a narrow one is left. A process is paused between its review and its signature, another copy pays that id, and a third process in the first folder catches up meanwhile.
+A third route paid twice too. A process was paused between its review and its signature, another copy paid that id, and a third process in the first folder caught up meanwhile.
+Now the transaction that signs checks that every slot since the review holds a transfer of this folder's own. If not, it signs nothing and says `unsure`, and the next call reviews them.
+`wherever_a_payment_is_paused_it_does_not_repeat_what_another_copy_pays_meanwhile`, in `client/tests/sdk/wallet.rs`, pauses a payment at each of its waits. It failed before that fix.
+
+TypeScript paid once when it was paused in the same way, at each of 13 uses of its store. Buying depth did not, in either SDK: see [Z45](Z45-depth-is-bought-twice.md).

@@ -16,3 +16,6 @@ The payer waits for the outcome, or closes the tab.
 
 ## Tests
 "once Pay is pressed, nothing offers to cancel it…", in `browser.test.ts`, in Chromium. Outside testing's case failed before the fix, and passed after it.
+
+## The independent attack
+In Chromium, with the payment's answer held: Enter, Escape, Space, a double click, the Back button, and then a reload and the same link again. It was paid once, and the link showed as pending.

@@ -19,3 +19,5 @@ A second before each payment.
 
 ## The independent attack
 Without the wait on focus, the test in `browser.test.ts` failed. Without the header, the demo's test failed.
+
+In Chromium, with no such header, a page that had opened the wallet changed the link from 12.50 to 99.00 under the mouse. Nothing was paid by a click up to half a second later, or by a press that began before the change and ended 1.3 s after it.

@@ -16,3 +16,6 @@ An expired or forged link is refused only after a read.
 
 ## Tests
 `repeats.test.ts`, and the restored wallet in `browser.test.ts`. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+In the random histories on [C2's page](C2-a-link-is-paid-twice.md), one link in five had expired. None that had been paid was refused as `expired`.

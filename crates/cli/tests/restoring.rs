@@ -465,3 +465,21 @@ async fn an_old_folder_does_not_send_a_pending_row_that_another_copy_paid_in_an_
     net.run(&format!("pay {bob} 4 --id tea")).ok();
     assert_eq!(net.balance(bob), 100_700);
 }
+
+#[tokio::test]
+async fn an_old_folder_holds_back_a_repeat_that_lies_more_than_a_run_later() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    let last = MAX_RUN + 1;
+    let payments: Vec<_> = (0..=last).map(|id| cent(&net, &id.to_string())).collect();
+    let old = open(&net, "localnet/wallets/alice");
+    old.sign(&payments).await.unwrap();
+    net.restore_alice();
+    net.run(&format!("pay {bob} 0.01 --id {last} --wallet restored"))
+        .ok();
+
+    let finish = net.run("finish --timeout 300");
+    let paid = net.balance(bob) - 100_000;
+    assert_eq!(paid as usize, last, "all but the beaten row are paid once");
+    assert_eq!(finish.fails("would pay it twice")["code"], "pending");
+}

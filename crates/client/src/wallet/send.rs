@@ -193,14 +193,14 @@ impl Wallet {
 
     /// The references of the transfers from elsewhere that have no key, in the slots before `end`.
     async fn taken_stamps(&self, end: u64) -> Result<HashSet<Reference>, Error> {
-        // Whatever was signed together with the row at `end` lies within one run of it.
+        // Only the last run can have settled unseen just now. An earlier one was fetched before that was sent.
         let slots = end.saturating_sub(MAX_RUN as u64)..end;
         let recent = slots.clone();
         let unproved = self.transact(move |books| Ok(books.last_unproved(recent)?));
         if unproved.await?.is_some() {
-            self.fetch_unknown(slots.clone()).await?;
+            self.fetch_unknown(slots).await?;
         }
-        let taken = self.transact(move |books| Ok(books.unnamed(slots)?));
+        let taken = self.transact(move |books| Ok(books.unnamed(0..end)?));
         Ok(taken.await?.iter().map(|it| it.reference).collect())
     }
 
