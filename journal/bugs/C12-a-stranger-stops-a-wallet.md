@@ -16,3 +16,6 @@ Under such a flood a payment takes a few seconds longer. If no gateway shows the
 
 ## Tests
 `a_strangers_frozen_account_stops_neither_a_payment_nor_a_balance`, in `cli/tests/hostile_gateways.rs`, withholds the list. Outside testing's case, with a real flood, failed before the fix, and passed after it.
+
+## The independent attack
+In TypeScript, every read said "undecided", and the list never came. A new wallet paid at once. A restored one that needed its indexer paid too, but only after twice its timeout.

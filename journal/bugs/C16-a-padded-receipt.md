@@ -16,3 +16,6 @@ Nothing.
 
 ## Tests
 `hostile.test.ts`, and `browser.test.ts` in Chromium. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+Each field of two receipts was respelt, wrapped or padded, 740 ways in all. Whatever still verified would have been stored exactly as the true receipt is.
