@@ -12,7 +12,7 @@ Both SDKs read the stake first, and chose the slot afterwards. So they caught up
 The slot is now chosen before the read that counts. TypeScript reads the stake again just before it claims the slot, and starts again if the depth has grown.
 Rust syncs before it reads the stake, and signs nothing if the outbox has since moved past a transfer from elsewhere. It then says `unsure`, or `beaten`, and is safe to repeat.
 
-Two processes that share one Rust folder, and buy different depths at the same moment, can still each pay their own price.
+That is about another copy. By reading, two processes that share one Rust folder, and buy different depths at the same moment, can still each pay their own price.
 
 ## What it cost
 One more quorum read for a purchase.
