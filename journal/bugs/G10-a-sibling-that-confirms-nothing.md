@@ -20,8 +20,18 @@ Those wallets wait 5 to 10 s more. In a backlog, a gateway with siblings looks o
 
 ## Tests
 
-In `core/tests/gateway/starving.rs`, scripted: `a_sibling_that_can_confirm_nothing_does_not_stay_a_home`, `a_sibling_that_confirms_almost_nothing_does_not_stay_a_home`, and the same with a flood and with a crowd at the healthy gateway. Each paid 9 of 20 with the fix taken out. It has not been tried on real processes.
+In `core/tests/gateway/starving.rs`, scripted: `a_sibling_that_can_confirm_nothing_does_not_stay_a_home`, `a_sibling_that_confirms_almost_nothing_does_not_stay_a_home`, and the same with a flood and with a crowd at the healthy gateway. Each paid 9 of 20 with the fix taken out.
 
 ## The independent attack
 
-Outside testing's own three tests pass unchanged. No new attack was tried, and still none on real processes.
+Outside testing's own three tests pass unchanged. A sick home with a small, full queue stopped nobody either.
+
+**A wallet that hung up and tried again within 5 s was never taken back,** since each try started afresh. The gateway now remembers since when a withdrawn slot had waited at its home, for at least 8 s.
+`wallets_that_hang_up_and_try_again_do_not_stay_at_a_sibling_that_confirms_nothing` paid 9 of 20 before that.
+
+It was also run once on real processes: four validators, of which one never voted, and a sibling that could not reach another and was sent up to 4,000 transfers a second. Twenty wallets of each kind had 25 s at the healthy gateway.
+
+| Wallets paid | `8fbde3f` | The first fix | Now |
+|---|---|---|---|
+| That wait | 12 | 20 | 20, within 6 s |
+| That hang up after 3 s | 10 | 9 | 20, within 6 s |
