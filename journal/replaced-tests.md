@@ -654,7 +654,7 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 | Tests | Change | Verdict |
 |---|---|---|
 | A flood of questions about a frozen account, on real processes | It wanted one answer of four, and not ten of ten | **Weaker, and it hid a bug.** The original failed, with three of ten. [The gateway is mended](bugs/J8-questions-about-a-frozen-account.md), and the test has its first timing and assertion again. |
-| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. **Weaker on time:** beside long receipts that payment no longer has only 3 s. It is left so, since a busy machine could miss that. The original met it. |
+| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. It was weaker on time, since beside long receipts that payment no longer had only 3 s. It has that limit again, unless a payment through a second gateway, which is not attacked, takes over 1 s at the same moment. Then it has three times as long as that one. |
 | Forgers, on real processes | Replaced by two unit tests of the lane | Narrower, since it measures no process. But it bounds the lane exactly. The original passed. |
 | A shop's feed with long receipts | 7 validators and not 31, and a reader that stops for 3 s and not one at 4 Mbit/s | Different. It wants all 48 payments once each on one connection, where the original wanted one. It no longer reaches the longer time to write, which now has its own test. |
 | A swollen vote, and a hostile first gateway | Shared set-up. The liars wait 2 s after their frames, and not 5 | As strict. The limits are the same. |
