@@ -21,3 +21,8 @@ One more audit. A subscriber that began before the gateway had heard from a vali
 ## Tests
 
 `an_audit_does_not_write_off_what_came_after_it_began`, in `core/tests/gateway/feed.rs`, failed with the fix taken out.
+
+## The independent attack
+
+It held. `whatever_happens_a_payment_is_shown_or_followed_by_a_gap` breaks links, wipes validators, has one lie, pauses the subscriber, and resumes it at gateways that have just started. No payment was missed in silence in 1,500 seeds, of which
+CI runs 200. The cutting of long events was read, and moves the cursor only with the last part.

@@ -14,11 +14,13 @@ The gateway checked that a validator's clock was not behind its own, and not tha
 
 A validator counts as voting only if its clock is less than a minute ahead of ours, which is the age of the oldest batch that it accepts. A validator whose disk is full or hung now says so itself, which is N8.
 
-A liar that answers polls and withholds its votes still counts as voting. No probe would help, since it could vote on that.
+Nor does one count that has been sent batches for 5 s, and has voted on none. It counts again once it votes, its link is made anew, or it has been sent no batch for 30 s.
+
+**What is left.** A liar still counts if it votes now and then, sends votes that refuse everything, or keeps breaking its link. No probe would help, since it could vote on that. And an idle gateway cannot know who would vote.
 
 ## What it cost
 
-Nothing. [One older test](../replaced-tests.md#scripted-validators-clocks-are-ten-seconds-ahead-and-not-35000-years) needed truer clocks.
+If the validators that a gateway needs all stall for 5 s, it is not ready until they vote again, or for 30 s after its last batch. [One older test](../replaced-tests.md#scripted-validators-clocks-are-ten-seconds-ahead-and-not-35000-years) needed truer clocks.
 
 ## Tests
 
@@ -27,6 +29,6 @@ Nothing. [One older test](../replaced-tests.md#scripted-validators-clocks-are-te
 ## The independent attack
 
 A gateway lost its link to one honest validator of four, and a liar answered its polls and no batch. After 20 s it had paid nobody, and still counted a quorum as voting.
-`a_validator_that_withholds_its_votes_does_not_count_as_voting` shows it, and is expected to fail.
+`a_validator_that_withholds_its_votes_does_not_count_as_voting` showed it, and now passes. Only a validator that casts no vote at all is left out, so a backlog does not take a gateway out of its load balancer.
 
-No mend was built. To count unanswered batches would also take every healthy gateway out of its load balancer in a backlog, and a liar could still vote for an accomplice. Wallets go on to another gateway after 5 s.
+`a_validator_whose_votes_refuse_everything_does_not_count_as_voting` shows what is left, and is expected to fail. Wallets go on to another gateway after 5 s.

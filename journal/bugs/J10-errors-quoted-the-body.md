@@ -26,3 +26,5 @@ One more pass over each JSON body.
 
 The merchant service had the same fault in its `POST /v1/receipts`, where a shop hands in what a payer gave it: 100 KB got a refusal of 700 KB. It now makes the same check, which is `lantern_http::has_long_string`.
 `the_refusal_of_a_receipt_does_not_quote_a_long_body`, in `merchant/tests/service/payments.rs`, failed before that. The indexer takes no bodies.
+
+That route now takes JSON under any content type. By reading, that lets no other site post to it: it needs a key in `Authorization`, which a browser does not add by itself, and the dashboard's cookie does not count there.

@@ -40,6 +40,8 @@ struct Peer {
     clock_offset: i64,
     /// When it last turned a batch down, for its time of issue or for lack of room, unless it has voted since.
     refused: Option<Instant>,
+    /// When it was sent the first and the last of the batches since its latest vote, on this link.
+    unvoted: Option<(Instant, Instant)>,
     /// When it was last offered a relay.
     relayed: Option<Instant>,
     relay_limit: RelayLimit,
@@ -81,6 +83,7 @@ impl Peers {
         };
 
         peer.down = !up;
+        peer.unvoted = None;
         if up {
             peer.connected = now;
             self.next_poll = self.next_poll.min(now + tuning::FIRST_POLL);
@@ -175,7 +178,11 @@ impl Peers {
     }
 
     /// Notes that all have been sent a batch, under this `id`.
-    pub fn sent_batch(&mut self, id: RequestId) {
+    pub fn sent_batch(&mut self, now: Instant, id: RequestId) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_serving(now)) {
+            let first = peer.lately_unvoted(now).map_or(now, |(first, _)| first);
+            peer.unvoted = Some((first, now));
+        }
         self.batches.push_front(id);
         self.batches.truncate(tuning::LATEST_BATCHES);
     }
@@ -274,7 +281,9 @@ impl Peers {
             id,
             name: member.name.clone(),
             reachable: peer.is_reachable(now),
-            voting: peer.is_serving(now) && peer.takes_batches(now, network.parameters()),
+            voting: peer.is_serving(now)
+                && peer.takes_batches(now, network.parameters())
+                && !peer.withholds_votes(now),
             round_trip_ms: peer.round_trip.map(|time| time.0),
             vote_ms: peer.vote_time.map(|time| time.0),
             lag: peer
@@ -295,7 +304,7 @@ impl Peers {
 impl Peer {
     /// Notes that its vote on the batch that was `issued` then has come.
     fn time_vote(&mut self, wall: WallTime, issued: WallTime) {
-        self.refused = None;
+        (self.refused, self.unvoted) = (None, None);
 
         let took = Duration(wall.0.saturating_sub(issued.0)).min(tuning::LONGEST_VOTE);
         let smoothed = |old: Duration| Duration((3 * old.0 + took.0 + 2) / 4);
@@ -352,6 +361,17 @@ impl Peer {
             && self
                 .refused
                 .is_none_or(|at| now >= at + tuning::SILENT_AFTER)
+    }
+
+    /// Whether it has long been sent batches, and has voted on none. In a backlog votes are late, but they keep coming.
+    fn withholds_votes(&self, now: Instant) -> bool {
+        self.lately_unvoted(now)
+            .is_some_and(|(first, last)| last >= first + tuning::WITHHOLDING_AFTER)
+    }
+
+    fn lately_unvoted(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.unvoted
+            .filter(|&(_, last)| now < last + tuning::FORGIVEN_AFTER)
     }
 
     fn is_reachable(&self, now: Instant) -> bool {

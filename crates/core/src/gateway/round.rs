@@ -87,7 +87,7 @@ impl Round {
             context.peers.up().collect(),
             Request::Vote(batch.clone()),
         );
-        context.peers.sent_batch(id);
+        context.peers.sent_batch(context.now, id);
         context.meter.batches += 1;
         context.meter.batched += batch.signatures.len() as u64;
 

@@ -314,23 +314,59 @@ fn validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_s
     }
 }
 
-/// The gateway has lost its link to one honest validator, so it needs the vote of a liar who only answers polls.
-#[test]
-#[should_panic(expected = "it counts a quorum as voting")]
-fn a_validator_that_withholds_its_votes_does_not_count_as_voting() {
+/// The gateway has lost its link to one honest validator, so it needs the vote of a `liar`. It has paid nobody in 20 s.
+fn stuck_on(liar: Role) -> World {
     let mut world = World::new(4, 40);
     for validator in &mut world.validators {
-        validator.clock = EPOCH + 30_000;
+        validator.clock = EPOCH + 55_000;
     }
-    world.cast(0..1, Role::Selective);
+    world.cast(0..1, liar);
     set_links(&mut world, 0..1, 3..4, false);
-    world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
-    world.run(20_000);
+    for sender in 0..20 {
+        world.submit(0, 1, vec![world.transfer(sender, 0, 99, 7)]);
+        world.run(1_000);
+    }
     assert!(world.confirmed.is_empty());
+    world
+}
 
+fn count_voting(world: &World) -> usize {
     let views = world.gateways[0].validators();
-    let voting = views.iter().filter(|view| view.voting).count();
-    assert_eq!(voting, 2, "it counts a quorum as voting");
+    views.iter().filter(|view| view.voting).count()
+}
+
+#[test]
+fn a_validator_that_withholds_its_votes_does_not_count_as_voting() {
+    let mut world = stuck_on(Role::Selective);
+    assert_eq!(count_voting(&world), 2);
+
+    world.cast(0..1, Role::Honest);
+    world.submit(0, 1, vec![world.transfer(50, 0, 99, 7)]);
+    world.run(3_000);
+    assert_eq!(count_voting(&world), 3);
+}
+
+/// A load balancer sends nothing to a gateway that is not ready.
+#[test]
+fn a_validator_that_withheld_its_votes_counts_again_once_no_batch_has_been_sent_for_long() {
+    let mut world = stuck_on(Role::Selective);
+    world.give_up(1..2);
+    world.run(10_000);
+    assert_eq!(count_voting(&world), 2);
+
+    for validator in &mut world.validators {
+        validator.clock = EPOCH + 100_000;
+    }
+    world.run(40_000);
+    assert_eq!(count_voting(&world), 3);
+}
+
+/// An open bug (G2).
+#[test]
+#[should_panic(expected = "it counts a quorum as voting")]
+fn a_validator_whose_votes_refuse_everything_does_not_count_as_voting() {
+    let world = stuck_on(Role::Settler);
+    assert_eq!(count_voting(&world), 2, "it counts a quorum as voting");
 }
 
 /// Otherwise a gateway would call itself ready, and the network safe to upgrade, while validators' disks are full.
