@@ -34,7 +34,7 @@ The gateway held about 370 MiB from the first minute on, and at most 396. A toke
 Outside testing's own two tests pass at their full size. The merchant service and the indexer were then each attacked for 150 s with unread preflights, idle bursts, and 1,024 unread requests a connection for their OpenAPI files, all at once.
 Each held about 200 MiB, and kept answering. The merchant service took up to 6 s for that, on a very busy machine.
 
-By reading, the TypeScript SDK sends only headers that are allowed. No honest client with many requests on one connection was tried.
+By reading, the TypeScript SDK sends only headers that are allowed.
 
 Honest HTTP/2 clients were also tried, all posting one transfer to a gateway with default settings. No connection was lost with 1 or 10 connections of 1,000 requests at once, 40 of 200, or 600 of 20. With 40 or 100 of 1,000
 most were closed, as on `8fbde3f`.
