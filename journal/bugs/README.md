@@ -123,6 +123,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [I13](I13-a-checkpoint-nobody-holds.md) | 2 | One liar stops `lantern audit`, and an indexer's repair | Fixed |
 | [I14](I14-no-alert-when-cut-off.md) | 3 | No alert fires while an indexer is cut off | Fixed |
 | [I15](I15-export-dropped-and-status-aborts.md) | 3 | An export is dropped if the archive recovers, and `status` aborts without certificates | Fixed |
+| [J16](J16-simulator-missed-the-faults.md) | 2 | The simulator left out the faults behind the worst bugs | Fixed |
 | [J17](J17-too-many-in-doubt.md) | 2 | The lab cannot check ledgers when thousands of transfers are in doubt | Fixed |
 | [J18](J18-three-faults-of-the-tests.md) | 3 | A shared cache, a wrong count, and a test that could miss its bug | Fixed |
 | [J19](J19-slow-drains.md) | 3 | A backlog sometimes drains more slowly than its scenario allows | Open |
@@ -136,9 +137,12 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z42](Z42-a-pending-row-pays-again.md) |  | An old folder sends a pending row that another copy has paid | Partly fixed |
 | [Z43](Z43-a-call-outlasts-its-timeout.md) |  | A wallet's call can outlast its timeout | Open |
 | [Z44](Z44-tests-lose-their-ports.md) |  | Tests lost their ports while a server was down | Fixed |
+| [Z45](Z45-depth-is-bought-twice.md) |  | A paused wallet buys depth that another copy has bought | Fixed |
 | [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Open |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
 | [Z54](Z54-shown-before-it-is-logged.md) |  | A write can be shown although its entry was never logged | Open |
+| [Z60](Z60-a-statement-holds-up-a-repair.md) |  | A statement that nobody reads holds up a repair | Fixed |
+| [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers without proofs repeat it | Open |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |

@@ -16,7 +16,7 @@ The count of synced records was itself synced up to 250 ms later. Damage above i
 
 ## What it cost
 
-Two syncs for each commit, one after the other, so a vote waits for one more. On a busy shared disk, the median commit of 16 KB went from 2.4 ms to 4.2, in three alternating trials of the bare system calls. The cost under the full load has not been measured.
+Two syncs for each commit, one after the other, so a vote waits for one more. On a busy shared disk, the median commit of 16 KB went from 2.4 ms to 4.2, in three alternating trials of the bare system calls. At 150,000 transfers a second on an idle machine, [the cost was lost in the noise](../runs/what-the-fixes-cost.md).
 
 ## Tests
 
