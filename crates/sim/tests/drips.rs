@@ -1,7 +1,13 @@
 //! Liars that serve a checkpoint a drop at a time keep no validator from an honest one.
 
-use lantern_core::validator::Event;
-use lantern_protocol::{Millis, Parameters, ValidatorId, wire::Request};
+use lantern_core::{
+    Time,
+    validator::{Effect, Event, Input, Machine, Validator},
+};
+use lantern_protocol::{
+    Checkpoint, Millis, Parameters, ValidatorId,
+    wire::{Reply, ReplyFrame, Request, RequestError},
+};
 use lantern_sim::{Cluster, Founding};
 use std::ops::Range;
 
@@ -111,6 +117,69 @@ fn a_slow_honest_download_still_ends_beside_one() {
     cluster.conditions.latency = 100;
     cluster.start(LAGGARD);
     joins_beside_drips(&mut cluster, 8 * 120_000);
+}
+
+/// Shows an honest peer's checkpoint for one second in five, and its own otherwise. It serves only its own manifest.
+struct Fickle {
+    inner: Box<dyn Machine>,
+    honest: Checkpoint,
+    own: Checkpoint,
+    now: Millis,
+    refusal: Option<Effect>,
+}
+
+impl Machine for Fickle {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.now = now.steady;
+        match &input {
+            Input::Request(caller, ask) if matches!(ask.request, Request::Blob(name) if name != self.own.claim.state.manifest) =>
+            {
+                let (id, reply) = (ask.id, Reply::Rejected(RequestError::NotKept));
+                self.refusal = Some(Effect::Reply(caller.connection, ReplyFrame { id, reply }));
+            }
+            _ => self.inner.handle(now, input),
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.refusal.take().or_else(|| self.inner.poll())?;
+        if let Effect::Reply(_, answer) = &mut effect
+            && let Reply::Page(page) = &mut answer.reply
+            && self.now % 5_000 < 1_000
+        {
+            page.checkpoint = Some(self.honest.clone());
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+/// With the liar, the honest checkpoint has more than `f` holders, but never for long enough.
+#[test]
+fn a_liar_that_backs_the_honest_checkpoint_now_and_then_cuts_no_try_short() {
+    let mut cluster = divided();
+    let [honest, own] = [2, LIAR].map(|id| match cluster.ask(id, Request::Checkpoint) {
+        Some(Reply::Checkpoint(Some(checkpoint))) => checkpoint,
+        other => panic!("{other:?}"),
+    });
+    cluster.wrap(LIAR, |inner| {
+        Box::new(Fickle {
+            inner,
+            honest,
+            own,
+            now: 0,
+            refusal: None,
+        })
+    });
+    cluster.conditions.latency = 100;
+    cluster.start(LAGGARD);
+    cluster.run_until(8 * 120_000, |cluster| cluster.is_voting(LAGGARD));
+    let starts = cluster.count(LAGGARD, Event::Installing);
+    assert!(cluster.is_voting(LAGGARD), "it began {starts} downloads");
+    assert_eq!(cluster.violations(), [""; 0]);
 }
 
 /// All three show a checkpoint, and the laggard begins on it. The honest two then move on, and delete it.

@@ -1,6 +1,8 @@
 //! Which of the checkpoints on show to download.
 //!
 //! One that more than `f` peers show is *backed*: an honest peer serves it, so it comes first and may take its time.
+//! But Byzantine peers can back an honest one's checkpoint and then stop, and so cut every download short. So one whose backing
+//! has *lapsed* during a download needs more than `2f` holders from then on, which is a backing that they cannot take away.
 //!
 //! Any other may be held by Byzantine peers alone, who can drip it for ever, and the disk has room for one at a time. So
 //! those get *tries* of a limited length, in *rounds*. A round has one try for each checkpoint that was on show as it began.
@@ -31,12 +33,16 @@ pub(super) fn on_show<'a>(
 pub(super) fn newest_backed<'a>(
     replica: &Replica,
     follower: &'a Follower,
+    tries: &Tries,
 ) -> Option<&'a Checkpoint> {
     let mut newer: Vec<_> = on_show(replica, follower).map(|(_, shown)| shown).collect();
     newer.sort_by_key(|shown| transfers(shown));
 
     let mut groups = newer.chunk_by(|a, b| transfers(a) == transfers(b));
-    let holders = groups.rfind(|holders| holders.len() > replica.network().faults())?;
+    let holders = groups.rfind(|holders| {
+        let has_lapsed = tries.lapsed.contains(&transfers(holders[0]));
+        holders.len() > replica.network().faults() * if has_lapsed { 2 } else { 1 }
+    })?;
     Some(holders[0])
 }
 
@@ -64,6 +70,8 @@ pub(super) struct Tries {
     round: BTreeSet<u64>,
     /// How long each try of this round may last.
     length: Duration,
+    /// The checkpoints whose backing has lapsed, by their transfers.
+    lapsed: BTreeSet<u64>,
 }
 
 impl Tries {
@@ -92,6 +100,11 @@ impl Tries {
         };
         self.counted_until = now;
         Some((same.next()?.1, next))
+    }
+
+    /// Notes that `checkpoint` lost its backing while it was being downloaded.
+    pub fn on_lapse(&mut self, checkpoint: &Checkpoint) {
+        self.lapsed.insert(transfers(checkpoint));
     }
 
     /// Counts the time that the try under way has taken.
