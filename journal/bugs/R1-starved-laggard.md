@@ -53,3 +53,7 @@ Now any answer that leaves something out wakes every list. That had a twin: four
 Each test in [`morsels.rs`](../../crates/sim/tests/morsels.rs) failed without its half. The cost is that liars can make a laggard search its lists again with each partial answer, which brings back cause 3 while they do.
 
 By reading, glances and the rule for silence held. We did not run 100 real validators either.
+
+**A second attack found a twin with whole answers.** A fetch also claims its entries' batches. So liars listed entries that each certify one more transfer of a batch, and sent all that was asked, after 1.8 s. That woke no list.
+In six runs the follower took 19 to 32 s to get those batches from the honest source. Now an entry that leaves some of its batch out wakes every list too, and it takes 2.4 to 3.3 s.
+`nor_can_they_keep_a_batch_back_by_certifying_it_bit_by_bit` failed before that. Honest entries of that kind wake the lists as well, and we did not measure what that costs. Nobody has attacked this last fix.

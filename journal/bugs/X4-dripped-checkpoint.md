@@ -39,3 +39,7 @@ each was owed the whole outage. Among ten validators, an outage of 120 s was fol
 
 Tries now go in rounds, by checkpoint and not by peer. `an_outage_does_not_buy_each_liar_as_long_again` failed before that. The older tests pass unchanged, but for a set-up that now takes the committee's size.
 By reading, the rule that ends a backed download held: a holder that has moved on is asked, and refuses.
+
+**A second attack broke the rounds.** A backed download takes the place of a try. So a liar showed the honest peer's checkpoint for one second in five, which backed it, and then its own again, which ended that download.
+Among four validators the laggard began 385 downloads in 16 minutes, and finished none. Now a checkpoint whose backing has lapsed during a download needs more than `2f` holders to be backed again, and otherwise gets tries.
+`a_liar_that_backs_the_honest_checkpoint_now_and_then_cuts_no_try_short` failed before that. Liars can still cut one try short for each checkpoint that honest peers show, and each time may add a round to the bound. Nobody has attacked this last fix.

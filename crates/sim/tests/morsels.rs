@@ -5,7 +5,8 @@ use lantern_core::{
     validator::{Effect, Input, Machine, Validator},
 };
 use lantern_protocol::{
-    Certificate, Entry, EntryId, Listing, Millis, Parameters, Position, ValidatorId,
+    Certificate, Entry, EntryId, Listing, Millis, Parameters, Position, Shortfall, ValidatorId,
+    Vote,
     wire::{Page, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_sim::{Cluster, Founding};
@@ -22,15 +23,46 @@ const MORSELS: usize = 20;
 /// With more, their fetches would fill every place, and no list would be searched in vain.
 const MISERS: ValidatorId = 20;
 
-/// Lists what it keeps back, and then its morsels. It sends the follower one of those just before each fetch times out.
+/// How a miser answers a fetch.
+#[derive(Clone, Copy)]
+enum Answer {
+    OneMorsel,
+    Copies,
+    Whole,
+}
+
+/// It sends the follower morsels, just before each fetch times out.
 struct Miser {
     inner: Box<dyn Machine>,
-    listed: Vec<EntryId>,
+    /// What it has yet to list. A page is due at first, and after each fetch.
+    pages: VecDeque<Vec<Listing>>,
+    is_page_due: bool,
     morsels: BTreeMap<EntryId, Entry>,
-    /// Whether it fills each answer with copies of the morsel.
-    repeats: bool,
+    answer: Answer,
     late: Option<(Millis, Effect)>,
     said: VecDeque<Effect>,
+}
+
+impl Miser {
+    fn take_over(
+        cluster: &mut Cluster,
+        liar: ValidatorId,
+        pages: VecDeque<Vec<Listing>>,
+        morsels: BTreeMap<EntryId, Entry>,
+        answer: Answer,
+    ) {
+        cluster.wrap(liar, |inner| {
+            Box::new(Self {
+                inner,
+                pages,
+                is_page_due: true,
+                morsels,
+                answer,
+                late: None,
+                said: VecDeque::new(),
+            })
+        });
+    }
 }
 
 impl Machine for Miser {
@@ -48,7 +80,8 @@ impl Machine for Miser {
         let answer = |reply| Effect::Reply(caller.connection, ReplyFrame { id, reply });
         match request {
             Request::Follow { from, .. } => {
-                let listings = self.listed.drain(..).map(Listing::Id);
+                let is_due = std::mem::take(&mut self.is_page_due);
+                let listings = self.pages.pop_front_if(|_| is_due).unwrap_or_default();
                 let entries: Vec<_> = (from.index..).zip(listings).collect();
                 let index = from.index + entries.len() as u64;
                 self.said.push_back(answer(Reply::Page(Box::new(Page {
@@ -60,9 +93,13 @@ impl Machine for Miser {
                 }))));
             }
             Request::Fetch(ids) => {
-                let copies = if self.repeats { ids.len() } else { 1 };
-                let morsel = ids.iter().find_map(|id| self.morsels.remove(id));
-                let reply = Reply::Entries(morsel.into_iter().cycle().take(copies).collect());
+                self.is_page_due = true;
+                let mut asked = ids.iter().filter_map(|id| self.morsels.remove(id));
+                let reply = Reply::Entries(match self.answer {
+                    Answer::OneMorsel => asked.take(1).collect(),
+                    Answer::Copies => asked.next().into_iter().cycle().take(ids.len()).collect(),
+                    Answer::Whole => asked.collect(),
+                });
                 self.late = Some((now.steady + 1_800, answer(reply)));
             }
             _ => {}
@@ -78,16 +115,39 @@ impl Machine for Miser {
     }
 }
 
-/// The one honest source has a long list, all of it claimed by liars. So it is searched only now and then.
-#[track_caller]
-fn catches_up_beside_misers(repeats: bool) {
+/// Of the honest validators, only the source and the follower run.
+fn cluster() -> Cluster {
     let balances = [100; MISERS as usize * (KEPT_BACK + MORSELS)];
     let mut cluster = Cluster::new(Founding::new(VALIDATORS, &balances, Parameters::default()));
+    let quorum = cluster.founding.network.quorum() as ValidatorId;
+    (FOLLOWER + 1..quorum).for_each(|id| cluster.crash(id));
+    cluster
+}
+
+/// The one honest source has a long list, all of it claimed by liars. So it is searched only now and then.
+#[track_caller]
+fn catches_up_from_the_source(cluster: &mut Cluster, needed: &[Entry]) {
+    cluster.run(4_000);
+    for entry in needed {
+        cluster.tell(cluster.client(), [SOURCE], Request::Deliver(entry.clone()));
+    }
+    cluster.run(10_000);
+    let is_lacking = |entry: &&Entry| {
+        let last = entry.transfers().last().unwrap();
+        let account = cluster.validator(FOLLOWER).look(&last.sender).account;
+        account.unwrap_or_default().next <= last.sequence
+    };
+    let lacking = needed.iter().filter(is_lacking).count();
+    assert_eq!(lacking, 0, "of {} entries", needed.len());
+}
+
+/// Each lists what it keeps back, and then its morsels.
+#[track_caller]
+fn catches_up_beside_misers(answer: Answer) {
+    let mut cluster = cluster();
     let founding = cluster.founding.clone();
     let quorum = founding.network.quorum() as ValidatorId;
-    (FOLLOWER + 1..quorum).for_each(|id| cluster.crash(id));
-
-    let mut senders = 0..balances.len();
+    let mut senders = 0..;
     let mut needed = Vec::new();
     for liar in quorum..quorum + MISERS {
         let mut certified = |sender| {
@@ -97,40 +157,62 @@ fn catches_up_beside_misers(repeats: bool) {
             let votes = (0..quorum).map(|id| founding.blind_vote(id, &header));
             let votes = votes.collect();
             let entry = Entry::Batch(batch, Certificate { header, votes });
-            (sender, entry.id(&founding.network), entry)
+            (entry.id(&founding.network), entry)
         };
         let own = senders.by_ref().take(KEPT_BACK + MORSELS);
         let mut entries: Vec<_> = own.map(&mut certified).collect();
-        let listed = entries.iter().map(|&(_, id, _)| id).collect();
-        needed.extend(entries.drain(..KEPT_BACK));
-        cluster.wrap(liar, |inner| {
-            Box::new(Miser {
-                inner,
-                listed,
-                morsels: (entries.into_iter().map(|(_, id, entry)| (id, entry))).collect(),
-                repeats,
-                late: None,
-                said: VecDeque::new(),
-            })
-        });
+        let page = entries.iter().map(|&(id, _)| Listing::Id(id)).collect();
+        needed.extend(entries.drain(..KEPT_BACK).map(|(_, entry)| entry));
+        let morsels = entries.into_iter().collect();
+        Miser::take_over(&mut cluster, liar, [page].into(), morsels, answer);
     }
-
-    cluster.run(4_000);
-    for (_, _, entry) in &needed {
-        cluster.tell(cluster.client(), [SOURCE], Request::Deliver(entry.clone()));
-    }
-    cluster.run(10_000);
-    let is_lacking = |&&(sender, ..): &&(usize, _, _)| cluster.account(FOLLOWER, sender).next == 0;
-    let lacking = needed.iter().filter(is_lacking).count();
-    assert_eq!(lacking, 0, "of {} entries", needed.len());
+    catches_up_from_the_source(&mut cluster, &needed);
 }
 
 #[test]
 fn what_they_keep_back_is_soon_asked_of_an_honest_peer() {
-    catches_up_beside_misers(false);
+    catches_up_beside_misers(Answer::OneMorsel);
 }
 
 #[test]
 fn copies_of_one_entry_do_not_pass_for_a_whole_answer() {
-    catches_up_beside_misers(true);
+    catches_up_beside_misers(Answer::Copies);
+}
+
+/// A fetch claims its entries' batches too. Each morsel is a whole answer here, and certifies one transfer more of a batch.
+#[test]
+fn nor_can_they_keep_a_batch_back_by_certifying_it_bit_by_bit() {
+    let mut cluster = cluster();
+    let founding = cluster.founding.clone();
+    let network = &founding.network;
+    let quorum = network.quorum() as ValidatorId;
+    let mut senders = 0..;
+    let mut needed = Vec::new();
+    for liar in quorum..quorum + MISERS {
+        let mut pages = vec![Vec::new(); MORSELS];
+        let mut morsels = BTreeMap::new();
+        for sender in senders.by_ref().take(KEPT_BACK) {
+            let run =
+                (0..=MORSELS as u64).map(|sequence| founding.transfer(sender, sequence, sender, 1));
+            let batch = cluster.batch(&run.collect::<Vec<_>>()).batch;
+            let header = batch.header();
+            let others: Vec<_> = (1..quorum)
+                .map(|id| founding.blind_vote(id, &header))
+                .collect();
+            let entry = |shortfalls| {
+                let key = &founding.keys[usize::from(liar)];
+                let own = Vote::new(network, liar, key, &header, shortfalls);
+                let votes = others.iter().cloned().chain([own]).collect();
+                Entry::Batch(batch.clone(), Certificate { header, votes })
+            };
+            needed.push(entry(Vec::new()));
+            for (page, accepted) in pages.iter_mut().zip(1..) {
+                let morsel = entry(vec![Shortfall { run: 0, accepted }]);
+                page.push(morsel.listing(network));
+                morsels.insert(morsel.id(network), morsel);
+            }
+        }
+        Miser::take_over(&mut cluster, liar, pages.into(), morsels, Answer::Whole);
+    }
+    catches_up_from_the_source(&mut cluster, &needed);
 }
