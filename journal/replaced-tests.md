@@ -550,7 +550,7 @@ stays, as it would in its default place, which is in memory. No older act, limit
 
 **Checked by a reviewer who did not write the change.** As strict, by reading the setting and its removal. But the check therefore never runs the witness's default place, which one test of real processes does.
 
-**Checked by a reviewer who did not write the change.** As strict. Every older act copies, damages or deletes only `store`, and the budget is measured there, so the witness is left alone as it would be in memory.
+A second reviewer agrees. Every older act copies, damages or deletes only `store`, and the budget is measured there, so the witness is left alone as it would be in memory.
 So the older acts with an old disk now test the witness, and only `reboot-old-disk` tests the peers' check.
 
 The reviewer also compared the whole check, and the list of promises, with those of the outside testing. The list differs by one link and by D81 to D94, which are new. No check was dropped, and no default, limit, act or draw
@@ -566,6 +566,7 @@ with a new test, and also waits for that.
 
 **Checked by a reviewer who did not write the changes. As strict.** Each old harm is still done, and must now also be mended. With the check of pieces taken out, or other parts of the repair, every test in `mending.rs` failed.
 The waits in `searches.rs` come before unchanged assertions, and `candour.rs` tests what is answered meanwhile.
+A second reviewer found one gap: the old test emptied the whole table of keys or proofs, and the new ones only one batch's rows. `the_loss_of_all_keys_or_all_proofs_is_found_and_mended` does that again.
 
 ## The merchant's send log holds more, and its books say when they do not know
 [M4](bugs/M4-restore-forgets-what-was-acknowledged.md) and [K6](bugs/K6-answers-before-catching-up.md) changed what these tests in `crates/merchant/tests/service` set up. None had failed before.
@@ -587,7 +588,7 @@ that instance take a payout, so it now asserts the refusal.
 `a_service_with_no_send_log_keeps_its_invoices_through_a_restore` was expected to fail, for [K5](bugs/K5-forgotten-invoices.md). Such settings are now refused, and `a_service_without_the_key_never_runs_without_a_send_log` takes its place.
 The fake gateway can also stall its subscribers, which no older test asks of it.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** As strict, by reading. The old test could only fail, and its settings no longer start. Its assertions stay in `a_service_without_the_key_keeps_its_invoices_through_a_restore`.
 
 ## Fences allow for a gateway's clock
 [V10](bugs/V10-liars-fence.md) moved the youngest fence that a peer may ask for, from W to Δ + W. These tests pinned the old bound, and now pin the new one.
@@ -613,7 +614,7 @@ Verdict: awaited.
 **Checked by a reviewer who did not write the change.** As strict, but for the test of a hung disk, whose 20 s had become 90. The reviewer put that limit back. The reboot and the witness that goes back keep the peers' check
 under test, and to refuse the early vote is more than the runbook's replay demanded. The control `payments_go_on_if_the_clock_was_never_wrong` went too, and showed nothing that its twin does not.
 
-The reviewer also added three seconds' cut to `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`, which [passed without its fix](bugs/V8-lost-feed.md#the-independent-attack), and now fails without it. Nobody else has checked those two changes.
+The reviewer also added three seconds' cut to `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`, which [passed without its fix](bugs/V8-lost-feed.md#the-independent-attack), and now fails without it.
 
 ## Scripted validators' clocks are ten seconds ahead, and not 35,000 years
 [The reasons](bugs/G2-ready-with-a-slow-clock.md). `a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again` set validators' clocks to `1 << 50`, only so that they would not count as behind.
@@ -640,13 +641,15 @@ After the restart it is stricter than the dropped one, since it needs a checkpoi
 ## The open half of L5 has 22 validators, and not 7
 `nor_do_they_if_the_follower_is_busy` is expected to fail, and with seven it no longer did. [The reason](bugs/L5-sitting-on-fetches.md#the-independent-attack). Its limit and its workload are unchanged.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** The limit is the same, and it still fails at it. But the case of seven, which now passes, was no longer run, so it could have broken again unseen.
+It is back as a test that must pass. The expected text, "it took", is now one that only this test has.
 
 ## A power cut on one machine is also a reboot
 `scripts/one-machine` lost what a victim had not synced, but all its machines share `/dev/shm`. So a validator would have found its witness after a power cut, and skipped the doubting start that a real one makes (V1).
 The cut now also deletes the files that its victims had open in memory. That is stricter. No scenario, limit or time changed, and the change was made before any run of the new code.
 
 **Checked by a reviewer who did not write the change.** Stricter, by reading. The cut only deletes more, and a validator keeps its witness open, so it is found.
+A second reviewer agrees, and adds that one that is already down when the power goes keeps its witness, as every victim did before. This is the script's only difference from that of the outside testing, and its four scenarios are the same to the byte.
 
 ## Outside testing's cases against gateways were rewritten
 They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A reviewer who did not write that change compared them, and ran all 20 originals once against the fixed code. Nineteen passed.
@@ -654,7 +657,7 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 | Tests | Change | Verdict |
 |---|---|---|
 | A flood of questions about a frozen account, on real processes | It wanted one answer of four, and not ten of ten | **Weaker, and it hid a bug.** The original failed, with three of ten. [The gateway is mended](bugs/J8-questions-about-a-frozen-account.md), and the test has its first timing and assertion again. |
-| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. It was weaker on time, since beside long receipts that payment no longer had only 3 s. It has that limit again, unless a payment through a second gateway, which is not attacked, takes over 1 s at the same moment. Then it has three times as long as that one. |
+| Preflights, idle HTTP/2 connections, and long receipts | A fifth to two fifths of the connections, smaller budgets, and a half or a quarter of the memory allowed | About as strict on memory, and each also needs a payment to succeed. **Weaker on time:** beside long receipts that payment no longer had only 3 s. It then came back with an excuse, if a second gateway was slow too. That would also have excused an attack that slows the validators, so a reviewer made it a plain 3 s again. The payment took at most 0.15 s in eight runs, four of them beside twelve busy loops on four cores. |
 | Forgers, on real processes | Replaced by two unit tests of the lane | Narrower, since it measures no process. But it bounds the lane exactly. The original passed. |
 | A shop's feed with long receipts | 7 validators and not 31, and a reader that stops for 3 s and not one at 4 Mbit/s | Different. It wants all 48 payments once each on one connection, where the original wanted one. It no longer reaches the longer time to write, which now has its own test. |
 | A swollen vote, and a hostile first gateway | Shared set-up. The liars wait 2 s after their frames, and not 5 | As strict. The limits are the same. |
@@ -663,23 +666,25 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 | A token's connection behind a proxy | It is idle, among twice as many strangers, and must then be answered | As strict. |
 
 `follow`, in `cli/tests/gateway/main.rs`, now looks for a line's end only in a chunk that has one. That changes no check.
+
 ## The test of a damaged blob pays until its checkpoints come
 `a_damaged_blob_does_not_cost_a_validator_its_votes` had not failed. But it paid once and waited for a checkpoint, as a test of audits did that then failed now and then. Both now share one set-up, which pays again if no checkpoint comes.
 Its assertions are the same, and the count of settled transfers is still exact.
+
+**Checked by a reviewer who did not write the change.** As strict, by reading. Before each damage, every voter must hold one checkpoint that is newer than all earlier payments. The damage, the restarts and the refusals are the same.
 
 ## The overtaken download pays until its checkpoint comes
 `a_download_that_is_overtaken…` in `validator/standstills.rs` failed once in its set-up. Its log showed one checkpoint, and then none for 90 s. It needs one that holds over 4,000 of a round's 24,000 transfers.
 If a cut falls just before that, the rest are too few to make another due, and the network is right to make none. It now pays another round in that case. Its goal, its faults and its assertion are unchanged.
 
-Verdict: awaited.
-
-**Checked by a reviewer who did not write the change.** Stricter, by reading. A validator keeps its witness open, so the cut finds it. One that is already down when the power goes keeps its witness, as every victim did before.
-This is the script's only difference from that of the outside testing, and its four scenarios are the same to the byte.
+**Checked by a reviewer who did not write the change.** As strict, by reading. The goal is the same number, and each wait has its old limit. It pays again only after a new checkpoint that falls short, so a network that makes none still fails.
 
 ## The tests of dripped checkpoints take the committee's size
 The helpers in `sim/tests/drips.rs` were for four validators, and now also serve [a test with ten](bugs/X4-dripped-checkpoint.md#the-independent-attack). With four they do what they did. No limit or assertion changed.
 
 The fixes of X4, X5, R1 and J4 themselves changed no older test or scenario. They only added to the simulator, and its new modes are off by default.
+
+**Checked by a reviewer who did not write the change.** As strict, by reading. With four, the peers are still 1 to 3 and the liar is 3, and the loop ends on the same condition.
 
 ## The audit's test pays again after an empty checkpoint
 `one_liar_cannot_make_an_audit_fail` timed out once in its set-up, where it paid one batch and waited for a checkpoint that holds some of it. A cut can come when the batch is logged and not yet settled. The checkpoint then rightly holds
@@ -690,4 +695,23 @@ checkpoint, and the test certifies 1,000 transfers itself. It then passed 108 ti
 
 The overall limit and every assertion are kept. It gained one: nobody asks the liar for a state that it alone shows ([I13](bugs/I13-a-checkpoint-nobody-holds.md)). The audit is then run again with only one honest validator up, so that the liar's checkpoint is still tried, and must give way.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** As strict, by reading. The liar keeps its five private checkpoints, and the audit now has two honest validators beside it where it had three, and then one.
+Paying again would excuse a checkpoint that is missed, but that is set-up here.
+
+## Changes to harnesses that had no entry
+A reviewer who wrote none of them read every line that was changed or removed in a test, liar, harness or checker since `8fbde3f`. These had no entry above. No older scenario or planted bug changed, and the only tests newly ignored are those that `scripts/test-clickhouse` runs.
+
+| Change | Verdict, by reading |
+|---|---|
+| The command's tests hold their ports while their servers are down (Z44). | As strict. A port that is held does not listen, so a dead server still refuses. |
+| The checker first looks for a solution with few exceptions (J17). | As strict. The guess must still add up in every cell. If it does not, the old search runs. |
+| The lab pins its disk budget at 10 GiB. | As strict. That was the default, which has risen. So the scenarios keep their limit, and do not try the new default. |
+| The lab and the indexer's tests allow a ClickHouse that does not sync. | As strict. It did not sync before either. |
+| The lab's played peers, and the fuzzer's, tell the time. | As strict. A validator now needs that to join. |
+| The simulator's calm calls a truce, or vouches for a disk, if an honest validator doubts a whole disk. Only sweeps with reboots must reach `DoubtLasts`. | As strict for the older modes, where a disk that is whole keeps its witness. With reboots it assumes an operator, as the README's known issues say. |
+| The model's validators can also reboot or roll back. | As strict. Older scenarios list no such start, so they wipe as before. |
+| `power_cuts.rs` lost the cuts during `sync_watermark`. | As strict. That write is now inside each commit, where every cut is tried. |
+| The scripted validators, and the fake gateways of the Rust SDK and the merchant, have more roles and routes. | As strict. Older tests choose none of the roles. The merchant's now also refuses a long cursor. |
+| `starving.rs` has a third load, and a wallet that takes its transfer back may meet no `Overloaded`. | Stricter. |
+| `test-links` accepts a page in the index of bugs. | As strict. Every page must still be in an index. |
+| The two changes under [old disks](#old-disks-meet-a-witness) that nobody else had checked. | Stricter. The hung disk has 20 rounds of a second again, and the cut only adds a fault. |
