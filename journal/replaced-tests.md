@@ -715,3 +715,8 @@ A reviewer who wrote none of them read every line that was changed or removed in
 | `starving.rs` has a third load, and a wallet that takes its transfer back may meet no `Overloaded`. | Stricter. |
 | `test-links` accepts a page in the index of bugs. | As strict. Every page must still be in an index. |
 | The two changes under [old disks](#old-disks-meet-a-witness) that nobody else had checked. | Stricter. The hung disk has 20 rounds of a second again, and the cut only adds a fault. |
+
+## A validator that withholds its votes
+`a_validator_that_withholds_its_votes_does_not_count_as_voting` was expected to fail, for [G2](bugs/G2-ready-with-a-slow-clock.md), and now passes. With the fix, its one payment became one a second, and validators' clocks went from 30 s ahead to 55.
+
+**Checked by a reviewer who did not write the change.** More batches make such a validator easier to notice, so the one payment is back, and it passes. The clocks must stay ahead for a longer test. It also gained a check that the validator counts again.

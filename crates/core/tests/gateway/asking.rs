@@ -322,10 +322,8 @@ fn stuck_on(liar: Role) -> World {
     }
     world.cast(0..1, liar);
     set_links(&mut world, 0..1, 3..4, false);
-    for sender in 0..20 {
-        world.submit(0, 1, vec![world.transfer(sender, 0, 99, 7)]);
-        world.run(1_000);
-    }
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 7)]);
+    world.run(20_000);
     assert!(world.confirmed.is_empty());
     world
 }
