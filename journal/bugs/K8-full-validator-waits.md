@@ -1,6 +1,6 @@
 # K8: One full validator stops every payment for four turns
 
-> 2027-01-02, `c8c5713`. **Fixed.**
+> 2027-01-02, `c8c5713`. **Partly fixed.**
 
 ## How it showed
 
@@ -21,7 +21,13 @@ The twin was a file system no larger than the budget, where it could never go be
 ## What it cost
 
 A validator whose budget is too small exceeds it sooner. On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%.
-Deliveries can still use up the room that is kept, since they need no vote. That is part of L2.
+
+## What is left
+
+A validator that is short of room votes again only after a checkpoint. If `f` liars withhold their votes, payments wait for that: about nine seconds for its plea to count, then until the next turn begins, and longer for each turn that liars waste.
+With default turns the simulator saw 38 s. Counting pleas sooner would save only those nine seconds, and a turn alone is 30 s. So we left it. The test is `payments_wait_no_longer_than_30_s…` in `traps/pleas.rs`, which is expected to fail.
+
+The room that is kept can be used up, and then the network halts: see [Z10](Z10-no-room-to-catch-up.md).
 
 ## Tests
 

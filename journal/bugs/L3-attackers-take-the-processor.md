@@ -29,7 +29,8 @@ Neither was measured. An attacker with many addresses gets 64 locks for each.
 
 ## Tests
 
-Unit tests in `fair.rs`, `debts.rs` and `verify/tests.rs`, and `traps/abandoning.rs`. Those of the third, fourth and fifth changes were seen to fail without them. The second has no test of its own.
+Unit tests in `fair.rs`, `debts.rs` and `verify/tests.rs`, and `traps/abandoning.rs`. Those of the third, fourth and fifth changes were seen to fail without them. Of the second, `tiny_messages_are_charged_for_being_received` covers the charge for receiving, and failed without it.
+The charges for the rules and for lookups are readings of a thread's clock, and have no test.
 
 The scenarios ran on eight cores of a 32-core machine whose load average was 40 to 95, so the figures are rough. These are all the runs. The second of each is on the code that landed.
 
@@ -49,4 +50,4 @@ The finishing time of 26.5 s is near the 30 s that P6 is held to.
 **One sender could block an unlisted gateway.** It equivocated once, with a long run. In a backlog the gateway then got no vote for 10 s, and each further frozen account bought 10 s more.
 Frozen accounts are now counted apart, and once each, so that takes over 64 of them in every 10 s. `one_sender_that_equivocates…` in `traps/abandoning.rs` failed without that. The scenarios were not run again with this change.
 
-`no_class_starves` fails with the old shares put back. The second change still has no test, and what the new shares cost a laggard was not measured.
+`no_class_starves` fails with the old shares put back. What the new shares cost a laggard was not measured.

@@ -22,3 +22,13 @@ At first, one unused page from each peer every 3 s. Since the fix for R1, such a
 ## Tests
 
 `traps/standstills.rs` has the case with a cut and with a pause, and `validator/standstills.rs` with `SIGSTOP`. All three failed without the fix.
+
+## The independent attack
+
+It held, on the code as it is since [X4](X4-dripped-checkpoint.md). These were variants of the tests above, run once each and not kept.
+
+In the simulator, the download was overtaken twice over; after a wipe; and while the laggard's own jobs were stalled. It was also overtaken just before one of its three peers crashed (with and without pruned logs), stalled, or began to lie in its feed and blobs.
+Each time the laggard had caught up, and voted, within 9 s of its return, or once its jobs ran again.
+
+With real processes, one holder was frozen as the laggard woke; and the laggard was killed in its download, and came back with one holder dead. A payment that needed its vote was made within 4 s.
+No committee larger than four was tried.

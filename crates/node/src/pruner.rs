@@ -80,7 +80,7 @@ fn pressure_within(limit: u64, needed: u64) -> DiskPressure {
 fn pressure(needed: u64, budget: u64, available: u64, may_overdraw: bool) -> DiskPressure {
     match pressure_within(budget.min(available - available / OVERDRAFT_SHARE), needed) {
         DiskPressure::Full if may_overdraw => {
-            pressure_within(available, needed).max(DiskPressure::High)
+            pressure_within(available, needed).max(DiskPressure::Overdrawn)
         }
         pressure => pressure,
     }
@@ -119,7 +119,7 @@ impl Watch {
             DiskPressure::Full => {
                 "no more votes, and no settling, until a checkpoint frees the disk"
             }
-            DiskPressure::High if is_overdrawing => {
+            DiskPressure::Overdrawn => {
                 "no checkpoint has come; settling beyond the budget, to help make one"
             }
             DiskPressure::High => "no more votes until a checkpoint frees the disk",
@@ -140,7 +140,7 @@ impl Watch {
         let available_mib = available >> 20;
         match room {
             DiskPressure::Normal => tracing::info!(needed_mib, budget_mib, "{news}"),
-            DiskPressure::High | DiskPressure::Full => {
+            DiskPressure::High | DiskPressure::Overdrawn | DiskPressure::Full => {
                 tracing::error!(needed_mib, budget_mib, available_mib, "{news}")
             }
         }

@@ -37,6 +37,9 @@ pub enum DiskPressure {
     Normal,
     /// It votes on nothing. It still settles what the others certify, so it can sign their next cut.
     High,
+    /// It is beyond its budget, since the next checkpoint may need it. That room is for catching up, so it refuses what
+    /// anyone may deliver.
+    Overdrawn,
     /// It takes in no entry either, and waits to install their next checkpoint.
     Full,
 }

@@ -120,6 +120,18 @@ fn a_forger_that_dials_again_still_goes_last() {
     assert!((0..100).all(|_| next(&hub).inbound.lane.source == other));
 }
 
+#[test]
+fn tiny_messages_are_charged_for_being_received() {
+    let (hub, tiny, large) = (hub(), 0, 1);
+    for (source, length) in [(tiny, 1), (large, 3_000)] {
+        let inbound = dial(&hub, source, source);
+        (0..100).for_each(|_| send(&hub, &inbound, vec![0; length]));
+    }
+    // One costs 15 µs, and the other 60. By their bytes alone, every tiny one would go ahead of the second large one.
+    let is_large = |_: &_| next(&hub).lane.source == large;
+    assert_eq!((0..100).filter(is_large).count(), 20);
+}
+
 /// A batch with a forged signature, and a vouch for it. Only too many liars could make that, but it shows
 /// which check ran.
 fn forgery(hub: &Hub, id: u64, voters: u8) -> [Vec<u8>; 2] {

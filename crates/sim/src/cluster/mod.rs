@@ -59,6 +59,8 @@ pub struct Conditions {
     pub parked_bytes: Option<usize>,
     /// The bytes of log that each validator has room for, if that is limited.
     pub budget: Option<u64>,
+    /// The bytes that it can have by going beyond that budget, if that is limited too.
+    pub file_system: Option<u64>,
 }
 
 impl Default for Conditions {
@@ -79,6 +81,7 @@ impl Default for Conditions {
             pruning,
             parked_bytes,
             budget: None,
+            file_system: None,
         }
     }
 }

@@ -147,6 +147,28 @@ fn a_cramped_validator_that_payments_wait_for_gets_a_checkpoint_at_once() {
     );
 }
 
+/// What is left of K8. Only a checkpoint frees the validator, and none can be proposed before the next turn begins.
+#[test]
+#[should_panic(expected = "payments stopped for over 30 s")]
+fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
+    let turn = Parameters::default().checkpoint_turn_ms;
+    let mut cluster = just_after_a_checkpoint_with(0, turn);
+    (7..10).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
+    // The next turn begins before the payment has failed often enough for the plea to count.
+    cluster.run(turn - (cluster.time(0).wall + 5_000) % turn);
+    let made = cluster.count(0, Event::Checkpointed);
+    cluster.cramp(0, DiskPressure::High);
+    let payment = cluster.batch(&[cluster.founding.transfer(ALICE, 0, BOB, 1)]);
+    cluster.tell(cluster.client(), 0..10, Request::Vote(payment));
+
+    let began = cluster.now();
+    assert!(cluster.run_until(10 * turn, |cluster| {
+        cluster.count(0, Event::Checkpointed) > made
+    }));
+    let took = cluster.now() - began;
+    assert!(took <= 30_000, "payments stopped for over 30 s: {took} ms");
+}
+
 /// The plea that `signer` would sign now.
 fn plea(cluster: &Cluster, signer: ValidatorId) -> Request {
     let plea = Cut {
