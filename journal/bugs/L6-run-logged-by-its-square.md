@@ -12,8 +12,13 @@ Each receipt holds its run so far, is news, and is logged whole, so that peers c
 
 ## The fix
 
-None. Since [V4](V4-lopsided-logs.md) a log that fills alone brings a checkpoint, so this no longer halts anything. Answering `Busy` beyond a rate would leave a liar's own feed open, and a padded batch fills a log faster anyway.
-The real fix is a record that extends an earlier receipt, which changes the store's format and what pruning must keep. We did not attempt it.
+None. Since [V4](V4-lopsided-logs.md) a log that fills alone brings a checkpoint. But this is a cheap way to get the stock that [Z10](Z10-no-room-to-catch-up.md) needs.
+
+**An attempt that failed.** We answered `Busy` to a receipt that repeats over 16 settled transfers, but for one a second from each sender. That gives peers time to bring the whole batch, or to finish the run.
+It passed the test below, with logs of 164 KB at most. But a sender that delivered one receipt a second, and had locked a rival in every slot, left 31 MB at *every* honest validator. So did one whose victim was cut off, with 25 to 30 MB.
+It would also have done nothing about a liar's own feed, so it was not kept.
+
+The real fix is a record that extends an earlier receipt, which changes the store's format and what pruning must keep. We did not attempt that.
 
 ## What it cost
 
