@@ -356,6 +356,25 @@ impl Store {
         Ok(blocking(compare).await)
     }
 
+    /// Those of `rows` that lack the key of their id. That key is a hash of the whole transfer, kept in another table
+    /// beside its time, so the other rows are as they were stored.
+    pub async fn unconfirmed(&self, rows: &[Row]) -> Result<Vec<Position>> {
+        let positions = rows.iter().map(|row| row.position);
+        let Some((first, last)) = positions.clone().min().zip(positions.max()) else {
+            return Ok(Vec::new());
+        };
+        let key_of = |row: &Row| KeyRow {
+            key: self.salt.hash(Key::Id(row.transfer.id())),
+            position: row.position,
+            issued: row.issued,
+        };
+        let mut keys = Vec::from_iter(rows.iter().map(key_of));
+        let mut found = on_engine!(self.keys_among(Window { first, last }, &keys))?;
+        found.sort_unstable();
+        keys.retain(|key| found.binary_search(key).is_err());
+        Ok(keys.iter().map(|key| key.position).collect())
+    }
+
     /// Writes the keys and the spans of a [whole piece](Self::whole_piece) again, for those of its rows that are not
     /// set `aside`. It may be repeated. Call [`Self::recover`] again before the next commit.
     pub async fn index(&self, piece: Window, aside: &Aside) -> Result<()> {
@@ -371,6 +390,11 @@ impl Store {
             Engine::Sqlite(_) => Ok(false),
             Engine::ClickHouse(engine) => Ok(engine.count_rows().await? < head.transfers),
         }
+    }
+
+    /// The positions of the entries in `window` that have a proof, in any order.
+    pub async fn entries(&self, window: Window) -> Result<Vec<Position>> {
+        on_engine!(self.entries(window))
     }
 
     /// The encoded proofs of the entries at these positions, in any order.

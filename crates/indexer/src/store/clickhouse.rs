@@ -406,36 +406,46 @@ impl ClickHouse {
     pub async fn keys(
         &self,
         window: Window,
-        mut wanted: Vec<KeyRow>,
+        wanted: Vec<KeyRow>,
         head: Head,
     ) -> Result<(Vec<KeyRow>, Vec<KeyRow>)> {
-        let mut source = "keys".to_owned();
-        let is_sampled = head.transfers > ALL_KEYS_UP_TO && !wanted.is_empty();
-        if is_sampled {
-            wanted = sample_of_keys(&wanted, &self.missed_keys.lock());
-            source += &format!(
-                " PREWHERE key IN ({})",
-                list(wanted.iter().map(|row| row.key))
-            );
+        if head.transfers <= ALL_KEYS_UP_TO || wanted.is_empty() {
+            return Ok((wanted, self.select_keys("keys", window).await?));
         }
+        let sample = sample_of_keys(&wanted, &self.missed_keys.lock());
+        let found = self.keys_among(window, &sample).await?;
+        let mut missed = BTreeSet::from_iter(&sample);
+        found.iter().for_each(|key| _ = missed.remove(key));
+        self.missed_keys.lock().extend(missed.pop_first());
+        Ok((sample, found))
+    }
+
+    /// At least those of `keys`, which are all in `window`, that the table has.
+    pub async fn keys_among(&self, window: Window, keys: &[KeyRow]) -> Result<Vec<KeyRow>> {
+        let keys = list(keys.iter().map(|row| row.key));
+        self.select_keys(&format!("keys PREWHERE key IN ({keys})"), window)
+            .await
+    }
+
+    async fn select_keys(&self, source: &str, window: Window) -> Result<Vec<KeyRow>> {
         let sql = format!(
             "SELECT key, position, issued FROM {source} WHERE {}",
             within(window)
         );
-        let found = self.select(&sql, |columns, row| {
+        self.select(&sql, |columns, row| {
             Some(KeyRow {
                 key: columns.number(0, row)?,
                 position: columns.number(1, row)?,
                 issued: columns.number(2, row)?,
             })
-        });
-        let found = found.await?;
-        if is_sampled {
-            let mut missed = BTreeSet::from_iter(&wanted);
-            found.iter().for_each(|key| _ = missed.remove(key));
-            self.missed_keys.lock().extend(missed.pop_first());
-        }
-        Ok((wanted, found))
+        })
+        .await
+    }
+
+    pub async fn entries(&self, window: Window) -> Result<Vec<Position>> {
+        let sql = format!("SELECT position FROM proofs WHERE {}", within(window));
+        self.select(&sql, |columns, row| columns.number(0, row))
+            .await
     }
 
     /// A key that is there twice does no harm, so none is deleted.
