@@ -4,7 +4,6 @@
 //! renaming that file makes it an ordinary store again.
 
 use crate::{Config, Error};
-use lantern_store::LogReader;
 use std::fs::File;
 
 const ARCHIVE: &str = "archive";
@@ -19,12 +18,12 @@ pub(crate) fn check(config: &Config) -> Result<(), Error> {
     Ok(())
 }
 
-/// Marks the store that has this `log`, before anything is pruned.
-pub(crate) fn mark(config: &Config, log: &LogReader) -> Result<(), Error> {
+/// Marks the store whose log takes `log_bytes`, before anything is pruned or wiped.
+pub(crate) fn mark(config: &Config, log_bytes: u64) -> Result<(), Error> {
     // A store from before there were marks was an archive if its log alone is over the budget.
-    let is_archive = config.budget().is_none_or(|budget| {
-        !config.store.join(ORDINARY).exists() && log.bytes_from(log.held().start) > budget
-    });
+    let is_archive = config
+        .budget()
+        .is_none_or(|budget| !config.store.join(ORDINARY).exists() && log_bytes > budget);
     let marker = config
         .store
         .join(if is_archive { ARCHIVE } else { ORDINARY });
