@@ -1,9 +1,10 @@
 //! Whatever one indexer holds, another can copy, in pages of a bounded size.
 
 use crate::{
-    indexer::{Indexer, entry_with, new_database, spoil},
+    indexer::{Indexer, entry_with, new_database, query, spoil},
     world::{ISSUED, World},
 };
+use lantern_protocol::Shortfall;
 
 /// A new indexer that has only `peer` to ask.
 pub fn copy_of(world: &World, peer: &Indexer) -> Indexer {
@@ -82,4 +83,19 @@ async fn two_indexers_that_are_each_damaged_mend_each_other() {
     first.assert_mended(&world).await;
     let second = Indexer::on(&world, second.crash().await, &[&first.url]);
     second.assert_mended(&world).await;
+}
+
+#[tokio::test]
+async fn a_long_run_among_refusals_is_kept_small_and_can_be_copied() {
+    let world = World::new().await;
+    let peer = Indexer::start(&world);
+    let transfers = Vec::from_iter((0..8_192).map(|at| world.transfer(4 + at / 4_096, 0, 1)));
+    let shortfalls = [(0, 1_023), (1, 0)].map(|(run, accepted)| Shortfall { run, accepted });
+    world.publish(world.certify(transfers, ISSUED, &shortfalls));
+    peer.caught_up(&world).await;
+
+    let kept = query(&peer.database, "SELECT sum(length(proof)) FROM proofs").await;
+    let sent = peer.fetch("entries").await.content_length().unwrap();
+    assert!(kept.max(sent) < 2 << 20, "{kept} kept, {sent} sent");
+    copy_of(&world, &peer).assert_exact(&world).await;
 }
