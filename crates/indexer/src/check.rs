@@ -56,20 +56,19 @@ impl Piece {
             .into_iter()
             .partition(|row| view.aside.contains(row.position));
 
+        // An entry that has lost every row is broken too, or its keys would go on leading searches to that loss.
+        let mut entries = view.store.entries(window).await?;
+        entries.retain(|&entry| !view.aside.covers(Window::of_entry(entry)));
+        entries.extend(entries_of(&rows));
+        entries.sort_unstable();
+        entries.dedup();
+
         let mut broken = Vec::new();
-        for group in entries_of(&rows).chunks(ENTRIES_AT_ONCE) {
+        for group in entries.chunks(ENTRIES_AT_ONCE) {
             let verified = view.verified_entries(group).await?;
             let failed = group.iter().zip(verified).filter(|(_, it)| it.is_err());
             broken.extend(failed.map(|(&entry, _)| entry));
         }
-        // An entry that has lost every row is set aside too, or its keys would go on leading searches to that loss.
-        let held = [entries_of(&rows), entries_of(&set_aside)];
-        let mut emptied = view.store.entries(window).await?;
-        emptied.retain(|entry| {
-            !view.aside.contains(*entry) && held.iter().all(|it| it.binary_search(entry).is_err())
-        });
-        broken.extend(emptied);
-        broken.sort_unstable();
         rows.retain(|row| broken.binary_search(&entry_of(row.position)).is_err());
 
         let salt = view.store.salt;

@@ -13,8 +13,12 @@ pub struct Aside(BTreeMap<Position, Position>);
 
 impl Aside {
     pub fn contains(&self, position: Position) -> bool {
-        let before = self.0.range(..=position).next_back();
-        before.is_some_and(|(_, &last)| position <= last)
+        self.covers(Window::only(position))
+    }
+
+    pub fn covers(&self, window: Window) -> bool {
+        let before = self.0.range(..=window.first).next_back();
+        before.is_some_and(|(_, &last)| window.last <= last)
     }
 
     pub fn add(&mut self, mut window: Window) {
