@@ -720,3 +720,5 @@ A reviewer who wrote none of them read every line that was changed or removed in
 `a_validator_that_withholds_its_votes_does_not_count_as_voting` was expected to fail, for [G2](bugs/G2-ready-with-a-slow-clock.md), and now passes. With the fix, its one payment became one a second, and validators' clocks went from 30 s ahead to 55.
 
 **Checked by a reviewer who did not write the change.** More batches make such a validator easier to notice, so the one payment is back, and it passes. The clocks must stay ahead for a longer test. It also gained a check that the validator counts again.
+**Checked by a reviewer who did not write the change.** Stricter. Only the set-up changed: the liar still has four real checkpoints that nobody else shows, and the audit must still succeed with at least the common one. The preference for that one
+would have left the fall-back untested, but the second audit asserts that the liar's was tried.

@@ -21,3 +21,8 @@ Up to 786 KB of disk for such a batch. A copy of an old entry in the long form s
 ## Tests
 
 `copying.rs` with 4 and 100 validators, `upgrading.rs` for the long form, and `no_payer_can_stop_an_indexer_from_being_copied` on real validators.
+
+## The independent attack
+
+The other way to make paths long is one run, since each receipt holds its run from the start. With 1,023 transfers of one sender among 7,169 refusals, both the stored proof and the page stayed under 2 MiB, and the copy was exact.
+That is now `a_long_run_among_refusals_is_kept_small_and_can_be_copied`.

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `an_archive_that_recovers_during_an_export_is_still_exported`, and `status_needs_no_certificates_to_ask_over_http`.
+
+## The independent attack
+
+By reading only, and only the export. Nothing was found.

@@ -21,3 +21,7 @@ Nothing beyond I4's. Followers start again if spans were lost, or the first shar
 ## Tests
 
 The three `that_is_wiped` tests in `clickhouse.rs`, which all failed before.
+
+## The independent attack
+
+By reading only, and nothing was found. The tests were run again on two shards.

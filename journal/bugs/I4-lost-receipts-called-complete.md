@@ -35,7 +35,7 @@ Three things broke, and are mended. Each was seen before its fix.
   `a_key_that_one_sample_missed_is_in_every_later_one`. A small loss can still take several scrubs to be found.
 - **A statement that nobody reads:** [Z60](Z60-a-statement-holds-up-a-repair.md).
 
-What is answered before damage is found is [Z61](Z61-damage-that-is-not-yet-found.md), which is open. Each test in `mending.rs` was seen to fail with a part of the fix taken out.
+What is answered before damage is found is [Z61](Z61-damage-that-is-not-yet-found.md), which is partly fixed. Each test in `mending.rs` was seen to fail with a part of the fix taken out.
 
 The cost was measured with `lantern-lab history`: four validators, 100,000 wallets, and 3,000 transfers/s for 40 s, in release builds of `8fbde3f` and `e5a824d`. Each ran once, on four cores of a busy machine, so the figures are rough.
 

@@ -21,3 +21,7 @@ A page of entries is verified before it is sent.
 ## Tests
 
 `one_damaged_entry_at_a_peer_does_not_stop_the_rest_from_being_copied`, and `two_indexers_that_are_each_damaged_mend_each_other`.
+
+## The independent attack
+
+The peer's side was read, and damage of another kind was tried on one indexer: numbers that cannot be read at all. That found [Z62](Z62-a-negative-number-stops-the-scrub.md). No new way was found to stop a copy.

@@ -21,3 +21,7 @@ A sync for each commit and each note: about ten a second at most.
 ## Tests
 
 `what_was_proved_complete_survives_a_power_cut`, which failed before.
+
+## The independent attack
+
+By reading only: commits and notes all go through the one connection that syncs. Nothing was found. The test was run again.

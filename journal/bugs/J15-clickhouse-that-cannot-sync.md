@@ -21,3 +21,7 @@ Whoever runs Debian's ClickHouse must upgrade it.
 ## Tests
 
 `a_database_is_refused_unless_it_syncs_what_it_stores`, on 18.16 and on a current engine.
+
+## The independent attack
+
+By reading only: each of the five tables gets the settings at every start, on every shard. Nothing was found. No power was cut under a real server.
