@@ -26,3 +26,5 @@ Once for each 128 MB, a commit and new searches wait for the searches under way:
 
 A real indexer filled a file system of 30 MB. It said that it was waiting, was `incomplete` 16 s later, and caught up by itself once the file system was enlarged. It did not free the disk by itself: the log held all 30 MB, and emptying it needs
 room for the database to grow. So keep a few hundred megabytes free. This was run by hand, and the full disk still has no test in CI.
+
+A second attack held a read open from another program, and found that this fix then stalled the indexer: [Z63](Z63-a-backup-stalls-an-indexer.md).

@@ -26,5 +26,5 @@ An operator who lowers the budget at the very upgrade may be refused once, and t
 
 By reading only. An ordinary validator also keeps as much log as fits its budget, so nothing in an unmarked store within the budget shows that it was an archive. Such a store is pruned like any other: once its log and its states take seven eighths of the budget, which may be at that very start.
 
-A second attack, on real validators, **erased an archive**: an unmarked one, with a damaged label, started with `archive = false`. The store was wiped before anything looked whether it was an archive. `lantern validator recover` wipes by the same function.
+A second attack, on real validators, **erased an archive**: an unmarked one, with a damaged label, started with `archive = false`. The store was wiped before anything looked whether it was an archive. `lantern recover` wipes by the same function.
 That function now marks the store first, by the size of its log's files, and so refuses. The test above has this case, and failed without the change.

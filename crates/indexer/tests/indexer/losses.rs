@@ -9,7 +9,7 @@ use lantern_protocol::{
     Account,
     history::{Order, Search},
 };
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[tokio::test]
 async fn crashes_at_any_moment_lose_nothing_and_repeat_nothing() {
@@ -133,4 +133,35 @@ async fn another_networks_database_is_refused() {
         .failure()
         .await;
     assert!(failure.contains("another network's history"), "{failure}");
+}
+
+/// A backup reads for long, and meanwhile the write-ahead log cannot be emptied.
+#[tokio::test]
+async fn another_program_that_reads_the_sqlite_file_holds_up_nothing() {
+    let world = World::new().await;
+    let folder = world.root.path().join("data");
+    let database = Database::Sqlite(folder.clone());
+    let indexer = Indexer::on(&world, database.clone(), &[]);
+    world.pay(1);
+    indexer.caught_up(&world).await;
+
+    let backup = rusqlite::Connection::open(folder.join("history.sqlite")).unwrap();
+    let begin = "BEGIN; CREATE TEMP TABLE copy AS SELECT * FROM transfers";
+    backup.execute_batch(begin).unwrap();
+    let fill = "INSERT INTO notes VALUES ('long', zeroblob(130 << 20))";
+    query(&database, fill).await;
+
+    // Each of these once waited 5 s for that reader, and so did every search.
+    let began = Instant::now();
+    for _ in 0..6 {
+        world.pay(1);
+        indexer.assert_lists_all(&world).await;
+    }
+    assert!(began.elapsed().as_secs() < 30, "{:?}", began.elapsed());
+
+    drop(backup);
+    world.pay(1);
+    indexer.caught_up(&world).await;
+    let log = std::fs::metadata(folder.join("history.sqlite-wal")).unwrap();
+    assert!(log.len() < 128 << 20);
 }
