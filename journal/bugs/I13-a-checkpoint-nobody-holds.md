@@ -31,3 +31,5 @@ The indexer now drops a state that only liars may hold as soon as more than `f` 
 `a_state_that_a_liar_sends_slowly_gives_way_to_one_that_is_surely_held` and a new assertion in `one_liar_cannot_make_an_audit_fail` each failed before. If no checkpoint that is surely held can be fetched, the command can still be kept waiting.
 
 That older test also timed out now and then, [through a fault of its own](../replaced-tests.md#the-audits-test-pays-again-after-an-empty-checkpoint).
+
+A second reviewer read the two changes that the first attack led to, in the indexer and in `lantern audit`, and ran their tests again. Nothing was found.
