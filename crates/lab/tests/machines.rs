@@ -4,11 +4,32 @@ mod common;
 
 use common::{alone, assert_clean, lab, succeed};
 use std::{
+    fs,
     process::{Child, Stdio},
     time::SystemTime,
 };
+use tempfile::TempDir;
 
 const HOSTS: [&str; 4] = ["127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"];
+
+/// The machines' folders. Their validators keep witnesses in the usual place, which is outside them, and log where that is.
+struct Machines(TempDir);
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
+        let machines = list(self.0.path().to_owned());
+        for log in machines.flat_map(|machine| list(machine.path().join("logs"))) {
+            let log = fs::read_to_string(log.path()).unwrap_or_default();
+            for path in log
+                .split_whitespace()
+                .filter_map(|word| word.strip_prefix("witness="))
+            {
+                fs::remove_file(path).ok();
+            }
+        }
+    }
+}
 
 struct Running(Child);
 
@@ -21,8 +42,8 @@ impl Drop for Running {
 #[test]
 fn machines_that_share_nothing_make_one_checked_run() {
     let _alone = alone();
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
+    let folder = Machines(tempfile::tempdir().unwrap());
+    let folder = folder.0.path();
     let validators = HOSTS[..2].join(",");
     let gateways = HOSTS[2..].join(",");
     let port = rand::random_range(10_000..30_000);
@@ -97,8 +118,8 @@ fn machines_that_share_nothing_make_one_checked_run() {
 #[test]
 fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
     let _alone = alone();
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
+    let folder = Machines(tempfile::tempdir().unwrap());
+    let folder = folder.0.path();
     let host = HOSTS[0];
     let port = rand::random_range(10_000..30_000);
     let network = format!(
@@ -140,8 +161,8 @@ fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
 #[test]
 fn the_examiner_holds_an_indexer_and_a_merchant_to_the_ledger() {
     let _alone = alone();
-    let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
+    let folder = Machines(tempfile::tempdir().unwrap());
+    let folder = folder.0.path();
     let host = HOSTS[0];
     let port = lantern_net::reserve_ports(16).unwrap();
     let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port}");

@@ -41,8 +41,7 @@ pub struct Folder {
 impl Folder {
     /// Takes the localnet at `path`, which is founded first if it is not there.
     pub fn open(path: &Path, validators: u16, parameters: Parameters, out: Output) -> Result<Self> {
-        let is_new = !path.join(LOCK).exists();
-        if is_new {
+        if !path.join(LOCK).exists() {
             create_folder(path, |draft| {
                 Self {
                     path: draft.into(),
@@ -58,16 +57,10 @@ impl Folder {
             "{} is running already; stop it, or use another --dir",
             path.display()
         );
-        let folder = Self {
+        Ok(Self {
             path: std::path::absolute(path)?,
             _lock: Some(lock),
-        };
-
-        // The stores were made in the draft, and their witnesses are named for that. Without one, a first start is only slower.
-        for id in (0..validators).filter(|_| is_new) {
-            lantern_node::trust(&lantern_node::Config::load(&folder.validator(id))?).ok();
-        }
-        Ok(folder)
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -149,6 +142,8 @@ impl Folder {
         let threads = NonZeroU16::new(2);
         let config = lantern_node::Config {
             network: "../../network".into(),
+            // Beside the store, so that deleting the folder leaves nothing behind.
+            witness: Some("witness".into()),
             io_threads: threads,
             verify_threads: threads,
             ..Default::default()

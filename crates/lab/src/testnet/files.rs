@@ -44,6 +44,9 @@ pub struct Files {
     pub spec: Spec,
     /// Which of its hosts this is.
     pub host: String,
+    /// The folder for the witnesses of the validators that are set up, if they are not to be in the usual place.
+    #[serde(skip)]
+    pub witnesses: Option<PathBuf>,
 }
 
 impl Files {
@@ -63,6 +66,7 @@ impl Files {
             root: absolute(root)?,
             spec,
             host,
+            witnesses: None,
         };
         fs::write(root.join(MARKER), serde_json::to_vec_pretty(&files)?)?;
         Ok(files)
@@ -264,6 +268,7 @@ impl Files {
         let threads = (2 * cores).div_ceil(self.nodes().len()).min(cores);
         let config = lantern_node::Config {
             key: "key".into(),
+            witness: (self.witnesses.as_ref()).map(|folder| folder.join(node.to_string())),
             listen,
             admin: self.admin(node),
             disk_budget_mib: spec

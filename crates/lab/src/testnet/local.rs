@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use lantern_net::reserve_ports;
 use std::{
     fs,
-    path::{Path, PathBuf},
+    path::{Path, PathBuf, absolute},
 };
 
 pub const HOST: &str = "127.0.0.1";
@@ -28,23 +28,33 @@ impl Shape {
 }
 
 /// A folder that is deleted when this is dropped.
-pub struct Scratch(PathBuf);
+pub struct Scratch {
+    path: PathBuf,
+    /// Validators' witnesses go with it. They are in memory, as when it ships, so that no run measures a write to disk for them.
+    witnesses: PathBuf,
+}
 
 impl Scratch {
     pub fn create(parent: &Path) -> Result<Self> {
         let path = parent.join(format!("scratch-{}", std::process::id()));
         fs::create_dir_all(&path).with_context(|| format!("creating {}", path.display()))?;
-        Ok(Self(path))
+        let mut witnesses = format!("/dev/shm/lantern-lab-{:016x}", rand::random::<u64>()).into();
+        if fs::create_dir(&witnesses).is_err() {
+            witnesses = absolute(path.join("witnesses"))?;
+            fs::create_dir_all(&witnesses)?;
+        }
+        Ok(Self { path, witnesses })
     }
 
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     /// Writes the nodes' files here. The opening state is here too, unless there is a `cache`.
     pub fn found(&self, spec: &Spec, cache: Option<&Path>) -> Result<(Files, Opening)> {
-        let files = Files::create(&self.0.join("nodes"), spec.clone(), HOST.into())?;
-        let opening = files.found(cache.unwrap_or(&self.0))?;
+        let mut files = Files::create(&self.path.join("nodes"), spec.clone(), HOST.into())?;
+        files.witnesses = Some(self.witnesses.clone());
+        let opening = files.found(cache.unwrap_or(&self.path))?;
         Ok((files, opening))
     }
 
@@ -59,8 +69,10 @@ impl Scratch {
 
 impl Drop for Scratch {
     fn drop(&mut self) {
-        if let Err(error) = fs::remove_dir_all(&self.0) {
-            eprintln!("{} was not deleted: {error}", self.0.display());
+        for folder in [&self.witnesses, &self.path] {
+            if let Err(error) = fs::remove_dir_all(folder) {
+                eprintln!("{} was not deleted: {error}", folder.display());
+            }
         }
     }
 }
