@@ -2,6 +2,7 @@
 
 use crate::{
     cluster::{ALL, Cluster, eventually, key_file},
+    liar::{Blobs, LIAR, play},
     wire::batch,
 };
 use lantern_protocol::{
@@ -165,19 +166,19 @@ async fn a_full_disk_stops_the_validator_and_loses_no_vote() {
     }
 }
 
+fn damage_blobs(cluster: &Cluster) {
+    for blob in fs::read_dir(cluster.path(0, "store/blobs")).unwrap() {
+        fs::write(blob.unwrap().path(), "damaged").unwrap();
+    }
+}
+
 /// Every vote is still in its log, and its peers have the blobs, or later ones. One is down, so it could not recover.
 #[tokio::test]
 async fn a_damaged_blob_does_not_cost_a_validator_its_votes() {
     let mut cluster = Cluster::with(200_000, |_| {}).await;
-    let damage = |cluster: &Cluster| {
-        for blob in fs::read_dir(cluster.path(0, "store/blobs")).unwrap() {
-            fs::write(blob.unwrap().path(), "damaged").unwrap();
-        }
-    };
-
     let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
     cluster.kill(&[0, 3]);
-    damage(&cluster);
+    damage_blobs(&cluster);
     cluster.restart(&[0]).await;
     cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
 
@@ -188,9 +189,58 @@ async fn a_damaged_blob_does_not_cost_a_validator_its_votes() {
     cluster.restart(&[1, 2, 3]).await;
     let (_, paid) = cluster.pay_until_checkpoint(&[1, 2, 3], paid).await;
     cluster.kill(&[3]);
-    damage(&cluster);
+    damage_blobs(&cluster);
     cluster.restart(&[0]).await;
     assert_ne!(cluster.refusals(0, &cluster.run(3, 0..1, 6)).await, []);
     cluster.assert_settled(&[0, 1, 2], paid + 2).await;
     assert_eq!(cluster.status(0).await.position.incarnation, 0);
+}
+
+/// The liar shows a true checkpoint. At first, nobody else is there to ask.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_neither_spoils_nor_holds_up_the_blobs_that_replace_damaged_ones() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
+    let Some(Reply::Checkpoint(shown)) = cluster.ask(LIAR, Request::Checkpoint).await else {
+        panic!("it shows its checkpoint");
+    };
+    cluster.kill(&ALL);
+    let liar = play(&cluster);
+    liar.lock().unwrap().shown = shown;
+
+    for (blobs, paid) in [Blobs::False, Blobs::Busy, Blobs::Never]
+        .into_iter()
+        .zip(paid..)
+    {
+        cluster.kill(&[0]);
+        damage_blobs(&cluster);
+        liar.lock().unwrap().blobs = blobs;
+        cluster.start(0, "");
+        if blobs == Blobs::False {
+            eventually("a request", async || liar.lock().unwrap().asked.pop()).await;
+            [1, 2].into_iter().for_each(|id| cluster.start(id, ""));
+        }
+
+        for id in [0, 1, 2] {
+            eventually("voting", async || cluster.get(id, "/ready").await).await;
+        }
+        let run = cluster.run(1, paid..paid + 1, 1);
+        cluster.pay(&[0, 1, 2], &run).await;
+        cluster.assert_settled(&[0, 1, 2], paid + 1).await;
+        assert_eq!(cluster.status(0).await.position.incarnation, 0);
+    }
+}
+
+/// Open. Only that file says where replay begins, and on which checkpoint.
+#[tokio::test]
+#[should_panic(expected = "it gave up its log")]
+async fn a_damaged_base_does_not_cost_a_validator_its_votes() {
+    let mut cluster = Cluster::new().await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+    cluster.kill(&[0, 3]);
+    fs::write(cluster.path(0, "store/base"), "damaged").unwrap();
+    cluster.start(0, "");
+    let phase = cluster.status(0).await.phase;
+    assert_ne!(phase, Phase::Recovering, "it gave up its log");
+    eventually("voting", async || cluster.get(0, "/ready").await).await;
 }
