@@ -616,6 +616,8 @@ under test, and to refuse the early vote is more than the runbook's replay deman
 
 The reviewer also added three seconds' cut to `a_restart_asks_again_of_a_peer_that_has_recovered_since_it_reported`, which [passed without its fix](bugs/V8-lost-feed.md#the-independent-attack), and now fails without it.
 
+**A second reviewer checked those two changes. Both are stricter.** The hung disk has its 20 s again, and every round still checks that no vote leaves. The lost feed keeps its limit and its assertions, and was seen to fail without its fix.
+
 ## Scripted validators' clocks are ten seconds ahead, and not 35,000 years
 [The reasons](bugs/G2-ready-with-a-slow-clock.md). `a_validator_that_turns_batches_down_does_not_count_as_voting_until_it_votes_again` set validators' clocks to `1 << 50`, only so that they would not count as behind.
 A clock over a minute ahead of the gateway's now counts as not voting too. So they are set ten seconds ahead. Nothing else in the test changed.
@@ -672,6 +674,8 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 Its assertions are the same, and the count of settled transfers is still exact.
 
 **Checked by a reviewer who did not write the change.** As strict, by reading. Before each damage, every voter must hold one checkpoint that is newer than all earlier payments. The damage, the restarts and the refusals are the same.
+**Checked by a reviewer who did not write the change. As strict.** The first checkpoint need no longer hold all 2,000 transfers, but it must be a real one, so its blobs are needed. The second must hold more than had settled before it,
+so it is still later than validator 0's. All voters must now hold the same one.
 
 ## The overtaken download pays until its checkpoint comes
 `a_download_that_is_overtaken…` in `validator/standstills.rs` failed once in its set-up. Its log showed one checkpoint, and then none for 90 s. It needs one that holds over 4,000 of a round's 24,000 transfers.

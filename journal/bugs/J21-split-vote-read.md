@@ -22,3 +22,7 @@ Nothing.
 ## Tests
 
 Expected to fail: `a_read_counts_a_withheld_certificate_when_the_votes_are_split`. It first checks that the read is flagged.
+
+## The independent attack
+
+The argument holds, by reading. In the second run A shows its vote for T, and D has voted for T′ and is slow, so the reader gets the same three answers. To wait for D would let one dark validator stop the read.

@@ -22,3 +22,7 @@ Nothing.
 ## Tests
 
 Expected to fail: `a_vote_that_only_its_sender_saw_binds_a_validator_that_loses_its_disk`. It first checks that nobody will vote on the first batch.
+
+## The independent attack
+
+The argument holds, by reading: the runs with and without the first vote differ only in the lost disk and in what the sender keeps. To count the two signatures as proof of a lie would therefore be wrong.

@@ -22,3 +22,7 @@ A validator that recovers, or doubts its disk, counts among the `f`.
 ## Tests
 
 Expected to fail: `a_lost_disk_beside_f_silent_validators_recovers`, `a_reboot_beside_f_silent_validators_needs_no_operator`.
+
+## The independent attack
+
+The argument holds for `n = 3f + 1`, by reading. The validator, the `f` liars and the `f` silent ones make the quorum of `2f + 1`, and nobody honest who answers saw the vote.

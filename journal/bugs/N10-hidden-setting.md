@@ -21,3 +21,8 @@ It refuses whatever it does not show and `assemble` would not have made: `chunk_
 ## Tests
 
 `an_operator_catches_a_dishonest_assembler`, `an_operator_catches_an_opening_state_that_assembling_would_never_make`.
+
+## The independent attack
+
+Each field of the genesis was traced, by reading. Every one is shown, or refused unless it is as `assemble` makes it, but for the opening balances, which `--balances` compares. Both tests fail without their checks.
+`verify` does not compare `peers.toml` with the descriptors. That file is no part of the id, links are pinned to keys, and an operator can mend it at any time.

@@ -21,3 +21,7 @@ A recovery or a reboot takes Δ longer, which is 2 s.
 ## Tests
 
 `a_liars_fence_stops_no_batch_that_is_within_both_bounds`, which failed before the fix.
+
+## The independent attack
+
+The test fails with the old bound. By reading, both kinds of report raise a fence through the one check, and the asker waits for the same age. Nothing was found.

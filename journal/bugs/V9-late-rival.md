@@ -21,3 +21,8 @@ Each new freeze can delay its recipient's reads by a second. If the votes are sp
 ## Tests
 
 `a_late_rival_does_not_hide_a_payment_that_every_validator_has_locked`, which failed before the fix.
+
+## The independent attack
+
+In the simulator, the payment was the second of a run, with the rival in its own slot or in the one before, with none or one dark, and with or without a restart of all. All eight reads counted it, and one was flagged as well. The test fails without the wait.
+Many senders frozen at once were not tried.
