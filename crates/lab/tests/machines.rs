@@ -1,35 +1,16 @@
 //! A run on many machines, played on one: each "machine" is a loopback address and a folder of its own.
 
 mod common;
+mod folders;
 
 use common::{alone, assert_clean, lab, succeed};
+use folders::Machines;
 use std::{
-    fs,
     process::{Child, Stdio},
     time::SystemTime,
 };
-use tempfile::TempDir;
 
 const HOSTS: [&str; 4] = ["127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"];
-
-/// The machines' folders. Their validators keep witnesses in the usual place, which is outside them, and log where that is.
-struct Machines(TempDir);
-
-impl Drop for Machines {
-    fn drop(&mut self) {
-        let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
-        let machines = list(self.0.path().to_owned());
-        for log in machines.flat_map(|machine| list(machine.path().join("logs"))) {
-            let log = fs::read_to_string(log.path()).unwrap_or_default();
-            for path in log
-                .split_whitespace()
-                .filter_map(|word| word.strip_prefix("witness="))
-            {
-                fs::remove_file(path).ok();
-            }
-        }
-    }
-}
 
 struct Running(Child);
 

@@ -1,8 +1,10 @@
 //! Scenarios: that the files are sound, and that a small one is played and judged, on one machine and as steps.
 
 mod common;
+mod folders;
 
 use common::{alone, assert_clean, lab, succeed};
+use folders::Machines;
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -146,8 +148,8 @@ impl Drop for Running {
 fn the_printed_steps_play_the_same_scenario_on_two_machines() {
     const HOSTS: [&str; 2] = ["127.0.0.2", "127.0.0.3"];
     let _alone = alone();
-    let folder = tempdir().unwrap();
-    let folder = folder.path();
+    let folder = Machines(tempdir().unwrap());
+    let folder = folder.0.path();
     fs::write(folder.join("small.toml"), SMALL).unwrap();
     let text = steps(folder, "small.toml", &HOSTS.join(",")).unwrap();
     let commands: Vec<_> = text
