@@ -243,7 +243,7 @@ pub async fn play_beside(
 impl Args {
     /// The faults of `scenario`, if they make sense on this network.
     pub fn timetable(&self, scenario: &Scenario) -> Result<Vec<Episode>> {
-        let spec = self.shape.clone().here(self.gateways, 0)?;
+        let spec = self.shape.clone().on_paper(self.gateways)?;
         let span = match self.traffic.seconds {
             Some(seconds) => seconds * SECOND,
             None => self.traffic.rows(spec.funds, Shard::WHOLE, 0, false)?.span,

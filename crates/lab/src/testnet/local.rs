@@ -18,6 +18,15 @@ impl Shape {
     /// This shape, on free ports of this machine.
     pub fn here(self, gateways: u16, seed: u64) -> Result<Spec> {
         let port = reserve_ports(2 * self.validators + 3 * gateways)?;
+        self.here_from(port, gateways, seed)
+    }
+
+    /// This shape on this machine, for checking a plan. It is never started, so its ports need not be free.
+    pub fn on_paper(self, gateways: u16) -> Result<Spec> {
+        self.here_from(10_000, gateways, 0)
+    }
+
+    fn here_from(self, port: u16, gateways: u16, seed: u64) -> Result<Spec> {
         self.on(
             vec![HOST.into()],
             vec![HOST.into(); gateways.into()],
