@@ -589,6 +589,8 @@ that instance take a payout, so it now asserts the refusal.
 The fake gateway can also stall its subscribers, which no older test asks of it.
 
 **Checked by a reviewer who did not write the change.** As strict, by reading. The old test could only fail, and its settings no longer start. Its assertions stay in `a_service_without_the_key_keeps_its_invoices_through_a_restore`.
+**Checked by a reviewer who did not write the change. As strict, for `lantern merchant`.** The old test only recorded a loss. The new one shows that `init` gives both databases a log, and that settings without one are refused.
+The old assertion, that the invoice is open after a restore, is kept in `a_service_without_the_key_keeps_its_invoices_through_a_restore`. A program that builds its `Config` by hand can still leave the log out, as the bug's page says, and no test shows that any more.
 
 ## Fences allow for a gateway's clock
 [V10](bugs/V10-liars-fence.md) moved the youngest fence that a peer may ask for, from W to Δ + W. These tests pinned the old bound, and now pin the new one.

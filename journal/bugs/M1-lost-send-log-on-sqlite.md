@@ -19,3 +19,5 @@ In `crates/merchant/tests/service/restores.rs`: `a_send_log_that_is_lost_is_wait
 
 ## The independent attack
 On SQLite, with real processes, the service went on paying and expiring invoices under a new host name at each start, with its wallet's folder renamed, and with a dead gateway first in its list. None of those halted it.
+
+A lost log was still awaited after a restart, beside an instance with a new name, and after a second restore. Retiring it halted each time, the halt outlasted a restart, and nothing was sent. That held on both databases.

@@ -16,3 +16,6 @@ A payout that was resolved and not yet signed at the upgrade must be resolved ag
 
 ## Tests
 In `crates/merchant/tests/service/amnesia.rs`: `no_approval_pays_a_forgotten_payout_again_whatever_its_clock_said`.
+
+## The independent attack
+A second instance resolved a payout, as paid and as not paid. Two older backups were then restored, with the instances started in either order. Nothing more was sent, and the statement added up, on both databases.

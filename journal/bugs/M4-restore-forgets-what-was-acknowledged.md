@@ -30,6 +30,6 @@ So a withdrawal takes about 0.1 s longer. The highest rate was not measured.
 In `crates/merchant/tests/service/restores.rs`: `all_that_was_acknowledged_is_back_before_the_first_answer`, and one for each case. `a_refund_that_was_paid_is_not_called_cancelled` is in `amnesia.rs`, and the upgrade in `office.rs`.
 
 ## The independent attack
-Two logs were copied back in either order, on both databases, with a payout's story split between them. That found [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md), [Z52](Z52-a-refund-before-its-invoice.md) and [Z53](Z53-a-payout-whose-slot-was-taken.md), which are fixed, and [Z54](Z54-shown-before-it-is-logged.md), which is open.
+Two logs were copied back in either order, on both databases, with a payout's story split between them. That found [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md), [Z52](Z52-a-refund-before-its-invoice.md) and [Z53](Z53-a-payout-whose-slot-was-taken.md), which are fixed, as is [Z54](Z54-shown-before-it-is-logged.md).
 
 Twelve power cuts to an ext4 image, under 1,958 payouts and 807 cancellations, lost nothing. The test of a crash before an entry fails with its fix taken out. An idle service's log did not grow. Its entries are private to their owner, and the API key was not in them.

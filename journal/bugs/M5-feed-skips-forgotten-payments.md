@@ -16,3 +16,6 @@ Feeds reconnect whenever any instance checks in.
 
 ## Tests
 In `crates/merchant/tests/service/restores.rs`: `the_feed_goes_back_with_the_database`, with and without a key.
+
+## The independent attack
+Two busy instances with no send log had their tables put back five times while they ran, with and without a new lineage. Every deposit came back each time, on both databases.

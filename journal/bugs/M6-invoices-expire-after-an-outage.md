@@ -20,4 +20,4 @@ In `crates/merchant/tests/service/missing.rs`: the two `an_invoice_does_not_expi
 ## The independent attack
 One route was missed. A feed whose connection goes silent counts as broken only after 12 s. Meanwhile a search began, its new payments covered the quorum's sum, and an invoice that was paid in time expired. A search now puts the books in doubt too. `an_invoice_does_not_expire_while_a_search_catches_up_beside_stalled_feeds` failed before that, on both databases.
 
-A gateway that keeps hanging up was considered only by reading. It can do no more than one that keeps claiming a gap.
+With every gateway hanging up ten times a second, a quiet shop still marked one invoice paid, expired another and sent a payout, on both databases. A busy shop was not tried so.

@@ -16,3 +16,6 @@ It takes about 45 s to recover. A search that needs over 30 s fails.
 
 ## Tests
 In `crates/merchant/tests/service/database.rs`, on PostgreSQL.
+
+## The independent attack
+The power was cut just after a `COMMIT` had reached the server, so that the write happened and its answer was lost. The service recovered, the repeated request made no second invoice, and the invoice came back after a restore.

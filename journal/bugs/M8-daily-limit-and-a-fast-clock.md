@@ -16,3 +16,6 @@ The limit does not start again until the wrong date is over. Payouts above it ne
 
 ## Tests
 In `crates/merchant/tests/service/clocks.rs`: `the_daily_limit_holds…`.
+
+## The independent attack
+With the day a month ahead, two instances used up the limit, and the database was restored twice. The next payout needed approval each time, on both databases.

@@ -16,3 +16,6 @@ One more query for each file that is copied back.
 
 ## Tests
 In `crates/merchant/tests/service/two_logs.rs`: `a_refund_may_come_back_before_its_invoice`, in both orders. It failed before the fix on both databases.
+
+## The independent attack
+The random stories in `crates/merchant/tests/service/stories.rs` check each invoice's `refunding` and `refunded` after restores in either order. They found nothing.

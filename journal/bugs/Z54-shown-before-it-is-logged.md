@@ -1,20 +1,22 @@
 # Z54: A write can be shown although its entry was never logged
 
-> 2027-01-02, `f5de1a1`. **Open.**
+> 2027-01-02, `de1c05d`. **Fixed.**
 
 ## How it showed
-An instance committed a cancellation, and crashed before its entry, so its caller got no answer. A second instance showed the payout as `cancelled`. The database was restored before the first had started again, and the payout was sent.
+An instance committed a cancellation, and crashed before its entry, so its caller got no answer. A second instance showed the payout as `cancelled`. The database was restored before the first had started again, and the payout was sent. A payment was lost in the same way, once validators had pruned it.
 
 ## The cause
-An entry is logged after its commit, and only by the instance that made it. The books keep a copy for its next start, but a restore takes that away. By reading the code, one instance can show such a write too, while its log's disk refuses the entry.
+An entry was logged after its commit, and only by the instance that made it. The books keep a copy for its next start, but a restore takes that away.
 
 ## The fix
-None was built. Two designs were weighed. Logging before the commit would bring back writes that never happened, such as the expiry of an invoice that was then paid. Or each instance could log the others' last entries before it answers or sends a webhook, which puts a sync before most reads. That one is left to try.
+Only an instance's last write can be missing from its log, and the books have that entry, now with receipts too. Each write puts the other instances' last entries in its own log, in the same sync. Before records, events or a dashboard page are shown, or a webhook is sent, the service looks for a last entry that its log lacks, and makes a write if there is one (`books/witnessing.rs`). That includes an entry of its own which the disk refused.
 
-A caller is safe if it acts only on the answer to its own request, since a repeated request is logged again.
+Logging before the commit was rejected, since it would bring back writes that never happened.
+
+The look follows the read. So a crash and a whole restore that both fall between the two, in an instance that is paused just there, could still let one ended record or one page of events out. Nothing tests that.
 
 ## What it cost
-Nothing.
+One more query for each read and each write. Beside a busy instance, a read may wait for a write, which all waiting readers share. A log may grow twice as fast, and each batch of receipts is written to the database twice. An instance whose log's disk refuses an entry shows no records. None of this was measured.
 
 ## Tests
-In `crates/merchant/tests/service/two_logs.rs`: `what_one_instance_has_shown_of_a_write_that_crashed_in_another_holds` is expected to fail.
+In `crates/merchant/tests/service/two_logs.rs`: `what_one_instance_has_shown…`, `a_running_instance_logs_the_last_write…` and `a_payment_that_one_instance_has_shown…` each failed before the fix, on SQLite. `an_old_entry_that_is_logged_again…` guards against a fault that the fix could have brought, and fails with its guard taken out.

@@ -51,7 +51,7 @@ impl Merchant {
         let books = &self.books;
         let look = || async {
             if let Some(ended) = books.get::<R>(id).await.ok().filter(R::has_ended) {
-                books.logged().await;
+                books.logged().await?;
                 return Ok(ended);
             }
             books.when_whole(R::IS_PAYOUT, || books.get(id)).await

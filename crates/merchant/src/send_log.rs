@@ -91,11 +91,6 @@ impl Entry {
         format!("\n{json}\n")
     }
 
-    /// Whether it records receipts, which the network can give again.
-    pub fn has_receipts(&self) -> bool {
-        !self.received.is_empty() || !self.payout_bundles.is_empty()
-    }
-
     fn followed_by(mut self, next: Self) -> Self {
         self.number = self.number.max(next.number);
         self.invoices.extend(next.invoices);

@@ -15,6 +15,7 @@ use super::{
     payouts::{PayoutWrite, Refunded},
     slots::outbox_row,
     sql,
+    witnessing::Witnessed,
 };
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
@@ -43,6 +44,7 @@ pub(super) struct Memory {
     number: u64,
     /// How long the send log is.
     logged: u64,
+    pub witnessed: Witnessed,
     /// How many times the books have been seen to go back.
     lapses: u64,
     /// Whether they have done so under one lineage, which other instances may not notice.
@@ -64,6 +66,8 @@ impl Memory {
     pub fn see(&mut self, totals: &Totals, lineage: &str) {
         if self.has_seen_later(totals, lineage) {
             self.lapses += 1;
+            // The position of an entry that its own log never got may be used again.
+            self.witnessed = Witnessed::default();
             self.is_lapse_hidden = lineage == self.lineage;
             self.lineage = lineage.into();
         }
@@ -73,6 +77,7 @@ impl Memory {
 
     pub fn see_log(&mut self, log: &SendLog) {
         self.logged = log.end();
+        self.witnessed.note(log.instance(), log.end());
     }
 }
 
@@ -139,7 +144,7 @@ impl Books {
 
     async fn whole_era(&self, of_payouts: bool) -> Result<u64, Error> {
         loop {
-            self.logged().await;
+            self.logged().await?;
             let memory = self.memory().clone();
             let totals = self.totals().await?;
             let standing = self.standing().await?;
@@ -154,11 +159,6 @@ impl Books {
             let is_whole = standing.absent.is_empty() && (knows_payouts || !of_payouts);
             return is_whole.then_some(totals.era).ok_or(Error::CatchingUp);
         }
-    }
-
-    /// Waits until whatever this process has committed is in its log too.
-    pub async fn logged(&self) {
-        drop(self.logging.read().await);
     }
 
     /// Checks in, unless that has been done since the count of check-ins was `check_ins`.
@@ -349,7 +349,9 @@ impl Write<'_> {
     }
 
     /// Brings back each invoice, and its expiry. Its sums come with its payments and refunds.
-    async fn restore_invoices(&mut self, logged: Vec<Invoice>) -> Result<(), Error> {
+    async fn restore_invoices(&mut self, mut logged: Vec<Invoice>) -> Result<(), Error> {
+        // Another instance's old entry may follow this one's expiry of the same invoice.
+        logged.sort_by_key(|invoice| invoice.expired_at.is_some());
         let logged = latest(logged, |invoice| invoice.id);
         let ids: Vec<_> = logged.iter().map(|invoice| invoice.id).collect();
         let found = sql::find::<Invoice>(&mut self.db, "id", &ids).await?;

@@ -355,6 +355,7 @@ pub async fn events(
     let Query(EventPage { after }) = options?;
     let clause = format!("WHERE number > $1 ORDER BY number LIMIT {PAGE}");
     let events: Vec<Event> = merchant.books.select(&clause, &[after.into()]).await?;
+    merchant.books.logged().await?;
     Ok(Json(events.into_iter().map(Delivery::from).collect()))
 }
 

@@ -37,7 +37,8 @@ pub fn router() -> Router<Arc<Merchant>> {
 }
 
 /// Draws `page`, or else why there is none.
-fn draw(merchant: &Merchant, session: &Session, page: Result<Page, Error>) -> Response {
+async fn draw(merchant: &Merchant, session: &Session, page: Result<Page, Error>) -> Response {
+    let page = merchant.books.logged().await.and(page);
     let (status, page) = match page.map_err(Problem::from) {
         Ok(page) => (axum::http::StatusCode::OK, page),
         Err(problem) => {
@@ -64,11 +65,8 @@ fn draw(merchant: &Merchant, session: &Session, page: Result<Page, Error>) -> Re
 }
 
 async fn overview(State(merchant): Service, session: Session) -> Response {
-    draw(
-        &merchant,
-        &session,
-        pages::overview(&merchant, &session.caller).await,
-    )
+    let page = pages::overview(&merchant, &session.caller).await;
+    draw(&merchant, &session, page).await
 }
 
 async fn list(
@@ -81,7 +79,7 @@ async fn list(
         merchant.caught_up(list == "payouts").await?;
         pages::list(&merchant, &list, filter?.0).await
     };
-    draw(&merchant, &session, page.await)
+    draw(&merchant, &session, page.await).await
 }
 
 async fn record(
@@ -97,7 +95,7 @@ async fn record(
         "deposit-links" => pages::deposit_link(&merchant, &id).await,
         _ => Err(Error::NotFound("page")),
     };
-    draw(&merchant, &session, page)
+    draw(&merchant, &session, page).await
 }
 
 async fn download(
@@ -144,7 +142,7 @@ async fn act(
     };
     match outcome.await {
         Ok(path) => Redirect::to(&format!("{HOME}{path}")).into_response(),
-        Err(error) => draw(&merchant, &session, Err(error)),
+        Err(error) => draw(&merchant, &session, Err(error)).await,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     gateway::{key, now},
-    shop::{NO_REFERENCE, Shop, TABLES, path_of},
+    shop::{NO_REFERENCE, Shop, TABLES, eventually, path_of},
 };
 use lantern_merchant::{Scope, records::Amount};
 use lantern_protocol::Transfer;
@@ -34,11 +34,11 @@ impl Shop {
         }
     }
 
-    /// Has the first slot taken from elsewhere, by a transfer that leaves too little for any payout.
-    fn beat_the_first_slot(&self) {
+    /// Has a slot taken from elsewhere, by a transfer that leaves too little for any payout.
+    fn beat(&self, sequence: u64) {
         let by_hand = Transfer {
             sender: self.config.account,
-            sequence: 0,
+            sequence,
             recipient: key(7).address(),
             amount: 900,
             reference: Default::default(),
@@ -102,7 +102,7 @@ async fn cancel_a_beaten_payout(is_signed_in_backup: bool) {
             backup = shop.back_up().await;
         }
         shop.stop().await;
-        shop.beat_the_first_slot();
+        shop.beat(0);
         shop.start_as("b").await;
         shop.once(&path, "status", "awaiting_funds").await;
         assert_eq!(shop.act(&path, "cancel").await["status"], "cancelled");
@@ -123,6 +123,37 @@ async fn a_cancellation_outranks_a_restored_signature_that_lost_its_slot() {
     cancel_a_beaten_payout(true).await;
 }
 
+/// A gateway shows who won the second slot of a run, and holds back the receipt for the first.
+#[tokio::test]
+async fn a_cancellation_outranks_a_signature_that_lost_its_slot_before_an_earlier_one_was_decided()
+{
+    let mut shop = Shop::funded(1_000).await;
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(3));
+    shop.restart().await;
+    let backup = shop.back_up().await;
+    let mut paths = Vec::new();
+    for (key, amount) in [("first", 2_000), ("beaten", 3_000)] {
+        let path = shop.withdraw(key, amount).await;
+        shop.once(&path, "status", "awaiting_funds").await;
+        paths.push(path);
+    }
+    shop.committee.holds_transfers.send_replace(true);
+    shop.committee.withheld_below.send_replace(1);
+    shop.committee.pruned_below.send_replace(1);
+    shop.pay(NO_REFERENCE, 5_000);
+    eventually(async || (shop.committee.seen.borrow().len() == 2).then_some(())).await;
+    shop.beat(1);
+    shop.once(&paths[1], "status", "unsigned").await;
+    assert_eq!(shop.act(&paths[1], "cancel").await["status"], "cancelled");
+    shop.committee.withheld_below.send_replace(0);
+    shop.once(&paths[0], "status", "confirmed").await;
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(shop.get(&paths[1]).await["status"], "cancelled");
+    shop.assert_nothing_waits().await;
+}
+
 /// Its instance is given up for lost, and comes back once another has learned of the winner from the network.
 #[tokio::test]
 async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
@@ -132,7 +163,7 @@ async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
 
     shop.leave("a").await;
     shop.go_back_to(backup).await;
-    shop.beat_the_first_slot();
+    shop.beat(0);
     shop.start_as("b").await;
     shop.retire_the_absent().await;
     shop.treasury_once("halted").await;
@@ -195,9 +226,7 @@ async fn an_instance_that_no_other_ever_saw_is_waited_for() {
     shop.assert_nothing_waits().await;
 }
 
-/// A known issue: an entry is logged after its commit, and only by the instance that made it.
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout was sent")]
 async fn what_one_instance_has_shown_of_a_write_that_crashed_in_another_holds() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
@@ -210,4 +239,57 @@ async fn what_one_instance_has_shown_of_a_write_that_crashed_in_another_holds() 
 
     shop.replay(backup, ["a", "b"]).await;
     shop.assert_nothing_waits().await;
+}
+
+/// The second instance runs already, and writes nothing between the cancellation and its answer.
+#[tokio::test]
+async fn a_running_instance_logs_the_last_write_of_another_before_it_shows_it() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    let first = shop.config.public_url.clone();
+    shop.start_as("b").await;
+    shop.linger().await;
+    let second = std::mem::replace(&mut shop.config.public_url, first);
+    shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    shop.config.public_url = second;
+    assert_eq!(shop.get(&path).await["status"], "cancelled");
+    shop.stop().await;
+    shop.tear_last_entry();
+
+    shop.replay(backup, ["a", "b"]).await;
+    shop.assert_nothing_waits().await;
+}
+
+#[tokio::test]
+async fn a_payment_that_one_instance_has_shown_outlasts_the_crash_of_another_and_pruning() {
+    let mut shop = Shop::funded(1_000).await;
+    let id = shop.invoice(900).await;
+    let backup = shop.back_up().await;
+    shop.linger().await;
+    shop.pay(&id, 1000);
+    shop.invoice_once(&id, "status", "paid").await;
+    shop.stop().await;
+    shop.tear_last_entry();
+    shop.gateways.iter().for_each(|gateway| gateway.prune());
+    shop.start_as("b").await;
+    shop.invoice_once(&id, "status", "paid").await;
+
+    shop.replay(backup, ["a", "b"]).await;
+    let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+    assert_eq!(invoice["status"], "paid");
+}
+
+/// At each start an instance logs the other's last entry again, which by then may be out of date.
+#[tokio::test]
+async fn an_old_entry_that_is_logged_again_does_not_reopen_an_invoice() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    shop.linger().await;
+    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.hand_over_to("b").await;
+    assert_eq!(shop.act(&path, "cancel").await["status"], "expired");
+    shop.restart().await;
+
+    shop.replay(backup, ["a", "b"]).await;
+    assert_eq!(shop.get(&path).await["status"], "expired");
 }
