@@ -18,4 +18,6 @@ A cancelled payout now shows `resolved_below`.
 In `crates/merchant/tests/service/two_logs.rs`: the two `a_cancellation_outranks…`, each with the logs in both orders. Both failed before the fix on SQLite, and the second on PostgreSQL too.
 
 ## The independent attack
-One route was missed: [Z55](Z55-a-cancellation-after-receipts-out-of-order.md). The random stories in `crates/merchant/tests/service/stories.rs` found nothing more, in over a hundred runs on the two databases. Each has two instances, and backups, restores and beaten slots anywhere. With this fix taken out, 3 stories of 48 failed.
+Two routes were missed. One is [Z55](Z55-a-cancellation-after-receipts-out-of-order.md). In the other, a payout's slot went to a transfer that paid its key on other terms, so the service cancelled it, and noted no slot. A restore made it due again. It now notes one, and `a_payout_whose_key_was_paid_on_other_terms_stays_cancelled` failed before that, on SQLite.
+
+The random stories in `crates/merchant/tests/service/stories.rs` found nothing more, in over a hundred runs on the two databases. Each has two instances, and backups, restores and beaten slots anywhere. With this fix taken out, 3 stories of 48 failed.

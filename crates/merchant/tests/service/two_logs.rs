@@ -154,6 +154,25 @@ async fn a_cancellation_outranks_a_signature_that_lost_its_slot_before_an_earlie
     shop.assert_nothing_waits().await;
 }
 
+/// Its slot goes to a transfer that pays its key on other terms, so the service cancels it.
+#[tokio::test]
+async fn a_payout_whose_key_was_paid_on_other_terms_stays_cancelled() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let path = shop.pocket("displaced", 500).await;
+    let signed = *shop.committee.seen.borrow().iter().next().unwrap();
+    let amount = 400;
+    shop.committee.certify(Transfer { amount, ..signed }, now());
+    shop.committee.holds_transfers.send_replace(false);
+    shop.once(&path, "status", "cancelled").await;
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(shop.get(&path).await["status"], "cancelled");
+    shop.act("/v1/treasury", "resume").await;
+    shop.assert_nothing_waits().await;
+}
+
 /// Its instance is given up for lost, and comes back once another has learned of the winner from the network.
 #[tokio::test]
 async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
