@@ -25,3 +25,7 @@ Nothing.
 ## Tests
 
 `a_disk_that_hangs_does_not_hide…` in `validator/faults.rs` has the stalled disk, and failed without the fix. `a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.
+
+## The independent attack
+
+By reading only. The count is raised before the log's thread can lower it, and is back at zero after the last sync, so it cannot keep a validator from voting once its disk answers. We found no harm.

@@ -42,3 +42,7 @@ The test is `liars_that_answer_polls…` in `traps/pleas.rs`, and `nor_by_freezi
 A flood that keeps locks from being finished ([J3](J3-abandoning-delays-reads.md)) can now also make liars' pleas count in every turn.
 
 The unit test of the room that is kept fails with that room taken out.
+
+A second attack found that tries were counted even when they succeeded. After one outage, senders that kept leaving new locks stayed overdue, and made every later try look like a failure.
+In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `nor_by_abandoning…` in `traps/pleas.rs` failed without that.
+By reading, liars that let each lock settle just before its eighth try can still keep payments that slow for the four turns that a plea then waits.

@@ -33,3 +33,6 @@ That does not grow with the length of the attack.
 
 The certificate that grows vote by vote was real. Among 31 validators, ten silent liars that each covered one more run had a collector send everyone ten certificates in half a second.
 After two for one batch, it now waits 1.5 s between them, so it sends at most six. A whole certificate still goes at once. `liars_that_vote_one_by_one…` in `traps/indebting.rs` failed without that.
+
+A second attack found that the longer wait could outlast the round. Votes that came in its last 1.5 s, and so in time, were then never sent. With a `delay_ms` of 750 or less, no third certificate ever was, unless it was whole.
+A round that ends now sends what it has, which is at most one certificate more. `votes_that_come_late…` failed without that.

@@ -39,3 +39,5 @@ got 40 checkpoints in 40 turns with nobody away. A plea now says when it was sig
 **Liars that withheld only their votes** stopped payments for 120 s. That is mended under [K8](K8-full-validator-waits.md).
 
 By reading, a checkpoint in every turn does not shorten the life of receipts by much, since the log is pruned only when its room is wanted. It does give a download only about two turns, if the state changes meanwhile. We did not run that.
+
+A second attack only read the dating of pleas. A replay can make an honest plea stand for about one turn longer, and no more. It broke the other half of that change: see [K8](K8-full-validator-waits.md#the-independent-attack).

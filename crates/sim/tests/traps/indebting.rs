@@ -3,7 +3,7 @@
 use super::*;
 use lantern_core::validator::{Disk, Record};
 use lantern_protocol::{
-    Shortfall, Signed, Vote, decode, encode,
+    Millis, Shortfall, Signed, Vote, decode, encode,
     wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, VoteRefusal},
 };
 
@@ -77,9 +77,9 @@ fn a_collector_whose_peers_are_slow_to_answer_sends_them_less() {
     assert!((1..second.len() / 2).contains(&sent), "it sent {sent}");
 }
 
-/// Each liar's vote completes the quorum for one more run, and every peer must verify each certificate whole.
-#[test]
-fn liars_that_vote_one_by_one_get_only_a_few_certificates_sent() {
+/// Each liar's vote completes the quorum for one more run, and every peer must verify each certificate whole. The first comes
+/// so long `after` the batch.
+fn votes_come_one_by_one(after: Millis) {
     const LIARS: u16 = 10;
     let (mut cluster, first_liar, [transfers, _]) = with_rivals(31);
     let founding = cluster.founding.clone();
@@ -88,7 +88,7 @@ fn liars_that_vote_one_by_one_get_only_a_few_certificates_sent() {
     let handed = cluster.batch(&transfers[..LIARS.into()]);
     cluster.tell(first_liar, [0], Request::Finish(handed));
     assert!(cluster.run_until(1_000, |cluster| cluster.count(2, Event::Voted) > 0));
-    cluster.run(100);
+    cluster.run(after);
 
     let disk = cluster.disk(2);
     let mut records = (disk.first()..).map_while(|index| disk.record(index));
@@ -120,4 +120,15 @@ fn liars_that_vote_one_by_one_get_only_a_few_certificates_sent() {
     );
     let sent = cluster.count(0, Event::Finished);
     assert!(sent <= 3, "it sent {sent}");
+}
+
+#[test]
+fn liars_that_vote_one_by_one_get_only_a_few_certificates_sent() {
+    votes_come_one_by_one(100);
+}
+
+/// They are in time, but the round ends before the collector would send again.
+#[test]
+fn votes_that_come_late_in_a_round_are_still_sent() {
+    votes_come_one_by_one(2 * Parameters::default().delay_ms - 1_200);
 }

@@ -115,12 +115,16 @@ fn just_after_a_checkpoint(down: ValidatorId) -> Cluster {
 }
 
 fn just_after_a_checkpoint_with(down: ValidatorId, turn: Millis) -> Cluster {
+    just_after_a_checkpoint_of(&[100, 10_000], down, turn)
+}
+
+fn just_after_a_checkpoint_of(balances: &[u64], down: ValidatorId, turn: Millis) -> Cluster {
     let parameters = Parameters {
         checkpoint_turn_ms: turn,
         checkpoint_bytes: 100_000,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(10, &[100, 10_000], parameters));
+    let mut cluster = Cluster::new(Founding::new(10, balances, parameters));
     let voters: Vec<_> = (0..10 - down).collect();
     (10 - down..10).for_each(|validator| cluster.crash(validator));
 
@@ -224,6 +228,36 @@ fn nor_by_freezing_an_account() {
     }
     let made = made_by_pleas(cluster, &[]);
     assert!((1..=TURNS / 4).contains(&made), "{made} were made");
+}
+
+/// Each honest validator has a sender of its own, and an outage makes a few tries fail. After it every try succeeds. But a
+/// newer lock is overdue before the next, so the account stays overdue.
+#[test]
+fn nor_by_abandoning_one_transfer_after_another() {
+    const TURN: Millis = 30_000;
+    const TURNS: u64 = 12;
+    const STEP: Millis = 2_000;
+    let mut cluster = just_after_a_checkpoint_of(&[10_000; 9], 0, TURN);
+    (6..10).for_each(|validator| cluster.pause(validator, 15_000));
+
+    for last in 0..TURNS * TURN / STEP {
+        for holder in 0..7 {
+            let sender = usize::from(holder) + 2;
+            let next = cluster.account(holder, sender).next;
+            assert!(last < next + 30, "they are not finished");
+            let pay_itself = |sequence| cluster.founding.transfer(sender, sequence, sender, 1);
+            let batch = cluster.batch(&(next..=last).map(pay_itself).collect::<Vec<_>>());
+            cluster.tell(cluster.client(), [holder], Request::Vote(batch));
+        }
+        for liar in 7..10 {
+            cluster.tell(liar, 0..7, plea(&cluster, liar));
+        }
+        cluster.run(STEP);
+    }
+
+    // One is owed to the outage.
+    let made = cluster.count(0, Event::Checkpointed) - 1;
+    assert!((1..=1 + TURNS / 4).contains(&made), "{made} were made");
 }
 
 /// They seem able, so only the payments that fail can show that the one that pleads is needed.
