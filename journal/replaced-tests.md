@@ -728,3 +728,6 @@ A reviewer who wrote none of them read every line that was changed or removed in
 **Checked by a reviewer who did not write the change.** More batches make such a validator easier to notice, so the one payment is back, and it passes. The clocks must stay ahead for a longer test. It also gained a check that the validator counts again.
 **Checked by a reviewer who did not write the change.** Stricter. Only the set-up changed: the liar still has four real checkpoints that nobody else shows, and the audit must still succeed with at least the common one. The preference for that one
 would have left the fall-back untested, but the second audit asserts that the liar's was tried.
+Verdict: awaited.
+## Locks that take half of a budget are now finished
+`so_are_locks_that_take_half_of_it`, in `traps/standstills.rs`, was expected to fail ([J4](bugs/J4-cramped-seeds.md)), and now must pass. Its set-up and its check are the same, split into functions. A new test that is expected to fail shows what is left. Verdict: awaited.

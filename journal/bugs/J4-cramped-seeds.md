@@ -19,21 +19,25 @@ We looked at seventy that were still stuck after three minutes. They were of two
 The first is fixed. If a batch has no quorum after 2 s, and a validator still says that it is busy, the gateway offers a relay to every validator. All the signers of a checkpoint need one, and not only the full ones.
 With that, 15 of 5,000 seeds with budgets of 10 to 30 KB did not settle. In each, the budget was 10 KB, and the locks took about half of it.
 
-The second is open, and no fix was tried. To vote again on what is locked already would not be enough, since most of those transfers also need new locks at other validators that are just as full.
-Room would have to be kept for that, which Byzantine collectors could not take. Raising the budget ends it.
+The second is mended for locks that a quorum holds, or has room to take, as after an outage. A validator that is short of room now still votes on a collector's batch, if each of its slots is locked there or has settled. That vote logs nothing.
+
+**It is open** where the transfers need new locks at validators that are full of others, as after a split. Room would have to be kept for that, which Byzantine collectors could not take, and we did not try it.
+One transfer that a full validator lacks also costs the whole batch its vote. Raising the budget ends it.
 
 ## What it cost
 
 While votes have stopped, validators also try to reach their silent peers through gateways.
+A full validator now verifies its peers' batches before it refuses them. Liars can get fresh votes from it on locks that they left earlier, and so add to [their stock](L2-spoiled-turns.md), as they could have done before it was full.
 
 ## Tests
 
 `everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/core/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
-`so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), is expected to fail.
+`so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), failed without the second, and so did `abandoned_locks_that_fill_every_disk…` in `validator/budget.rs`, with real processes.
+`even_if_each_side_of_a_split_took_its_own` is expected to fail.
 
 ## The independent attack
 
-The fix held. Seeds 20,000 to 20,599 with `--cramped` pass with it, and two fail without it. But the 150 seeds in CI passed without it, so CI now runs those two as well.
+The first fix held, and the second has not been attacked. Seeds 20,000 to 20,599 with `--cramped` pass with it, and two fail without it. But the 150 seeds in CI passed without it, so CI now runs those two as well.
 By reading, a liar's `Busy` brings offers only while a quorum has not answered, and each validator's offers are still spaced out.
 
-With hoarders, budgets of 20 to 30 KB meet the open half often: [191 of 1,999 seeds](J16-simulator-missed-the-faults.md#what-the-sweeps-found).
+With hoarders, budgets of 20 to 30 KB met the second kind often, before it was partly mended: [191 of 1,999 seeds](J16-simulator-missed-the-faults.md#what-the-sweeps-found).

@@ -125,6 +125,7 @@ impl Watch {
             DiskPressure::High => "no more votes until a checkpoint frees the disk",
             DiskPressure::Normal => "there is room to vote again",
         };
+        (storage.hub.is_short_of_room).store(room >= DiskPressure::High, Relaxed);
         if std::mem::replace(&mut self.room, room) == room {
             return;
         }
