@@ -731,3 +731,8 @@ would have left the fall-back untested, but the second audit asserts that the li
 Verdict: awaited.
 ## Locks that take half of a budget are now finished
 `so_are_locks_that_take_half_of_it`, in `traps/standstills.rs`, was expected to fail ([J4](bugs/J4-cramped-seeds.md)), and now must pass. Its set-up and its check are the same, split into functions. A new test that is expected to fail shows what is left. Verdict: awaited.
+
+## The lab's spoiler lays in its stock over a liar's links
+The attacker of `spoiled-turns` and `spoiled-turns-far` asked for its votes as a stranger. Unless it was done in 700 ms, the limit on a stranger's open locks could refuse it, and the run ended with no attack made.
+It now asks under the key of a dark validator, which it already signed with. The stock, its delivery as a stranger, the timing of that and the scenario files are unchanged.
+With it, [`spoiled-turns` shows L2 again](bugs/L2-spoiled-turns.md#with-real-processes). Verdict: awaited.

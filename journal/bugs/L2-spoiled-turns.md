@@ -34,3 +34,11 @@ Nothing so far.
 ## Tests
 
 [`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks. Each is expected to fail.
+
+## With real processes
+
+The lab's attacker had begun to fail now and then, with "the runs did not get their votes". [The limit on a stranger's open locks](L3-attackers-take-the-processor.md) refuses it, but only if it takes over 700 ms beside a backlog.
+It got its whole stock in two runs that took 0.6 s. In two where we paused it for a second, it was told `Busy`. So that limit is no fix, and the attacker now asks over a dark validator's links, which the limit does not bind.
+
+`spoiled-turns` then ran once on `fd7c3d1`, in a release build on four shared cores. The attacker had its twelve batches after 9 s, and spoiled all ten turns that it played.
+The disks filled, and **no payment was confirmed from 122 s until 343 s**, the first turn after the attack. P5 was broken, with 1.6 million payments late. The checker found no other promise broken.

@@ -51,3 +51,6 @@ The finishing time of 26.5 s is near the 30 s that P6 is held to.
 Frozen accounts are now counted apart, and once each, so that takes over 64 of them in every 10 s. `one_sender_that_equivocates…` in `traps/abandoning.rs` failed without that. The scenarios were not run again with this change.
 
 `no_class_starves` fails with the old shares put back. What the new shares cost a laggard was not measured.
+
+A second attack only read the counting of frozen accounts, and found no way to halt anything. The locks behind a contest count again once it thaws. But one count may now go over every run of 64 frozen accounts, which
+is 1,024 runs without a stake, and 262,144 with the largest. That was not measured. The limit also binds only strangers: [a liar's link is outside it](L2-spoiled-turns.md#with-real-processes).

@@ -95,6 +95,6 @@ Closed: a restarted validator is held to credit, a forgotten id holds up nothing
 
 ## To go on
 
-1. Mend the lab's `spoil` attacker, perhaps by laying in its stock from many addresses. See `spoiled-turns` and `spoiled-turns-far` fail without this change, and then run them with it.
+1. Run `spoiled-turns` and `spoiled-turns-far` with this change. Their attacker has been mended since: see [what they do without it](../bugs/L2-spoiled-turns.md#with-real-processes).
 2. Run the scenarios and `solo` above.
 3. Close the rolling upgrade, and have someone else attack suspension and the strangers' account.
