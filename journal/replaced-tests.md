@@ -736,3 +736,9 @@ Verdict: awaited.
 The attacker of `spoiled-turns` and `spoiled-turns-far` asked for its votes as a stranger. Unless it was done in 700 ms, the limit on a stranger's open locks could refuse it, and the run ended with no attack made.
 It now asks under the key of a dark validator, which it already signed with. The stock, its delivery as a stranger, the timing of that and the scenario files are unchanged.
 With it, [`spoiled-turns` shows L2 again](bugs/L2-spoiled-turns.md#with-real-processes). Verdict: awaited.
+
+## The test of an audit that writes off too much tries many timings
+`an_audit_does_not_write_off_what_came_after_it_began` had not failed. But it paid at one fixed moment, and once audits began sooner (K11) it passed even with G1's fix taken out.
+It now tries 230 timings, and its liar has one loss where it cried gap for 3 s. The assertion is the same, and it fails again with that fix taken out.
+
+Verdict: awaited.

@@ -25,4 +25,4 @@ One more audit. A subscriber that began before the gateway had heard from a vali
 ## The independent attack
 
 It held. `whatever_happens_a_payment_is_shown_or_followed_by_a_gap` breaks links, wipes validators, has one lie, pauses the subscriber, and resumes it at gateways that have just started. No payment was missed in silence in 1,500 seeds, of which
-CI runs 200. The cutting of long events was read, and moves the cursor only with the last part.
+CI runs 200. It catches a cursor that passes over a loss. The cutting of long events was read, and moves the cursor only with the last part.

@@ -1,6 +1,6 @@
 # J8: Questions about one frozen account made everyone's fail
 
-> 2027-01-02, `f95fbcd`. **Fixed.**
+> 2027-01-02, `f95fbcd`. **Partly fixed.**
 
 ## How it showed
 
@@ -30,3 +30,6 @@ The first fix gave clients turns in rotation, and broke in three ways. All are m
 - Outside testing's own test still failed, with 7 of 10 questions unanswered. It had been rewritten to want only one answer of four, and again wants all ten.
 - Twelve addresses each kept one question open about their own frozen account, and a wallet got 0 answers of 10. That is `several_clients_with_long_answers_do_not_fail_one_whose_answers_are_shorter`. The wallet begins after 15 s, since each attacker counts as new until it has had a turn.
 - The shared answer exhausted the gateway's memory ([Z30](Z30-a-shared-answer-was-copied.md)).
+
+A second attack added six addresses that kept asking about the wallet's own account. What they had counted against it, and 2 of its 10 questions failed. That is not mended, and no mend was built:
+to leave accounts out of the count would let each new address take a turn with one long account. `others_cannot_use_up_the_turns_of_a_wallets_account` shows it, and is expected to fail.

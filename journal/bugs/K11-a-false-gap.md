@@ -19,7 +19,7 @@ missed payment by their positions or times. Nor can it by totals, as is shown be
 
 ## What it cost
 
-A quorum read for each subscriber after a loss, and up to six more events with only a cursor.
+One or two quorum reads for each subscriber after a loss, and for each up to six more events with only a cursor.
 
 ## Tests
 
@@ -29,6 +29,7 @@ A quorum read for each subscriber after a loss, and up to six more events with o
 
 **A subscriber that changed gateways every 3 s was never audited.** The first audit began after 4 s and was judged 2 s later, and the cursor carried the losses on. So they added up, however far apart they were.
 An audit now begins as soon as a loss is found, and is judged every half second. `losses_do_not_add_up_for_a_subscriber_that_changes_gateway_every_three_seconds` failed before that.
+So early an audit may not cover later pages that tell of the same loss. Then one more follows, as `a_loss_that_goes_on_for_a_moment_is_audited_again` shows.
 
 An outside check saw one false gap on `d022a17`. Its subscriber changed gateways every 2 to 8 s. The gap came 1.6 s after a validator returned from an absence in which the logs had turned over, and two other subscribers were told within 0.4 s.
 That fits this bug, by either route. Its record holds no cursors to say which, and the run has not been repeated.

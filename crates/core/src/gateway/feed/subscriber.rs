@@ -17,6 +17,8 @@ type Names = hashbrown::HashSet<u128, ahash::RandomState>;
 /// A quorum read of a subscriber's account.
 pub struct Audit {
     pub started: Instant,
+    /// Whether a new loss came before it. More pages may yet tell of that loss, which this audit then does not cover.
+    pub follows_new_loss: bool,
     /// Who has answered it, and when.
     pub answered: BTreeMap<ValidatorId, Instant>,
 }
