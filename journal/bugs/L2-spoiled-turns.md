@@ -42,3 +42,5 @@ It got its whole stock in two runs that took 0.6 s. In two where we paused it fo
 
 `spoiled-turns` then ran once on `fd7c3d1`, in a release build on four shared cores. The attacker had its twelve batches after 9 s, and spoiled all ten turns that it played.
 The disks filled, and **no payment was confirmed from 122 s until 343 s**, the first turn after the attack. P5 was broken, with 1.6 million payments late. The checker found no other promise broken.
+
+`spoiled-turns-far` ran once on the same build, beside other tests. All eight turns that were played were spoiled. No payment was confirmed from 155 s to the end of the run, so 146,000 of 300,000 broke P5. Its 1,500 reads kept P8.
