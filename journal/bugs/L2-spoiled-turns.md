@@ -26,6 +26,7 @@ So attackers can keep honest ledgers apart for as long as their stock lasts. A r
 
 None has landed. The design is to take news that few others hold only *on credit*, and for all to *go quiet* round one validator when checkpoints stay away. It bounds each pause, and does not prevent them.
 It limits how honest validators catch up, so it may land only once it is shown to make nothing worse without attackers.
+[The attempt](../proposals/news-on-credit.md) is built, and kept in the history. Its page says which conditions it has met, and how to go on.
 
 ## What it cost
 

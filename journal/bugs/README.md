@@ -19,7 +19,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [V8](V8-lost-feed.md) | 1 | A restart waits on a peer's lost feed for as long as payments flow | Fixed |
 | [N9](N9-log-line.md) | 1 | A log line that cannot be written aborts the process | Fixed |
 | [N10](N10-hidden-setting.md) | 1 | `genesis verify` passes a hidden setting that cripples the network | Fixed |
-| [V7](V7-damaged-blob.md) | 2 | A damaged blob makes a validator delete its intact log | Fixed |
+| [V7](V7-damaged-blob.md) | 2 | A damaged blob makes a validator delete its intact log | Partly fixed |
 | [N8](N8-shown-as-voting.md) | 2 | A validator with a hung or spent disk is shown as voting | Fixed |
 | [V9](V9-late-rival.md) | 2 | A late rival hides from a read a payment that every validator has locked | Fixed |
 | [V11](V11-empty-genesis-account.md) | 2 | An empty genesis account closes at a checkpoint | Fixed |
@@ -29,7 +29,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [V4](V4-lopsided-logs.md) | 1 | One wallet halts the network by filling only some logs | Fixed |
 | [N2](N2-sockets-pile-up.md) | 1 | A stranger with no money kills a validator with sockets | Fixed |
 | [V5](V5-overtaken-download.md) | 1 | A laggard downloads a deleted checkpoint for ever | Fixed |
-| [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Fixed |
+| [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Partly fixed |
 | [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Open |
 | [L3](L3-attackers-take-the-processor.md) | 2 | Attackers take two thirds of a validator, and the backlog grows without bound | Fixed |
 | [L4](L4-indebted-by-liars.md) | 2 | Liars cut an honest validator off with its own debts | Fixed |
@@ -58,7 +58,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Partly fixed |
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
-| [J8](J8-questions-about-a-frozen-account.md) | 2 | Questions about one frozen account made everyone's fail | Fixed |
+| [J8](J8-questions-about-a-frozen-account.md) | 2 | Questions about one frozen account made everyone's fail | Partly fixed |
 | [J9](J9-a-slow-read-released-with-quick-ones.md) | 2 | A liar had a slow read released with the quick ones, and all of them failed | Partly fixed |
 | [G12](G12-rivals-stopped-lookups.md) | 2 | One client with no money kept everyone from fetching receipts | Fixed |
 | [J10](J10-errors-quoted-the-body.md) | 3 | A parse error quoted the body, and checking a receipt was charged to nobody | Fixed |
@@ -131,6 +131,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J21](J21-split-vote-read.md) | 3 | A read does not count an equivocator's withheld certificate when the votes are split | No fix is possible |
 | [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | No fix is possible |
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
+| [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
+| [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Partly fixed |
 | [Z30](Z30-a-shared-answer-was-copied.md) |  | One answer about a frozen account was copied for all who waited | Fixed |
 | [Z40](Z40-a-paused-payout-pays-again.md) |  | A payout that was paused pays rows again | Fixed |
 | [Z41](Z41-a-list-in-another-order.md) |  | The Rust SDK pays an id twice if a list has another order | Fixed |
@@ -142,7 +144,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
-| [Z54](Z54-shown-before-it-is-logged.md) |  | A write can be shown although its entry was never logged | Open |
+| [Z54](Z54-shown-before-it-is-logged.md) |  | A write can be shown although its entry was never logged | Fixed |
+| [Z55](Z55-a-cancellation-after-receipts-out-of-order.md) |  | A restore undoes a cancellation that came between two receipts | Fixed |
 | [Z60](Z60-a-statement-holds-up-a-repair.md) |  | A statement that nobody reads holds up a repair | Fixed |
-| [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers without proofs repeat it | Open |
+| [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers without proofs repeat it | Partly fixed |
+| [Z62](Z62-a-negative-number-stops-the-scrub.md) |  | One negative number stops a SQLite indexer's checks | Fixed |
+| [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
