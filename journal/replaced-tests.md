@@ -589,8 +589,8 @@ that instance take a payout, so it now asserts the refusal.
 The fake gateway can also stall its subscribers, which no older test asks of it.
 
 **Checked by a reviewer who did not write the change.** As strict, by reading. The old test could only fail, and its settings no longer start. Its assertions stay in `a_service_without_the_key_keeps_its_invoices_through_a_restore`.
-**Checked by a reviewer who did not write the change. As strict, for `lantern merchant`.** The old test only recorded a loss. The new one shows that `init` gives both databases a log, and that settings without one are refused.
-The old assertion, that the invoice is open after a restore, is kept in `a_service_without_the_key_keeps_its_invoices_through_a_restore`. A program that builds its `Config` by hand can still leave the log out, as the bug's page says, and no test shows that any more.
+A second reviewer agrees, for `lantern merchant`. The new one shows that `init` gives both databases a log, and that settings without one are refused.
+A program that builds its `Config` by hand can still leave the log out, as the bug's page says, and no test shows that any more.
 
 ## Fences allow for a gateway's clock
 [V10](bugs/V10-liars-fence.md) moved the youngest fence that a peer may ask for, from W to Δ + W. These tests pinned the old bound, and now pin the new one.
@@ -676,7 +676,7 @@ They came in `07cf17c`, and `9ac1d19` made most of them smaller or quicker. A re
 Its assertions are the same, and the count of settled transfers is still exact.
 
 **Checked by a reviewer who did not write the change.** As strict, by reading. Before each damage, every voter must hold one checkpoint that is newer than all earlier payments. The damage, the restarts and the refusals are the same.
-**Checked by a reviewer who did not write the change. As strict.** The first checkpoint need no longer hold all 2,000 transfers, but it must be a real one, so its blobs are needed. The second must hold more than had settled before it,
+A second reviewer agrees. The first checkpoint need no longer hold all 2,000 transfers, but it must be a real one, so its blobs are needed. The second must hold more than had settled before it,
 so it is still later than validator 0's. All voters must now hold the same one.
 
 ## The overtaken download pays until its checkpoint comes
@@ -703,6 +703,7 @@ The overall limit and every assertion are kept. It gained one: nobody asks the l
 
 **Checked by a reviewer who did not write the change.** As strict, by reading. The liar keeps its five private checkpoints, and the audit now has two honest validators beside it where it had three, and then one.
 Paying again would excuse a checkpoint that is missed, but that is set-up here.
+A second reviewer agrees. The preference for the common checkpoint would have left the fall-back untested, but the second audit asserts that the liar's was tried.
 
 ## Changes to harnesses that had no entry
 A reviewer who wrote none of them read every line that was changed or removed in a test, liar, harness or checker since `8fbde3f`. These had no entry above. No older scenario or planted bug changed, and the only tests newly ignored are those that `scripts/test-clickhouse` runs.
@@ -720,25 +721,32 @@ A reviewer who wrote none of them read every line that was changed or removed in
 | The scripted validators, and the fake gateways of the Rust SDK and the merchant, have more roles and routes. | As strict. Older tests choose none of the roles. The merchant's now also refuses a long cursor. |
 | `starving.rs` has a third load, and a wallet that takes its transfer back may meet no `Overloaded`. | Stricter. |
 | `test-links` accepts a page in the index of bugs. | As strict. Every page must still be in an index. |
-| The two changes under [old disks](#old-disks-meet-a-witness) that nobody else had checked. | Stricter. The hung disk has 20 rounds of a second again, and the cut only adds a fault. |
+| The lab keeps witnesses in a folder of each run's own, and checks a scenario without reserving ports. | As strict. They are still in memory, where there is `/dev/shm`. |
+| The simulator's budget can be overdrawn, and its file system limited. | As strict. It follows the pruner's new rule, and older set-ups have no such limit. |
+| `a_statement_is_right_even_before_damage_is_found` (Z61) and `what_one_instance_has_shown…` were expected to fail, and now must pass. | Stricter. The first tries four more harms. |
 
 ## A validator that withholds its votes
 `a_validator_that_withholds_its_votes_does_not_count_as_voting` was expected to fail, for [G2](bugs/G2-ready-with-a-slow-clock.md), and now passes. With the fix, its one payment became one a second, and validators' clocks went from 30 s ahead to 55.
 
 **Checked by a reviewer who did not write the change.** More batches make such a validator easier to notice, so the one payment is back, and it passes. The clocks must stay ahead for a longer test. It also gained a check that the validator counts again.
-**Checked by a reviewer who did not write the change.** Stricter. Only the set-up changed: the liar still has four real checkpoints that nobody else shows, and the audit must still succeed with at least the common one. The preference for that one
-would have left the fall-back untested, but the second audit asserts that the liar's was tried.
-Verdict: awaited.
+
 ## Locks that take half of a budget are now finished
-`so_are_locks_that_take_half_of_it`, in `traps/standstills.rs`, was expected to fail ([J4](bugs/J4-cramped-seeds.md)), and now must pass. Its set-up and its check are the same, split into functions. A new test that is expected to fail shows what is left. Verdict: awaited.
+`so_are_locks_that_take_half_of_it`, in `traps/standstills.rs`, was expected to fail ([J4](bugs/J4-cramped-seeds.md)), and now must pass. Its set-up and its check are the same, split into functions. A new test that is expected to fail shows what is left.
+
+**Checked by a reviewer who did not write the change.** Stricter, by reading. The budget, the 60 payments and the 100 turns are the same.
 
 ## The lab's spoiler lays in its stock over a liar's links
 The attacker of `spoiled-turns` and `spoiled-turns-far` asked for its votes as a stranger. Unless it was done in 700 ms, the limit on a stranger's open locks could refuse it, and the run ended with no attack made.
 It now asks under the key of a dark validator, which it already signed with. The stock, its delivery as a stranger, the timing of that and the scenario files are unchanged.
-With it, [`spoiled-turns` shows L2 again](bugs/L2-spoiled-turns.md#with-real-processes). Verdict: awaited.
+With it, [`spoiled-turns` shows L2 again](bugs/L2-spoiled-turns.md#with-real-processes).
+
+**Checked by a reviewer who did not write the change.** As strict, by reading. The attack can no longer be refused before it begins. It no longer shows whether a stranger could lay in that stock.
 
 ## The test of an audit that writes off too much tries many timings
 `an_audit_does_not_write_off_what_came_after_it_began` had not failed. But it paid at one fixed moment, and once audits began sooner (K11) it passed even with G1's fix taken out.
 It now tries 230 timings, and its liar has one loss where it cried gap for 3 s. The assertion is the same, and it fails again with that fix taken out.
 
-Verdict: awaited.
+**Checked by a reviewer who did not write the change.** Stricter, by reading, since the old case no longer reached its bug. A liar that cries gap for a while is in `a_loss_that_goes_on_for_a_moment_is_audited_again`.
+
+The same change made `whatever_happens_a_payment_is_shown_or_followed_by_a_gap` wipe several feeds at once, and asked for over 10 runs of 200 without a gap, where it had asked for over 50. The faults are harder, but that is **weaker** against false gaps.
+So the old faults and the old limit are back beside it, in `and_many_see_no_gap_if_feeds_are_lost_one_at_a_time`.
