@@ -33,6 +33,7 @@ So early an audit may not cover later pages that tell of the same loss. Then one
 
 An outside check saw one false gap on `d022a17`. Its subscriber changed gateways every 2 to 8 s. The gap came 1.6 s after a validator returned from an absence in which the logs had turned over, and two other subscribers were told within 0.4 s.
 That fits this bug, by either route. Its record holds no cursors to say which, and the run has not been repeated.
+With all of these fixes, on `693570f`, [one of two runs](../runs/checks-while-mending.md#after-the-last-fixes) saw two more, each beside a flood. They were not traced either.
 
 **Comparing totals would hide true gaps,** so it was not built. A gateway does not know what a subscriber was shown before it came. A liar can show an old receipt again, for the amount of a payment that was missed, and the totals then agree.
 `an_old_receipt_for_the_same_amount_does_not_hide_a_gap` plays that. Only the subscriber, who has all its receipts, can compare.

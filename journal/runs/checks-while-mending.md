@@ -2,7 +2,7 @@
 
 > 2027-01-02, `c8c5713`. **A record.**
 
-These are all the runs of [the outside check](../../check/README.md), by an examiner who wrote none of the fixes. Each had four cores of a machine on which seven others were building and testing, and often shared those
+These are all the runs of [the outside check](../../check/README.md), by examiners who wrote none of the fixes. Until [the last ten](#after-the-last-fixes), each had four cores of a machine on which seven others were building and testing, and often shared those
 with a second run. The seed is 1 unless a row says otherwise. The tables leave out `P8/undecided` and `P3/signed-twice-after-loss`, which no design can keep (J21 and J22, in [the list of bugs](../bugs/README.md)).
 Every run but the first excused them, and the short run excuses only the former.
 
@@ -69,7 +69,7 @@ This is `scripts/test-promises`, on debug builds.
 
 ## The mended code
 
-No run of it spent money twice, or lost anything. **But none of the three runs of the default timetable passed.** They are the rows that give only a seed.
+No run in this table spent money twice, or lost anything. **But none of its three runs of the default timetable passed.** They are the rows that give only a seed. [Later runs](#after-the-last-fixes) follow it.
 
 | Commit | Flags | Seconds | Certified | Stalls | Broken, and how often | Note |
 |---|---|---|---|---|---|---|
@@ -90,7 +90,34 @@ No run of it spent money twice, or lost anything. **But none of the three runs o
 | `6e9666b` | `-seed 2` | 273 | 112,761 | None | `D27/over-budget` 6, `D28/stops-and-says` 1 | Z70 again, and K12: 59% over a budget of 4 MiB for 8 s, after stalled syncs beside a flood |
 | `d022a17` | `-seed 3` | 263 | 114,941 | None | `D40/false-gap` 1 | By its symptom K11, which is only partly fixed. It came as every process was killed |
 
-Not run on this code: `-faulty dark`, `worst` and `fickle` over the whole timetable, and the acts `calm`, `rot`, `merchant-old-machine`, `indexers-away`, `wipe-beside-faulty` and `hoard`.
+## After the last fixes
+
+No run spent money twice. **On the final code, `693570f`, the default timetable passed once and failed once.** Two acts lost data, in the ways that Z50 and K3 describe.
+The runs of `adeb3e6`, which lacks the last few fixes, went three at a time on any core of a busy machine. Those of `693570f` had four cores each. All are release builds.
+
+| Commit | Flags | Seconds | Certified | Stalls | Broken, and how often | Note |
+|---|---|---|---|---|---|---|
+| `adeb3e6` | `-seed 4 -faulty dark` | 220 | 131,651 | None | Passed | |
+| `adeb3e6` | `-seed 5 -faulty worst` | 212 | 129,168 | None | Passed | |
+| `adeb3e6` | `-seed 6 -faulty fickle` | 213 | 136,342 | None | Passed | |
+| `adeb3e6` | `-acts merchant-old-machine -faulty dark` | 15 | 4,969 | None | `D2/merchant-goes-back` 8, `D3/invoice-forgotten` 9 | Z50 |
+| `adeb3e6` | `-acts indexers-away -faulty dark` | 57 | 36,359 | None | `D48/after-restore` 1, `D49/exit-code` 2, `D71/held-once` 43828, `D73/missed` 2968, `D74/holes` 2 | K3, but `D49` is Z81, which is new |
+| `adeb3e6` | `-acts hoard -faulty dark` | 56 | 12,420 | None | `D14/invented` 51, `D72/invented` 1600, `D8/paid-twice` 51, `P6/frozen-funds` 50, `P9/ledger` 250 | Z80, which is new |
+| `693570f` | `-seed 7` | 242 | 129,384 | None | Passed | |
+| `693570f` | `-seed 8` | 236 | 121,275 | None | `D40/false-gap` 2 | By its symptom K11 |
+| `693570f` | `-acts reboot-old-disk` | 72 | 2,405 | None | Passed | |
+| `693570f` | `-acts lopsided -faulty dark` | 54 | 1,525 | None | Passed | |
+
+How we know which bug each is:
+
+- **[Z50](../bugs/Z50-snapshot-of-the-whole-machine.md).** The act puts the database and the send log back together, and tells the service nothing. Six payouts that had been cancelled just before showed as unsigned again, and nine invoices were gone. No check found one paid twice.
+- **[K3](../bugs/K3-every-indexer-is-down.md).** Both indexers were dead for 18 s while validators pruned, with no archive. Each ended without 21,914 of 36,359 transfers, and its status gave that number and said that it was incomplete.
+  Their followers missed the payments among those. A restored wallet could not learn of 40 of its transfers, so it signed nothing, and went on asking.
+- **[Z80](../bugs/Z80-judge-and-rival-runs.md) and [Z81](../bugs/Z81-judge-and-a-wallet-that-asks.md)** are faults of the check itself, which was left as it was. Their pages have the evidence. `hoard` did not stop payments this time, so it did not show K9.
+- **[K11](../bugs/K11-a-false-gap.md), by its symptom only.** A subscriber that had been shown every payment was told of a gap at 35.1 s and at 93.5 s. Both came during or just after a flood, the first 10 s after a disk was wiped and the second 5 s after two broke.
+  The record holds no cursors, so we cannot show that it is the route which that page leaves open. The latest fixes for K11 were in this build, and did not end the symptom.
+
+Never run on the mended code: the acts `calm`, `rot` and `wipe-beside-faulty`. Only the last four rows are of the final code.
 
 ## The faults of whole machines
 
