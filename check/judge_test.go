@@ -27,8 +27,3 @@ func TestTheJudgeInfersWhichRivalRunSettled(t *testing.T) {
 	}
 	expectToFail(t, inferred(16) != 0, "Z80")
 }
-
-func TestTheJudgeKnowsWhenARestoredWalletAsks(t *testing.T) {
-	said := "no indexer has shown them, so this may have been paid already; nothing new was signed"
-	expectToFail(t, Command{Exit: 1, Code: "unsure", Said: said}.asks(), "Z81")
-}

@@ -60,17 +60,17 @@ pub enum Error {
     NoHistory(Hint),
     #[error(
         "this account has {0} transfers that this folder holds no receipt for, as after a restore, and no indexer \
-         has shown them, so this may have been paid already; nothing new was signed"
+         has shown them, so this may have been paid already. Nothing new was signed"
     )]
     UnknownTransfers(u64),
     #[error(
         "{count} of these payments match transfers that were signed before a restore or in another copy, with \
-         sequences from {first} to {last}; nothing new was signed"
+         sequences from {first} to {last}. Nothing new was signed"
     )]
     LooksPaid { count: usize, first: u64, last: u64 },
     #[error(
         "the transfers that match, with sequences from {first} to {last}, cannot all be these payments: they are \
-         too many, or in another order, as when last month's look the same; nothing new was signed"
+         too many, or in another order, as when last month's look the same. Nothing new was signed"
     )]
     Ambiguous { first: u64, last: u64 },
     #[error(transparent)]
@@ -176,5 +176,18 @@ impl Error {
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         Self::Outbox(error)
+    }
+}
+
+/// Scripts that were written before the code `unsure` existed look for this sentence.
+#[test]
+fn a_wallet_that_is_unsure_says_that_nothing_new_was_signed() {
+    let (count, first, last) = (1, 2, 3);
+    for error in [
+        Error::UnknownTransfers(1),
+        Error::LooksPaid { count, first, last },
+        Error::Ambiguous { first, last },
+    ] {
+        assert!(error.to_string().contains("Nothing new was signed"));
     }
 }
