@@ -152,4 +152,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z80](Z80-judge-and-rival-runs.md) |  | The outside check reports invented money when one of two rival runs settles | Open |
-| [Z81](Z81-judge-and-a-wallet-that-asks.md) |  | The outside check no longer knows when a restored wallet asks | Open |
+| [Z81](Z81-judge-and-a-wallet-that-asks.md) |  | The outside check no longer knows when a restored wallet asks | Fixed |

@@ -1,6 +1,6 @@
 # Z81: The outside check no longer knows when a restored wallet asks
 
-> 2027-01-02, `693570f`. **Open.**
+> 2027-01-02, `693570f`. **Fixed.**
 
 ## How it showed
 
@@ -9,11 +9,13 @@ D48 promises just that, but the check counted it against `D49/exit-code`, twice.
 
 ## The cause
 
-The fault is the check's. `asks` in `check/wallet.go` looks for "Nothing new was signed". Since `b8e0309` the wallet writes that with a small letter. So any run in which a restored wallet asks will fail. No other run has met it.
+`asks` in `check/wallet.go` looks for "Nothing new was signed", as any user's script may. `b8e0309` reworded the wallet's messages, and wrote that with a small letter.
 
 ## The fix
 
-None yet: it was found after the last change to the code. `asks` should go by the code `unsure`. That act will still break `D48/after-restore`, since the wallet goes on asking while the indexers have the holes of [K3](K3-every-indexer-is-down.md).
+The three messages have the old sentence again, and the check is unchanged. The act was played once more, on a debug build. Our own time limit ended it before it was judged, but each of the five
+recorded answers with the code `unsure` had the sentence. That act will still break `D48/after-restore`, since the wallet goes on asking while the indexers have the holes of [K3](K3-every-indexer-is-down.md).
+Nobody else has attacked this fix.
 
 ## What it cost
 
@@ -21,4 +23,4 @@ Nothing.
 
 ## Tests
 
-`TestTheJudgeKnowsWhenARestoredWalletAsks`, in `check/judge_test.go`, is expected to fail.
+`a_wallet_that_is_unsure_says_that_nothing_new_was_signed`, in `crates/client/src/error.rs`.

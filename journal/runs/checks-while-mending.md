@@ -117,7 +117,25 @@ How we know which bug each is:
 - **[K11](../bugs/K11-a-false-gap.md), by its symptom only.** A subscriber that had been shown every payment was told of a gap at 35.1 s and at 93.5 s. Both came during or just after a flood, the first 10 s after a disk was wiped and the second 5 s after two broke.
   The record holds no cursors, so we cannot show that it is the route which that page leaves open. The latest fixes for K11 were in this build, and did not end the symptom.
 
+Z81 was then mended in the wallet, by restoring a sentence in three messages. Nothing else in the code has changed since `693570f`.
+
 Never run on the mended code: the acts `calm`, `rot` and `wipe-beside-faulty`. Only the last four rows are of the final code.
+
+## The lab's scenarios
+
+We ran these ourselves, on `693570f`, once each and unchanged. Each had cores of its own. All confirmed every payment, kept every promise and met their limits.
+
+| Scenario | Cores | Payments | p99, ms | The slowest, ms |
+|---|---|---|---|---|
+| `every-fault` | 12 | 1,837,293 | 7,864 | 9,543 |
+| `worst-and-shipped` | 24 | 2,375,992 | 8,258 | 9,624 |
+| `worst-and-direct` | 8 | 599,418 | 211 | 416 |
+| `worst-and-direct-seven` | 8 | 839,170 | 112 | 236 |
+| `freeze` | 16 | 1,069,215 | 8,520 | 10,244 |
+| `starved-laggard`, whose laggard caught up in 57 s | 24 | 2,000,000 | 87 | 217 |
+
+The first two and `freeze` leave no quorum for 8 s. Earlier, on an overloaded machine, each `worst-and-direct` had [missed its p99 once](../bugs/L3-attackers-take-the-processor.md).
+`absence`, `split` and the one-machine forms of `third-size` and `upgrade` have not run on the mended code.
 
 ## The faults of whole machines
 
