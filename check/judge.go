@@ -130,6 +130,18 @@ func (c *Case) deduce() *Facts {
 			}
 		}
 	}
+	// If an account has several such slots, the sum must tell them all, in only one way.
+	open := map[Address][][]Transfer{}
+	for slot, rivals := range f.rivals {
+		if len(winners[slot]) == 0 && slot.Sequence < c.final.Reads[slot.Sender].Next {
+			open[slot.Sender] = append(open[slot.Sender], rivals)
+		}
+	}
+	for sender, slots := range open {
+		for _, t := range onlyChoice(slots, spent[sender], c.final.Reads[sender].Debited) {
+			f.certified[t], winners[t.Slot], spent[sender] = never, []Transfer{t}, spent[sender]+Total(t.Amount)
+		}
+	}
 	for slot, won := range winners {
 		// A hidden receipt may also lose to a rival that validators certified among themselves.
 		if end := c.final.Reads[slot.Sender]; len(won) == 1 && end.Next > slot.Sequence {
@@ -166,6 +178,26 @@ func (c *Case) deduce() *Facts {
 		}
 	}
 	return f
+}
+
+// onlyChoice takes one rival from each slot, so that they bring one sum to another. It returns nothing unless exactly one choice does.
+func onlyChoice(slots [][]Transfer, from, to Total) []Transfer {
+	ways := map[Total][]Transfer{from: {}} // A sum that is reached in two ways has nil.
+	for _, rivals := range slots {
+		next := map[Total][]Transfer{}
+		for sum, chosen := range ways {
+			for _, t := range rivals {
+				more := sum + Total(t.Amount)
+				if _, again := next[more]; again || chosen == nil {
+					next[more] = nil
+				} else {
+					next[more] = append(slices.Clip(chosen), t)
+				}
+			}
+		}
+		ways = next
+	}
+	return ways[to]
 }
 
 // Books holds each account's counters over time, if each certified transfer counts from a given moment.

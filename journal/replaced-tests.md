@@ -750,3 +750,9 @@ It now tries 230 timings, and its liar has one loss where it cried gap for 3 s. 
 
 The same change made `whatever_happens_a_payment_is_shown_or_followed_by_a_gap` wipe several feeds at once, and asked for over 10 runs of 200 without a gap, where it had asked for over 50. The faults are harder, but that is **weaker** against false gaps.
 So the old faults and the old limit are back beside it, in `and_many_see_no_gap_if_feeds_are_lost_one_at_a_time`.
+
+## The outside check learns which rival run settled
+[The reasons](bugs/Z80-judge-and-rival-runs.md). The act `hoard` failed when one of two rival runs settled, as it may. The check now fetches those receipts after its last reads. Failing that, the judge infers the winners, but only where
+exactly one choice makes the sum debited. It already did so for a single slot. No limit, timing, workload or draw from the seed changed. `TestTheJudgeInfersWhichRivalRunSettled` was expected to fail, and now demands all 16 transfers.
+
+Verdict: awaited (Z80).

@@ -1,6 +1,6 @@
 # Z80: The outside check reports invented money when one of two rival runs settles
 
-> 2027-01-02, `693570f`. **Open.**
+> 2027-01-02, `41281c3`. **Fixed.**
 
 ## How it showed
 
@@ -9,15 +9,13 @@ That broke `P6/frozen-funds`, `P9/ledger`, `D8/paid-twice`, `D14/invented` and `
 
 ## The cause
 
-The fault is the check's. That batch came while validators were short of room. The record has two votes for the runs that pay 11 each time, and none for those that pay 10. The 11s then settled, as an abandoned transfer should.
-All five honest validators hold 16 transfers and 176 debited for each account, and the recipient has 50 times that.
-
-No client fetched those receipts, so `deduce` in `check/judge.go` must infer the winners from the sum debited. It can do so for one contested slot of an account, but not for several, and so took none for certified.
-A copy of the record without the 800 rivals that lost breaks none of the five. That is a diagnosis and no pass: the receipts themselves were not seen.
+The fault was the check's. That batch came while validators were short of room. The record has two votes for the runs that pay 11 each time, and none for those that pay 10. The 11s then settled, as an abandoned transfer should.
+No client fetched those receipts, so `deduce` in `check/judge.go` had to infer the winners from the sum debited. It could do so for one contested slot of an account, but not for several, and so took none for certified.
 
 ## The fix
 
-None yet: it was found after the last change to the code. The check should fetch the receipt of each contested slot that has settled.
+After its last reads, the check asks for the receipt of every settled slot of a hoarder, and verifies it. Where it still has none, the judge takes one rival from each slot, but only if exactly one such choice makes the sum debited.
+Any other sum breaks the same checks as before.
 
 ## What it cost
 
@@ -25,4 +23,8 @@ Nothing.
 
 ## Tests
 
-`TestTheJudgeInfersWhichRivalRunSettled`, in `check/judge_test.go`, is expected to fail.
+In `check/judge_test.go`, `TestTheJudgeInfersWhichRivalRunSettled` was expected to fail, and now must pass. Two more show that the judge still objects to too little, too much, both runs, an ambiguous sum, and a receipt for the run that lost.
+
+## The independent attack
+
+None yet. [The change awaits its verdict](../replaced-tests.md#the-outside-check-learns-which-rival-run-settled).
