@@ -163,7 +163,8 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 |---|---|
 | [Checks of the promises, and three that failed at full size](runs/checks-of-the-promises.md) | Every independent check up to `260a6af`. |
 | [The last check](runs/the-last-check.md) | Its review, its rehearsals, and every run at full size. |
-| [Checks while the bugs were mended](runs/checks-while-mending.md) | Every run of the outside check, from `8fbde3f` on. |
+| [Checks while the bugs were mended](runs/checks-while-mending.md) | The runs of the outside check, from `8fbde3f` to `41281c3`. |
+| [Checking every promise again](runs/checking-every-promise-again.md) | The outside check from `41281c3` on, and what became of W1 to W22. |
 | [What the fixes cost a payment](runs/what-the-fixes-cost.md) | `8fbde3f` against the mended code, on one machine. |
 | [The baseline](runs/baseline.md) | The first version that made a payment. |
 | [The first runs on many machines](runs/first-runs-on-many-machines.md) | Every run up to `0a79fc8`. Several collapsed. |

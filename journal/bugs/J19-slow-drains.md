@@ -1,6 +1,6 @@
 # J19: A backlog sometimes drains more slowly than its scenario allows
 
-> 2027-01-02, `c8c5713`. **Open.**
+> 2027-01-02, `41281c3`. **Open.**
 
 ## How it showed
 
@@ -15,8 +15,13 @@ These are the project's own figures, of older code. None was measured again.
 
 ## The cause
 
-Not traced. As far as those runs show, it is only speed: none reports a wrong answer, and the slowest payment took 19.4 s, where P5 is checked at 30 s. The first second of a drain is often slow, and the
-capacity that it is compared with is measured only to about a quarter.
+It is only speed, as far as any run shows. None reports a wrong answer, and the slowest payment took 19.4 s, where P5 is checked at 30 s.
+
+We played `partition` with the gateway's real rules in virtual time, where capacity is known exactly. With room for 10,000 a second, and a quarter of that offered, the first second after the outage brought 8,196 receipts and the next 9,859.
+The first loses at least a round trip, here 160 ms, since no vote can come sooner. It loses more if the window has far to open: at 40,000 a second it brought 30,191, and the drain was 87%. A long backlog makes that up, and drained at 98%.
+Every payment was confirmed, the slowest in 9.7 s. So the rules alone miss the limit when a backlog is short. That does not explain all of 63%. Real links must also be dialled again, and the capacity is measured only to about a quarter.
+
+With `f` validators dark, every batch needs every other link, so it waits for whichever has lost a packet. [Another transport](../decisions/links-that-lose-packets.md) missed the target at 1% too. The surge was not traced.
 
 ## The fix
 
@@ -28,5 +33,6 @@ Nothing.
 
 ## Tests
 
-`scenarios/freeze.toml` and `scenarios/partition.toml` show it, at times, on ten idle cores. CI has no test that is expected to fail: one that misses a rate only now and then would make CI itself fail at random.
-Nor can the simulator show it. It has no TCP to lose packets on, and charges no processor time for votes, so it has no capacity to fall short of.
+In `crates/core/tests/gateway/draining.rs`, `so_does_a_short_one` is expected to fail, at the scenarios' limit of 90%. Its load is 15% of capacity. A long backlog passes beside it.
+
+Lost packets have no such test. Their cost is in the kernel's TCP, which neither simulator has. The simulator's `loss` drops whole messages, which TCP never does, so a test with it would fail for another reason.

@@ -1,6 +1,6 @@
 # J20: The container image has never been built
 
-> 2027-01-02, `c8c5713`. **Open.**
+> 2027-01-02, `41281c3`. **Open.**
 
 ## How it showed
 
@@ -21,4 +21,7 @@ Nothing.
 
 ## Tests
 
-None can show it without an engine, and it is not known that the image would fail. `scripts/check-package` installs the same package, and runs each command of the compose file as the image's user.
+CI runs `crates/cli/tests/container.rs`, which needs no engine, and passes. It compares the user, paths, tag and ports in the container's files with the scripts that make the package. It also runs the founding script twice, starts
+each service's command as a plain process on a free port, and makes the guide's payment. `scripts/check-package`, which needs root, does that with the package installed, as the image's user.
+
+Neither tries `docker build`, the volumes and their owners, the services' names as hosts, or published ports. **No test is expected to fail,** since nothing is known to be wrong with the image. One that failed for lack of an engine would show only that lack.

@@ -151,5 +151,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z62](Z62-a-negative-number-stops-the-scrub.md) |  | One negative number stops a SQLite indexer's checks | Fixed |
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
-| [Z80](Z80-judge-and-rival-runs.md) |  | The outside check reports invented money when one of two rival runs settles | Open |
+| [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
+| [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |
+| [Z80](Z80-judge-and-rival-runs.md) |  | The outside check reports invented money when one of two rival runs settles | Fixed |
 | [Z81](Z81-judge-and-a-wallet-that-asks.md) |  | The outside check no longer knows when a restored wallet asks | Fixed |

@@ -13,8 +13,8 @@ D48 promises just that, but the check counted it against `D49/exit-code`, twice.
 
 ## The fix
 
-The three messages have the old sentence again, and the check is unchanged. The act was played once more, on a debug build. Our own time limit ended it before it was judged, but each of the five
-recorded answers with the code `unsure` had the sentence. That act will still break `D48/after-restore`, since the wallet goes on asking while the indexers have the holes of [K3](K3-every-indexer-is-down.md).
+The three messages have the old sentence again, and the check is unchanged. An independent reviewer played the act again on `41281c3`, and **D49 held**.
+[That run](../runs/checks-while-mending.md#two-more-of-41281c3) still broke `D48/after-restore`, since the wallet goes on asking while the indexers have the holes of [K3](K3-every-indexer-is-down.md).
 Nobody else has attacked this fix.
 
 ## What it cost

@@ -2,7 +2,7 @@
 
 > 2027-01-02, `c8c5713`. **A record.**
 
-These are all the runs of [the outside check](../../check/README.md), by examiners who wrote none of the fixes. Until [the last ten](#after-the-last-fixes), each had four cores of a machine on which seven others were building and testing, and often shared those
+These are all the runs of [the outside check](../../check/README.md) before [the next page's](checking-every-promise-again.md), by examiners who wrote none of the fixes. Until [the last ten](#after-the-last-fixes), each had four cores of a machine on which seven others were building and testing, and often shared those
 with a second run. The seed is 1 unless a row says otherwise. The tables leave out `P8/undecided` and `P3/signed-twice-after-loss`, which no design can keep (J21 and J22, in [the list of bugs](../bugs/README.md)).
 Every run but the first excused them, and the short run excuses only the former.
 
@@ -117,9 +117,18 @@ How we know which bug each is:
 - **[K11](../bugs/K11-a-false-gap.md), by its symptom only.** A subscriber that had been shown every payment was told of a gap at 35.1 s and at 93.5 s. Both came during or just after a flood, the first 10 s after a disk was wiped and the second 5 s after two broke.
   The record holds no cursors, so we cannot show that it is the route which that page leaves open. The latest fixes for K11 were in this build, and did not end the symptom.
 
-Z81 was then mended in the wallet, by restoring a sentence in three messages. Nothing else in the code has changed since `693570f`.
+Z81 was then mended in the wallet, by restoring a sentence in three messages. Nothing else in the code changed between `693570f` and `41281c3`.
 
-Never run on the mended code: the acts `calm`, `rot` and `wipe-beside-faulty`. Only the last four rows are of the final code.
+Only the last four rows are of `693570f`. The acts `calm`, `rot` and `wipe-beside-faulty` were first run on the mended code [later](checking-every-promise-again.md).
+
+## Two more, of `41281c3`
+
+Another independent reviewer made these, and passed on only the figures below.
+
+| Flags | Broken, and how often | Note |
+|---|---|---|
+| `-seed 9` | Passed | Excused: `P3/signed-twice-after-loss` 10, and `P8/undecided` 240 |
+| `-acts indexers-away -faulty dark` | D48 1, D71 42,912, D73 2,798, D74 2 | All K3. D49 held, so Z81 is mended |
 
 ## The lab's scenarios
 

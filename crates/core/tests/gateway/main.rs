@@ -3,6 +3,7 @@
 
 mod asking;
 mod backlog;
+mod draining;
 mod feed;
 mod hidden_overload;
 mod hostile;

@@ -1,0 +1,30 @@
+# Z71: A flood from very many addresses starves honest payments
+
+> 2027-01-02, `41281c3`. **No fix is possible.**
+
+## How it showed
+
+[The list of promises](../../docs/promise-list.md) marks it as W4 and W13. P5 and D41 have no condition, but the design gives its bound only for a load below capacity, and the page on security
+called an attacker with many addresses a limit. An independent reviewer found that neither was among the known issues.
+
+## The cause
+
+Transfers are free, and a gateway shares its queue by network address. Let more addresses each send one funded transfer than the validators can carry in 30 s. Some of those transfers must wait longer.
+All the senders may be honest, since an attacker's do nothing that an honest one would not. So whichever a gateway serves last, P5 is broken for an honest sender in some run that it cannot tell from this one.
+
+## The fix
+
+None. Fees would make the flood cost money, but would not change that argument. A [token](../../docs/gateway.md#tokens-and-proxies) gives its holder room that others cannot take.
+The argument covers only load that is really over capacity. [Cheaper ways to crowd others out](../../docs/security.md#crowding-out-other-callers), as with idle connections from many addresses, could be made dearer. Nobody tried that here.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+In `crates/core/tests/gateway/draining.rs`, `nor_does_one_from_an_address_for_each_transfer` is expected to fail. The same flood from ten addresses passes.
+
+## The independent attack
+
+Nobody else has checked the argument.
