@@ -756,3 +756,11 @@ So the old faults and the old limit are back beside it, in `and_many_see_no_gap_
 exactly one choice makes the sum debited. It already did so for a single slot. No limit, timing, workload or draw from the seed changed. `TestTheJudgeInfersWhichRivalRunSettled` was expected to fail, and now demands all 16 transfers.
 
 Verdict: awaited (Z80).
+
+## A first start after a reboot no longer counts its own disk
+`with_one_dark_a_network_starts_for_the_first_time_after_a_reboot`, in `validator/reboots.rs`, asked for just what let a copy of a new store [spend twice](bugs/V1-old-disk.md): no validator can tell the two apart.
+Two tests replace it. `with_one_dark_a_first_start_needs_nobody…` is the same without the reboot, and then puts the new store back. `with_one_dark_a_first_start_after_a_reboot_waits…` has the reboot, must wait, and makes the same payment after `lantern trust`.
+`nor_does_it_before_the_networks_first_payment` and `nor_does_it_beside_peers_that_have_seen_no_payment` were expected to fail, and now must pass, with the same bodies.
+The simulator's `--reboots` now also takes and restores copies of a validator that is down or has not joined, which it used to spare.
+
+Verdict: awaited (V1).

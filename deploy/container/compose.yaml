@@ -6,7 +6,8 @@ x-lantern: &lantern
   image: lantern-pay:latest
   # Only `scripts/package` makes this image. One of that name in a registry would be a stranger's.
   pull_policy: never
-  volumes: [data:/var/lib/lantern]
+  # A validator's first start needs the word that `lantern init` left in its witness, from another container.
+  volumes: [data:/var/lib/lantern, witnesses:/run/lantern]
   environment:
     LANTERN_NETWORK: testnet/network
 
@@ -50,3 +51,4 @@ services:
 
 volumes:
   data:
+  witnesses:

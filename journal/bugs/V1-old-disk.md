@@ -13,54 +13,58 @@ An old disk looks just like a restart, which raised no fence, adopted no lock an
 ## The fix
 
 The end of the log is also kept in a [witness](../../crates/core/src/validator/witness.rs), a file in memory that is sealed with the boot's id. A log below it recovers. With no witness, the start doubts its disk, and takes the steps of a
-recovery. It counts voters, then after ten seconds others in doubt, and itself only on its operator's word or at the network's first start. [The design](../../docs/design.md#old-disks) has the rules.
+recovery. It counts voters, then after ten seconds others in doubt, and itself only on its operator's word. [The design](../../docs/design.md#old-disks) has the rules.
 
-Attacking that on paper found more routes, which are closed too:
+**A store that looks new is no exception.** `lantern init` leaves its word in the witness, and the first start uses it up. The package makes `/run/lantern` before `init` runs, a word that was left in `/dev/shm` is moved there all the same,
+and the compose file's containers share that folder. On a real network, `init` gives no word if the key has run since the boot. A store that is copied to another machine, or was made by `8fbde3f`, has none.
 
-- A copy from the middle of a recovery went on with its old incarnation. With no witness it now begins a new recovery.
-- A doubting start used its log's indexes again, so a reader that had got further would skip entries. It now joins as a new incarnation.
-- A witness that had missed some writes, as after a change of user, would vouch for any later copy. It now also holds how far writing has begun.
-- A copy of a store in another folder answers to the same witness, which is named for the key. Two processes cannot both hold it.
-- The file may be in a folder that anyone can write. It is believed only if it is this user's alone, and no link.
+Attacks found more routes, which are closed too:
 
-**What is left** is in [the design's table](../../docs/design.md#the-limit-on-recovery). Where the witness goes back with the disk, nothing on the machine differs from a restart, so only hardware elsewhere could help.
-Two disks that go back at once, with reboots, take each other's word. Never to count a doubter would close that, but then a network that lost power would wait for its operators. No rule can give both.
+| Route | Now |
+|---|---|
+| A copy from the middle of a recovery went on with its old incarnation | With no witness it begins a new recovery |
+| A doubting start used its log's indexes again, so a reader could skip entries | It joins as a new incarnation |
+| A witness that had missed some writes vouched for any later copy | It also holds how far writing has begun |
+| A copy of the store is started in another folder | The witness is named for the key, and locked |
+| Anyone can write in its folder | It is believed only if it is this user's alone, and no link |
+| One backup holds the store and the witness | The seal covers the file's inode and time of birth |
+| The validator runs without its witness, which later vouches for a copy from just that moment | One that is passed over is blanked. One whose name, owner or mode has changed since its last write is not believed. Beside one that can be neither read nor shown to be absent, the validator does not start |
+
+## What is left, and why no fix is possible
+
+Let `n = 3f + 1`. A payment must go through while any `f` honest validators are cut off. Call those *B*, and the other `f + 1` honest ones *A*. So whatever the protocol, there is a run in which only *A* and the liars know of a receipt.
+
+- **Two disks go back at once, with reboots.** After that run, every machine reboots, two of *A* get old disks, and the other `f - 1` are cut off. The liars act as if they had never seen the payment. All who answer are now just as they would be had nobody paid,
+  and had the network rebooted with `f - 1` dark. From that it must come back by itself, and then it certifies a rival. With four validators nobody is even dark. So a rule that survives two old disks needs operators after every loss of power.
+  With one old disk, `f` must be cut off, and there we do wait.
+- **Memory goes back with the disk.** After that run, one of *A* is resumed from a snapshot, and the other `f` are cut off. It, *B* and the liars are just as they would be had it only been paused, with `f` dark. There it must vote.
+  No check by peers helps, whether of log indexes, counters or connections: every honest peer that saw it get further is in *A*. Only something on its machine that no snapshot holds could tell, such as a hardware counter or a notice from the hypervisor.
+  We use neither. A peer's evidence is asked for only at a start, so a resumed process is not exposed even by a peer in reach. To ask more often would only race the attacker's one request for a vote.
+
+The same holds if the key has run where its witness cannot be reached at all, as under another user or an older build, and the disk then goes back, with no reboot, to exactly where that witness left off.
+[The design's table](../../docs/design.md#the-limit-on-recovery) lists each case.
 
 ## What it cost
 
 - A kill costs nothing more. A reboot takes 3Δ from the start, and then 2Δ + W: 13 s by default, or 16 s if most reboot together. These are the sums of the waits, and the simulator's times agree.
 - **A reboot beside `f` silent validators stops payments** until one returns or the operator speaks ([K10](K10-lost-disk-beside-f-silent.md)).
+- **So does a reboot between `init` and the first start,** or an `init` on another machine, by another user or by an older build. Beside `f` dark, that first start needs `lantern trust`.
 - After a reboot, readers of that validator's feed start again from the beginning of its log. If most reboot together, a subscriber may be told of a gap.
 - The wire has a version 4. Each sync has two more writes, of 128 bytes to memory.
 
 ## Tests
 
-Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_only_the_witness_knows_of_recovers`; five planted bugs, from `witness-is-ignored` on, each caught. With the simulator's `--reboots`, 12,800 seeds were clean: 1,500 of them had hoarders, and 300 the worst liars.
-Expected to fail: `two_old_disks_never_vouch_for_each_other`, `a_disk_that_goes_back_with_its_witness_gives_no_second_vote`, `nor_does_it_before_the_networks_first_payment` and `nor_does_it_beside_peers_that_have_seen_no_payment`. The unit and the container image were not run.
-The outside check's `old-disk-cut` on five seeds, and `reboot-old-disk`, `reboot` and `reboot-all` on one, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md). Those were debug builds.
-The model holds for one rollback beside a reboot or a lost disk, and breaks if a doubt counts itself, or a recovery counts a doubter.
+Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_only_the_witness_knows_of_recovers`; six planted bugs, from `witness-is-ignored` on.
+Expected to fail: `two_old_disks_never_vouch_for_each_other` and `a_disk_that_goes_back_with_its_witness_gives_no_second_vote`.
+The model holds for one rollback beside a reboot or a lost disk. It breaks if a doubt counts itself, even only on a store that looks new, or if a recovery counts a doubter.
+
+Before the exception for new stores was dropped, 12,800 seeds with `--reboots` were clean. The outside check's `old-disk-cut` on five seeds, and `reboot-old-disk`, `reboot` and `reboot-all` on one, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md).
+The unit and the container image were not run.
 
 ## The independent attack
 
-Three more routes were shown, each with one old disk. Each test failed before its fix.
-
-| Route | What happened | Now | Test |
-|---|---|---|---|
-| The disk goes back to just after `init`, with a reboot, and no peer in reach has followed it | Two receipts for one slot, in the simulator | It counts itself only if catching up shows no settled transfer. So a first start that comes late, with no witness and beside `f` dark, waits as a reboot does. | `a_copy_from_before_the_first_start_gives_no_second_vote` |
-| One backup holds the store and the witness, as with a container's volumes, and is restored with no reboot | A real process took it for a restart | The seal covers the file's inode and time of birth. That holds for `lantern trust`'s word too. | `a_witness_that_comes_back_from_a_backup_says_nothing` |
-| The witness gains a hard link, so the validator runs without it. Then the link goes, and the disk goes back | The same | A witness that is passed over is blanked. | `a_witness_that_was_once_passed_over_is_not_believed_later` |
-
-The first route stays open while `f` honest peers have never seen a payment, since that is just what a first start with `f` dark looks like. A restore that keeps the witness's inode is still believed.
-
-The arguments for what is left hold, by reading. Let all reboot beside one dark validator, and let two disks have gone back, whose vote only the dark one and the liars shared. Everyone who answers sees what it would see if no disk had gone back,
-and from that a network must come back by itself. As for a resumed snapshot, some hypervisors tell their guest of it, which we do not use. Nothing else tells it from a pause.
+Two reviewers showed three routes, each with one old disk: the backup that holds the witness, a witness that was passed over for a hard link, and a disk that goes back to its `init`. The last was first narrowed to a network that shows no payment.
+The second reviewer showed that a liar and a peer that was dark from the first can make any network look so, and the exception was then dropped. Nobody has attacked that change, or the rules for a witness out of reach.
 
 Four real validators were upgraded from `8fbde3f` one by one, behind an old gateway, with a wipe of an old one and a step back among them. All 233 payments went through. Each upgrade took 13 or 14 s, and beside a dark validator it needed `lantern trust`.
-Nothing was run under systemd or in a container. Another user can take the witness's name in `/dev/shm` first, which by reading only makes every start doubt.
-
-**A second reviewer attacked those three fixes,** and saw each test fail without its fix. The first is narrower than it was said to be: the network's first payment does not close the route. Let validator 2 be dark from the first, while the others pay.
-Validator 0 goes back to its `init` with a reboot, validator 1 is cut off, validator 2 starts, and the liar shows an empty feed. The simulator then gave a second receipt for a payment that had settled.
-That too is just what a first start with `f` dark looks like. Only to ask for `lantern trust` at such a start, when it has no witness, would close it. So it is open, and `lantern recover` after a restore prevents it.
-
-No honest start was found stuck. Real validators, each start in a new mount namespace, started for the first time with one dark, started late beside one dark, and came back from a kill of all, each in under a second. A late first start with no witness and none dark took 13 s.
-By reading, a witness that cannot be opened at all is not blanked, so it may later vouch for a copy from just that moment. The design's table says so.
+Another user can take the witness's name in `/dev/shm` first, which by reading only makes every start doubt.

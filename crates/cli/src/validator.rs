@@ -34,7 +34,8 @@ pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
     out.print(
         &json!({ "validator": validator, "store": config.store }),
         format_args!(
-            "Created the store of validator {validator} in {store}. Start it with `lantern validator`.\n\
+            "Created the store of validator {validator} in {store}. Start it with `lantern validator`,\n\
+             as this user and before a reboot, or it will doubt its disk.\n\
              Never run `init` for this key again. If the store is lost, just start: it recovers."
         ),
     );

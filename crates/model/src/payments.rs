@@ -121,7 +121,7 @@ pub enum Start {
     Wiped,
     /// Its machine has rebooted, so it doubts its disk, which is whole.
     Rebooted,
-    /// As that, but the disk has gone back to before all that happens here.
+    /// As that, but the disk has gone back to before all that happens here, as `lantern init` left it.
     RolledBack,
 }
 
@@ -166,6 +166,8 @@ pub enum Flaw {
     RecoverWithDoubters,
     /// A validator that doubts its disk counts itself, as if after a timeout.
     DoubtWithSelf,
+    /// It does so only if it has settled nothing, as at a network's first start.
+    NewWithSelf,
     /// It adopts locks, but does not follow the feeds.
     RecoverWithoutFollowing,
     /// Of two reported locks it keeps the first, and votes for that.

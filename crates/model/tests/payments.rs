@@ -142,6 +142,7 @@ traps! {
     a_batch_from_the_future_escapes_the_fence: LOSS, NoLimitOnIssue => UNIQUE;
     recovery_needs_a_quorum_of_others: LOSS, RecoverWithSelf => UNIQUE;
     a_doubt_needs_a_quorum_of_others: ROLLBACK, DoubtWithSelf => UNIQUE;
+    even_if_its_store_looks_new: ROLLBACK, NewWithSelf => UNIQUE;
     recovery_must_not_count_a_doubter: ROLLBACK_AND_LOSS, RecoverWithDoubters => UNIQUE;
     recovery_must_follow_the_feeds: LOSS, RecoverWithoutFollowing => UNIQUE;
     conflicting_reports_must_silence_both: LOSS, AdoptFirst => UNIQUE;

@@ -5,6 +5,9 @@
 //! only if nobody else can have written it. A file that fails any of this says nothing, which costs only time: the validator
 //! doubts its disk.
 //!
+//! A witness that the validator has run without would vouch for the disk as it was before. So none that could be believed
+//! later is left behind: it is blanked, or else the validator does not start.
+//!
 //! It also holds how far ahead the clock has been in this boot, which spares most recoveries their wait.
 
 use crate::{Config, Error, hub::halt};
@@ -49,9 +52,9 @@ impl WitnessFile {
     pub fn open(config: &Config, network: &Network, owner: Digest) -> Result<Self, Error> {
         let store = std::path::absolute(&config.store)?;
         let store = fs::canonicalize(&store).unwrap_or(store);
-        let path = match &config.witness {
-            Some(path) => path.clone(),
-            None => usual_path(network, owner, &store),
+        let (path, earlier) = match &config.witness {
+            Some(path) => (path.clone(), None),
+            None => usual_paths(network, owner, &store),
         };
         let folder = fs::canonicalize(std::path::absolute(&path)?.with_file_name(""));
         if folder.is_ok_and(|folder| folder.starts_with(&store)) {
@@ -61,23 +64,55 @@ impl WitnessFile {
             ));
         }
 
+        let mut witness = Self::at(path, owner)?;
+        if let Some(earlier) = earlier.filter(|earlier| is_ours(earlier).unwrap_or(false)) {
+            witness.take_over(Self::at(earlier, owner)?);
+        }
+        Ok(witness)
+    }
+
+    fn at(path: PathBuf, owner: Digest) -> Result<Self, Error> {
         let mut witness = Self {
             path,
             open: None,
             contents: Contents::default(),
         };
-        match witness.read(owner) {
-            Ok(()) => {}
+        let problem = match witness.read(owner) {
+            Ok(()) => return Ok(witness),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                let problem = "another process with this key has it open";
-                return Err(Error::Witness(witness.path, problem));
+                "another process with this key has it open"
             }
-            Err(error) => tracing::warn!(
-                path = %witness.path.display(), %error,
-                "there can be no witness, so every start will doubt the disk; set `witness` to a file of this user's own"
-            ),
+            Err(error) if is_ours(&witness.path).unwrap_or(true) => {
+                tracing::error!(path = %witness.path.display(), %error, "cannot read the witness");
+                "it cannot be read, and could later vouch for an old disk; mend that, or delete it"
+            }
+            Err(error) => {
+                tracing::warn!(
+                    path = %witness.path.display(), %error,
+                    "there can be no witness, so every start will doubt the disk; set `witness` to a file of this user's own"
+                );
+                return Ok(witness);
+            }
+        };
+        Err(Error::Witness(witness.path, problem))
+    }
+
+    /// Moves in what was left in the shared folder before ours was there, as by `lantern init` before the unit's first start.
+    /// If both say something, the key has run without one of them, so neither is believed.
+    fn take_over(&mut self, mut earlier: Self) {
+        let theirs = earlier.testimony();
+        self.contents.booted = self.booted().max(earlier.booted());
+        match (self.testimony(), theirs) {
+            (_, Testimony::Nothing) => {}
+            (Testimony::Nothing, _) => {
+                earlier.keep(Testimony::Nothing);
+                self.keep(theirs);
+            }
+            _ => {
+                self.keep(Testimony::Nothing);
+                earlier.keep(Testimony::Nothing);
+            }
         }
-        Ok(witness)
     }
 
     #[cfg(test)]
@@ -100,8 +135,7 @@ impl WitnessFile {
             .open(&self.path)?;
         let about = file.metadata()?;
         let key = Digest::of(&[&owner.0, &identity(&about), &fs::read(BOOT_ID)?]);
-        let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
-        if !is_private || !about.is_file() || about.nlink() != 1 {
+        if !is_private(&about) {
             silence(&file, key)?;
             return Err(io::Error::other("it is not this user's alone"));
         }
@@ -118,6 +152,11 @@ impl WitnessFile {
         match about.len() {
             0 => file.write_all_at(&bytes, 0)?,
             _ => file.read_exact_at(&mut bytes, 0)?,
+        }
+        // Only a write sets both times. After any other change, as of its name, mode or owner, it may have been out of reach.
+        if (about.ctime(), about.ctime_nsec()) != (about.mtime(), about.mtime_nsec()) {
+            bytes = [0; SIZE];
+            file.write_all_at(&bytes, 0)?;
         }
         let contents = unseal(key, &bytes).unwrap_or_default();
         (self.open, self.contents) = (Some((file, key)), contents);
@@ -156,16 +195,35 @@ impl WitnessFile {
 
 /// It is named for the key and not for the store, so that a copy in another folder answers to the same witness. But test
 /// networks are founded again and again with the same keys, so there the store's place counts too.
-fn usual_path(network: &Network, owner: Digest, store: &Path) -> PathBuf {
+///
+/// Returns where it is, and where it would have been before our own folder was made.
+fn usual_paths(network: &Network, owner: Digest, store: &Path) -> (PathBuf, Option<PathBuf>) {
     let user = geteuid().as_raw();
     let place = match network.genesis().test {
         true => store.as_os_str().as_encoded_bytes(),
         false => &[],
     };
     let name = Digest::of(&[&owner.0, &user.to_le_bytes(), place]);
-    let is_ours = fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user);
-    let folder = if is_ours { OWN_FOLDER } else { SHARED_FOLDER };
-    Path::new(folder).join(format!("lantern-{name}.witness"))
+    let [own, shared] = [OWN_FOLDER, SHARED_FOLDER]
+        .map(|folder| Path::new(folder).join(format!("lantern-{name}.witness")));
+    match fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user) {
+        true => (own, Some(shared)),
+        false => (shared, None),
+    }
+}
+
+fn is_private(about: &Metadata) -> bool {
+    let is_ours = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
+    is_ours && about.is_file() && about.nlink() == 1
+}
+
+/// Whether there is a file at `path` that could be believed as it is.
+fn is_ours(path: &Path) -> io::Result<bool> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match fs::symlink_metadata(path) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+        about => about.map(|about| is_private(&about) && about.len() == SIZE as u64),
+    }
 }
 
 /// What tells a file from its copies. A deleted file's number is soon used again, so its time of birth counts too, if that is kept.
@@ -208,4 +266,22 @@ fn a_testimony_is_believed_only_by_the_owner_and_the_boot_that_wrote_it() {
     assert_eq!(unseal(ours, &bytes), Some(contents));
     assert_eq!(unseal(another, &bytes), None);
     assert_eq!(unseal(ours, &[0; SIZE]), None);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_word_that_was_left_before_our_folder_was_made_is_used_once() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let at = |name| WitnessFile::at(folder.path().join(name), Digest([1; 32])).unwrap();
+    let start = || {
+        let mut own = at("own");
+        own.take_over(at("shared"));
+        own.testimony()
+    };
+    at("shared").keep(Testimony::Word(1));
+    assert_eq!([start(), start()], [Testimony::Word(1); 2]);
+    assert_eq!(at("shared").testimony(), Testimony::Nothing);
+
+    at("shared").keep(Testimony::Word(2));
+    assert_eq!([start(), start()], [Testimony::Nothing; 2]);
 }

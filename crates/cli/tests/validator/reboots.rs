@@ -97,15 +97,40 @@ async fn a_network_that_reboots_together_comes_back_by_itself() {
     cluster.assert_settled(&ALL, 20).await;
 }
 
-#[tokio::test]
-async fn with_one_dark_a_network_starts_for_the_first_time_after_a_reboot() {
-    let mut cluster = Cluster::new().await;
+fn found_again(cluster: &mut Cluster) {
     cluster.kill(&ALL);
     for id in ALL {
         fs::remove_dir_all(cluster.path(id, "store")).unwrap();
         assert!(cluster.lantern(id, "init").status.success());
     }
+}
+
+#[tokio::test]
+async fn with_one_dark_a_first_start_needs_nobody_and_uses_up_the_word_of_init() {
+    let mut cluster = Cluster::new().await;
+    found_again(&mut cluster);
+    back_up(&cluster);
+    cluster.restart(&[0, 1, 2]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+
+    cluster.kill(&ALL);
+    restore_backup(&cluster);
+    cluster.start(0, "");
+    assert_eq!(cluster.status(0).await.phase, Phase::Recovering);
+}
+
+#[tokio::test]
+async fn with_one_dark_a_first_start_after_a_reboot_waits_until_its_operator_speaks() {
+    let mut cluster = Cluster::new().await;
+    found_again(&mut cluster);
     cluster.reboot(&ALL);
+    [0, 1, 2].into_iter().for_each(|id| cluster.start(id, ""));
+    goes_on_doubting(&cluster, 1).await;
+
+    cluster.kill(&ALL);
+    for id in [0, 1, 2] {
+        assert!(cluster.lantern(id, "trust").status.success());
+    }
     cluster.restart(&[0, 1, 2]).await;
     cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
 }
@@ -186,4 +211,45 @@ async fn a_witness_that_was_once_passed_over_is_not_believed_later() {
     fs::remove_file(link).unwrap();
     cluster.start(0, "");
     assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+}
+
+/// Or it had another owner meanwhile. The validator cannot blank what it cannot reach.
+#[tokio::test]
+async fn a_witness_that_was_once_out_of_reach_is_not_believed_later() {
+    let mut cluster = Cluster::new().await;
+    let [witness, aside] = ["witness", "aside"].map(|name| cluster.path(0, name));
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    fs::rename(&witness, &aside).unwrap();
+    cluster.restart(&[0]).await;
+
+    cluster.kill(&ALL);
+    restore_backup(&cluster);
+    fs::rename(aside, witness).unwrap();
+    cluster.start(0, "");
+    assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+}
+
+/// Its folder cannot be entered, so it can be neither blanked nor shown to be absent.
+#[tokio::test]
+async fn a_validator_does_not_run_beside_a_witness_that_it_cannot_read() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0]);
+    let mut config = cluster.config(0);
+    config.witness = Some("folder/witness".into());
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+    let folder = cluster.path(0, "folder");
+    std::os::unix::fs::symlink("folder", &folder).unwrap();
+    cluster.start(0, "");
+    let has_ended = async || match cluster.get(0, "/status").await {
+        Some(_) => panic!("it runs"),
+        None => cluster.exit(0),
+    };
+    assert_eq!(eventually("an exit", has_ended).await.code(), Some(1));
+    assert!(cluster.log(0).contains("could later vouch"));
+
+    fs::remove_file(&folder).unwrap();
+    std::os::unix::fs::symlink(".", &folder).unwrap();
+    cluster.restart(&[0]).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
 }

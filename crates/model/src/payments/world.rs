@@ -167,7 +167,10 @@ impl World {
                 members(heard).count() + usize::from(scenario.has(Flaw::RecoverWithSelf))
             }
             Phase::Doubting(heard, _) => {
-                members(heard).count() + usize::from(scenario.has(Flaw::DoubtWithSelf))
+                let looks_new = self.nodes[validator].store.settled == 0;
+                let counts_itself = scenario.has(Flaw::DoubtWithSelf)
+                    || (scenario.has(Flaw::NewWithSelf) && looks_new);
+                members(heard).count() + usize::from(counts_itself)
             }
         };
         (signers >= ENOUGH).then(|| self.nodes[validator].phase = Phase::Voting)

@@ -197,12 +197,6 @@ impl Cluster {
         self.is_running(validator) && self.validator(validator).status().phase == Phase::Doubting
     }
 
-    /// Whether a validator runs, and its log says durably that it has joined.
-    pub(crate) fn has_joined(&self, validator: Party) -> bool {
-        self.is_running(validator)
-            && self.validator(validator).durable_status().phase == Phase::Voting
-    }
-
     /// How long the cluster has run.
     pub fn now(&self) -> Millis {
         self.now

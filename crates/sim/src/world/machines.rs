@@ -58,8 +58,7 @@ impl Machines {
             scene.cluster.skew(victim, ahead);
         }
 
-        // A copy from before its first start would pass for a first start.
-        if scene.cluster.has_joined(victim) && scene.happens(self.gap / 2) {
+        if scene.happens(self.gap / 2) {
             let newer = scene.cluster.disk(victim).clone();
             if let Some(backup) = self.backup.replace(newer) {
                 let quarantine = Restore::quarantine(&scene.cluster.founding.network);
