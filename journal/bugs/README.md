@@ -19,7 +19,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [V8](V8-lost-feed.md) | 1 | A restart waits on a peer's lost feed for as long as payments flow | Fixed |
 | [N9](N9-log-line.md) | 1 | A log line that cannot be written aborts the process | Fixed |
 | [N10](N10-hidden-setting.md) | 1 | `genesis verify` passes a hidden setting that cripples the network | Fixed |
-| [V7](V7-damaged-blob.md) | 2 | A damaged blob makes a validator delete its intact log | Partly fixed |
+| [V7](V7-damaged-blob.md) | 2 | A damaged blob makes a validator delete its intact log | Fixed |
 | [N8](N8-shown-as-voting.md) | 2 | A validator with a hung or spent disk is shown as voting | Fixed |
 | [V9](V9-late-rival.md) | 2 | A late rival hides from a read a payment that every validator has locked | Fixed |
 | [V11](V11-empty-genesis-account.md) | 2 | An empty genesis account closes at a checkpoint | Fixed |

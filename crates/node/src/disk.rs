@@ -20,6 +20,16 @@ pub(crate) fn or_halt<T>(outcome: Result<T, Error>) -> T {
     outcome.unwrap_or_else(|error| halt(error))
 }
 
+/// Restores the store's small files from their spares, if need be, and renews those.
+pub(crate) fn mend(store: &Store) -> Result<(), Error> {
+    if store.mend()? {
+        tracing::error!(
+            "the store's `base` or `label` was damaged, and is restored; check the disk"
+        );
+    }
+    Ok(())
+}
+
 impl Disk for Storage {
     fn first(&self) -> u64 {
         self.log.held().start
@@ -61,5 +71,10 @@ impl Disk for Storage {
 
     fn set_snapshot(&self, snapshot: &Snapshot) {
         or_halt(self.store.set_snapshot(&encode(snapshot)));
+        // Damage that this cannot mend is for the next load to find.
+        match mend(&self.store) {
+            Err(Error::Damaged { .. }) => {}
+            outcome => or_halt(outcome),
+        }
     }
 }

@@ -5,7 +5,7 @@ use rustix::io::Errno;
 use std::{
     fs::{self, File},
     io::{self, Write as _},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -49,18 +49,57 @@ pub(crate) fn read_checked(path: &Path) -> Result<Vec<u8>, Error> {
 
 /// Puts `bytes` at `path` whole or not at all. The name lasts only once its folder is synced.
 pub(crate) fn put(path: &Path, draft: &Path, bytes: &[u8]) -> Result<File, Error> {
-    let mut file = patiently(|| File::create(draft)).at(draft)?;
+    let file = write(draft, bytes)?;
+    fs::rename(draft, path).at(path)?;
+    Ok(file)
+}
+
+fn write(path: &Path, bytes: &[u8]) -> Result<File, Error> {
+    let mut file = patiently(|| File::create(path)).at(path)?;
     file.write_all(bytes)
         .and_then(|()| file.sync_data())
-        .at(draft)?;
-    fs::rename(draft, path).at(path)?;
+        .at(path)?;
     Ok(file)
 }
 
 /// Durably replaces the file at `path` with [`checked`] `bytes`.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    put(path, &path.with_extension("draft"), &checked(bytes))?;
+    put(path, &draft(path), &checked(bytes))?;
     sync_folder(&path.with_file_name(""))
+}
+
+/// Where the next contents of `path` are written. Until then its *spare* is kept there. So every build that replaces the
+/// file destroys the spare, even one that knows of no spares, and a spare is never older than its file.
+pub(crate) fn draft(path: &Path) -> PathBuf {
+    path.with_extension("draft")
+}
+
+/// Reads the file at `path`, or its spare if it is damaged.
+pub(crate) fn read_or_spare(path: &Path) -> Result<Vec<u8>, Error> {
+    match read_checked(path) {
+        Err(damage @ Error::Damaged { .. }) => match read_checked(&draft(path)) {
+            Err(Error::Damaged { .. }) => Err(damage),
+            spare => spare,
+        },
+        outcome => outcome,
+    }
+}
+
+/// Makes the file at `path` and its spare the same, from whichever is sound. Returns whether the file was damaged.
+pub(crate) fn mend(path: &Path) -> Result<bool, Error> {
+    let bytes = read_or_spare(path)?;
+    // Each is written in place, while the other is sound.
+    let rewrite = |path: &Path| match read_checked(path) {
+        Ok(held) if held == bytes => Ok(false),
+        Ok(_) | Err(Error::Damaged { .. }) => {
+            write(path, &checked(&bytes))?;
+            sync_folder(&path.with_file_name("")).map(|()| true)
+        }
+        Err(error) => Err(error),
+    };
+    let was_damaged = rewrite(path)?;
+    rewrite(&draft(path))?;
+    Ok(was_damaged)
 }
 
 pub(crate) fn sync_folder(path: &Path) -> Result<(), Error> {

@@ -367,3 +367,59 @@ fn a_failing_or_full_disk_is_not_taken_for_damage() {
         assert!(matches!(store.set_snapshot(b"new"), Err(Error::Full(_))));
     }
 }
+
+#[test]
+fn any_harm_to_the_label_or_the_base_is_mended_from_its_spare_and_harm_to_both_is_noticed() {
+    let disk = Disk::new(3);
+    let store = disk.store();
+    store.set_snapshot(b"snapshot").unwrap();
+    assert!(!store.mend().unwrap());
+    let sound = disk.files();
+
+    for name in ["store/label", "store/base"] {
+        let [path, spare] = [disk.path(name), disk.path(&format!("{name}.draft"))];
+        for offset in 0..sound[&path].len() {
+            let mut flipped = sound[&path].clone();
+            flipped[offset] ^= 1;
+            for harmed in [&flipped, &sound[&path][..offset]] {
+                for one in [&path, &spare] {
+                    fs::write(one, harmed).unwrap();
+                    assert_eq!(store.mend().unwrap(), *one == path);
+                    assert_eq!(disk.files(), sound);
+                }
+            }
+        }
+
+        fs::write(&path, "damaged").unwrap();
+        fs::write(&spare, "damaged").unwrap();
+        assert!(matches!(store.mend(), Err(Error::Damaged { .. })));
+        fs::write(&spare, &sound[&path]).unwrap();
+        assert!(store.mend().unwrap());
+    }
+}
+
+/// An earlier checkpoint could reopen a settled slot. An older build replaces the base just so, and makes no spare.
+#[test]
+fn a_spare_is_never_older_than_the_base() {
+    let disk = Disk::new(3);
+    let store = disk.store();
+    store.mend().unwrap();
+    store.set_snapshot(b"later").unwrap();
+    fs::write(disk.path("store/base"), "damaged").unwrap();
+    assert!(matches!(store.mend(), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn a_spare_does_not_let_anothers_store_be_opened_or_changed() {
+    let disk = Disk::new(3);
+    disk.store().mend().unwrap();
+    fs::write(disk.path("store/label"), "damaged").unwrap();
+    let before = disk.files();
+    let owner = Digest([2; 32]);
+    let foreign = Store::lock(Setup {
+        owner,
+        ..disk.setup()
+    });
+    assert!(matches!(foreign.unwrap().mend(), Err(Error::Foreign(_))));
+    assert_eq!(disk.files(), before);
+}

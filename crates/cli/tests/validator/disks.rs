@@ -231,9 +231,8 @@ async fn a_liar_neither_spoils_nor_holds_up_the_blobs_that_replace_damaged_ones(
     }
 }
 
-/// Open. Only that file says where replay begins, and on which checkpoint.
+/// That file says where replay begins, and on which checkpoint.
 #[tokio::test]
-#[should_panic(expected = "it gave up its log")]
 async fn a_damaged_base_does_not_cost_a_validator_its_votes() {
     let mut cluster = Cluster::new().await;
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
@@ -243,4 +242,28 @@ async fn a_damaged_base_does_not_cost_a_validator_its_votes() {
     let phase = cluster.status(0).await.phase;
     assert_ne!(phase, Phase::Recovering, "it gave up its log");
     eventually("voting", async || cluster.get(0, "/ready").await).await;
+}
+
+/// The spare must be of the latest checkpoint, and there must be one again after each use.
+#[tokio::test]
+async fn nor_does_a_lost_label_or_base_after_a_checkpoint() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
+    cluster.kill(&ALL[1..]);
+    assert_eq!(cluster.refusals(0, &cluster.run(3, 0..1, 5)).await, []);
+    let checkpoint = cluster.status(0).await.checkpoint;
+    let [base, spare] = ["store/base", "store/base.draft"].map(|name| cluster.path(0, name));
+    let is_spared = async || (fs::read(&base).ok()? == fs::read(&spare).ok()?).then_some(());
+    eventually("a spare", is_spared).await;
+
+    for lost in [&["store/base"][..], &["store/label", "store/base"]] {
+        cluster.kill(&[0]);
+        (lost.iter()).for_each(|name| fs::remove_file(cluster.path(0, name)).unwrap());
+        cluster.start(0, "");
+        assert!(cluster.status(0).await.checkpoint >= checkpoint);
+    }
+    cluster.restart(&[0, 1, 2]).await;
+    assert_ne!(cluster.refusals(0, &cluster.run(3, 0..1, 6)).await, []);
+    cluster.assert_settled(&[0, 1, 2], paid + 1).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
 }
