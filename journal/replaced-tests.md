@@ -762,5 +762,6 @@ Verdict: awaited (Z80).
 Two tests replace it. `with_one_dark_a_first_start_needs_nobody…` is the same without the reboot, and then puts the new store back. `with_one_dark_a_first_start_after_a_reboot_waits…` has the reboot, must wait, and makes the same payment after `lantern trust`.
 `nor_does_it_before_the_networks_first_payment` and `nor_does_it_beside_peers_that_have_seen_no_payment` were expected to fail, and now must pass, with the same bodies.
 The simulator's `--reboots` now also takes and restores copies of a validator that is down or has not joined, which it used to spare.
+`container.rs` expects the compose file's second volume, and now also asks that a first start finds the word of its `init`.
 
 Verdict: awaited (V1).

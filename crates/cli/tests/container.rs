@@ -48,7 +48,9 @@ fn the_files_name_only_what_the_package_provides() {
     let users = only(POSTINST, "for user in ");
     assert!(users.split([' ', ';']).any(|made| made == user));
     assert!(POSTINST.contains(&format!("-m 700 \"{}\"", home.replace(user, "$user"))));
-    assert_eq!(only(COMPOSE, "volumes: "), format!("[data:{home}]"));
+    let witnesses = only(DOCKERFILE, "VOLUME ");
+    let volumes = format!("[data:{home}, witnesses:{witnesses}]");
+    assert_eq!(only(COMPOSE, "volumes: "), volumes);
 
     let (script, _) = only(COMPOSE, "entrypoint: ").split_once(' ').unwrap();
     let (folder, name) = script.rsplit_once('/').unwrap();
@@ -146,6 +148,19 @@ fn the_services_found_a_network_on_which_the_guides_payment_is_made() {
         runtime
             .block_on(ask)
             .is_ok_and(|status| status["transfers"] == 1)
+    });
+
+    // A validator that had not found the word of its `init` would have doubted its disk, and joined as a new incarnation.
+    let admin = fs::read_to_string(home.join("admin-1")).unwrap();
+    eventually("it votes in its first incarnation", || {
+        let ask = async {
+            let answer = reqwest::get(format!("http://{admin}/status")).await?;
+            answer.json::<lantern_protocol::wire::Status>().await
+        };
+        runtime.block_on(ask).is_ok_and(|status| {
+            status.phase == lantern_protocol::wire::Phase::Voting
+                && status.position.incarnation == 0
+        })
     });
     for service in &mut services {
         assert_eq!(service.try_wait().unwrap(), None);
