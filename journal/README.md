@@ -171,6 +171,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [Half a second with a third dark](runs/half-a-second.md) | Runs at a third of full size, floods by 33 validators, and a deadlock. |
 | [The first runs at full size with one queue](runs/full-size-with-one-queue.md) | `bdb5f46`, with 33 validators dark, slow or killed. |
 | [Runs on one machine](runs/runs-on-one-machine.md) | Every measurement on one machine up to `260a6af`. |
+| [The wallets' last runs](runs/wallets-last-round.md) | Kills, the two SDKs compared, and seven flooding gateways. |
 | [Beside Mysticeti and CometBFT](runs/beside-other-systems.md) | The same payments through two consensus systems. |
 
 ## Proposals

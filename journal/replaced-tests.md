@@ -765,3 +765,15 @@ The simulator's `--reboots` now also takes and restores copies of a validator th
 `container.rs` expects the compose file's second volume, and now also asks that a first start finds the word of its `init`.
 
 Verdict: awaited (V1).
+
+## A subscription's cursor holds a place for each gateway
+`the_feed_moves_on_from_a_liar_and_keeps_none_of_its_words`, in `client/tests/sdk/client.rs`, and the test of a feed among liars in `client.test.ts`, compared the cursor with the lead gateway's.
+It is now a list that begins with that ([Z48](bugs/Z48-a-stored-cursor-hides-a-payment.md)). The first expects the list, and the second compares its first part. Nothing else changed.
+
+Verdict: awaited (Z48).
+
+## The paused purchase of depth, in TypeScript
+"a purchase of depth that was paused…", in `live/network.test.ts`, paused one client's `stake`. A call now uses a copy of its client ([Z43](bugs/Z43-a-call-outlasts-its-timeout.md)), so the test would have passed with no pause.
+It now pauses the method of the class, and checks that it did.
+
+Verdict: awaited (Z43).

@@ -22,3 +22,5 @@ In TypeScript, with the default timeout, seven gateways came before the honest o
 
 But `deliver` failed behind the silent and the endless ones: it reached the honest gateway after 10.5 s, and its read then waited for the seven again. That read now begins at the gateway that took the receipt.
 "seven silent gateways only delay a delivery…", in `hostile.test.ts`, failed before that fix. `lantern deliver` passed seven silent gateways in 8.4 s.
+
+That mend, `03e12f8`, held behind the floods of [C14](C14-empty-frames.md). But `lantern deliver` had the same second wait, and behind one of them only just succeeded. Its requests now [share the timeout](Z43-a-call-outlasts-its-timeout.md).

@@ -16,3 +16,7 @@ A turn of the scheduler for each message.
 
 ## Tests
 `empty_messages_cannot_hang_a_payout` and `a_message_that_never_ends_cannot_hang_a_payout`, in `cli/tests/hostile_gateways.rs`. Outside testing's two cases failed before the fix, and passed after it.
+
+## The independent attack
+Seven gateways came before the honest one, with default timeouts. They flooded pings, empty text messages, `100 Continue`, one-byte chunks, blank lines or empty events, or dripped a frame, or said nothing.
+Each `pay`, `payout`, `balance`, `deliver` and `watch` succeeded, in at most 19 s and 444 MB. With only such a gateway, `finish --timeout 3` ended within 3.8 s. See [the runs](../runs/wallets-last-round.md).

@@ -16,3 +16,6 @@ Nothing that was measured.
 
 ## Tests
 Three tests in `hostile.test.ts`. Outside testing's three cases failed before the fix, and passed after it.
+
+## The independent attack
+Behind the seven flooding gateways of [C14](C14-empty-frames.md), with the browser wallet's timeout, the SDK paid, delivered and watched each time. The event loop's longest stop was 290 ms, on a loaded machine. Floods of valid signatures were not tried again.

@@ -1,6 +1,6 @@
 # K4: A wallet that lost its folder, and a hostile gateway, freeze an honest account
 
-> 2027-01-02, `b8e0309`. **Partly fixed.**
+> 2027-01-02, `HASH`. **Partly fixed.**
 
 ## How it showed
 In outside testing, a gateway sat on a payment. The wallet lost its folder, was restored, and paid something else. The gateway showed each transfer to half of the validators, and the account froze.
@@ -8,25 +8,32 @@ In outside testing, a gateway sat on a payment. The wallet lost its folder, was 
 ## The cause
 A restored wallet can find only what a validator has locked, or a gateway chooses to show.
 
-No wallet can mend that wholly. Compare a lost wallet that signed nothing for its next slot with one whose transfer only a hostile gateway holds. Every honest party has seen the same in both,
-so the restored wallet must act alike in both. If it never signs, an ordinary restore is useless. If it signs, there are two transfers for the slot. Only a way to unfreeze an account would make that harmless, and that takes consensus.
-
 ## The fix
-`lantern wallet restore` marks its folder. Until that folder has signed something, `pay`, `payout` and `stake` first finish what the gateways show, and then speak straight to the validators.
+`lantern wallet restore` marks its folder. Until a transfer that it has signed is decided, `pay`, `payout`, `stake` and `finish` speak straight to the validators, after they have finished what the gateways show.
 So the gateway is not given the second transfer, and the slot is certified a round trip later.
 
-It can still guess the moment, and send its own to some validators just then. A lying validator can pass the second on to it. And nothing changes for the SDKs or the browser wallet, which cannot speak to validators,
+It can still guess the moment, and send its own to some validators just then. A lying validator can pass the second on to it. It may hold transfers for later slots too. And nothing changes for the SDKs or the browser wallet, which cannot speak to validators,
 for a copy of an old folder, or for a machine that cannot reach them, where the command warns and uses the gateways.
 
+## Why no wallet can mend the rest
+Take two histories of an account whose next slot is `n`. In the first, the lost wallet signed nothing for `n`. In the second it signed `A`, and only an attacker holds that. A wallet can always be lost just after it first sends a transfer, and cannot know that the one who got it is honest.
+
+1. The phrase, and the state of every honest party, are the same in both. The attacker can behave alike in both. So the restored wallet sees the same, and acts alike.
+2. In the first it must at some time sign and send its user's payment `B` for `n`, or no restore is of any use. So it does in the second. It cannot sign `A` again in its place, since it does not know it.
+3. `B` reaches the honest validators one by one. The attacker, who may delay messages, lets it reach just over half of them first, and gives `A` to the others.
+4. Each locks the first that it sees, as it must in a history where the other does not exist. With the `f` liars silent, neither has a quorum, then or later.
+5. No honest validator may change its vote. It cannot tell this from a history in which the liars voted in secret for its transfer, and someone holds the certificate.
+
+A wallet that first left each transfer with a quorum would meet the same split at that step. So the cure must be in the protocol: a further round in which validators agree to give a slot up, which is [not built](../proposals/design-spending-past-a-contest.md).
+
 ## What it cost
-A restored wallet's first payment takes a few more reads, and a third of the timeout more if the validators are out of reach.
+A restored wallet's first payment takes a few more reads, and a third of the timeout if the validators are out of reach.
 
 ## Tests
 `a_gateway_that_sits_on_a_lost_wallets_transfer_is_not_given_its_rival`, in `cli/tests/hostile_gateways.rs`.
 `a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on`, in `client/tests/sdk/wallet.rs`, shows what is left, and is expected to fail.
 
 ## The independent attack
-A wallet's only gateway answered one read with nonsense. The command then gave up on the validators without a warning, and sent its first transfer to that gateway. It now goes to the validators whatever the gateways do.
-`a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read` failed before that change.
+A wallet's only gateway answered one read with nonsense. The command then gave up on the validators without a warning, and sent its first transfer to that gateway. `a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read` failed before that was mended.
 
-By reading, a first payment that stays pending is sent again through the gateways. The race for the slot was not attacked.
+A first payment that stayed pending was sent again through the gateways. `nor_is_it_given_a_first_transfer_that_stayed_pending` failed before that was mended. The race for the slot was not attacked.

@@ -1,19 +1,26 @@
 # Z43: A wallet's call can outlast its timeout
 
-> 2027-01-02, `f5de1a1`. **Open.**
+> 2027-01-02, `HASH`. **Fixed.**
 
 ## How it showed
-With a timeout of 9 s, and a silent gateway that was given all the time allowed, `Wallet::pay` had not ended after 10 s.
+With a timeout of 9 s, and a silent gateway that was given all the time allowed, `Wallet::pay` had not ended after 10 s. In TypeScript, calls that were made together each began their timeout only when the one before had ended.
 
 ## The cause
-The timeout bounds each request. A payment makes several in turn: reads, a look at the history, and the transfer. By reading, the TypeScript wallet does the same. No request waits for ever, and no answer is wrong.
+The timeout bounded each request. A payment makes several in turn: reads, a look at the history, and the transfer.
 
 ## The fix
-None has been tried. One deadline for the whole call is not enough: silent gateways can take two thirds of the timeout from a read and again from the transfer, so the call would then always fail, which is [C11](C11-silent-gateways.md).
-The requests must share the time, and gateways must be asked sooner.
+In both SDKs, a call's requests share one timeout. So do those of `lantern pay`, `finish`, `stake`, `balance` and a short `payout`, less the time spent on a passphrase or a question.
+A deadline alone would bring back [C11](C11-silent-gateways.md), so gateways are asked sooner. After a third of the call's time every read goes to all of them at once, and after two thirds so does the transfer. A wait for a gateway or an indexer that may have nothing takes only a part of what is left.
+
+Nothing is cancelled from outside. The request that runs out of time fails in its usual way, so a signed payment is `pending`, and an unsigned one is `unanswered`, `unreachable`, `blocked` or `unsure`. What was learnt is stored, and the next call goes on from there.
+
+No fixed time suits work of any length. So for a list of over 16 payments, `Client::pay_all`, `history` and `prune`, the timeout still bounds each request, and they go on while they make progress. The wait for a stalled disk, or for another process's lock on the outbox, is not bounded by it.
 
 ## What it cost
-Nothing yet. A Rust caller can drop the call at a deadline of its own, and treat the payment as pending.
+A payment that comes after a long history or a long backlog may need several calls, where one call took longer. On a slow network, late reads go to every gateway. A wallet that catches up waits at most a quarter of the timeout for each gateway to show what it holds.
 
 ## Tests
-`a_payment_ends_by_its_timeout`, in `client/tests/sdk/wallet.rs`, is expected to fail.
+`a_payment_ends_by_its_timeout`, in `client/tests/sdk/wallet.rs`, and three tests in `timeouts.test.ts`, failed before the fix. `client/tests/sdk/timeouts.rs` shows that seven silent gateways leave time to pay, and what a call says when its time is up.
+
+## The independent attack
+None yet.

@@ -15,7 +15,6 @@ D48 promises just that, but the check counted it against `D49/exit-code`, twice.
 
 The three messages have the old sentence again, and the check is unchanged. An independent reviewer played the act again on `41281c3`, and **D49 held**.
 [That run](../runs/checks-while-mending.md#two-more-of-41281c3) still broke `D48/after-restore`, since the wallet goes on asking while the indexers have the holes of [K3](K3-every-indexer-is-down.md).
-Nobody else has attacked this fix.
 
 ## What it cost
 
@@ -24,3 +23,7 @@ Nothing.
 ## Tests
 
 `a_wallet_that_is_unsure_says_that_nothing_new_was_signed`, in `crates/client/src/error.rs`.
+
+## The independent attack
+
+A payout that stopped after 4,096 paid rows had the sentence too, so a script would have taken it for one that paid nobody. That is [Z46](Z46-nothing-signed-after-signing.md).

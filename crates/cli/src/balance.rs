@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use lantern_client::{Client, UndecidedList};
 use lantern_protocol::{Address, Undecided};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// The most undecided transfers that are listed. Anyone can freeze accounts that pay dust to this one.
 const MAX_UNDECIDED: usize = 1000;
@@ -29,7 +29,7 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let address = args.wallet.account(args.address)?;
-    let client = args.client.connect()?;
+    let client = args.client.connect()?.since(Instant::now());
     let network = client.network();
     if args.unverified {
         let view = client.account_info(address).await?;
@@ -48,7 +48,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         // Strangers can make the list long, and use up the validators' ration of long lists. The balance is true
         // without it.
         let listing = list_undecided(&client, address, &mut list);
-        is_listed = matches!(timeout(client.timeout() / 2, listing).await, Ok(Ok(())));
+        is_listed = matches!(timeout(client.time_left() / 2, listing).await, Ok(Ok(())));
         // Read again. A transfer that settled between the first read and the list would be in
         // neither.
         balance = client.read(address).await?;

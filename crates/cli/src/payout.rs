@@ -16,6 +16,7 @@ use lantern_client::{Error, Fate, Payment, Sent};
 use lantern_protocol::{Invalid, Network};
 use serde_json::json;
 use std::path::PathBuf;
+use tokio::time::Instant;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,6 +36,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
+    let mut began = Instant::now();
     let wallet = args.wallet.open_to_pay(&args.client).await?;
     let network = wallet.client().network().clone();
     let mut payments = table::read(&args.file, network.genesis().decimals, out, |row| {
@@ -53,25 +55,28 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
+    let wallet = wallet.since(began, payments.len());
     let review = args.repeat.review(wallet.in_order(), &payments).await;
     let (wallet, review) =
         review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 
-    let wallet = args.wallet.unlock(wallet)?;
+    let wallet = args
+        .wallet
+        .unlock_since(wallet, &mut began, payments.len())?;
     let already = payments.len() - review.unsigned;
-    args.stake.offer(&wallet, &payments, review, out).await?;
+    let has_staked = args.stake.offer(&wallet, &payments, review, out).await?;
 
     let bar = out.progress("paying", payments.len() as u64);
     let sent = wallet
         .pay_all(&payments, |done| bar.set_position(done as u64))
         .await
-        .map_err(advise)?;
+        .map_err(|error| advise(error.after_signing(has_staked.into())))?;
     drop(bar);
     report(&network, &sent, already, out)
 }
 
 fn advise(error: Error) -> anyhow::Error {
-    let advice = match error {
+    let advice = match error.reason() {
         Error::KeyReused(_) => "a row that was already signed has changed; put it back as it was",
         Error::UnknownTransfers(_) | Error::LooksPaid { .. } | Error::Ambiguous { .. } => {
             "the payout needs your word"

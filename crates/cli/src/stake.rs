@@ -3,7 +3,7 @@
 //! A stake is gone for good, so it is paid only after a "yes" at the terminal, or a flag that says so.
 
 use crate::{
-    options::{ClientOptions, WalletOptions},
+    options::{ClientOptions, WalletOptions, uncounted},
     output::Output,
     prose,
 };
@@ -12,6 +12,7 @@ use lantern_client::{Payment, Review, Stake, Wallet, parse_amount};
 use lantern_protocol::{BASE_DEPTH, MAX_DEPTH, Network};
 use serde_json::json;
 use std::io::{IsTerminal as _, stdin};
+use tokio::time::Instant;
 
 /// A payout is offered the depth that pays it in this many round trips: about half a minute across the world.
 /// More would cost the payer a great deal, and save seconds.
@@ -35,10 +36,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
+    let mut began = Instant::now();
     let wallet = match args.depth {
         Some(_) => args.wallet.open_to_pay(&args.client).await?,
         None => args.wallet.open(args.client.connect()?)?,
     };
+    let wallet = wallet.since(began, 1);
     let network = wallet.client().network().clone();
     let mut stake = wallet.client().stake(wallet.address()).await?;
 
@@ -50,10 +53,13 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             args.yes || can_ask(out),
             "{terms} Nothing was paid. To pay it, add --yes"
         );
-        ensure!(args.yes || agrees(&terms)?, "nothing was paid");
+        ensure!(
+            args.yes || uncounted(&mut began, || agrees(&terms))?,
+            "nothing was paid"
+        );
         stake = args
             .wallet
-            .unlock(wallet.clone())?
+            .unlock_since(wallet.clone(), &mut began, 1)?
             .buy_depth(wanted, price)
             .await?;
     }
@@ -98,13 +104,14 @@ pub struct StakeOptions {
 
 impl StakeOptions {
     /// Offers the depth for a payout. This comes before its rows are signed, or the stake would queue behind them.
+    /// Says whether it bought any.
     pub async fn offer(
         &self,
         wallet: &Wallet,
         payments: &[Payment],
         review: Review,
         out: Output,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let network = wallet.client().network();
         let parameters = network.parameters();
         let ceiling = self
@@ -114,7 +121,7 @@ impl StakeOptions {
         let ceiling = ceiling.transpose()?;
         let useful = review.unsigned.div_ceil(PAYOUT_ROUND_TRIPS);
         if self.no_stake || parameters.stake_for(useful) == 0 {
-            return Ok(());
+            return Ok(false);
         }
 
         // The stake must leave enough for every row. The ceiling is on the whole stake, so that a script that
@@ -133,7 +140,7 @@ impl StakeOptions {
         let depth = useful.min(affordable.into());
         let price = stake.price(parameters, depth);
         if price == 0 {
-            return Ok(());
+            return Ok(false);
         }
 
         // Nobody wants to stake for a payout that is then refused.
@@ -156,8 +163,9 @@ impl StakeOptions {
                 prose::amount(network, bought.amount),
                 bought.depth
             );
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 }
 

@@ -3,16 +3,17 @@
 mod harness;
 
 use harness::{Net, Outcome, Process, Server::*, eventually};
-use lantern_client::gateway_rank;
+use lantern_client::{Payment, Wallet, gateway_rank};
 use lantern_net::Frame;
 use lantern_protocol::{
     Address, SecretKey, SignedBatch, Transfer,
+    api::PaymentEvent,
     wire::{Request, RequestFrame},
 };
 use serde_json::json;
 use std::{
     fs,
-    io::{self, Read as _, Write as _},
+    io::{self, BufRead as _, Read as _, Write as _},
     net::{Shutdown, TcpListener, TcpStream},
     process::Stdio,
     sync::{
@@ -251,6 +252,92 @@ fn a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read() {
     net.run(&format!("pay {bob} 1 --wallet restored --gateway {holder}"))
         .ok();
     assert!(!was_sent.load(Relaxed));
+}
+
+#[tokio::test]
+async fn nor_is_it_given_a_first_transfer_that_stayed_pending() {
+    let net = Net::start("");
+    let was_sent = Arc::new(AtomicBool::new(false));
+    let seen = was_sent.clone();
+    let holder = hostile(&net, "/v1/transfers", move |_| seen.store(true, Relaxed));
+    let gateways = before_the_honest(&net, &[holder]);
+
+    let bob = net.address("bob");
+    for command in [
+        "finish".into(),
+        format!("pay {bob} 1 --id lunch --not-paid-before"),
+    ] {
+        _ = fs::remove_dir_all(net.path("restored"));
+        net.restore_alice();
+        let wallet = Wallet::open(&net.path("restored"), net.client()).unwrap();
+        let lunch = Payment {
+            recipient: bob,
+            amount: 100,
+            key: Some("lunch".into()),
+            ..Payment::default()
+        };
+        let lunch = lunch.stamped(wallet.address());
+        wallet.not_paid_before().sign(&[lunch]).await.unwrap();
+        net.run(&format!(
+            "{command} --wallet restored --timeout 120{gateways}"
+        ))
+        .ok();
+        assert!(!was_sent.load(Relaxed));
+    }
+    assert_eq!(net.balance(bob), 100_200);
+}
+
+#[test]
+fn a_liars_cursor_that_was_stored_does_not_hide_a_payment() {
+    let net = Net::start("");
+    pay_alice(&net);
+    let first = net.run("watch --count 1").ok();
+    let receipt = &first["receipt"];
+
+    // The liar shows only the first payment, with a true cursor that lies past the second.
+    pay_alice(&net);
+    // A gateway keeps up with the validators' logs only while someone subscribes.
+    let follower = Process::spawn(net.command("watch").stdout(Stdio::null()));
+    succeeds(&net, "watch --count 2");
+    thread::sleep(std::time::Duration::from_secs(1));
+    let cursor = cursor_of_now(&net);
+    drop(follower);
+    let bundle =
+        json!({ "inclusions": [receipt["inclusion"]], "certificate": receipt["certificate"] });
+    let events = [json!([]), json!([bundle])].map(|bundles| {
+        let event = json!({ "bundles": bundles, "cursor": cursor, "gap": false });
+        format!("data: {event}\n\n")
+    });
+    let liar = hostile(&net, "/payments", move |socket| {
+        _ = write!(socket, "HTTP/1.1 200 OK\r\n\r\n{}", events.concat());
+        while socket.write_all(b": all is well\n\n").is_ok() {
+            thread::sleep(std::time::Duration::from_millis(100));
+        }
+    });
+    let gateways = before_the_honest(&net, &[liar]);
+    let stored = net.run(&format!("watch --count 1{gateways}")).ok();
+
+    let stored = stored["cursor"].as_str().unwrap();
+    succeeds(
+        &net,
+        &format!("watch --count 2 --cursor {stored}{gateways}"),
+    );
+}
+
+/// The cursor with which the honest gateway begins a feed that starts now.
+fn cursor_of_now(net: &Net) -> String {
+    let host = net.folder.peers.gateways[0].replace("http://", "");
+    let path = format!("/v1/accounts/{}/payments", net.address("alice"));
+    let mut socket = TcpStream::connect(&host).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\nhost: {host}\r\n\r\n").unwrap();
+    let event = |line: io::Result<String>| {
+        serde_json::from_str::<PaymentEvent>(line.unwrap().strip_prefix("data:")?).ok()
+    };
+    io::BufReader::new(socket)
+        .lines()
+        .find_map(event)
+        .unwrap()
+        .cursor
 }
 
 #[test]

@@ -49,6 +49,13 @@ pub enum Error {
     )]
     Beaten(Box<Receipt>),
 
+    // Some transfers were signed, and then one of the errors below stopped the rest.
+    #[error(
+        "{}. It had already signed {signed}, and each of those is paid unless another transfer took its slot",
+        without_nothing(.cause)
+    )]
+    Midway { signed: usize, cause: Box<Error> },
+
     // Nothing was signed.
     #[error(
         "no gateway gave an answer that could be verified; check the connection and try again ({0})"
@@ -137,10 +144,48 @@ pub enum Error {
     Outbox(rusqlite::Error),
 }
 
+/// The words with which an error says that nothing was signed, and what is true of it midway.
+const NOTHING_SIGNED: [(&str, &str); 2] = [
+    ("Nothing new was signed", "The wallet stopped there"),
+    ("nothing was signed", "the wallet stopped there"),
+];
+
+fn without_nothing(cause: &Error) -> String {
+    let reword = |text: String, (from, to): &(&str, &str)| text.replace(from, to);
+    NOTHING_SIGNED.iter().fold(cause.to_string(), reword)
+}
+
 impl Error {
+    /// This error, for work that had `signed` so many transfers before it. It never says falsely that none was.
+    pub fn after_signing(self, signed: usize) -> Self {
+        match self {
+            Self::Midway {
+                signed: later,
+                cause,
+            } => Self::Midway {
+                signed: signed + later,
+                cause,
+            },
+            cause if signed > 0 && without_nothing(&cause) != cause.to_string() => Self::Midway {
+                signed,
+                cause: cause.into(),
+            },
+            other => other,
+        }
+    }
+
+    /// What stopped the work, whether or not that was [midway](Self::Midway).
+    pub fn reason(&self) -> &Self {
+        match self {
+            Self::Midway { cause, .. } => cause,
+            other => other,
+        }
+    }
+
     /// A name for programs to match on. These names never change.
     pub fn code(&self) -> &'static str {
         match self {
+            Self::Midway { cause, .. } => cause.code(),
             Self::Pending(_) => "pending",
             Self::Contested(_) => "contested",
             Self::ReceiptExpired => "receipt_expired",

@@ -3,9 +3,8 @@
 //! Depth only sets the speed, so nothing here is needed to pay. A stake can never be taken back, so a wallet
 //! buys only when it is asked to, and never for more than its caller has agreed.
 
-use crate::{Client, Error, Fate, Payment, Wallet, format_money};
+use crate::{Client, Error, Payment, Wallet, format_money};
 use lantern_protocol::{Address, Parameters};
-use std::slice;
 
 /// What an account has staked, and what that has bought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,48 +44,42 @@ impl Wallet {
     /// This pays only for what is lacking, so it is safe to repeat after any failure. Call it before signing many
     /// payments: it has to wait for all that are signed already.
     pub async fn buy_depth(&self, depth: usize, limit: u64) -> Result<Stake, Error> {
-        // An earlier purchase may be pending, and the read must count it.
-        self.finish().await?;
-        let synced = self.sync_before_signing().await?;
+        let wallet = self.timed(1);
         let network = self.client().network();
-        let stake = self.client().stake(self.address()).await?;
-
-        let price = stake.price(network.parameters(), depth);
-        if price == 0 {
-            return Ok(stake);
-        }
-        if price > limit {
-            return Err(Error::DepthCostsMore {
-                price: format_money(price, network),
-            });
-        }
-
-        let purchase = Payment {
-            recipient: self.address().stake_address(),
-            amount: price,
-            key: Some(self.purchase_key(stake, price).await?),
-            ..Payment::default()
-        };
-        // The read has shown what is lacking after the slots in `synced`, whichever folder paid the rest.
-        self.sign_first(1, slice::from_ref(&purchase), Some(synced))
-            .await?;
-        self.not_paid_before().pay(purchase).await?;
-        self.client().stake(self.address()).await
-    }
-
-    /// A key that is the same for every process that makes this purchase at once, so that only one of them pays.
-    async fn purchase_key(&self, stake: Stake, price: u64) -> Result<String, Error> {
-        let mut attempt = 0;
         loop {
-            let key = format!("stake/{}/{price}/{attempt}", stake.depth);
-            if self
-                .find(&key)
-                .await?
-                .is_none_or(|earlier| earlier.fate != Fate::Beaten)
-            {
-                return Ok(key);
+            // An earlier purchase may be pending, and the read must count it.
+            wallet.finish_pending().await?;
+            let synced = wallet.sync_before_signing().await?;
+            let stake = wallet.client().stake(self.address()).await?;
+
+            let price = stake.price(network.parameters(), depth);
+            if price == 0 {
+                return Ok(stake);
             }
-            attempt += 1;
+            if price > limit {
+                return Err(Error::DepthCostsMore {
+                    price: format_money(price, network),
+                });
+            }
+
+            let purchase = Payment {
+                recipient: self.address().stake_address(),
+                amount: price,
+                key: Some(format!(
+                    "stake/{}/{price}/at/{}",
+                    stake.depth, synced.settled
+                )),
+                ..Payment::default()
+            };
+            // The read has shown what is lacking after the slots in `synced`, whichever folder paid the rest.
+            if wallet.sign_purchase(&purchase, synced).await? {
+                wallet.not_paid_before().pay(purchase).await?;
+                // It is paid, so a read that fails is no reason to report a failure.
+                let amount = stake.amount.saturating_add(price);
+                let depth = network.parameters().depth(amount);
+                let read = wallet.client().stake(self.address()).await;
+                return Ok(read.unwrap_or(Stake { amount, depth }));
+            }
         }
     }
 }

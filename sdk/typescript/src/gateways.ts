@@ -146,10 +146,16 @@ export class Gateways {
 
   /**
    * The first success of `attempt`, beginning at the gateway `lead`. Tries until `timeoutMs` or `outer` ends it, or
-   * every gateway says that it is no use.
+   * every gateway says that it is no use. Every gateway is asked within `lastCallMs`.
    */
-  first<T>(timeoutMs: number, attempt: Attempt<T>, outer?: AbortSignal, lead = this.#urls[0]!): Promise<T> {
-    const headStartMs = Math.min(HEAD_START_MS, lastCall(timeoutMs) / this.#urls.length);
+  first<T>(
+    timeoutMs: number,
+    attempt: Attempt<T>,
+    outer?: AbortSignal,
+    lead = this.#urls[0]!,
+    lastCallMs = lastCall(timeoutMs),
+  ): Promise<T> {
+    const headStartMs = Math.min(HEAD_START_MS, lastCallMs / this.#urls.length);
     const failures = new Map<string, unknown>();
 
     /** Each gateway is asked again at its own pace, so that a silent one cannot hold up another's second try. */

@@ -13,12 +13,17 @@ import type { Indexer } from "./history.ts";
 import type { Outbox, Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import { bundleWithoutPadding, receiptsOf, type Bundle, type Receipt } from "./receipt.ts";
+import { sleep, within } from "./time.ts";
 import { transferId } from "./transfer.ts";
 
 /** How long one source is read before the sums are compared again. A liar could send pages for ever. */
 const TURN_MS = 5000;
 /** The source's name for a gateway's feed, whose cursors every gateway understands. */
 const FEED = "feed";
+/** The source's name for pages that were read a second time. Their cursors are not used again. */
+const REREAD = "reread";
+/** How long the sums may differ before the history is read again. A new payment takes a moment to reach an indexer. */
+const REREAD_MS = 30_000;
 
 /** How a statement compares with a quorum read. */
 export interface Comparison {
@@ -49,6 +54,10 @@ export class Statement {
   readonly #loaded = new Set<string>();
   readonly #receipts = new Map<Hex, Receipt>();
   readonly #places = new Map<string, Pick<Stored, "cursor" | "known">>();
+  /** Where each indexer's second reading stands. */
+  readonly #rereads = new Map<string, string | undefined>();
+  /** When the history is next read again, unless the sums agree by then. */
+  #rereadAt?: number;
   /** What had been credited when the feed was last asked. Asking again is no use until that changes. */
   #feedAskedAt?: bigint;
 
@@ -73,34 +82,100 @@ export class Statement {
    * Fetches what it lacks, and compares itself with a quorum read. A payment that is a few seconds old may not have
    * reached an indexer yet, so call this again if it does not add up. `read` must begin a new read each time.
    */
-  async reconcile(read = () => this.#client.balance(this.#account)): Promise<Comparison> {
-    let comparison = await this.#compare(read);
-    let isServed = false;
-
-    // An indexer that leaves a payment out still answers, so each is asked until the sums agree.
-    for (const indexer of this.#client.indexers) {
-      if (comparison.addsUp) break;
-      const before = this.#progress();
-      isServed = await this.#pull(indexer, comparison).then(
-        () => true,
-        () => isServed,
-      );
-      if (this.#progress() > before) comparison = await this.#compare(read);
+  async reconcile(read?: () => Promise<Balance>): Promise<Comparison> {
+    const client = this.#client.timed();
+    const compare = () => this.#compare(client, read ?? (() => client.balance(this.#account)));
+    let comparison = await compare();
+    if (comparison.addsUp) {
+      this.#rereadAt = undefined;
+      return comparison;
     }
+
+    const isRereadDue = Date.now() >= (this.#rereadAt ??= Date.now() + REREAD_MS);
+    if (isRereadDue) this.#rereadAt = undefined;
+    let compared = this.#progress();
+    const isDone = async () => {
+      if (this.#progress() > compared) {
+        compared = this.#progress();
+        comparison = await compare();
+      }
+      return comparison.addsUp;
+    };
+    const lacks = () => {
+      const { sent, received } = this.#totals();
+      return sent < comparison.balance.debited || received < comparison.balance.credited;
+    };
+    const isServed = await this.#askIndexers(client.leftMs / 2, isDone, async (indexer, signal) => {
+      await this.#pull(indexer, signal, TURN_MS).catch((error) => {
+        if (!isRereadDue) throw error;
+      });
+      if (this.opening === 0n && this.#totals().received < comparison.balance.credited)
+        this.opening = await indexer.opening(this.#account, signal);
+      if (isRereadDue) await this.#reread(indexer, signal, lacks);
+    });
 
     const { balance, unlisted } = comparison;
     if (isServed || unlisted.received === 0n || this.#feedAskedAt === balance.credited) return comparison;
     this.#feedAskedAt = balance.credited;
-    await this.#collect(balance.credited);
-    return this.#compare(read);
+    await this.#collect(balance.credited, Math.min(TURN_MS, (client.leftMs * 2) / 3));
+    return compare();
   }
 
-  async #compare(read: () => Promise<Balance>): Promise<Comparison> {
+  /** Asks the indexers for what the account has sent, until that adds up to `balance`, or `client` has no time left. */
+  async fetchSent(client: Client, { debited }: Balance): Promise<void> {
+    await this.#load();
+    const lacks = () => this.#totals().sent < debited;
+    await this.#askIndexers(
+      client.leftMs,
+      async () => !lacks(),
+      async (indexer, signal) => {
+        await this.#pull(indexer, signal, Infinity, lacks).catch(() => {});
+        await this.#reread(indexer, signal, lacks);
+      },
+    );
+  }
+
+  /**
+   * An indexer that leaves a payment out still answers, so each is asked until `isDone`. One that is slow goes on
+   * while the next is asked as well. Says whether any answered.
+   */
+  #askIndexers(
+    ms: number,
+    isDone: () => Promise<boolean>,
+    ask: (indexer: Indexer, signal: AbortSignal) => Promise<void>,
+  ): Promise<boolean> {
+    const { indexers } = this.#client;
+    const turnMs = Math.min(TURN_MS, ms / (indexers.length + 1));
+    return within(ms, undefined, async (signal) => {
+      let isServed = false;
+      const asking = new Set<Promise<unknown>>();
+      for (let next = 0; !(await isDone()) && (next < indexers.length || asking.size > 0); next++) {
+        const indexer = indexers[next];
+        if (!indexer) {
+          await Promise.race(asking);
+          continue;
+        }
+        const asked: Promise<unknown> = ask(indexer, signal)
+          .then(() => (isServed = true))
+          .catch(() => {})
+          .finally(() => asking.delete(asked));
+        asking.add(asked);
+        await Promise.race([...asking, sleep(turnMs, signal)]);
+      }
+      return isServed;
+    });
+  }
+
+  async #compare(client: Client, read: () => Promise<Balance>): Promise<Comparison> {
     // Added up first: a payment that is newer than the read could stand in for a missing one of its size.
     await this.#load();
     const { sent, received } = this.#totals();
     let balance = await read();
-    if (balance.undecided && (await this.#deliverUndecided())) balance = await read();
+    if (
+      balance.undecided &&
+      (await this.#deliverUndecided(client.timed(Math.min(TURN_MS, client.leftMs / 3))))
+    )
+      balance = await read();
 
     const lacking = (counter: bigint, listed: bigint) => (counter > listed ? counter - listed : 0n);
     return {
@@ -112,16 +187,15 @@ export class Statement {
   }
 
   /** Has the validators settle the undecided payments that it holds receipts for. Says whether there were any. */
-  async #deliverUndecided(): Promise<boolean> {
-    const deadline = Date.now() + TURN_MS;
+  async #deliverUndecided(client: Client): Promise<boolean> {
     let hasDelivered = false;
     try {
-      for await (const { transfer: signed } of this.#client.undecided(this.#account)) {
+      for await (const { transfer: signed } of client.undecided(this.#account)) {
         // Anyone can make the list long.
-        if (Date.now() > deadline) break;
+        if (client.leftMs === 0) break;
         const receipt = this.#receipts.get(transferId(signed.transfer));
         if (!receipt) continue;
-        await this.#client.deliver(receipt);
+        await client.deliver(receipt);
         hasDelivered = true;
       }
     } catch {
@@ -145,22 +219,37 @@ export class Statement {
     return this.opening + BigInt(this.#receipts.size);
   }
 
-  async #pull(indexer: Indexer, { balance }: Comparison): Promise<void> {
-    const deadline = Date.now() + TURN_MS;
-    for (let more = true; more && Date.now() < deadline;) {
+  /** Reads on from this indexer's cursor, for about `ms`, or until nothing `lacks`. */
+  async #pull(indexer: Indexer, signal: AbortSignal, ms: number, lacks = () => true): Promise<void> {
+    const deadline = Date.now() + ms;
+    for (let more = true; more && lacks() && Date.now() < deadline;) {
       const cursor = this.#places.get(indexer.url)?.cursor;
-      const page = await indexer.page({ account: this.#account, order: "oldest", cursor });
+      const page = await indexer.page({ account: this.#account, order: "oldest", cursor }, signal);
       await this.#keep(indexer.url, page);
       more = page.more;
     }
-
-    if (this.opening === 0n && this.#totals().received < balance.credited)
-      this.opening = await indexer.opening(this.#account);
   }
 
-  async #collect(credited: bigint): Promise<void> {
+  /** A cursor can skip payments, or be refused. So this reads with a second, which then goes back to the beginning. */
+  async #reread(indexer: Indexer, signal: AbortSignal, lacks: () => boolean): Promise<void> {
+    for (let more = true; more && lacks();) {
+      const cursor = this.#rereads.get(indexer.url);
+      const search = { account: this.#account, order: "oldest", cursor } as const;
+      const page = await indexer.page(search, signal).catch((error) => {
+        if (!signal.aborted) this.#rereads.delete(indexer.url);
+        throw error;
+      });
+      await this.#keep(REREAD, page);
+      more = page.more;
+      this.#rereads.set(indexer.url, more ? page.cursor : undefined);
+      // The first cursor may be one that is refused for good.
+      if (!more) this.#places.set(indexer.url, { cursor: page.cursor, known: this.#receipts.size });
+    }
+  }
+
+  async #collect(credited: bigint, ms: number): Promise<void> {
     const cursor = this.#places.get(FEED)?.cursor ?? "oldest";
-    const signal = AbortSignal.timeout(TURN_MS);
+    const signal = AbortSignal.timeout(Math.ceil(ms));
     for await (const event of this.#client.subscribe(this.#account, { cursor, signal, isDoubted: true })) {
       await this.#keep(FEED, event);
       if (this.#totals().received >= credited) return;

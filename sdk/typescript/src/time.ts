@@ -27,6 +27,33 @@ export function lastCall(timeoutMs: number): number {
   return (timeoutMs * 2) / 3;
 }
 
+/** The time of one call, which all its requests share. */
+export class Clock {
+  readonly timeoutMs: number;
+  readonly #began: number;
+  readonly #end: number;
+
+  constructor(timeoutMs: number, began = performance.now(), end = began + timeoutMs) {
+    this.timeoutMs = timeoutMs;
+    this.#began = began;
+    this.#end = end;
+  }
+
+  get leftMs(): number {
+    return Math.max(this.#end - performance.now(), 0);
+  }
+
+  /** How long it is until `ms` after the call began. */
+  until(ms: number): number {
+    return Math.max(this.#began + ms - performance.now(), 0);
+  }
+
+  /** The same call, for a step that may take at most `ms`. */
+  part(ms: number): Clock {
+    return new Clock(this.timeoutMs, this.#began, Math.min(this.#end, performance.now() + ms));
+  }
+}
+
 /** Runs `work` with a signal that aborts after `ms`, when `outer` does, or once the work is over. */
 export async function within<T>(
   ms: number,

@@ -88,8 +88,9 @@ test("a feed drops a gateway that forges or misdirects, and resumes at the next"
   const options = { cursor: "oldest", onFailure: (error: unknown) => failures.push(error) };
   for await (const event of new Client(network, urls).subscribe(carol.address, options)) {
     seen.push(...event.receipts);
-    if (event.cursor === "4") receipts.push(ledger.submit(signed(4)));
-    if (event.cursor === "5") break;
+    const [lead] = event.cursor.split(",");
+    if (lead === "4") receipts.push(ledger.submit(signed(4)));
+    if (lead === "5") break;
   }
   assert.deepEqual(seen, receipts);
   assert.equal(failures.length, 3);

@@ -125,10 +125,11 @@ impl Feed {
     }
 }
 
-/// Whether `text` can be stored anywhere, and is short enough that a gateway will read a request with it.
+/// Whether `text` can be stored anywhere, even in a list with commas, and is short enough that a gateway will read a request with it.
 fn is_cursor(text: &str, network: &Network) -> bool {
     let escaped = form_urlencoded::byte_serialize(text.as_bytes());
-    text.bytes().all(|byte| byte.is_ascii_graphic())
+    text.bytes()
+        .all(|byte| byte.is_ascii_graphic() && byte != b',')
         && escaped.map(str::len).sum::<usize>() <= 2_048 + 40 * network.size()
 }
 

@@ -3,6 +3,7 @@
 //! One gateway is asked first. Another is asked as well whenever one fails, or when the hedging
 //! delay passes with no answer. None is cancelled until one succeeds, so a slow gateway costs that
 //! delay and no more. When two thirds of the timeout have passed, all that are left are asked.
+//! Requests that share a timeout do that after a third of it, so that together they lose no more than that.
 
 use super::{
     Client,
@@ -34,7 +35,10 @@ impl Client {
         let mut waiting = (0..count).map(|turn| (first + turn) % count);
         let mut running = FuturesUnordered::new();
         let mut hint = self.gateways[first].miss("it did not answer in time").hint;
-        let last_call = Instant::now() + self.last_call();
+        let last_call = match self.began {
+            Some(began) => began + self.timeout / 3,
+            None => Instant::now() + self.last_call(),
+        };
         let race = async {
             loop {
                 let left = last_call.saturating_duration_since(Instant::now());
@@ -60,6 +64,10 @@ impl Client {
                 }
             }
         };
-        timeout(self.timeout, race).await.ok().flatten().ok_or(hint)
+        timeout(self.time_left(), race)
+            .await
+            .ok()
+            .flatten()
+            .ok_or(hint)
     }
 }

@@ -146,12 +146,20 @@ impl Client {
     /// Asks every gateway about `account`, since any one of them may hide a transfer that it has
     /// signed.
     pub async fn account_info_from_all(&self, account: Address) -> Result<Vec<AccountView>, Error> {
+        // A look that the time cuts short must not pass for a whole one, so it is never less than this.
+        let look = match self.began {
+            Some(_) => (5 * self.hedge).min(self.timeout / 4),
+            None => (5 * self.hedge).min(self.timeout),
+        };
         let others = self
             .gateways
             .iter()
-            .map(|gateway| timeout(5 * self.hedge, self.account_info_at(gateway, account)));
-        let (first, others) = tokio::join!(self.account_info(account), join_all(others));
+            .map(|gateway| timeout(look, self.account_info_at(gateway, account)));
+        let others = timeout(self.time_left(), join_all(others));
+        let (first, others) = tokio::join!(self.account_info(account), others);
+        let late = |_| Error::Unanswered(self.gateways[0].miss("it did not answer in time").hint);
         Ok(others
+            .map_err(late)?
             .into_iter()
             .flatten()
             .flatten()

@@ -1,30 +1,35 @@
 //! Sending. Only the outbox is ever sent, oldest first, so every way of paying is also a way of resuming.
 
-use super::{Fate, Payment, Sent, Wallet, sync::Synced};
+use super::{Fate, Payment, SHORT, Sent, Wallet, outbox::Transaction, sync::Synced};
 use crate::{Error, Hint};
 use lantern_protocol::{
-    Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _,
-    api::Code,
+    Address, Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified,
+    Verify as _, api::Code,
 };
-use std::{collections::HashSet, future, slice};
-use tokio::time::{Instant, sleep, timeout};
+use std::{
+    collections::{HashMap, HashSet},
+    future, slice,
+};
+use tokio::time::{sleep, timeout};
 
 impl Wallet {
     /// Pays, and returns the receipt. After [`Error::Pending`] or a crash, call this again with the same
     /// [key](Payment::key), or call [`Self::finish`].
     pub async fn pay(&self, payment: Payment) -> Result<Verified<Receipt>, Error> {
+        let wallet = self.timed(1);
         let payments = slice::from_ref(&payment);
-        let synced = self.vet(payments, self.opened_at).await?;
-        let transfer = self.sign_first(1, payments, synced).await?[0].transfer;
-        let outcome = self.confirm(transfer).await;
+        let synced = wallet.vet(payments, self.opened_at).await?;
+        let (signed, new) = wallet.sign_first(1, payments, synced).await?;
+        let outcome = wallet.confirm(signed[0].transfer).await;
         let (Err(Error::Beaten(_)), Some(key)) = (&outcome, &payment.key) else {
             return outcome;
         };
 
         // The folder that took its slot may have paid it in another.
-        self.vet(payments, self.opened_at).await?;
+        let vetted = wallet.vet(payments, self.opened_at).await;
+        vetted.map_err(|error| error.after_signing(new))?;
         match self.find(key).await? {
-            Some(sent) if sent.fate != Fate::Beaten => self.confirm(sent.signed.transfer).await,
+            Some(sent) if sent.fate != Fate::Beaten => wallet.confirm(sent.signed.transfer).await,
             _ => outcome,
         }
     }
@@ -71,7 +76,20 @@ impl Wallet {
     pub async fn pay_all(
         &self,
         payments: &[Payment],
+        progress: impl FnMut(usize),
+    ) -> Result<Vec<Sent>, Error> {
+        let mut new = 0;
+        let wallet = self.timed(payments.len());
+        let paid = wallet.pay_runs(payments, progress, &mut new).await;
+        paid.map_err(|error| error.after_signing(new))
+    }
+
+    /// Does the work of [`Self::pay_all`], and adds to `new` for each transfer that it signs.
+    async fn pay_runs(
+        &self,
+        payments: &[Payment],
         mut progress: impl FnMut(usize),
+        new: &mut usize,
     ) -> Result<Vec<Sent>, Error> {
         let synced = self.vet(payments, self.opened_at).await?;
         let vetted = synced.as_ref().map(|synced| synced.tally);
@@ -86,7 +104,8 @@ impl Wallet {
                 .transact(move |books| Ok(books.past_own(vetted)?))
                 .await?;
             let synced = self.vet_from(vetted, run, self.opened_at).await?;
-            let signed = self.sign_first(run.len(), run, synced).await?;
+            let (signed, count) = self.sign_first(run.len(), run, synced).await?;
+            *new += count;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);
             self.send_through(sequences.clone().max().unwrap_or(0))
                 .await?;
@@ -112,6 +131,17 @@ impl Wallet {
     /// Finds the account's pending transfers, in the outbox and on the network, and sees each one decided.
     /// Signs nothing, so it needs no passphrase. Returns how many there were.
     pub async fn finish(&self) -> Result<usize, Error> {
+        let pending = self.pending(SHORT + 1).await?;
+        if let Some(oldest) = pending.first().filter(|_| self.not_paid_before) {
+            let sequence = oldest.signed.transfer.sequence;
+            self.transact(move |books| Ok(books.vouch(sequence)?))
+                .await?;
+        }
+        self.timed(pending.len()).finish_pending().await
+    }
+
+    /// As [`Self::finish`], but the caller's word releases nothing.
+    pub(crate) async fn finish_pending(&self) -> Result<usize, Error> {
         let oldest = self.pending(1).await?.pop();
         let Synced { tally, adopted, .. } = self.sync().await?;
         let sent = self.send_through(tally.next.saturating_sub(1)).await?;
@@ -131,7 +161,7 @@ impl Wallet {
     pub(super) async fn send_through(&self, sequence: u64) -> Result<usize, Error> {
         let mut count = 0;
         loop {
-            let turn = timeout(self.client.timeout(), self.sending.lock()).await;
+            let turn = timeout(self.client.time_left(), self.sending.lock()).await;
             let pending = self.pending(MAX_RUN).await?;
             if pending
                 .first()
@@ -142,7 +172,7 @@ impl Wallet {
 
             let _turn = turn.map_err(|_| held("an earlier payment is still pending".into()))?;
             let pending = self.sendable(pending).await?;
-            let began = Instant::now();
+            let began = self.client.began();
             let sent = self.send(&pending).await;
             let left = self
                 .pending(1)
@@ -163,45 +193,71 @@ impl Wallet {
         }
     }
 
-    /// The first of `pending` that may be sent now. While they lay in the outbox, another folder may have paid one in
-    /// an earlier slot. So those in settled slots go first, which shows what took them, and a repeat is held back.
+    /// The first of `pending` that may be sent now.
+    ///
+    /// Another folder may pay a named row in an earlier slot, for as long as that slot is open. So the row waits until
+    /// the wallet has seen what took those slots. That costs a round trip for each row, which a long run cannot afford.
+    /// It goes together, after a read. So does a list that every copy pays in the same order: no copy has a row earlier.
     async fn sendable(&self, mut pending: Vec<Sent>) -> Result<Vec<SignedTransfer>, Error> {
         let first = pending[0].signed.transfer.sequence;
-        if first < self.opened_at && pending.iter().any(|sent| stamp_of(sent).is_some()) {
-            let settled = match self.counters().await {
-                Err(Error::Unanswered(hint)) => return Err(Error::Pending(hint)),
-                counters => counters?.next,
-            };
-            if settled > first {
-                pending.retain(|sent| sent.signed.transfer.sequence < settled);
-            } else {
-                let taken = self.taken_stamps(first).await?;
-                let is_repeat = |sent| stamp_of(sent).is_some_and(|stamp| taken.contains(&stamp));
-                let repeat = pending.iter().position(is_repeat);
-                pending.truncate(repeat.unwrap_or(pending.len()));
+        let is_left_over = first < self.opened_at;
+        let is_own_list = self.is_in_order && !is_left_over;
+        let second_named = (1..pending.len()).find(|&index| pending[index].key.is_some());
+        if let Some(second_named) = second_named.filter(|_| !is_own_list) {
+            let is_long = pending.len() > SHORT;
+            if is_long || is_left_over {
+                let settled = match self.counters().await {
+                    Err(Error::Unanswered(hint)) => return Err(Error::Pending(hint)),
+                    counters => counters?.next,
+                };
+                // Those in settled slots can move no more money, and sending them shows what took the slots.
+                if settled > first {
+                    let signed = pending.into_iter().map(|sent| sent.signed);
+                    return Ok(signed.filter(|it| it.transfer.sequence < settled).collect());
+                }
+            }
+            if !is_long {
+                pending.truncate(second_named);
             }
         }
-        if pending.is_empty() {
-            return Err(held(format!(
-                "another copy of this key has made the payment that this folder signed with sequence {first}, so \
-                 sending that would pay it twice. Use the other copy, or a restored one: this folder works again \
-                 once that has made a payment"
-            )));
+
+        let taken = self.taken_before(first, &pending).await?;
+        let mut doubts = pending.iter().map(|sent| taken.doubt(sent)).enumerate();
+        match doubts.find_map(|(index, doubt)| Some((index, doubt?))) {
+            // Once its own slot is settled, sending it can pay nobody again.
+            Some((0, _)) if self.counters().await.is_ok_and(|it| it.next > first) => {
+                pending.truncate(1)
+            }
+            Some((0, doubt)) => return Err(held(doubt)),
+            Some((index, _)) => pending.truncate(index),
+            None => {}
         }
         Ok(pending.into_iter().map(|sent| sent.signed).collect())
     }
 
-    /// The references of the transfers from elsewhere that have no key, in the slots before `end`.
-    async fn taken_stamps(&self, end: u64) -> Result<HashSet<Reference>, Error> {
-        // Only the last run can have settled unseen just now. An earlier one was fetched before that was sent.
-        let slots = end.saturating_sub(MAX_RUN as u64)..end;
-        let recent = slots.clone();
-        let unproved = self.transact(move |books| Ok(books.last_unproved(recent)?));
-        if unproved.await?.is_some() {
-            self.fetch_unknown(slots).await?;
+    /// What took the slots before `end` that were undecided when `pending` was signed.
+    async fn taken_before(&self, end: u64, pending: &[Sent]) -> Result<Taken, Error> {
+        let (undecided, unchecked) = self.transact(|books| Ok(books.doubts()?)).await?;
+        if undecided >= end || pending.iter().all(|sent| sent.key.is_none()) {
+            return Ok(Taken::default());
         }
-        let taken = self.transact(move |books| Ok(books.unnamed(0..end)?));
-        Ok(taken.await?.iter().map(|it| it.reference).collect())
+
+        let unproved = move |books: Transaction<'_>| Ok(books.last_unproved(unchecked..end)?);
+        if self.transact(unproved).await?.is_some() {
+            self.fetch_unknown(unchecked..end).await?;
+        }
+        self.transact(move |books| {
+            let transfers = books.unnamed(undecided..end)?;
+            let unchecked_ones = transfers.iter().filter(|it| it.sequence >= unchecked);
+            Ok(Taken {
+                references: transfers.iter().map(|it| it.reference).collect(),
+                unchecked: unchecked_ones
+                    .map(|it| ((it.recipient, it.amount, it.reference), it.sequence))
+                    .collect(),
+                unproved: unproved(books)?,
+            })
+        })
+        .await
     }
 
     /// Sends `pending`, and records whatever is proved about it.
@@ -218,7 +274,7 @@ impl Wallet {
             _ => {
                 // Validators say nothing of slots that they settled long ago. Only a read shows that.
                 let read = async {
-                    sleep(self.client.timeout() / 3).await;
+                    sleep(self.client.time_left() / 3).await;
                     settled = self.counters().await.map_or(0, |counters| counters.next);
                     future::pending().await
                 };
@@ -258,6 +314,52 @@ impl Wallet {
             0 if !matches!(outcome, Err(Error::ReceiptExpired)) => outcome,
             _ => Ok(()),
         }
+    }
+}
+
+/// The transfers from elsewhere that took slots after pending rows were reviewed.
+#[derive(Default)]
+struct Taken {
+    references: HashSet<Reference>,
+    /// The sequences of those that the user has not checked.
+    unchecked: HashMap<(Address, u64, Reference), u64>,
+    /// A slot that the user has not checked, and whose receipt nobody shows.
+    unproved: Option<u64>,
+}
+
+impl Taken {
+    /// Why sending `sent` could pay it twice, if it could.
+    fn doubt(&self, sent: &Sent) -> Option<String> {
+        sent.key.as_ref()?;
+        let Transfer {
+            recipient,
+            amount,
+            reference,
+            sequence,
+            ..
+        } = sent.signed.transfer;
+        let stamp = stamp_of(sent);
+        if stamp.is_some_and(|stamp| self.references.contains(&stamp)) {
+            return Some(format!(
+                "another copy of this key has made the payment that this folder signed with sequence {sequence}, so \
+                 sending that would pay it twice. Use the other copy, or a restored one: this folder works again \
+                 once that has made a payment"
+            ));
+        }
+
+        // A program that does not stamp would have sent a stamped payment with no reference.
+        let reference = stamp.map_or(reference, |_| Reference::default());
+        let alike = self.unchecked.get(&(recipient, amount, reference)).copied();
+        let suspect = alike.or(self.unproved)?;
+        let why = match alike {
+            Some(_) => "was signed in another copy of this key, and looks the same",
+            None => "has no receipt that anyone shows",
+        };
+        Some(format!(
+            "the payment with sequence {sequence} is held back, since the transfer with sequence {suspect} {why}. If \
+             you have checked that those are two payments, run `lantern finish --not-paid-before`. If they are \
+             one, make the next payment from the other copy, or a restored one"
+        ))
     }
 }
 

@@ -10,14 +10,16 @@ use super::{
 };
 use crate::{Error, format_money};
 use lantern_protocol::{Address, Network, SignedTransfer, Transfer};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, slice, sync::Arc};
 
 impl Wallet {
     /// Signs each payment whose key is new, and stores it. Either all are signed, or none is. Returns the
     /// transfer for each payment. Sends nothing new. Fails if a [review](Self::review) leaves a doubt.
     pub async fn sign(&self, payments: &[Payment]) -> Result<Vec<SignedTransfer>, Error> {
-        let synced = self.vet(payments, 0).await?;
-        self.sign_first(payments.len(), payments, synced).await
+        let wallet = self.timed(payments.len());
+        let synced = wallet.vet(payments, 0).await?;
+        let (signed, _) = wallet.sign_first(payments.len(), payments, synced).await?;
+        Ok(signed)
     }
 
     /// Signs `transfer`, checks nothing and remembers nothing. **The caller takes over the outbox's duty:** to
@@ -34,7 +36,7 @@ impl Wallet {
         Ok(lantern_protocol::Digest::of(&[&signature.0]))
     }
 
-    /// Signs the first `count` of `payments`, but only if all of them could settle.
+    /// Signs the first `count` of `payments`, but only if all of them could settle. Also says how many were new.
     ///
     /// `synced` is the read after which the caller found them unpaid. Any time may have passed since, so nothing is
     /// signed if another task or process has meanwhile moved the outbox past a transfer from elsewhere.
@@ -43,7 +45,19 @@ impl Wallet {
         count: usize,
         payments: &[Payment],
         synced: Option<Synced>,
-    ) -> Result<Vec<SignedTransfer>, Error> {
+    ) -> Result<(Vec<SignedTransfer>, usize), Error> {
+        self.sign_unless(count, payments, synced, |_| Ok(false))
+            .await
+    }
+
+    /// As [`Self::sign_first`], but returns no transfers if `is_stale`, which is asked under the outbox's lock.
+    async fn sign_unless(
+        &self,
+        count: usize,
+        payments: &[Payment],
+        synced: Option<Synced>,
+        is_stale: impl FnOnce(&Transaction<'_>) -> Result<bool, Error> + Send + 'static,
+    ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         let payments: Arc<[Payment]> = payments.into();
         let shared = payments.clone();
         let new = self
@@ -66,6 +80,9 @@ impl Wallet {
         let sender = self.address();
         let key = self.key.clone();
         self.transact(move |books| {
+            if is_stale(&books)? {
+                return Ok((Vec::new(), 0));
+            }
             // Decided again under the lock, since another task or process may have signed some by now.
             let needed = unsigned(&books, &payments)?
                 .iter()
@@ -80,6 +97,10 @@ impl Wallet {
                 }
             }
             afford(&network, credited, tally, needed)?;
+            let first = tally.next;
+            if needed > 0 {
+                books.begin_signing(first)?;
+            }
 
             let mut sign = |payment: &Payment| {
                 let signed = payment
@@ -99,9 +120,22 @@ impl Wallet {
             if needed > 0 {
                 books.set_tally(tally)?;
             }
-            Ok(signed)
+            Ok((signed, (tally.next - first) as usize))
         })
         .await
+    }
+
+    /// Signs a purchase of depth that was priced after `synced`, and says whether it did. It does not if another task
+    /// or process has signed one that the price may not count.
+    pub(crate) async fn sign_purchase(
+        &self,
+        purchase: &Payment,
+        synced: Synced,
+    ) -> Result<bool, Error> {
+        let (stake, settled) = (purchase.recipient, synced.settled);
+        let is_stale = move |books: &Transaction<'_>| Ok(books.pays(stake, settled)?);
+        let signing = self.sign_unless(1, slice::from_ref(purchase), Some(synced), is_stale);
+        Ok(!signing.await?.0.is_empty())
     }
 
     /// Checks all but the funds for `new` payments.

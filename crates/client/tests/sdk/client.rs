@@ -131,7 +131,7 @@ async fn the_feed_moves_on_from_a_liar_and_keeps_none_of_its_words() {
         .next()
         .await;
     assert!(paid.transfers().eq([&transfer]));
-    assert_eq!(paid.cursor, "Honest");
+    assert_eq!(paid.cursor, "Honest,");
 }
 
 #[tokio::test]

@@ -87,6 +87,8 @@ pub struct Ledger {
     pub withdrawn: Vec<Slot>,
     /// How many transfers a dripping gateway has confirmed.
     pub dripped: usize,
+    /// How many transfers an indexer leaves out of its next page, though its cursor moves past them.
+    pub skipped: usize,
 }
 
 #[derive(Clone)]
@@ -142,6 +144,15 @@ impl Fake {
             .unwrap()
             .with_hedge(hedge)
             .with_copy_after(hedge)
+    }
+
+    /// The URL of a new indexer, which shows pages of what an account has sent, and no single receipts.
+    pub async fn indexer(&self) -> String {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = Router::new().route("/v1/transfers", get(page));
+        tokio::spawn(axum::serve(listener, router.with_state(self.clone())).into_future());
+        url
     }
 
     fn signers(&self) -> std::ops::Range<ValidatorId> {
@@ -366,6 +377,29 @@ async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) ->
         pending,
         proof: None,
     })
+}
+
+async fn page(
+    State(fake): State<Fake>,
+    search: axum::extract::Query<history::Search>,
+) -> Json<serde_json::Value> {
+    let from: usize = search.cursor.as_ref().map_or(0, |it| it.parse().unwrap());
+    let skipped = std::mem::take(&mut fake.ledger().skipped);
+    let all: Vec<_> = fake.ledger().settled.values().copied().collect();
+    let shown = all.iter().skip(from + skipped);
+    let bundles: Vec<_> = shown.clone().map(|&it| fake.bundle(it)).collect();
+    let records = shown
+        .zip(&bundles)
+        .map(|(&transfer, bundle)| history::Record {
+            id: transfer.id(),
+            transfer,
+            issued: bundle.certificate.header.issued,
+            indexed: 0,
+        });
+    Json(serde_json::json!({
+        "transfers": records.collect::<Vec<_>>(), "bundles": bundles, "cursor": all.len().to_string(),
+        "more": false, "restarted": false, "incomplete": false,
+    }))
 }
 
 async fn payments(State(fake): State<Fake>, Path(address): Path<Address>) -> String {

@@ -5,14 +5,14 @@ use lantern_protocol::{SignedTransfer, Transfer, api::Code};
 use std::{collections::BTreeMap, future::poll_fn, pin::Pin, task::Poll, time::Duration};
 use tempfile::TempDir;
 
-struct Scene {
-    fake: Fake,
+pub struct Scene {
+    pub fake: Fake,
     phrase: Phrase,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let phrase = Phrase::generate();
         let folder = tempfile::tempdir().unwrap();
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
@@ -26,12 +26,12 @@ impl Scene {
     }
 
     /// Opens the folder afresh, as another process would.
-    async fn open(&self, manners: &[Manner]) -> Wallet {
+    pub async fn open(&self, manners: &[Manner]) -> Wallet {
         Wallet::open(self.folder.path(), self.fake.client(manners).await).unwrap()
     }
 
     /// The same key in a new folder, which lasts as long as the `TempDir`.
-    async fn restore(&self) -> (Wallet, TempDir) {
+    pub async fn restore(&self) -> (Wallet, TempDir) {
         let folder = tempfile::tempdir().unwrap();
         KeyFile::create(folder.path(), &self.phrase, 0, None).unwrap();
         let client = self.fake.client(&[Honest]).await;
@@ -39,7 +39,7 @@ impl Scene {
     }
 
     /// A transfer that the same key signs somewhere else.
-    fn elsewhere(&self, sequence: u64, amount: u64) -> SignedTransfer {
+    pub fn elsewhere(&self, sequence: u64, amount: u64) -> SignedTransfer {
         let own = self.phrase.key(0);
         let recipient = key(9).address();
         let transfer = Transfer {
@@ -69,7 +69,7 @@ impl Scene {
     }
 }
 
-fn payment(amount: u64, key_name: &str) -> Payment {
+pub fn payment(amount: u64, key_name: &str) -> Payment {
     Payment {
         recipient: key(8).address(),
         amount,
@@ -364,7 +364,7 @@ async fn a_slot_that_settled_with_no_receipt_may_hold_any_payment() {
 }
 
 /// Runs `work` until it has had to wait `waits` times. Returns its result, if it ends sooner.
-async fn run_for<F: Future>(mut work: Pin<&mut F>, mut waits: usize) -> Option<F::Output> {
+pub async fn run_for<F: Future>(mut work: Pin<&mut F>, mut waits: usize) -> Option<F::Output> {
     poll_fn(|context| match work.as_mut().poll(context) {
         Poll::Ready(result) => Poll::Ready(Some(result)),
         Poll::Pending if waits == 0 => Poll::Ready(None),
@@ -507,9 +507,7 @@ async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on()
     scene.assert_never_signed_twice();
 }
 
-/// An open bug: see `journal/bugs/Z42-a-pending-row-pays-again.md`.
 #[tokio::test]
-#[should_panic(expected = "the order was paid twice")]
 async fn a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys_payment() {
     let scene = Scene::new();
     let order = Payment {
@@ -529,9 +527,7 @@ async fn a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys
     assert_eq!(paid, 1, "the order was paid twice");
 }
 
-/// An open bug: see `journal/bugs/Z43-a-call-outlasts-its-timeout.md`.
 #[tokio::test]
-#[should_panic(expected = "it outlasted its timeout")]
 async fn a_payment_ends_by_its_timeout() {
     let scene = Scene::new();
     let (timeout, never) = (Duration::from_secs(9), Duration::from_secs(60));

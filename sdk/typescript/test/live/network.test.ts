@@ -75,13 +75,22 @@ test("a purchase of depth that was paused does not buy what another copy bought 
   const { wallet, key } = await funded("10");
   const other = new Client(network, gateways, { timeoutMs: 120_000 });
   const copy = new Wallet(other, key, fileStore(join(cwd, "copy")));
-  t.mock.method(client, "stake").mock.mockImplementationOnce(async (account) => {
+  let wasPaused = false;
+  t.mock.method(Client.prototype, "stake").mock.mockImplementationOnce(async (account) => {
+    wasPaused = true;
     const stale = await other.stake(account);
     await copy.buyDepth(48, 200n);
     return stale;
   });
 
   assert.deepEqual(await wallet.buyDepth(64, 300n), { amount: 300n, depth: 64 });
+  assert.ok(wasPaused);
+
+  // Nor do wallets that share a store, and buy different depths at once.
+  await Promise.all(
+    [80, 96, 112].map((depth) => new Wallet(other, key, fileStore(join(cwd, "copy"))).buyDepth(depth, 300n)),
+  );
+  assert.deepEqual(await client.stake(key.address), { amount: 600n, depth: 112 });
 });
 
 test("payers are killed, and so are a validator and a gateway; a feed sees each order paid once", async (t) => {

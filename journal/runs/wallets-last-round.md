@@ -1,0 +1,17 @@
+# The wallets' last runs
+
+> 2027-01-02, `HASH`. The test profile's build, on three cores of a machine that was heavily loaded. Each was run once.
+
+## Seven hostile gateways before the honest one
+
+This was made just before the last changes to `deliver` and to the TypeScript SDK's look at locks, with a script that is not in the project. The command had its default timeout of 15 s, and the TypeScript SDK the browser wallet's 10 s. Every call succeeded. These are seconds.
+
+| The seven | `pay` | `payout`, 10 rows | 100 rows | `balance` | `deliver` | `watch` | TypeScript `pay` | `deliver` | `subscribe` |
+|---|---|---|---|---|---|---|---|---|---|
+| Say nothing | 10.3 | 10.3 | 16.0 | 5.3 | 8.7 | 5.2 | 6.7 | 5.9 | 5.0 |
+| Drip an answer or a frame | 10.3 | 10.3 | 16.0 | 5.3 | 8.6 | 5.2 | 6.7 | 5.9 | 5.1 |
+| Flood `100 Continue` | 11.1 | 11.1 | 18.8 | 7.2 | 15.2 | 6.0 | 0.4 | 0.1 | 5.1 |
+| Flood pings, one-byte chunks and blank lines | 10.4 | 10.3 | 16.0 | 5.4 | 8.8 | 5.6 | 6.8 | 6.5 | 5.4 |
+| Flood empty messages, spaces and empty events | 5.1 | 10.4 | 13.9 | 2.3 | 3.8 | 5.3 | 6.7 | 5.0 | 5.3 |
+
+The times include starting the process. A payout of 100 rows has the timeout for each request ([Z43](../bugs/Z43-a-call-outlasts-its-timeout.md)). The most memory that the command took was 444 MB.

@@ -1,0 +1,70 @@
+// A call's requests share its timeout, and one honest gateway or indexer is still enough.
+
+import assert from "node:assert/strict";
+import { describe, test, type TestContext } from "node:test";
+import { Client, Wallet, type ClientOptions } from "../src/index.ts";
+import { fileStore } from "../src/node.ts";
+import { sleep } from "../src/time.ts";
+import { gateway, indexer, inOrderFor, Ledger } from "./support/fake.ts";
+import { scratch, serve } from "./support/harness.ts";
+import { amounts, order } from "./support/orders.ts";
+import { alice, network } from "./support/vectors.ts";
+
+const open = (t: TestContext, gateways: string[], options: ClientOptions, folder = scratch(t)) =>
+  new Wallet(new Client(network, gateways, options), alice, fileStore(folder));
+const silent = (t: TestContext) => serve(t, async () => {});
+
+/** A ledger with three orders paid, and a gateway that no longer has their receipts. */
+async function pruned(t: TestContext) {
+  const ledger = new Ledger();
+  const url = await gateway(t, ledger, (answer, path) =>
+    path.includes("/receipts/") ? "not_found" : answer,
+  );
+  const lost = open(t, [url], { timeoutMs: 120_000 });
+  for (const number of [1, 2, 3]) await lost.pay(order(number));
+  return { ledger, url };
+}
+
+describe("a wallet's calls", { concurrency: true }, () => {
+  test("end by the timeout, and say truly whether the payment is signed", async (t) => {
+    const ledger = new Ledger();
+    ledger.stalled = true;
+    const slow = await gateway(t, ledger, (answer, path) =>
+      sleep(path === "/v1/reads" ? 1500 : 0).then(() => answer),
+    );
+    const wallet = open(t, [slow], { timeoutMs: 9000 });
+    const calls = [wallet.pay(order(1)), wallet.pay(order(2)), wallet.pay(order(1))];
+    const ended = Promise.all(calls.map((call) => call.catch(({ code }) => code)));
+    const codes = await Promise.race([ended, sleep(11_500, t.signal)]);
+    assert.ok(codes, "they outlasted the timeout");
+
+    const signed = (await wallet.history()).map(({ transfer }) => transfer.amount);
+    assert.deepEqual([signed, codes[0], codes[2]], [["1"], "pending", "pending"]);
+    assert.ok(["unreachable", "blocked"].includes(codes[1]));
+  });
+
+  test("leave a new wallet time to pay behind seven silent gateways", async (t) => {
+    const ledger = new Ledger();
+    const seven = await Promise.all(Array.from({ length: 7 }, () => silent(t)));
+    const wallet = open(t, inOrderFor(alice.address, [...seven, await gateway(t, ledger)]), {});
+    await Promise.race([wallet.pay(order(1)), sleep(20_000, t.signal)]);
+    assert.deepEqual(amounts(ledger), [1]);
+  });
+
+  test("leave a restored wallet time to pay behind a silent indexer", async (t) => {
+    const { ledger, url } = await pruned(t);
+    const wallet = open(t, [url], { indexers: [await silent(t), await indexer(t, ledger)] });
+    await Promise.race([wallet.pay(order(4)), sleep(20_000, t.signal)]);
+    assert.deepEqual(amounts(ledger), [1, 2, 3, 4]);
+  });
+
+  test("are not left unsure for good by a cursor that skipped", async (t) => {
+    const { ledger, url } = await pruned(t);
+    let pages = 0;
+    const skipper = await indexer(t, ledger, (page) =>
+      page.bundles && pages++ === 0 ? { ...page, bundles: page.bundles.slice(1) } : page,
+    );
+    const restored = open(t, [url], { timeoutMs: 120_000, indexers: [skipper] });
+    assert.deepEqual(await restored.pay(order(1)), ledger.receipts[0]);
+  });
+});
