@@ -1,6 +1,6 @@
 # Z43: A wallet's call can outlast its timeout
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `835f58a`. **Fixed.**
 
 ## How it showed
 With a timeout of 9 s, and a silent gateway that was given all the time allowed, `Wallet::pay` had not ended after 10 s. In TypeScript, calls that were made together each began their timeout only when the one before had ended.

@@ -1,6 +1,6 @@
 # Z45: A paused wallet buys depth that another copy has bought
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `835f58a`. **Fixed.**
 
 ## How it showed
 A wallet read its stake, and was paused. Another copy of the key bought depth. The first woke, and paid the old price too. In TypeScript, a depth that costs 300 cost 500, and a stake is gone for good.

@@ -1,6 +1,6 @@
 # Z46: A payout that stops midway says that nothing was signed
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `835f58a`. **Fixed.**
 
 ## How it showed
 A payout paid its first 4,096 rows. Another copy of the key then used a slot, and nobody showed that transfer. The payout stopped with "Nothing new was signed".

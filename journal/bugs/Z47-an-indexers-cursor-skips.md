@@ -1,6 +1,6 @@
 # Z47: An indexer's cursor that skips leaves a wallet unsure for good
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `835f58a`. **Fixed.**
 
 ## How it showed
 An indexer once left a transfer out of a page, and gave a cursor past it. It was honest from then on. A restored wallet said `unsure`, in both SDKs.

@@ -1,6 +1,6 @@
 # Z48: A liar's cursor that was stored hides a payment
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `835f58a`. **Fixed.**
 
 ## How it showed
 A hostile gateway led a subscription, and gave a cursor that lay past a payment which it had left out. The subscriber stored it, and stopped. When it resumed, the honest gateway in its list showed nothing.
