@@ -24,7 +24,7 @@ With no room, a request for a long receipt gets 429, and a payment 202.
 
 ## Tests
 
-`many_requests_for_long_receipts_take_no_more_than_their_budget`, in `cli/tests/gateway/exhaustion.rs`, is the first attack at a smaller scale. It held 562 MiB with the fix taken out, and 105 with it. `protocol/tests/protocol/longest.rs` checks the bound. The limit on kept votes has no test.
+`many_requests_for_long_receipts_take_no_more_than_their_budget`, in `cli/tests/gateway/exhaustion.rs`, is the first attack at a smaller scale. It held 562 MiB with the fix taken out, and 105 with it. `protocol/tests/protocol/longest.rs` checks the bound. A unit test in `gateway/evidence.rs` checks the limits on kept votes, and fails without the one in bytes.
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # J3: Abandoning transfers faster than they are finished delays reads without bound
 
-> 2027-01-02, `848d9f4`. **Partly fixed.**
+> 2027-01-02, `d7f8038`. **Partly fixed.**
 
 ## How it showed
 
@@ -15,18 +15,28 @@ A read must wait for every lock that pays its account. Validators finish about 5
 An unauthenticated address that has let a lock grow overdue gets no vote while it has over 32,768 open (`replica/leftovers.rs`), or 64 while gateways wait ([L3](L3-attackers-take-the-processor.md)).
 The same flood then delays the read by under 9 s, however long it lasts. Frozen accounts do not count in calm, since no read waits for them.
 
-**What is left.** Each address has its own limit, and validators' links have none. The same limit there would refuse honest collectors after a partition, when their locks are open through no fault of theirs,
-and finishing would stop just when it is needed. A fix must tell a collector's batch of locks that we hold from one that takes new ones. The memory of waiting reads is bounded only by their 30 s.
+**A validator's link has a limit too** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)), on the open locks that it was the first to bring, in a batch or a hand-over.
+Any `f` share 32,768, but each may have 2,048. Beyond that its batches get a vote only on the slots that are held already, so an honest collector can still finish its locks after a partition.
+A lock counts for `f` minutes at most. By arithmetic, liars that flood each validator with different locks then add them more slowly than they are finished.
+
+**Waiting reads share their lists of locks** once those take 20 MB (`reads/waits.rs`). An account then has at most two long lists.
+
+## What is left
+
+Each address has its own limit, so many addresses can leave that many each. Until a transfer is overdue, nothing tells it from an honest one, and a new address has no record.
+A limit for all strangers together would bound the reads. But one attacker could then keep every unlisted gateway from paying, where today only reads of the accounts that it pays wait. So we did not add one.
+
+The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to nine million locks, which take half an hour to finish.
 
 ## What it cost
 
-After an outage, an unlisted gateway with that many payments in flight is told `Busy` until some have been finished.
+After an outage, an unlisted gateway with that many payments in flight is told `Busy` until some have been finished. A holder at its limit must wait to hand over more, but for batches of up to 16.
+If partitions leave every collector at its limit, finishing can wait for `f` minutes. A read that shares a list may wait for two lists' worth of locks.
 
 ## Tests
 
-`traps/abandoning.rs`. `nor_does_a_liar` is expected to fail.
+`traps/abandoning.rs`. `nor_does_a_liar` was expected to fail, and now passes. `a_liar_leaves_only_so_many_locks…` and `reads_that_wait_share_their_lists…` fail without their fixes. `nor_do_many_addresses` is expected to fail.
 
 ## The independent attack
 
-By reading only. The same limit for each validator, on batches that take new locks, would not be enough: a lock counts for 60 s, so 33 liars could still add 18,000 a second, and they can also hand transfers to collectors.
-It could also stop finishing for that minute after an outage. We did not build it.
+The limit for addresses was attacked by reading only. Nobody has attacked the one for validators, or the shared lists.

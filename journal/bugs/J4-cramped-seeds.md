@@ -1,6 +1,6 @@
 # J4: With tiny budgets, or links only through relays, some seeds never settle
 
-> 2027-01-02, `9ac1d19`. **Partly fixed.**
+> 2027-01-02, `d7f8038`. **Partly fixed.**
 
 ## How it showed
 
@@ -19,25 +19,33 @@ We looked at seventy that were still stuck after three minutes. They were of two
 The first is fixed. If a batch has no quorum after 2 s, and a validator still says that it is busy, the gateway offers a relay to every validator. All the signers of a checkpoint need one, and not only the full ones.
 With that, 15 of 5,000 seeds with budgets of 10 to 30 KB did not settle. In each, the budget was 10 KB, and the locks took about half of it.
 
-The second is mended for locks that a quorum holds, or has room to take, as after an outage. A validator that is short of room now still votes on a collector's batch, if each of its slots is locked there or has settled. That vote logs nothing.
+For the second, a validator that is short of room still votes on collectors' batches ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). It takes new locks from its [leeway](K8-full-validator-waits.md), beyond its budget, so each side of a split can take the other's.
+Each peer may have only so many of those open, so at the default budget liars cannot fill the leeway with locks that can be finished. With no leeway, it votes on the part of a batch that it holds, which logs nothing.
 
-**It is open** where the transfers need new locks at validators that are full of others, as after a split. Room would have to be kept for that, which Byzantine collectors could not take, and we did not try it.
-One transfer that a full validator lacks also costs the whole batch its vote. Raising the budget ends it.
+## What is left
+
+If each side's own locks leave no leeway, as on a file system that is no larger than they are, they stay open until it is enlarged. No rule of voting can mend that state: a lock may have been part of a certificate, so none may be dropped, and a vote needs one on the disk.
+A real validator stops taking locks well before then, and keeps an eighth of its file system. But one batch can overshoot a tiny budget, and locks that [never settle](K9-frozen-accounts-fill-disks.md) can use up any leeway.
 
 ## What it cost
 
 While votes have stopped, validators also try to reach their silent peers through gateways.
-A full validator now verifies its peers' batches before it refuses them. Liars can get fresh votes from it on locks that they left earlier, and so add to [their stock](L2-spoiled-turns.md), as they could have done before it was full.
+A validator's disk can exceed its budget for that. A full one now verifies its peers' batches before it refuses them. Liars can get fresh votes from it on locks that they left earlier, and so add to [their stock](L2-spoiled-turns.md), as they could have done before it was full.
 
 ## Tests
 
 `everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/core/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
 `so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), failed without the second, and so did `abandoned_locks_that_fill_every_disk…` in `validator/budget.rs`, with real processes.
-`even_if_each_side_of_a_split_took_its_own` is expected to fail.
+`even_if_each_side_of_a_split_took_its_own` was expected to fail, and now passes. `or_if_those_fill_the_file_systems` is expected to fail.
 
 ## The independent attack
 
-The first fix held, and the second has not been attacked. Seeds 20,000 to 20,599 with `--cramped` pass with it, and two fail without it. But the 150 seeds in CI passed without it, so CI now runs those two as well.
+The first fix held. Seeds 20,000 to 20,599 with `--cramped` pass with it, and two fail without it. But the 150 seeds in CI passed without it, so CI now runs those two as well.
 By reading, a liar's `Busy` brings offers only while a quorum has not answered, and each validator's offers are still spaced out.
 
 With hoarders, budgets of 20 to 30 KB met the second kind often, before it was partly mended: [191 of 1,999 seeds](J16-simulator-missed-the-faults.md#what-the-sweeps-found).
+
+The votes that take no new lock had two faults. One transfer that a full validator lacked cost the whole batch its vote, which `a_validator_with_no_leeway_votes_on_the_part…` shows.
+And a liar could have a largest batch of settled slots voted on, whose certificate is logged with all of it. A validator that is short of room now refuses a batch that is longer than an honest collector's. Nobody has attacked the leeway.
+
+Of seeds 0 to 299 with both `--hoarders` and `--cramped`, 12 failed before the leeway, and 7 with it. In the four of those that we looked at, frozen accounts' locks took much of the budget ([K9](K9-frozen-accounts-fill-disks.md)).

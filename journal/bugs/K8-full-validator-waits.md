@@ -1,6 +1,6 @@
 # K8: One full validator stops every payment for four turns
 
-> 2027-01-02, `c8c5713`. **Partly fixed.**
+> 2027-01-02, `d7f8038`. **Fixed.**
 
 ## How it showed
 
@@ -18,26 +18,31 @@ Otherwise it waits one turn, since liars may answer and never sign, or four if i
 
 The twin was a file system no larger than the budget, where it could never go beyond, and so never signed. It now keeps an eighth of the file system for that.
 
+That left a pause beside `f` liars that answer polls and withhold their votes: 38 s in the simulator, and a turn more for each that they wasted. Two things end it.
+
+- **It votes again without a checkpoint** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). A validator that is short of room has *leeway*: a quarter of the room beyond its budget, and at most one more budget.
+  Collectors' batches may draw on it. They show that payments are failing, so for the next 10 s listed gateways may too, for 5,000 transfers a second, and all strangers for as many. Those two get at most half of it.
+- **Its plea counts in about three seconds** ([`roll_call.rs`](../../crates/core/src/validator/checkpoint/roll_call.rs)). While someone pleads and transfers have to be finished, each validator asks everyone for a vote, once a turn.
+  If those that answer and do not plead are no quorum, a checkpoint is due.
+
 ## What it cost
 
-A validator whose budget is too small exceeds it sooner. On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%.
+A validator whose budget is too small exceeds it sooner. Anyone who abandons a transfer can make a full one do so at once, and not after a turn.
+On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%. Until the checkpoint, payments go at the pace above, so a heavier load backs up.
 
-## What is left
-
-A validator that is short of room votes again only after a checkpoint. If `f` liars withhold their votes, payments wait for that: about nine seconds for its plea to count, then until the next turn begins, and longer for each turn that liars waste.
-With default turns the simulator saw 38 s. Counting pleas sooner would save only those nine seconds, and a turn alone is 30 s. So we left it. The test is `payments_wait_no_longer_than_30_s…` in `traps/pleas.rs`, which is expected to fail.
-
-The room that is kept can be used up, and then the network halts: see [Z10](Z10-no-room-to-catch-up.md).
+By arithmetic, the leeway lasts for over ten turns at the default budget. No finite room lasts for ever, so payments still stop if no checkpoint comes in that time ([L2](L2-spoiled-turns.md)),
+or if a liar's feed uses the room up ([Z10](Z10-no-room-to-catch-up.md)).
 
 ## Tests
 
 `one_whose_disk_is_full_waits_no_turn…` in `validator/budget.rs` has turns of an hour, and failed without the fix. `pruner.rs` has a unit test of the room that is kept.
+In `traps/pleas.rs`, `payments_wait_no_longer_than_30_s…` was expected to fail, and passes by the roll call. `nor_do_they_wait_for_that_checkpoint…` gets receipts with no checkpoint at all, and so does `one_that_is_short_of_room_votes_again…` with real processes.
 The outside check that found it, with the same seed, kept P5: validators went beyond their budgets after 4 ms, and the slowest single payment took 8.2 s. One run of the old binary here did not break P5 either, so the test above is the evidence.
 
 ## The independent attack
 
 The twin was a validator that is short of room just after a checkpoint, beside `f` liars that answer polls and withhold their votes. They seem able, so its plea waited four turns, and in the simulator no payment was certified for 120 s.
-A plea now also counts at once at a validator that has tried an unfrozen lock seven times in vain, which takes about nine seconds. Payments still wait for the checkpoint itself: a turn or two, and more if those turns are liars'.
+A plea now also counts at once at a validator that has tried an unfrozen lock seven times in vain, which takes about nine seconds.
 The test is `liars_that_answer_polls…` in `traps/pleas.rs`, and `nor_by_freezing_an_account` shows that a frozen account does not count.
 A flood that keeps locks from being finished ([J3](J3-abandoning-delays-reads.md)) can now also make liars' pleas count in every turn.
 
@@ -45,4 +50,6 @@ The unit test of the room that is kept fails with that room taken out.
 
 A second attack found that tries were counted even when they succeeded. After one outage, senders that kept leaving new locks stayed overdue, and made every later try look like a failure.
 In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `nor_by_abandoning…` in `traps/pleas.rs` failed without that.
-By reading, liars that let each lock settle just before its eighth try can still keep payments that slow for the four turns that a plea then waits.
+Liars that answer roll calls, and let each lock settle just before its eighth try, can still make a plea wait four turns. Payments then go at the leeway's pace.
+
+A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. Nobody has attacked the leeway or the roll call.

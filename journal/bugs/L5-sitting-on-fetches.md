@@ -1,6 +1,6 @@
 # L5: A liar holds each fetch for 10 s
 
-> 2027-01-02, `848d9f4`. **Partly fixed.**
+> 2027-01-02, `d7f8038`. **Fixed.**
 
 ## How it showed
 
@@ -15,19 +15,19 @@ A fetch whose answer seems to wait in our own queue gets 10 s and not 2, for the
 The longer time holds only while other answers keep us busy: while those of over `f` peers wait, for 5 s after a slow one has brought news, or while blobs are being stored.
 A first version asked instead for an answer with 256 new transfers. That made a starved laggard fetch things twice, and `sim/tests/starved.rs` caught it.
 
-**What is left.** A liar that slowly serves one new payment every few seconds keeps followers busy, and its fellows get their 10 s again. So do liars beside a validator that is truly starved.
-We considered counting only the first frame with each id, but liars can keep even that waiting by filling the queue with their answers to polls. Asking one more peer every 2 s would help,
-but among 31 validators it can meet ten liars first.
+That left a liar that slowly serves one new payment every few seconds, which keeps followers busy, so that its fellows get their 10 s again. No reading of our own queue can tell that from being starved, so the follower now finds out.
+Once a fetch is 2 s old, each peer that has nothing else to give is asked for one of its entries: a *hedge*. If that answer is read within a second, the next hedge asks for four times as many. If not, that peer gets none for 10 s.
+Hedges do not keep each other out, so liars cannot take them in turn.
 
 ## What it cost
 
-A starved validator may fetch something twice, if its slow answers bring no news for 5 s.
+A starved validator may fetch something twice, if its slow answers bring no news for 5 s. It may also fetch one entry more from each peer in every 10 s. One with time to spare may fetch what liars sit on several times over.
+A liar can still hold a fetch for 2 s.
 
 ## Tests
 
-`traps/sitting.rs`. Its last case of fetching is expected to fail.
+`traps/sitting.rs`. `nor_do_they_if_the_follower_is_busy` was expected to fail, and now passes. It passed among 19, 31 and 46 validators too, in one run that is too slow for CI. `starved.rs` passes unchanged.
 
 ## The independent attack
 
-The test of the open half stopped failing at `32b0445`, but the bug is still there. Since then a follower drops what it has from its lists, so a slow claim binds nobody once 16 entries or fewer are lacking, and each liar claims only four at first.
-Forty payments spread in about 0.5 s among 4 to 16 validators, and in 10 s among 19 and 31. The test now has 22. We tried no further fix.
+Since `32b0445`, a slow claim binds nobody once 16 entries or fewer are lacking, which hid the bug among up to 16 validators. So the test has 22. Nobody has attacked the hedges.

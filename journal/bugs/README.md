@@ -29,14 +29,14 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [V4](V4-lopsided-logs.md) | 1 | One wallet halts the network by filling only some logs | Fixed |
 | [N2](N2-sockets-pile-up.md) | 1 | A stranger with no money kills a validator with sockets | Fixed |
 | [V5](V5-overtaken-download.md) | 1 | A laggard downloads a deleted checkpoint for ever | Fixed |
-| [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Partly fixed |
+| [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Fixed |
 | [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Open |
 | [L3](L3-attackers-take-the-processor.md) | 2 | Attackers take two thirds of a validator, and the backlog grows without bound | Fixed |
 | [L4](L4-indebted-by-liars.md) | 2 | Liars cut an honest validator off with its own debts | Fixed |
 | [R1](R1-starved-laggard.md) | 2 | A laggard takes its peers for silent, and stays behind for minutes | Fixed |
 | [X4](X4-dripped-checkpoint.md) | 2 | A liar drips a checkpoint, and keeps a validator from voting for hours | Fixed |
 | [X5](X5-lying-backup.md) | 2 | A lying backup wastes an honest proposer's turn | Fixed |
-| [L5](L5-sitting-on-fetches.md) | 2 | A liar holds each fetch for 10 s | Partly fixed |
+| [L5](L5-sitting-on-fetches.md) | 2 | A liar holds each fetch for 10 s | Fixed |
 | [J3](J3-abandoning-delays-reads.md) | 2 | Abandoning transfers faster than they are finished delays reads without bound | Partly fixed |
 | [J4](J4-cramped-seeds.md) | 2 | With tiny budgets, or links only through relays, some seeds never settle | Partly fixed |
 | [L6](L6-run-logged-by-its-square.md) | 3 | A run that is delivered one receipt at a time is logged by its square | Open |

@@ -42,4 +42,9 @@ By reading, the rule that ends a backed download held: a holder that has moved o
 
 **A second attack broke the rounds.** A backed download takes the place of a try. So a liar showed the honest peer's checkpoint for one second in five, which backed it, and then its own again, which ended that download.
 Among four validators the laggard began 385 downloads in 16 minutes, and finished none. Now a checkpoint whose backing has lapsed during a download needs more than `2f` holders to be backed again, and otherwise gets tries.
-`a_liar_that_backs_the_honest_checkpoint_now_and_then_cuts_no_try_short` failed before that. Liars can still cut one try short for each checkpoint that honest peers show, and each time may add a round to the bound. Nobody has attacked this last fix.
+`a_liar_that_backs_the_honest_checkpoint_now_and_then_cuts_no_try_short` failed before that. Liars can still cut one try short for each checkpoint that honest peers show, and each time may add a round to the bound.
+
+**A third attack left the tries alone, and broke backed downloads.** Ten liars of 31 showed the checkpoint that the laggard's one honest peer held, and sat on its blobs in turn. Three claims in a row on the manifest or a last chunk
+ended the download, which began again with their record clean. Ten chunks took 38 s. Now, once nothing has come for 2 s, the free places are used for blobs that are claimed already.
+`liars_that_back_a_checkpoint_and_sit_on_its_blobs…` in `traps/sitting.rs` failed before that. It can cost a stalled download some copies of its last blobs.
+By reading, a laggard has only `2f` honest peers, so a checkpoint that has lapsed is never backed again without a liar. It still gets its tries.

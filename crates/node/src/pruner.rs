@@ -2,7 +2,7 @@
 //!
 //! Old records of the log serve receipts and lagging peers, so as many are kept as fit beside two
 //! states: the snapshot's and the next checkpoint's. Nothing is pruned that the rules still need.
-//! If what they need nears the budget, the validator stops voting. Nearer still, it stops settling
+//! If what they need nears the budget, the validator stops voting, but for some leeway that payments may need. Nearer still, it stops settling
 //! too, and waits for a checkpoint without writing more.
 //!
 //! But the next checkpoint may need this validator's signature, which it cannot give until it has caught up. So it settles
@@ -15,7 +15,7 @@ use crate::{
     fair::Lane,
     hub::{Work, spawn},
 };
-use lantern_core::validator::{DiskPressure, Input};
+use lantern_core::validator::{DiskPressure, Input, Leeway};
 use std::{
     sync::{
         Arc,
@@ -62,6 +62,7 @@ struct Told {
 struct Watch {
     warned_at: Option<Instant>,
     room: DiskPressure,
+    leeway: Leeway,
     /// Since when the budget has been spent.
     spent_since: Option<Instant>,
 }
@@ -110,6 +111,13 @@ impl Watch {
         budget: u64,
         available: u64,
     ) {
+        let limit = budget.min(available - available / OVERDRAFT_SHARE);
+        let leeway = Leeway::left(needed, limit, available);
+        if std::mem::replace(&mut self.leeway, leeway) != leeway {
+            let work = Work::Disk(storage.load, Input::Leeway(leeway));
+            storage.hub.verified.push(Lane::OWN, Duration::ZERO, work);
+        }
+
         let is_spent = pressure(needed, budget, available, false) == DiskPressure::Full;
         let is_overdrawing = is_spent && self.has_waited(storage, told);
         self.spent_since = is_spent.then(|| self.spent_since.unwrap_or_else(Instant::now));

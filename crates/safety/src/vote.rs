@@ -36,6 +36,16 @@ pub struct Accepted {
     pub record: Option<LogIndex>,
 }
 
+/// Which valid transfers a vote may cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// All of them.
+    Any,
+    /// Only those in slots that the validator [holds](Safety::holds). The rest of a run is refused as too deep, so this is
+    /// for collectors, who just try again.
+    Held,
+}
+
 /// The accepted leaves of one run, and its sender's first sequence number that has not settled.
 pub(crate) type Prefix = (Range<usize>, u64);
 
@@ -47,11 +57,22 @@ impl Safety {
         signed: &SignedBatch,
         hints: &mut dyn Hints,
     ) -> Result<(Pending<Vote>, Accepted), RequestError> {
+        self.vote_within(now, signed, hints, Scope::Any)
+    }
+
+    /// As [`Self::vote`], for no more than `scope`. To accept a shorter prefix is always safe.
+    pub fn vote_within(
+        &mut self,
+        now: Now,
+        signed: &SignedBatch,
+        hints: &mut dyn Hints,
+        scope: Scope,
+    ) -> Result<(Pending<Vote>, Accepted), RequestError> {
         let header = signed.batch.header();
 
         // Check: may we vote on a batch of this age at all, and how much of each run is valid?
         self.check_may_vote(now.wall, WallTime(header.issued))?;
-        let (prefixes, mut accepted) = self.check_runs(&signed.batch, hints);
+        let (prefixes, mut accepted) = self.check_runs(&signed.batch, hints, scope);
 
         // Lock the accepted slots.
         let changed = self.lock_prefixes(now.steady, signed, prefixes, &mut accepted);
@@ -73,14 +94,19 @@ impl Safety {
         hints: &mut dyn Hints,
     ) -> Result<Accepted, RequestError> {
         self.check_may_vote(now.wall, WallTime(signed.batch.header().issued))?;
-        let (prefixes, mut accepted) = self.check_runs(&signed.batch, hints);
+        let (prefixes, mut accepted) = self.check_runs(&signed.batch, hints, Scope::Any);
         let changed = self.lock_prefixes(now.steady, signed, prefixes, &mut accepted);
         accepted.record = self.log_locks(signed, &accepted.shortfalls, &changed);
         Ok(accepted)
     }
 
     /// Finds the longest valid prefix of each run. A batch has one run for each sender, so runs cannot affect each other.
-    fn check_runs(&self, batch: &Batch, hints: &mut dyn Hints) -> (Vec<Prefix>, Accepted) {
+    fn check_runs(
+        &self,
+        batch: &Batch,
+        hints: &mut dyn Hints,
+        scope: Scope,
+    ) -> (Vec<Prefix>, Accepted) {
         let transfers = batch.transfers();
         let mut prefixes = Vec::with_capacity(transfers.len());
         let mut accepted = Accepted::default();
@@ -90,7 +116,18 @@ impl Safety {
             let [row, _] = hints.rows(self, transfers, run.start);
             let spendable = self.spendable_at(&first.sender, row);
 
-            if let Err((leaf, refusal)) = self.check_run(transfers, run.clone(), spendable, hints) {
+            let mut checked = self.check_run(transfers, run.clone(), spendable, hints);
+            if scope == Scope::Held {
+                let end = checked.as_ref().err().map_or(run.end, |(leaf, _)| *leaf);
+                let issued = WallTime(batch.header().issued);
+                if let Some(leaf) =
+                    (run.start..end).find(|&leaf| !self.holds(&transfers[leaf], issued))
+                {
+                    let depth = (leaf - run.start) as u16;
+                    checked = Err((leaf, VoteRefusal::TooDeep { depth }));
+                }
+            }
+            if let Err((leaf, refusal)) = checked {
                 run.end = leaf;
                 accepted.shortfalls.push(Shortfall {
                     run: number as u16,
@@ -105,6 +142,16 @@ impl Safety {
             prefixes.push((run, spendable.next_sequence));
         }
         (prefixes, accepted)
+    }
+
+    /// Whether a vote on this slot, in a batch that was `issued` then, would log nothing: it has settled, or has a lock from a
+    /// batch that is no newer.
+    pub fn holds(&self, transfer: &Transfer, issued: WallTime) -> bool {
+        let locked = self.locks.of(&transfer.sender);
+        match locked.and_then(|locked| locked.get(transfer.sequence)) {
+            Some(lock) => !lock.is_newer_than(issued),
+            None => transfer.sequence < self.ledger.next(&transfer.sender),
+        }
     }
 
     /// Accepts all of `run`, or says which is its first leaf that is not valid, and why.

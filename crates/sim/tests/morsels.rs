@@ -216,3 +216,33 @@ fn nor_can_they_keep_a_batch_back_by_certifying_it_bit_by_bit() {
     }
     catches_up_from_the_source(&mut cluster, &needed);
 }
+
+/// Every liar lists all that the follower needs, and sends nothing. Whenever one's claim ends, another is ready.
+#[test]
+fn nor_can_they_keep_entries_back_by_claiming_them_in_turn() {
+    [24, 40, 60, 100].into_iter().for_each(claim_in_turn);
+}
+
+fn claim_in_turn(entries: usize) {
+    let mut cluster = cluster();
+    let founding = cluster.founding.clone();
+    let quorum = founding.network.quorum() as ValidatorId;
+    let certified = |sender| {
+        let batch = cluster
+            .batch(&[founding.transfer(sender, 0, sender, 1)])
+            .batch;
+        let header = batch.header();
+        let votes = (0..quorum).map(|id| founding.blind_vote(id, &header));
+        let votes = votes.collect();
+        Entry::Batch(batch, Certificate { header, votes })
+    };
+    let needed: Vec<_> = (0..entries).map(certified).collect();
+    let page: Vec<_> = (needed.iter())
+        .map(|entry| entry.listing(&founding.network))
+        .collect();
+    for liar in quorum..VALIDATORS as ValidatorId {
+        let pages = vec![page.clone(); MORSELS].into();
+        Miser::take_over(&mut cluster, liar, pages, BTreeMap::new(), Answer::Whole);
+    }
+    catches_up_from_the_source(&mut cluster, &needed);
+}

@@ -1,9 +1,12 @@
 //! A laggard with little processor to spare spends it on catching up, and not on what it has or cannot use.
 
-use lantern_core::validator::{DiskPressure, Event};
+use lantern_core::{
+    Time,
+    validator::{DiskPressure, Effect, Event, Input, Machine, Validator},
+};
 use lantern_protocol::{
     Certificate, Entry, Millis, Parameters,
-    wire::{MAX_PAGE, Request},
+    wire::{MAX_PAGE, Reply, Request},
 };
 use lantern_sim::{Cluster, Founding};
 
@@ -122,4 +125,63 @@ fn it_does_not_hurry_peers_that_can_only_show_it_their_checkpoint() {
 
     assert!(cluster.run_until(10_000, |cluster| cluster.is_voting(LAGGARD)));
     assert!(has_caught_up(&cluster));
+}
+
+/// A validator whose peers' reports wait in its queue for five seconds.
+struct SlowToRead {
+    inner: Box<dyn Machine>,
+    reports: Vec<Input>,
+    unread: Vec<(u16, u64)>,
+    reads_at: Option<Millis>,
+}
+
+impl Machine for SlowToRead {
+    fn handle(&mut self, now: Time, input: Input) {
+        let is_waiting = self.reads_at.is_none_or(|at| now.steady < at);
+        if let Input::Reply(peer, answer) = &input
+            && matches!(answer.reply, Reply::Report(_))
+            && is_waiting
+        {
+            let key = (*peer, answer.id);
+            assert!(
+                !self.unread.contains(&key),
+                "it asked again for a report that waits"
+            );
+            self.reads_at.get_or_insert(now.steady + 5_000);
+            self.unread.push(key);
+            return self.reports.push(input);
+        }
+        if !is_waiting {
+            self.unread.clear();
+            (self.reports.drain(..)).for_each(|report| self.inner.handle(now, report));
+        }
+        self.inner.handle(now, Input::Unread(self.unread.clone()));
+        self.inner.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.inner.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+#[test]
+fn nor_ask_again_for_a_report_that_waits_for_it() {
+    let mut cluster = Cluster::new(Founding::new(4, &[100], Parameters::default()));
+    cluster.wipe(LAGGARD);
+    cluster.start(LAGGARD);
+    assert!(cluster.run_until(60_000, |cluster| cluster.is_running(LAGGARD)));
+    cluster.wrap(LAGGARD, |inner| {
+        Box::new(SlowToRead {
+            inner,
+            reports: Vec::new(),
+            unread: Vec::new(),
+            reads_at: None,
+        })
+    });
+    assert!(!cluster.run_until(5_000, |cluster| cluster.is_voting(LAGGARD)));
+    assert!(cluster.run_until(30_000, |cluster| cluster.is_voting(LAGGARD)));
 }

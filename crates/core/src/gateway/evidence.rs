@@ -57,3 +57,93 @@ impl Evidence {
         while self.sightings.pop_oldest_if(|_| false).is_some() {}
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lantern_protocol::*;
+
+    const KEYS: [u8; 4] = [0, 1, 2, 3];
+
+    fn key(validator: u8) -> SecretKey {
+        SecretKey::from_seed(&[validator; 32])
+    }
+
+    fn context() -> Context {
+        let member = |id: u8| Member {
+            name: id.to_string(),
+            key: key(id).address(),
+        };
+        let genesis = Genesis {
+            version: Genesis::VERSION,
+            name: "unit".into(),
+            test: true,
+            decimals: 0,
+            epoch: 0,
+            validators: KEYS.map(member).into(),
+            parameters: Parameters::default(),
+            supply: 1,
+            state: State {
+                transfers: 0,
+                accounts: 1,
+                manifest: Digest::default(),
+            },
+            asset: String::new(),
+        };
+        Context::new(Network::new(genesis).unwrap().into(), <_>::default(), 0)
+    }
+
+    /// Votes for a transfer of `amount`, each padded with so many shortfalls. Nothing here checks them.
+    fn votes(context: &Context, sequence: u64, amount: u64, padding: u16) -> Receipt {
+        let transfer = Transfer {
+            sender: Address([1; 32]),
+            sequence,
+            recipient: Address([2; 32]),
+            amount,
+            reference: <_>::default(),
+        };
+        let signature = Signature::default();
+        let signed = SignedBatch::new(
+            0,
+            vec![SignedTransfer {
+                transfer,
+                signature,
+            }],
+        )
+        .unwrap();
+        let header = signed.batch.header();
+        let shortfalls = (1..=padding).map(|run| Shortfall { run, accepted: 0 });
+        let vote = Vote::new(&context.network, 3, &key(3), &header, shortfalls.collect());
+        Receipt {
+            inclusion: InclusionBuilder::new(&signed.batch).inclusion(0),
+            certificate: Certificate {
+                header,
+                votes: vec![vote; 100],
+            },
+        }
+    }
+
+    /// Keeps votes in 300 slots. Returns the ones that it still has, and what each weighs.
+    fn kept(padding: u16) -> (Vec<u64>, usize) {
+        let mut context = context();
+        let mut evidence = Evidence::new(&context);
+        for sequence in 0..300 {
+            let votes = votes(&context, sequence, 1, padding);
+            evidence.keep(&mut context, votes);
+        }
+        let is_kept =
+            |&sequence: &u64| evidence.suspects(votes(&context, sequence, 2, 0).transfer());
+        let weight = certificate_weight(&votes(&context, 0, 1, padding).certificate);
+        ((0..300).filter(is_kept).collect(), weight)
+    }
+
+    #[test]
+    fn the_newest_slots_are_kept_and_fewer_if_their_votes_are_padded() {
+        let newest = |count: usize| Vec::from_iter(300 - count as u64..300);
+        assert_eq!(kept(0).0, newest(tuning::MAX_SLOTS));
+
+        let (slots, weight) = kept(2_000);
+        assert!(weight * tuning::MAX_SLOTS > 4 * tuning::MAX_BYTES);
+        assert_eq!(slots, newest(tuning::MAX_BYTES / weight));
+    }
+}

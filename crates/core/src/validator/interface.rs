@@ -8,7 +8,7 @@
 
 use super::{
     caller::{Caller, Connection},
-    disk::DiskPressure,
+    disk::{DiskPressure, Leeway},
     event::Event,
     jobs::{Done, Job},
     replica::Located,
@@ -35,6 +35,8 @@ pub enum Input {
     Pruned(u64),
     /// What cannot be pruned now leaves this much of the disk.
     DiskPressure(DiskPressure),
+    /// And this much for votes that payments wait for.
+    Leeway(Leeway),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),

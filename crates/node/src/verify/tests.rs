@@ -7,11 +7,11 @@ use lantern_protocol::{
     SignedTransfer, State, Transfer, Vote, encode, wire::RelayedMessage,
 };
 
-fn key(validator: u8) -> SecretKey {
+pub(crate) fn key(validator: u8) -> SecretKey {
     SecretKey::from_seed(&[validator; 32])
 }
 
-fn hub() -> Hub {
+pub(crate) fn hub() -> Hub {
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "test".into(),

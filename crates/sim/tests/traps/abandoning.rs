@@ -2,9 +2,10 @@
 
 use super::*;
 use lantern_protocol::{
-    Millis,
+    Millis, Query, Read,
     wire::{Request, RequestError},
 };
+use lantern_sim::Party;
 use std::ops::Range;
 
 #[test]
@@ -75,20 +76,27 @@ fn one_sender_that_equivocates_through_a_strangers_gateway_does_not_block_it() {
 
 /// How long a read of the shop takes, after it has been paid 20,480 abandoned transfers a second for eight seconds.
 fn read_after_a_flood(is_the_liars: bool) -> Millis {
+    read_after_a_flood_from(|cluster| match is_the_liars {
+        true => vec![LIAR],
+        false => vec![cluster.add_client()],
+    })
+}
+
+fn read_after_a_flood_from(callers: impl FnOnce(&mut Cluster) -> Vec<Party>) -> Millis {
     const PER_BATCH: usize = 256;
     const BATCHES: usize = 40;
     let balances = vec![100; 4 + PER_BATCH * BATCHES];
     let mut cluster = Cluster::new(Founding::new(4, &balances, Parameters::default()));
     cluster.corrupt(LIAR, None);
     cluster.crash(LIAR);
-    let from = if is_the_liars {
-        LIAR
-    } else {
-        cluster.add_client()
-    };
+    let callers = callers(&mut cluster);
 
     let founding = cluster.founding.clone();
-    for first in (4..).step_by(PER_BATCH).take(BATCHES) {
+    for (first, &from) in (4..)
+        .step_by(PER_BATCH)
+        .take(BATCHES)
+        .zip(callers.iter().cycle())
+    {
         let slots = (first..first + PER_BATCH).flat_map(|id| (0..16).map(move |nth| (id, nth)));
         let transfers: Vec<_> = slots
             .map(|(sender, sequence)| founding.transfer(sender, sequence, SHOP, 1))
@@ -112,10 +120,114 @@ fn a_stranger_that_abandons_faster_than_validators_finish_delays_no_read_for_lon
     assert!(took < LIMIT, "the read took {took} ms");
 }
 
-/// J3 is open for a flood that comes on a validator's link, since a collector's batches must not be refused.
+/// Its batches look like a collector's.
 #[test]
-#[should_panic(expected = "the read took")]
 fn nor_does_a_liar() {
     let took = read_after_a_flood(true);
     assert!(took < LIMIT, "the read took {took} ms");
+}
+
+/// What is left of J3. Each address has a limit of its own.
+#[test]
+#[should_panic(expected = "the read took")]
+fn nor_do_many_addresses() {
+    let took = read_after_a_flood_from(|cluster| (0..8).map(|_| cluster.add_client()).collect());
+    assert!(took < LIMIT, "the read took {took} ms");
+}
+
+/// Ten validators, of which three lie and are stopped. Each of the returned batches pays the shop 2,048 times.
+fn floods_among_ten(count: usize) -> (Cluster, Vec<Vec<SignedTransfer>>) {
+    let mut cluster = Cluster::new(Founding::new(
+        10,
+        &vec![100; 4 + 128 * count],
+        Parameters::default(),
+    ));
+    for liar in 7..10 {
+        cluster.corrupt(liar, None);
+        cluster.crash(liar);
+    }
+    let flood = |first| {
+        let slots = (first..first + 128).flat_map(|id| (0..16).map(move |nth| (id, nth)));
+        (slots.map(|(sender, nth)| cluster.founding.transfer(sender, nth, SHOP, 1))).collect()
+    };
+    let floods = (4..).step_by(128).take(count).map(flood).collect();
+    (cluster, floods)
+}
+
+/// Nothing can be finished, so whatever is locked stays so.
+#[test]
+fn a_liar_leaves_only_so_many_locks_however_it_brings_them_and_others_still_may() {
+    for request in [Request::Vote, Request::Finish] {
+        let (mut cluster, floods) = floods_among_ten(9);
+        cluster.crash(6);
+        for flood in &floods[..8] {
+            cluster.tell(7, [0], request(cluster.batch(flood)));
+            cluster.run(60);
+        }
+        let locked = |cluster: &Cluster| cluster.validator(0).status().locked * 16;
+        assert_eq!(
+            locked(&cluster),
+            6 * 2_048,
+            "its third of 32,768, and one batch"
+        );
+
+        cluster.tell(8, [0], request(cluster.batch(&floods[8])));
+        cluster.run(60);
+        assert_eq!(locked(&cluster), 7 * 2_048);
+
+        cluster.start(6);
+        assert!(cluster.run_until(60_000, |cluster| locked(cluster) == 0));
+        cluster.tell(7, [0], request(cluster.batch(&floods[7])));
+        cluster.run(60);
+        assert_eq!(locked(&cluster), 2_048);
+    }
+}
+
+/// Each new read of the shop lists all the locks that pay it.
+#[test]
+fn reads_that_wait_share_their_lists_of_locks_and_still_miss_nothing() {
+    const SENDERS: usize = 8_000;
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 4 + SENDERS], Parameters::default()));
+    scatter(&mut cluster);
+    let pay = |cluster: &Cluster, sender| cluster.founding.transfer(sender, 0, SHOP, 1);
+    let flood: Vec<_> = (4..4 + SENDERS).map(|id| pay(&cluster, id)).collect();
+    cluster.vote(0, &cluster.batch(&flood)).unwrap();
+
+    let account = flood[0].transfer.recipient;
+    let read = |cluster: &mut Cluster, from, nth: u16| {
+        let mut query = Query {
+            account,
+            nonce: Default::default(),
+        };
+        query.nonce.0[..2].copy_from_slice(&nth.to_le_bytes());
+        cluster.tell(
+            from,
+            [0],
+            Request::Read(Read {
+                queries: vec![query],
+            }),
+        )
+    };
+    let readers = [(); 4].map(|()| cluster.add_client());
+    for nth in 0..300 {
+        read(&mut cluster, readers[usize::from(nth) % 4], nth);
+        cluster.run(20);
+    }
+    let bytes = cluster.validator(0).waiting_read_bytes();
+    assert!(bytes < 32 << 20, "reads hold {bytes} bytes");
+
+    // This read shares a list, which a later one takes over. It must wait for the newest lock too.
+    cluster
+        .vote(0, &cluster.batch(&[pay(&cluster, ALICE)]))
+        .unwrap();
+    let client = cluster.client();
+    let id = read(&mut cluster, client, 300);
+    cluster.run(100);
+    read(&mut cluster, readers[0], 301);
+    assert_eq!(cluster.await_reply(id, cluster.now() + 100), None);
+    cluster.heal();
+    assert!(cluster.await_reply(id, cluster.now() + 10_000).is_some());
+    assert_eq!(cluster.account(0, SHOP).balance, 101 + SENDERS as u64);
+    cluster.run(31_000);
+    assert_eq!(cluster.validator(0).waiting_read_bytes(), 0);
 }

@@ -2,7 +2,10 @@
 
 use super::*;
 use lantern_core::validator::{Disk, DiskPressure};
-use lantern_protocol::{Cut, Entry, Millis, Position, Signed, SignedBatch, wire::Request};
+use lantern_protocol::{
+    Cut, Entry, Millis, Position, Signed, SignedBatch,
+    wire::{Request, RequestError},
+};
 use lantern_sim::liars::Kind;
 
 const TURN: Millis = 3_000;
@@ -151,14 +154,13 @@ fn a_cramped_validator_that_payments_wait_for_gets_a_checkpoint_at_once() {
     );
 }
 
-/// What is left of K8. Only a checkpoint frees the validator, and none can be proposed before the next turn begins.
+/// Only a checkpoint frees the validator, so a roll call must show the need for one before the next turn begins.
 #[test]
-#[should_panic(expected = "payments stopped for over 30 s")]
 fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
     let turn = Parameters::default().checkpoint_turn_ms;
     let mut cluster = just_after_a_checkpoint_with(0, turn);
     (7..10).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
-    // The next turn begins before the payment has failed often enough for the plea to count.
+    // The next turn begins before the payment has failed often enough for that to make the plea count.
     cluster.run(turn - (cluster.time(0).wall + 5_000) % turn);
     let made = cluster.count(0, Event::Checkpointed);
     cluster.cramp(0, DiskPressure::High);
@@ -171,6 +173,56 @@ fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
     }));
     let took = cluster.now() - began;
     assert!(took <= 30_000, "payments stopped for over 30 s: {took} ms");
+}
+
+/// No checkpoint comes at all, as when liars waste turn after turn.
+#[test]
+fn nor_do_they_wait_for_that_checkpoint_while_the_leeway_lasts() {
+    for pressure in [DiskPressure::High, DiskPressure::Overdrawn] {
+        let parameters = Parameters {
+            checkpoint_turn_ms: 3_600_000,
+            ..Default::default()
+        };
+        let mut cluster = Cluster::new(Founding::new(10, &[100; 600], parameters));
+        let founding = cluster.founding.clone();
+        cluster.run(10_000);
+        (7..10).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
+        cluster.cramp(0, pressure);
+        let pay = |sequence| founding.transfer(ALICE, sequence, BOB, 1);
+        assert_eq!(
+            cluster.vote(0, &cluster.batch(&[pay(0)])).err(),
+            Some(RequestError::Busy)
+        );
+
+        // The first is finished, and from then on a gateway gets its receipts by itself.
+        cluster.tell(
+            cluster.client(),
+            0..10,
+            Request::Vote(cluster.batch(&[pay(0)])),
+        );
+        assert!(cluster.run_until(5_000, |cluster| cluster.account(0, ALICE).next == 1));
+        let second = cluster.batch(&[pay(1)]);
+        let certificate = cluster.collect(&second, &[0, 1, 2, 3, 4, 5, 6], &[]);
+        assert!(
+            Cluster::receipt(&second, 0, &certificate)
+                .verify(&founding.network)
+                .is_ok()
+        );
+        cluster.tell(cluster.client(), 0..7, Request::Certify(certificate));
+
+        // But not at any pace.
+        let slots = (2..502).flat_map(|id| (0..16).map(move |nth| (id, nth)));
+        let flood: Vec<_> = slots
+            .map(|(id, nth)| founding.transfer(id, nth, id, 1))
+            .collect();
+        assert!(cluster.vote(0, &cluster.batch(&flood)).is_ok());
+        assert_eq!(
+            cluster.vote(0, &cluster.batch(&[pay(2)])).err(),
+            Some(RequestError::Busy)
+        );
+        cluster.run(1_000);
+        assert!(cluster.vote(0, &cluster.batch(&[pay(2)])).is_ok());
+    }
 }
 
 /// The plea that `signer` would sign now.

@@ -5,10 +5,10 @@
 //! Its position says when it was signed, since anyone who has seen a plea can send it again.
 //!
 //! A Byzantine validator can plead too, and checkpoints in every turn would overtake laggards' downloads. So a plea counts
-//! at once only if the validators that plead or are out of reach are more than `f`, or if our locks fail to settle. Payments
-//! may then be waiting for it. Otherwise it counts once our snapshot is a few turns old.
+//! at once only if the validators that plead or are out of reach are more than `f`, if a roll call finds no quorum without
+//! them, or if our locks fail to settle. Payments may then be waiting for it. Otherwise it counts once our snapshot is a few turns old.
 
-use super::schedule::Timing;
+use super::{roll_call::RollCall, schedule::Timing};
 use crate::validator::{
     net::Net,
     replica::Replica,
@@ -50,6 +50,7 @@ pub(super) struct Pleas {
     moved_at: Instant,
     /// When we may next plead.
     plead_at: Instant,
+    pub roll_call: RollCall,
 }
 
 impl Pleas {
@@ -95,9 +96,11 @@ impl Pleas {
         // Byzantine validators may answer polls, and withhold only their votes.
         let are_locks_failing = (replica.overdue().failed_at())
             .is_some_and(|at| at > self.moved_at && now < at + turn * PLEA_LASTS_TURNS);
+        let are_pleaders_needed = self.roll_call.tick(replica, net, &self.heard);
         let is_granted = !self.heard.is_empty()
             && (now >= self.moved_at + turn * TURNS_BETWEEN_PLEAS
                 || are_locks_failing
+                || are_pleaders_needed
                 || self.peers_in_trouble(replica, net) > replica.network().faults());
         self.granted_since = is_granted.then(|| self.granted_since.unwrap_or(now));
 

@@ -6,8 +6,8 @@
 use crate::validator::{
     replica::Replica,
     tuning::follow::{
-        FETCH_BACKOFF, FETCH_TIMEOUT, FETCH_WINDOW, IDLE_FETCH_FACTOR, MAX_FAILURES, SLOW_FETCH,
-        UNREAD_TIMEOUT,
+        FETCH_BACKOFF, FETCH_TIMEOUT, FETCH_WINDOW, IDLE_FETCH_FACTOR, MAX_FAILURES, PROMPT_HEDGE,
+        SLOW_FETCH, UNREAD_TIMEOUT,
     },
 };
 use lantern_protocol::Digest;
@@ -28,6 +28,8 @@ struct Fetch {
     names: Vec<Digest>,
     at: Instant,
     is_late: bool,
+    /// Whether another peer was asked for the same, and is overdue.
+    is_hedge: bool,
 }
 
 /// Our fetches from one peer. There is at most one under way.
@@ -37,6 +39,9 @@ pub(in crate::validator) struct Fetcher {
     window: usize,
     failures: u32,
     paused_until: Instant,
+    /// When it may next be asked for a hedge, and how many entries its last one brought in time.
+    hedge_at: Instant,
+    hedged: usize,
 }
 
 impl Fetcher {
@@ -68,6 +73,44 @@ impl Fetcher {
         self.window = window;
     }
 
+    pub fn may_hedge(&self, now: Instant) -> bool {
+        now >= self.hedge_at
+    }
+
+    /// How many entries a hedge may ask for. Only one that follows soon on a prompt one gets more than one.
+    pub fn hedge_window(&self, now: Instant) -> usize {
+        let is_soon = now < self.hedge_at + FETCH_TIMEOUT;
+        (4 * self.hedged * usize::from(is_soon)).clamp(1, *FETCH_WINDOW.end())
+    }
+
+    /// The fetch that has just begun is a hedge. Unless it is answered promptly, there is no other for a while.
+    pub fn mark_as_hedge(&mut self, now: Instant) {
+        if let Some(fetch) = &mut self.fetch {
+            fetch.is_hedge = true;
+            self.hedge_at = now + UNREAD_TIMEOUT;
+            self.hedged = 0;
+        }
+    }
+
+    /// An answer with so many `entries` has been read.
+    pub fn judge_hedge(&mut self, id: u64, entries: usize, now: Instant) {
+        if let Some(fetch) = self
+            .fetch
+            .as_ref()
+            .filter(|fetch| fetch.id == id && fetch.is_hedge)
+            && entries > 0
+            && now < fetch.at + PROMPT_HEDGE
+        {
+            self.hedge_at = now;
+            self.hedged = entries.min(fetch.names.len());
+        }
+    }
+
+    /// Whether its claim holds against hedges too. A hedge's does not, or Byzantine peers would take those in turn.
+    pub fn binds_hedges(&self, now: Instant) -> bool {
+        (self.fetch.as_ref()).is_some_and(|fetch| !fetch.is_hedge) && !self.is_overdue(now)
+    }
+
     /// What this peer is being asked for, and so no other should be.
     pub fn claimed(&self) -> &[Digest] {
         match &self.fetch {
@@ -82,6 +125,7 @@ impl Fetcher {
             names,
             at: now,
             is_late: false,
+            is_hedge: false,
         });
     }
 

@@ -189,6 +189,11 @@ impl Reads {
         self.waits.take_stuck(since, replica.safety().locks(), most)
     }
 
+    /// About how many bytes of locks its reads have listed.
+    pub fn waiting_bytes(&self) -> usize {
+        self.waits.slots() * size_of::<Slot>()
+    }
+
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
         self.begin_round_one(replica);
         for reading in &mut self.readings {

@@ -56,10 +56,10 @@ fn a_vote_that_meets_a_lock_finds_the_proof_once() {
 
     let conflicting = batch(&[pay(ALICE, 7, 1), pay(BOB, 0, 1), pay(BOB, 1, 2)]);
     assert_eq!(
-        replica.lock_without_voting(&conflicting),
+        replica.lock_without_voting(&conflicting, 1),
         Ok(vec![equivocation(BOB, 1)])
     );
-    assert_eq!(replica.lock_without_voting(&conflicting), Ok(Vec::new()));
+    assert_eq!(replica.lock_without_voting(&conflicting, 1), Ok(Vec::new()));
 }
 
 #[test]

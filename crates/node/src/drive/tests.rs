@@ -1,0 +1,91 @@
+use super::*;
+use crate::{
+    callers::Connected,
+    jobs::start_lookups,
+    verify::tests::{hub, key},
+};
+use lantern_core::validator::{Caller, Identity, Restore, Source, Testimony};
+use lantern_protocol::{Digest, Verify, wire::RequestFrame};
+use lantern_store::{Setup, Store};
+
+/// All work comes in by the first queue, so that one must hear of what each later step has cost.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
+    let hub = Arc::new(hub());
+    let folder = tempfile::TempDir::new().unwrap();
+    let store = Store::create(Setup {
+        folder: folder.path().join("store"),
+        owner: Digest::default(),
+        genesis_state: folder.path().join("state"),
+        segment_bytes: 1 << 20,
+    })
+    .unwrap();
+    let log = store.open_log().unwrap();
+    let storage = Arc::new(Storage {
+        hub: hub.clone(),
+        load: 0,
+        store: store.into(),
+        log: log.reader().clone(),
+    });
+    let identity = Identity {
+        network: hub.network.clone(),
+        me: 0,
+        key: key(0),
+        entropy: [0; 32],
+        parked_bytes: 0,
+    };
+    let mut restore = Restore::new(identity, None);
+    let (witness, _) = restore.consult(Testimony::Nothing, false);
+    let mut driver = Driver {
+        hub: &hub,
+        links: &Links::new(),
+        load: 0,
+        machine: Box::new(restore.finish(hub.now())),
+        writer: Writer::start(log, witness, storage.clone()),
+        jobs: Jobs::start(storage.clone()),
+        pruner: Pruner::start(storage, 0),
+        next_tick: Instant::now(),
+        next_locator: Instant::now(),
+        answers_room: None,
+    };
+
+    let caller = Caller {
+        connection: 0,
+        source: Source::Stranger(0),
+    };
+    let address = lantern_net::Identity::address([127, 0, 0, 1].into());
+    let (connected, lookups) = Connected::new(&hub, caller, address);
+    let _registered = hub.callers.register(connected.clone());
+    let lane = connected.lane;
+    // The queue has met this source.
+    hub.unverified.hold(lane.class, lane.source, false);
+    assert_eq!(hub.unverified.costs(lane), [0, 0]);
+
+    let request = Request::Blob(Digest::default());
+    let ask = RequestFrame { id: 0, request }
+        .verified(&hub.network)
+        .unwrap();
+    assert!(
+        driver
+            .handle(lane, Input::Request(caller, ask))
+            .is_continue()
+    );
+    let [class, source] = hub.unverified.costs(lane);
+    assert!(
+        class > 0 && source == class,
+        "the rules' time was not charged"
+    );
+
+    // The lookup has waited until now. It is charged to its source alone.
+    tokio::spawn(async move { start_lookups(&connected, lookups).await });
+    while !matches!(hub.verified.pop(None), Ok(Some(Work::Found(..)))) {}
+    let after = hub.unverified.costs(lane);
+    assert!(
+        after[0] == class && after[1] > source,
+        "the lookup's time was not charged"
+    );
+
+    driver.writer.finish();
+    driver.jobs.finish();
+    driver.pruner.finish();
+}
