@@ -777,3 +777,23 @@ Verdict: awaited (Z48).
 It now pauses the method of the class, and checks that it did.
 
 Verdict: awaited (Z43).
+
+## A last reading of the repairs, and of what stayed narrower
+By a reviewer who wrote none of them. Five tests had been made strict again by their own reviewers, in `537dc98`, `17eb089` and `693570f`. These verdicts are by reading those commits.
+
+| Repair | Verdict |
+|---|---|
+| A payment beside long receipts has a plain 3 s | As strict on time as outside testing's. Nothing excuses it. |
+| `the_loss_of_all_keys_or_all_proofs_is_found_and_mended` | Stricter than the test that it restores. Each whole table is emptied, and must be mended as well as found. |
+| L5 with seven validators | As strict. The limit is the same, and the case now must pass. The one that is expected to fail can match only its own assertion. |
+| The one payment beside a validator that withholds its votes | As strict. It is one payment again, and nothing else in those 20 s can expose the liar. |
+| `and_many_see_no_gap_if_feeds_are_lost_one_at_a_time` | As strict. `take(1)` wipes the one validator that the old test did, over the same 200 seeds, with the old limit of 50. |
+
+| What was narrower | Now |
+|---|---|
+| Forgers, on real processes | The original is back in `exhaustion.rs`, with its 6,000 forgers and its 1,024 MiB. It passed, in 81 s on a busy machine. |
+| A shop that reads at 4 Mbit/s, among 31 validators | Back as `nor_can_it_if_the_shop_reads_at_four_megabits`, with its 24 padded runs of three and its 60 s. They are delivered through the gateway, and not straight to validators. It passed, in 123 s with its set-up. |
+| The spoiler's stock is laid in over a liar's links | Left. It makes the same attack every time, where a stranger's was sometimes refused. Whether a stranger could still do it is untested. |
+| A merchant `Config` that is built by hand, with no send log | Left. `lantern merchant` cannot be given one, and [K5](bugs/K5-forgotten-invoices.md) says so. |
+
+**CI does not run those two originals,** since they would add minutes to it. Their smaller forms do run. Before a release, run `cargo test --workspace --test gateway exhaustion -- --ignored`.

@@ -25,6 +25,9 @@ Nothing.
 
 In `check/judge_test.go`, `TestTheJudgeInfersWhichRivalRunSettled` was expected to fail, and now must pass. Two more show that the judge still objects to too little, too much, both runs, an ambiguous sum, and a receipt for the run that lost.
 
+`hoard` was played again, and stopped the network as [K9](K9-frozen-accounts-fill-disks.md) says, so nothing was judged at rest. A copy of the act that withholds the rivals of 100 accounts then passed, and fetched the receipts.
+With 800 of those taken out of its record, the old judge broke the same five checks as often as it first had, and the new one broke none.
+
 ## The independent attack
 
 None yet. [The change awaits its verdict](../replaced-tests.md#the-outside-check-learns-which-rival-run-settled).
