@@ -764,19 +764,19 @@ Two tests replace it. `with_one_dark_a_first_start_needs_nobody…` is the same 
 The simulator's `--reboots` now also takes and restores copies of a validator that is down or has not joined, which it used to spare.
 `container.rs` expects the compose file's second volume, and now also asks that a first start finds the word of its `init`.
 
-Verdict: awaited (V1).
+**Checked by a reviewer who did not write the change,** by reading. The old test demanded what is unsafe, so no test as strict in that respect can be right. Its payment is still demanded, without the reboot and after `lantern trust`, and the two that were expected to fail have the same bodies.
 
 ## A subscription's cursor holds a place for each gateway
 `the_feed_moves_on_from_a_liar_and_keeps_none_of_its_words`, in `client/tests/sdk/client.rs`, and the test of a feed among liars in `client.test.ts`, compared the cursor with the lead gateway's.
 It is now a list that begins with that ([Z48](bugs/Z48-a-stored-cursor-hides-a-payment.md)). The first expects the list, and the second compares its first part. Nothing else changed.
 
-Verdict: awaited (Z48).
+**Checked by a reviewer who did not write the change,** by reading. As strict. The first still demands one exact cursor, which holds nothing of the liar's. The second stops at the same places, and demands the same receipts and failures.
 
 ## The paused purchase of depth, in TypeScript
 "a purchase of depth that was paused…", in `live/network.test.ts`, paused one client's `stake`. A call now uses a copy of its client ([Z43](bugs/Z43-a-call-outlasts-its-timeout.md)), so the test would have passed with no pause.
 It now pauses the method of the class, and checks that it did.
 
-Verdict: awaited (Z43).
+**Checked by a reviewer who did not write the change,** by reading. Stricter. The assertion is the same, and it can no longer pass without the pause.
 
 ## A last reading of the repairs, and of what stayed narrower
 By a reviewer who wrote none of them. Five tests had been made strict again by their own reviewers, in `537dc98`, `17eb089` and `693570f`. These verdicts are by reading those commits.
