@@ -16,3 +16,7 @@ Nothing.
 
 ## Tests
 `a_restored_wallet_is_not_wedged_by_a_transfer_that_is_shown_once`, in `cli/tests/hostile_gateways.rs`. Outside testing's case failed before the fix, and passed after it.
+
+## The independent attack
+A restored wallet was shown two pending transfers once, and died: in Rust at each of its waits, and in TypeScript at each of 26 uses of its store. It then paid once each time.
+The first is `wherever_a_restored_wallet_dies_transfers_that_are_shown_once_do_not_wedge_it`, in `client/tests/sdk/copies.rs`.

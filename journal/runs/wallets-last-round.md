@@ -1,6 +1,8 @@
 # The wallets' last runs
 
-> 2027-01-02, `835f58a`. The test profile's build, on three cores of a machine that was heavily loaded. Each was run once.
+> 2027-01-02, `835f58a`. **A record.**
+
+The test profile's build, on three cores of a machine that was heavily loaded. Each was run once.
 
 ## Seven hostile gateways before the honest one
 

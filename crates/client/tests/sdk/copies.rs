@@ -193,3 +193,26 @@ async fn a_cursor_that_skipped_does_not_leave_a_wallet_unsure_for_good() {
     let restored = Wallet::open(scene.folder.path(), client.unwrap()).unwrap();
     assert_eq!(*restored.pay(rent).await.unwrap(), *receipt);
 }
+
+#[tokio::test]
+async fn wherever_a_restored_wallet_dies_transfers_that_are_shown_once_do_not_wedge_it() {
+    for waits in 0.. {
+        let scene = Scene::new();
+        scene.fake.ledger().locks = vec![scene.elsewhere(0, 30), scene.elsewhere(1, 30)];
+        let wallet = scene.open(&[Honest]).await.not_paid_before();
+        let has_ended = {
+            let dying = wallet.pay(order());
+            run_for(std::pin::pin!(dying), waits).await.is_some()
+        };
+
+        scene.fake.ledger().locks.clear();
+        let wallet = scene.open(&[Honest]).await.not_paid_before();
+        let paid = wallet.pay(order()).await;
+        assert!(paid.is_ok(), "{paid:?}, after a death at wait {waits}");
+        assert_eq!(times_paid(&scene, 100), 1);
+        if has_ended {
+            assert_eq!(times_paid(&scene, 30), 2);
+            break;
+        }
+    }
+}
