@@ -797,3 +797,15 @@ By a reviewer who wrote none of them. Five tests had been made strict again by t
 | A merchant `Config` that is built by hand, with no send log | Left. `lantern merchant` cannot be given one, and [K5](bugs/K5-forgotten-invoices.md) says so. |
 
 **CI does not run those two originals,** since they would add minutes to it. Their smaller forms do run. Before a release, run `cargo test --workspace --test gateway exhaustion -- --ignored`.
+
+Verdict: awaited (V1).
+
+
+## The merchant's tests know of witnesses, and an unseen instance is waited for
+`an_instance_that_no_other_ever_saw_is_waited_for` was expected to fail ([M2](bugs/M2-restores-that-wait-for-nobody.md)). It asked for a new payout to be sent while the only record of a cancellation was out of reach, which no right service can do.
+It has the same set-up, and also takes that instance's witness away. It now requires that nothing is sent and the instance is awaited. Then the log comes back, and the old check follows.
+
+Three helpers stand for events that the new witness would see differently ([Z50](bugs/Z50-snapshot-of-the-whole-machine.md)). `tear_last_entry` leaves the witness as that crash would. `lose_entries` leaves a log of version 4, which had none. `lose_outbox` loses the machine's witnesses too.
+No other test's body changed. The outside check gives its nodes a `RUNTIME_DIRECTORY`, so that the witness is deleted with the run.
+
+Verdict: awaited (M2, Z50).

@@ -6,7 +6,7 @@ FROM $BASE
 COPY lantern-pay_*.deb /tmp/
 RUN apt-get update && apt-get install -y --no-install-recommends /tmp/lantern-pay_*.deb && rm -r /tmp/lantern-pay_*.deb /var/lib/apt/lists/*
 
-# A validator's witness must outlive its container's restart, which /dev/shm does not, and be in no copy of its store.
+# The witness of a validator or a merchant service must outlive its container's restart, which /dev/shm does not, and be in no copy of its store.
 RUN install -d -o lantern -m 700 /run/lantern
 VOLUME /run/lantern
 

@@ -9,7 +9,7 @@ After a restore with the wallet made from its phrase, a cancelled payout was pai
 SQLite has no lineage, so every old instance counted as checked in. A log was opened only by its name.
 
 ## The fix
-At each start on SQLite, every log in the wallet's folder is copied back, and any other instance is awaited. On both databases, a log whose files are copies halts the treasury: the log notes when its `id` file was made, which copying cannot keep. A snapshot of the disk does keep it: [Z50](Z50-snapshot-of-the-whole-machine.md).
+At each start on SQLite, every log in the wallet's folder is copied back, and any other instance is awaited. On both databases, a log whose files are copies halts the treasury: the log notes when its `id` file was made, which copying cannot keep. A snapshot of the disk does keep it, and is left to the witness: [Z50](Z50-snapshot-of-the-whole-machine.md).
 
 ## What it cost
 After losing a log, the operator must retire its instance, and resume. Moving the wallet's folder to another disk halts once.

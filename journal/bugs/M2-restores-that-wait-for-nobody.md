@@ -1,28 +1,32 @@
 # M2: Two kinds of PostgreSQL restore wait for nobody
 
-> 2027-01-02, `1fad841`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Fixed.**
 
 ## How it showed
 A restore that emptied the tables with `DELETE` had a cancelled payout sent. An instance that was newer than the backup was not awaited, and its slot was signed twice.
 
+A first fix, `1fad841`, left two cases, each with an instance that is stopped or paused. In one, no other instance had ever seen it. In the other, a snapshot of the database's memory was reverted, and no other had seen the lost writes.
+
 ## The cause
-Only a change of lineage, or a lost run, made an instance check in. It did so only between sends, and only its own row spoke for it.
+Only a change of lineage, or a lost run, made an instance check in. And an instance trusted books that it had not been watching.
 
 ## The fix
-Each write first checks that the books have as many writes as this process has seen, and all of its log (`books/recall.rs`). If not, it checks in, and has every other instance awaited. A run that was read before a check-in is not sent after it. The lineage includes the transaction that wrote a row which never changes. Each log names the other instances, so those that a backup lacks are awaited.
+Each write first checks that the books have as many writes as this process has seen, and all of its log (`books/recall.rs`). If not, it checks in, and has every other instance awaited. The lineage includes the transaction that wrote a row which never changes.
 
-Two cases are left, each with an instance that is stopped or paused:
+Each instance also watches the count of writes, five times a second (`books/absences.rs`). One that starts, or has not seen the count for two seconds, awaits every other. It need not for one whose log is on its own machine, is vouched for by [its witness](Z50-snapshot-of-the-whole-machine.md), and is all in the books.
 
-- It was first started after the backup, and no other ran beside it. Neither the books nor any other log says that it exists.
-- A snapshot of the database's memory is reverted, and no running instance had seen the writes that are lost. That looks just like a crash of the one that made them. To wait for it would be to give up taking over from a dead instance.
+Whoever checks in notes every instance in its own log, and a new instance notes itself in the logs at hand. It acknowledges nothing until an older log has that note, or all older instances are retired. A noted instance that the books have never had is awaited.
+
+This rests on two things. A retired instance never runs again. And a snapshot of memory is not both taken and reverted within four seconds, by the other instance's clocks. Within one look, a revert is exactly like a crash before the write, so only giving up every takeover could close that.
 
 ## What it cost
-Two more small queries in each write.
+If one instance is down, and the other restarts or stalls for two seconds, nothing is signed until the first is back or retired. A takeover by a running instance still needs nobody. Each start makes the others check in, so they answer `catching_up` until a quorum has been read.
+Each instance has one more connection, and five small queries a second.
 
 ## Tests
-In `crates/merchant/tests/service/restores.rs`: `a_cancellation_holds_through_a_restore_that_keeps_the_lineage`, `a_cancellation_holds_when_another_instance_starts_first` and `an_instance_that_the_backup_lacks_is_waited_for`.
+For the first fix, in `crates/merchant/tests/service/restores.rs`: `a_cancellation_holds_through_a_restore_that_keeps_the_lineage`, `a_cancellation_holds_when_another_instance_starts_first` and `an_instance_that_the_backup_lacks_is_waited_for`.
+
+For the rest: `an_instance_that_no_other_ever_saw_is_waited_for`, in `two_logs.rs`, and in `machines.rs` `a_new_instance_records_nothing…`, `an_instance_that_starts_waits…` and `so_does_an_instance_that_was_cut_off`. Each failed with the rule taken out, the last by never coming to wait. `and_of_any_story_of_two_machines` tells random stories with the logs apart.
 
 ## The independent attack
-The page said "Fixed", though it named two cases that were left. They now have a row in the README, and the first has a test that is expected to fail: `an_instance_that_no_other_ever_saw_is_waited_for`, in `two_logs.rs`.
-
-`restores_that_interrupt_check_ins_lose_nothing` restores twice in quick succession under two instances, and passed on both databases. By reading, the second case also covers an instance that is paused within its check-in while memory is reverted.
+That of the first fix found the two cases. `restores_that_interrupt_check_ins_lose_nothing` passed on both databases. The second fix has not been attacked independently.

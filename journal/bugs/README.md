@@ -86,7 +86,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Partly fixed |
 | [J13](J13-links-read-differently.md) | 3 | Rust and TypeScript read some links differently | Fixed |
 | [M1](M1-lost-send-log-on-sqlite.md) | 1 | On SQLite, a lost or renamed send log goes unnoticed | Fixed |
-| [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Partly fixed |
+| [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Fixed |
 | [M4](M4-restore-forgets-what-was-acknowledged.md) | 1 | A restore refunds twice, revives a cancelled invoice, and undoes a halt | Fixed |
 | [M5](M5-feed-skips-forgotten-payments.md) | 1 | After a failover the feed skips the deposits that the database forgot | Fixed |
 | [M3](M3-approval-ordered-by-the-clock.md) | 1 | A clock that is ahead lets a payout be paid twice | Fixed |
@@ -143,12 +143,14 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z46](Z46-nothing-signed-after-signing.md) |  | A payout that stops midway says that nothing was signed | Fixed |
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
-| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Open |
+| [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Partly fixed |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |
 | [Z53](Z53-a-payout-whose-slot-was-taken.md) |  | A restore drops a payout whose slot was taken | Fixed |
 | [Z54](Z54-shown-before-it-is-logged.md) |  | A write can be shown although its entry was never logged | Fixed |
 | [Z55](Z55-a-cancellation-after-receipts-out-of-order.md) |  | A restore undoes a cancellation that came between two receipts | Fixed |
+| [Z56](Z56-signing-said-while-learning.md) |  | The treasury is said to be whole while it is still learning | Fixed |
+| [Z57](Z57-paid-in-another-slot.md) |  | A payout that a forgotten run paid in another slot is paid again | Fixed |
 | [Z60](Z60-a-statement-holds-up-a-repair.md) |  | A statement that nobody reads holds up a repair | Fixed |
 | [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers without proofs repeat it | Partly fixed |
 | [Z62](Z62-a-negative-number-stops-the-scrub.md) |  | One negative number stops a SQLite indexer's checks | Fixed |

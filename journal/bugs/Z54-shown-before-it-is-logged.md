@@ -13,10 +13,16 @@ Only an instance's last write can be missing from its log, and the books have th
 
 Logging before the commit was rejected, since it would bring back writes that never happened.
 
-The look follows the read. So a crash and a whole restore that both fall between the two, in an instance that is paused just there, could still let one ended record or one page of events out. Nothing tests that.
+The look follows the read, so a crash and a restore could both fall between the two. A read is therefore made again if the lineage has changed since it began, or if the instance [lost sight of the database](M2-restores-that-wait-for-nobody.md) meanwhile.
 
 ## What it cost
-One more query for each read and each write. Beside a busy instance, a read may wait for a write, which all waiting readers share. A log may grow twice as fast, and each batch of receipts is written to the database twice. An instance whose log's disk refuses an entry shows no records. None of this was measured.
+One more query for each read and each write, and on PostgreSQL a second for a read. Beside a busy instance, a read may wait for a write, which all waiting readers share. A log may grow twice as fast, and each batch of receipts is written to the database twice. An instance whose log's disk refuses an entry shows no records. None of this was measured.
 
 ## Tests
 In `crates/merchant/tests/service/two_logs.rs`: `what_one_instance_has_shown…`, `a_running_instance_logs_the_last_write…` and `a_payment_that_one_instance_has_shown…` each failed before the fix, on SQLite. `an_old_entry_that_is_logged_again…` guards against a fault that the fix could have brought, and fails with its guard taken out.
+
+## The independent attack
+Two routes were missed, and both are mended. Each test failed with its mend taken out.
+
+- A restore between the read and the look had a cancellation shown that no log held: `a_write_that_is_restored_away_just_after_it_was_read_is_not_shown`, in `machines.rs`. That needs PostgreSQL, since SQLite is restored with the service stopped.
+- A halt was left out of the entries that were logged for another instance, and `/v1/treasury` made no look. So a halt that was shown could be lost, unless a heartbeat came first: `a_halt_that_one_instance_has_shown…`.

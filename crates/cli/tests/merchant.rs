@@ -126,6 +126,7 @@ fn strangers_who_hold_connections_shut_out_neither_the_shop_nor_a_payer() {
     let mut command = Command::new("sh");
     command
         .args(["-c", &script, env!("CARGO_BIN_EXE_lantern")])
+        .env("RUNTIME_DIRECTORY", ".")
         .current_dir(net.path(""));
     let _service = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
     eventually("the service answers", || open_invoice(&config).is_ok());

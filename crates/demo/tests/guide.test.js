@@ -22,7 +22,7 @@ async function follow(t, path) {
   await symlink(join(root, "crates/demo/tests/node_modules"), join(folder, "node_modules"));
 
   const script = ["set -euo pipefail", "trap 'kill $(jobs -p)' EXIT", ...blocks("sh")].join("\n");
-  const env = { ...process.env, PATH: `${dirname(process.env.LANTERN)}:${process.env.PATH}` };
+  const env = { ...process.env, RUNTIME_DIRECTORY: folder, PATH: `${dirname(process.env.LANTERN)}:${process.env.PATH}` };
   const shell = spawn("bash", ["-c", script], { cwd: folder, env, stdio: ["ignore", "pipe", "inherit"], signal: t.signal });
   const [output, [status]] = await Promise.all([text(shell.stdout), once(shell, "exit")]);
   assert.equal(status, 0, output);

@@ -25,6 +25,11 @@ pub trait Answered: Listed {
     fn has_ended(&self) -> bool {
         false
     }
+
+    /// Whether the network vouches for its status.
+    fn is_certified(&self) -> bool {
+        false
+    }
 }
 
 impl Answered for Payment {}
@@ -43,6 +48,10 @@ impl Answered for Payout {
     fn has_ended(&self) -> bool {
         !self.is_pending()
     }
+
+    fn is_certified(&self) -> bool {
+        self.confirmed_at.is_some()
+    }
 }
 
 impl Merchant {
@@ -50,9 +59,14 @@ impl Merchant {
     pub(crate) async fn look_up<R: Answered>(&self, id: &str) -> Result<R, Error> {
         let books = &self.books;
         let look = || async {
+            let upsets = books.upsets();
             if let Some(ended) = books.get::<R>(id).await.ok().filter(R::has_ended) {
-                books.logged().await?;
-                return Ok(ended);
+                match books.may_show(upsets).await {
+                    Ok(true) => return Ok(ended),
+                    // A new instance's log does not count yet.
+                    Err(Error::CatchingUp) if ended.is_certified() => return Ok(ended),
+                    outcome => _ = outcome?,
+                }
             }
             books.when_whole(R::IS_PAYOUT, || books.get(id)).await
         };

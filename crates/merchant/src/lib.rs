@@ -30,6 +30,7 @@ mod treasury;
 mod undecided;
 mod watchers;
 mod webhooks;
+mod witness;
 mod write_queue;
 
 pub use config::{Cold, Config, Limits};
@@ -55,6 +56,7 @@ use tokio::{
     task::JoinSet,
 };
 use webhooks::Courier;
+use witness::Witnesses;
 use write_queue::WriteQueue;
 
 /// One shop's service.
@@ -102,13 +104,17 @@ impl Merchant {
         let mut salt = Reference(rand::random());
         if let Some(wallet) = &wallet {
             let logs = wallet.folder().join(format!("send-logs-{}", network.id()));
-            log = Some(SendLog::open(logs.join(config.instance_name()))?);
+            let witnesses = Witnesses::of(&logs, &config);
+            log = Some(SendLog::open(logs.join(config.instance_name()), witnesses)?);
             if let Ok(secret) = wallet.secret_for("deposit links") {
                 salt = payout::hashed_reference(&[&secret.0]);
             }
         } else if let (None, Some(logs)) = (&config.wallet, &config.send_logs) {
             let name = records::Instance::KEYLESS.to_owned() + &config.instance_name();
-            log = Some(SendLog::open(logs.join(name))?);
+            log = Some(SendLog::open(
+                logs.join(name),
+                Witnesses::of(logs, &config),
+            )?);
         }
         let books = Books::open(&config, network, log, salt).await?;
         Ok(Arc::new(Self {
@@ -149,6 +155,8 @@ impl Merchant {
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
+        let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
+        tasks.spawn(keep("watch", self.clone(), watch));
         tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
         http::server(listener, &self.config)
             .serve(site, std::future::pending())

@@ -6,10 +6,13 @@
 //! Only the last run is kept, since a run is signed only when all before it are certified. Entries are lines of JSON,
 //! each at a *position* that is never used again. A line goes in the file for the stretch in which it starts, so
 //! that files which are older than every backup can be deleted.
+//!
+//! A snapshot of the disk takes the log back too. Its witness (`witness.rs`) shows that.
 
 use crate::{
     Error, Invoice, Payout,
-    records::{DepositLink, PayoutBundle},
+    records::{DepositLink, Instance, PayoutBundle, Treasury},
+    witness::{Verdict, Witness, Witnesses},
 };
 use lantern_protocol::{Millis, SignedTransfer, Transfer, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,7 @@ use std::{
     io::{self, ErrorKind, Write as _},
     os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
     path::{Path, PathBuf},
+    sync::Arc,
     time::UNIX_EPOCH,
 };
 use tokio::task::spawn_blocking;
@@ -26,6 +30,14 @@ const ID: &str = "id";
 const RUN: &str = "last-run";
 /// Says which file `id` was when the log was last used. A copy of the folder has another.
 const ORIGINAL: &str = "original";
+/// Is there once the log has had a witness. Until then, the lack of one is no sign of a reboot.
+const WITNESSED: &str = "witnessed";
+/// Is there until an older instance's log has noted this one (`books/absences.rs`).
+const STRANGER: &str = "stranger";
+/// An empty file for each instance that has been seen. Another process may add its own.
+const NOTES: &str = "knows-";
+/// The position below which entries may be missing, since the log once went back and the books did not.
+const GAP: &str = "gap-below";
 const ENTRIES: &str = "entries-";
 /// Where payouts that were cancelled went, before there were entries.
 const OLD_CANCELLATIONS: &str = "cancelled.jsonl";
@@ -74,15 +86,23 @@ pub enum Switch {
     Resumed,
 }
 
+impl Switch {
+    pub fn of(treasury: &Treasury) -> Self {
+        treasury.halted.clone().map_or(Self::Resumed, Self::Halted)
+    }
+}
+
 impl Entry {
     pub fn is_empty(&self) -> bool {
-        self.invoices.is_empty()
+        !self.has_records() && self.switch.is_none() && self.instances.is_none()
+    }
+
+    pub fn has_records(&self) -> bool {
+        !(self.invoices.is_empty()
             && self.links.is_empty()
             && self.received.is_empty()
             && self.payouts.is_empty()
-            && self.payout_bundles.is_empty()
-            && self.switch.is_none()
-            && self.instances.is_none()
+            && self.payout_bundles.is_empty())
     }
 
     /// The line break comes first, so that a line which a crash cut short cannot spoil the next.
@@ -118,6 +138,15 @@ pub struct SendLog {
     refused: Option<usize>,
     /// Whether its folder is a copy, such as a backup, of one that may have gone on without it.
     pub is_copy: bool,
+    /// What its witness said when it was opened, and where it then ended.
+    pub verdict: Verdict,
+    pub first_end: u64,
+    /// Whether it has ever had a witness.
+    pub was_witnessed: bool,
+    witnesses: Witnesses,
+    witness: Option<Arc<Witness>>,
+    /// Whether a restore could leave no trace of its instance.
+    pub is_stranger: bool,
     /// What this process last logged of each.
     pub switch: Option<Switch>,
     pub instances: Vec<String>,
@@ -125,26 +154,35 @@ pub struct SendLog {
 
 impl SendLog {
     /// Opens the log in `folder`, or starts one.
-    pub fn open(folder: PathBuf) -> Result<Self, Error> {
+    pub fn open(folder: PathBuf, witnesses: Witnesses) -> Result<Self, Error> {
         let open = || {
             if !folder.join(ID).exists() {
                 fs::create_dir_all(&folder)?;
                 replace(&folder, RUN, &encode(&Vec::<SignedTransfer>::new()))?;
+                replace(&folder, STRANGER, &[])?;
                 let id = hex::encode(rand::random::<[u8; 4]>());
                 replace(&folder, ID, id.as_bytes())?;
                 for parent in fs::canonicalize(&folder)?.ancestors().skip(1).take(2) {
                     File::open(parent)?.sync_all()?;
                 }
             }
-            Self::load(&folder)
+            let mut log = Self::load(&folder, witnesses)?;
+            if log.verdict == Verdict::Whole {
+                log.witness = log.new_witness();
+            }
+            Ok(log)
         };
         open().map_err(|error| Error::SendLog(folder.clone(), error))
     }
 
-    fn load(folder: &Path) -> io::Result<Self> {
+    fn load(folder: &Path, witnesses: Witnesses) -> io::Result<Self> {
+        let name = folder.file_name().unwrap_or_default().display();
+        let instance = format!("{name}-{}", fs::read_to_string(folder.join(ID))?);
+        let was_witnessed = folder.join(WITNESSED).exists();
+        let before = witnesses.testimony(&instance);
+
         let run = decode(&fs::read(folder.join(RUN))?);
         let run = run.map_err(|invalid| io::Error::new(ErrorKind::InvalidData, invalid))?;
-        let name = folder.file_name().unwrap_or_default().display();
 
         let identity = identity(folder)?;
         let mut end = 0;
@@ -156,27 +194,60 @@ impl SendLog {
                 end = end.max(stretch * STRETCH + file.metadata()?.len());
             }
         }
-        Ok(Self {
-            instance: format!("{name}-{}", fs::read_to_string(folder.join(ID))?),
+        let after = witnesses.testimony(&instance);
+        let mut log = Self {
+            instance,
             folder: folder.into(),
             run,
             end,
             unwritten: None,
             refused: None,
             is_copy: read_if_there(&folder.join(ORIGINAL))?.is_some_and(|noted| noted != identity),
+            verdict: Verdict::Unknown,
+            first_end: end,
+            was_witnessed,
+            witnesses,
+            witness: None,
+            is_stranger: folder.join(STRANGER).exists(),
             switch: None,
             instances: Vec::new(),
-        })
+        };
+        log.verdict = Verdict::of(before, log.mark(), after);
+        Ok(log)
+    }
+
+    /// Grows with each entry and each run.
+    fn mark(&self) -> u64 {
+        self.end + self.sent_below()
+    }
+
+    fn new_witness(&self) -> Option<Arc<Witness>> {
+        let warn = |error: &io::Error| {
+            let path = self.witnesses.path(&self.instance);
+            tracing::warn!(
+                path = %path.display(), %error,
+                "there can be no witness, so each start is taken for a reboot; set `witnesses` to a folder in memory"
+            );
+        };
+        let witness = self.witnesses.begin(&self.instance, self.mark());
+        witness.inspect_err(warn).ok().map(Arc::new)
     }
 
     /// The logs that lie beside this one, under other names.
     pub async fn neighbours(&self) -> Result<Vec<Self>, Error> {
-        self.on_disk(|own| {
+        self.others_in(self.folder.parent().unwrap_or(&self.folder).into())
+            .await
+    }
+
+    /// The logs in `parent`, but for this one.
+    pub async fn others_in(&self, parent: PathBuf) -> Result<Vec<Self>, Error> {
+        let witnesses = self.witnesses.clone();
+        self.on_disk(move |own| {
             let mut logs = Vec::new();
-            for folder in fs::read_dir(own.parent().unwrap_or(own))? {
+            for folder in fs::read_dir(parent)? {
                 let folder = folder?.path();
                 if folder != own && folder.join(ID).exists() {
-                    logs.push(Self::load(&folder)?);
+                    logs.push(Self::load(&folder, witnesses.clone())?);
                 }
             }
             Ok(logs)
@@ -184,10 +255,95 @@ impl SendLog {
         .await
     }
 
-    /// Takes this folder for the original from now on.
-    pub async fn adopt_folder(&self) -> Result<(), Error> {
-        self.on_disk(|folder| replace(folder, ORIGINAL, &identity(folder)?))
+    /// Whether the disk has less than this process has logged.
+    pub async fn has_shrunk(&self) -> Result<bool, Error> {
+        let witnesses = self.witnesses.clone();
+        let found = self.on_disk(|folder| Self::load(folder, witnesses)).await?;
+        Ok(found.mark() < self.mark())
+    }
+
+    /// Takes this folder for the original from now on, and for whole.
+    pub async fn adopt_folder(&mut self) -> Result<(), Error> {
+        if self.verdict != Verdict::Whole {
+            self.witness = self.new_witness();
+        }
+        let was_witnessed = self.was_witnessed;
+        self.on_disk(move |folder| {
+            if !was_witnessed {
+                replace(folder, WITNESSED, &[])?;
+            }
+            replace(folder, ORIGINAL, &identity(folder)?)
+        })
+        .await
+    }
+
+    /// Notes that the books have entries below `position` that this log has lost.
+    pub async fn note_gap(&self, position: u64) -> Result<(), Error> {
+        self.on_disk(move |folder| replace(folder, GAP, &position.to_le_bytes()))
             .await
+    }
+
+    /// Whether it may have lost an entry from `position` on.
+    pub async fn has_gap_after(&self, position: u64) -> Result<bool, Error> {
+        let noted = self
+            .on_disk(|folder| read_if_there(&folder.join(GAP)))
+            .await?;
+        Ok(noted.is_some_and(|bytes| {
+            decode(&bytes)
+                .ok()
+                .is_none_or(|below: u64| position < below)
+        }))
+    }
+
+    /// Makes it durable that each of `instances` exists.
+    pub async fn note_instances(&self, mut instances: Vec<String>) -> Result<(), Error> {
+        instances.retain(|id| *id != self.instance);
+        self.on_disk(move |folder| {
+            for id in &instances {
+                let path = folder.join(format!("{NOTES}{id}"));
+                File::options()
+                    .append(true)
+                    .create(true)
+                    .mode(0o600)
+                    .open(path)?;
+            }
+            if instances.is_empty() {
+                Ok(())
+            } else {
+                File::open(folder)?.sync_all()
+            }
+        })
+        .await
+    }
+
+    /// The instances that were ever noted here, and those that have a witness beside this log's.
+    pub async fn noted_instances(&self) -> Result<Vec<String>, Error> {
+        let witnesses = self.witnesses.clone();
+        self.on_disk(move |folder| {
+            let mut ids = witnesses.instances();
+            for file in fs::read_dir(folder)? {
+                let name = file?.file_name();
+                ids.extend(name.to_string_lossy().strip_prefix(NOTES).map(String::from));
+            }
+            Ok(ids)
+        })
+        .await
+    }
+
+    /// Notes that an older log knows of this instance, or that there is none.
+    pub async fn end_strangeness(&mut self) -> Result<(), Error> {
+        if self.is_stranger {
+            // If the file stays or comes back, the next start only has to find that out again.
+            self.on_disk(|folder| Ok(fs::remove_file(folder.join(STRANGER)).is_ok()))
+                .await?;
+            self.is_stranger = false;
+        }
+        Ok(())
+    }
+
+    /// Whether its instance holds the key.
+    pub fn has_key(&self) -> bool {
+        !self.instance.starts_with(Instance::KEYLESS)
     }
 
     /// The id of its instance. That has a random part, so that a new log cannot pass for one that was lost.
@@ -228,9 +384,11 @@ impl SendLog {
         {
             return Ok(());
         }
+        self.flush().await?;
         let bytes = encode(&run.to_vec());
         self.refused = Some(bytes.len());
-        self.on_disk(move |folder| replace(folder, RUN, &bytes))
+        let mark = self.end + run.last().map_or(0, |last| last.transfer.sequence + 1);
+        self.witnessed(mark, move |folder| replace(folder, RUN, &bytes))
             .await?;
         self.refused = None;
         self.run = run.to_vec();
@@ -248,8 +406,10 @@ impl SendLog {
     /// Fails for as long as the disk refuses what it last refused.
     pub async fn flush(&mut self) -> Result<(), Error> {
         if let Some((position, line)) = self.unwritten.clone() {
-            self.on_disk(move |folder| write_at(folder, position, line.as_bytes()))
-                .await?;
+            self.witnessed(self.mark(), move |folder| {
+                write_at(folder, position, line.as_bytes())
+            })
+            .await?;
             self.unwritten = None;
         }
         if let Some(length) = self.refused {
@@ -283,6 +443,21 @@ impl SendLog {
     pub async fn old_cancellations(&self) -> Result<Vec<Payout>, Error> {
         let read = |folder: &Path| read_if_there(&folder.join(OLD_CANCELLATIONS));
         Ok(lines(&self.on_disk(read).await?.unwrap_or_default()).collect())
+    }
+
+    /// Does `work`, which takes the log to `mark`, and tells the witness.
+    async fn witnessed(
+        &self,
+        mark: u64,
+        work: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), Error> {
+        let witness = self.witness.clone();
+        self.on_disk(move |folder| {
+            witness.iter().try_for_each(|it| it.expect(mark))?;
+            work(folder)?;
+            witness.iter().try_for_each(|it| it.confirm(mark))
+        })
+        .await
     }
 
     async fn on_disk<T: Send + 'static>(

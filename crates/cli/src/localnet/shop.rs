@@ -58,6 +58,9 @@ pub async fn serve(
         opening_balance: opening_balance("shop").into(),
         indexers: network.peers.indexers.clone(),
         database: folder.path().join("shop.db").display().to_string(),
+        // The money is not real, and the folder is all that a local network leaves behind.
+        witnesses: Some(folder.path().into()),
+        disk_never_goes_back: true,
         public_url: reach.url(&format!("http://{local}")),
         browser_wallet_url: args.browser_wallet.is_some().then(|| WALLET_PATH.into()),
         ..Config::new(

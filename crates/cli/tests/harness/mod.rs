@@ -31,6 +31,8 @@ pub fn lantern(folder: &Path, args: &str) -> Command {
         .stdin(Stdio::null());
     command
         .env("LANTERN_NETWORK", "localnet/network")
+        // Where a merchant service keeps its witness.
+        .env("RUNTIME_DIRECTORY", ".")
         .env("LANTERN_WALLET", "localnet/wallets/alice");
     command
 }

@@ -179,6 +179,7 @@ pub async fn configure(
         webhook: Some(Endpoint::new(format!("http://{}", hooks.local_addr()?))),
         database: postgres.unwrap_or(usual.database.clone()),
         send_logs: Some("send-logs".into()),
+        witnesses: Some(files.witnesses.clone().unwrap_or(".".into())),
         ..usual
     };
     fs::write(files.root.join("merchant.toml"), toml::to_string(&config)?)?;

@@ -12,6 +12,7 @@
 
 use super::{
     Books, Write,
+    absences::Watch,
     payouts::{PayoutWrite, Refunded},
     slots::outbox_row,
     sql,
@@ -21,6 +22,7 @@ use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
     records::{DepositLink, Instance, LastEntry, OutboxRow, Totals},
     send_log::{Entry, SendLog, Switch},
+    witness::Verdict,
 };
 use lantern_protocol::{Reference, SignedTransfer};
 use std::{
@@ -30,6 +32,12 @@ use std::{
 
 /// No database has this lineage, so an instance that is given it is awaited.
 pub(super) const AWAITED: &str = "awaited";
+
+/// Why signing halts when a send log has no witness.
+pub const REBOOTED: &str = "The machine has rebooted, so nothing shows whether its disk has gone back. Resume if no \
+    snapshot was restored. If none ever is, set `disk_never_goes_back`.";
+
+const OLD_DISK: &str = "The send log has gone back in time, and has forgotten what came after.";
 
 /// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
 /// The numbers stay exact in JSON until the year 2255.
@@ -45,6 +53,7 @@ pub(super) struct Memory {
     /// How long the send log is.
     logged: u64,
     pub witnessed: Witnessed,
+    pub watch: Watch,
     /// How many times the books have been seen to go back.
     lapses: u64,
     /// Whether they have done so under one lineage, which other instances may not notice.
@@ -73,6 +82,15 @@ impl Memory {
         }
         self.writes = totals.writes;
         self.number = self.number.max(totals.highest_number());
+    }
+
+    /// Grows whenever the books have gone back, or may have.
+    pub fn upsets(&mut self) -> u64 {
+        self.lapses + self.watch.absences()
+    }
+
+    pub fn is_of(&self, lineage: &str) -> bool {
+        self.lineage == lineage
     }
 
     pub fn see_log(&mut self, log: &SendLog) {
@@ -142,7 +160,8 @@ impl Books {
         }
     }
 
-    async fn whole_era(&self, of_payouts: bool) -> Result<u64, Error> {
+    /// The era, and the count of upsets.
+    async fn whole_era(&self, of_payouts: bool) -> Result<(u64, u64), Error> {
         loop {
             self.logged().await?;
             let memory = self.memory().clone();
@@ -150,14 +169,16 @@ impl Books {
             let standing = self.standing().await?;
             if memory.has_seen_later(&totals, &standing.lineage)
                 || self.is_behind(&memory, &standing.lineage, &standing.present)
+                || self.memory().watch.has_been_away()
             {
                 self.write().await?.rollback().await?;
                 continue;
             }
 
-            let knows_payouts = standing.is_current() && self.is_surveyed();
+            let knows_payouts = standing.is_current() && standing.is_surveyed;
             let is_whole = standing.absent.is_empty() && (knows_payouts || !of_payouts);
-            return is_whole.then_some(totals.era).ok_or(Error::CatchingUp);
+            let era = (totals.era, self.upsets());
+            return is_whole.then_some(era).ok_or(Error::CatchingUp);
         }
     }
 
@@ -171,18 +192,25 @@ impl Books {
         let mut write = self.begin().await?;
         let lapses = self.memory().lapses;
         let logs = write.logs_at_hand().await?;
+        let has_started = self.check_ins() == 0;
+        let mut doubt = None;
+        for (log, held) in logs.iter().filter(|(log, _)| log.has_key()) {
+            let at_start = write.doubt_about(log).filter(|_| has_started);
+            if at_start.is_some() && log.first_end < *held {
+                log.note_gap(*held).await?;
+            }
+            doubt = at_start
+                .or(log.has_shrunk().await?.then_some(OLD_DISK))
+                .or(doubt);
+        }
         write.await_the_forgotten(&logs).await?;
         write.begin_era().await?;
         write.commit().await?;
-        let has_started = self.check_ins() == 0;
 
         let mut halt = None;
         let mut cancelled = Vec::new();
         for (log, held) in &logs {
             halt = self.copy_back(log, *held).await?.or(halt);
-            if has_started && log.is_copy && !log.instance().starts_with(Instance::KEYLESS) {
-                halt = Some("The send log is a copy. If it is from a backup, it has forgotten what came after.".into());
-            }
             cancelled.extend(log.old_cancellations().await?);
         }
 
@@ -191,9 +219,14 @@ impl Books {
             return Ok(());
         }
         write.restore(cancelled, &[]).await?;
-        if let Some(reason) = halt {
-            write.halt(&reason);
+        // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
+        let halt = halt.or(write.treasury.halted.clone());
+        let reason = doubt.filter(|&doubt| doubt != REBOOTED || halt.is_none());
+        if let Some(reason) = reason.or(halt.as_deref()) {
+            write.halt(reason);
         }
+        // Its cause is about to be wiped out, so only the log can bring this halt through another restore.
+        write.inner.is_logged = doubt.is_some();
         write.note_check_in(&logs).await?;
         write.inner.begin_era().await?;
 
@@ -201,8 +234,11 @@ impl Books {
         self.memory().check_ins += 1;
         write.commit_anyway().await?;
         self.memory().checked_in_after = Some(lapses);
-        for (log, _) in logs.iter().filter(|_| has_started) {
-            log.adopt_folder().await?;
+        if has_started && !logs.is_empty() {
+            self.send_log().await?.adopt_folder().await?;
+            for (mut log, _) in logs.into_iter().skip(1) {
+                log.adopt_folder().await?;
+            }
         }
         Ok(())
     }
@@ -210,7 +246,7 @@ impl Books {
     /// Copies the entries of `log` from `position` on. Says why signing must be halted, if it must.
     async fn copy_back(&self, log: &SendLog, mut position: u64) -> Result<Option<String>, Error> {
         let mut halt = None;
-        let mut lacks_entries = false;
+        let mut lacks_entries = log.has_gap_after(position).await?;
         while position < log.end() {
             let (stretch, next) = log.read(position).await?;
             position = next;
@@ -225,7 +261,7 @@ impl Books {
             }
             self.restore(stretch, log.run()).await?;
         }
-        let lack = "The books are older than the first file that is left of a send log.";
+        let lack = "The books lack entries that a send log has lost too.";
         Ok(halt.or(lacks_entries.then(|| lack.into())))
     }
 
@@ -259,6 +295,23 @@ fn latest<R, K: Ord>(records: Vec<R>, key: impl Fn(&R) -> K) -> Vec<R> {
 impl Write<'_> {
     fn row_of(&self, log: &SendLog) -> Option<&Instance> {
         self.instances.iter().find(|row| row.id == log.instance())
+    }
+
+    /// Why `log`, as a start found it, may have forgotten something that the books have forgotten too.
+    fn doubt_about(&self, log: &SendLog) -> Option<&'static str> {
+        // A server that has run since before the reboot is on another disk, and has its own count of the log.
+        let is_confirmed =
+            |row: &Instance| row.lineage == self.lineage && row.logged == log.first_end;
+        let is_vouched_for = self.books.config.disk_never_goes_back
+            || (!sql::is_sqlite(&self.db) && self.row_of(log).is_some_and(is_confirmed));
+        match log.verdict {
+            _ if log.is_copy => Some(
+                "The send log is a copy. If it is from a backup, it has forgotten what came after.",
+            ),
+            Verdict::Old => Some(OLD_DISK),
+            Verdict::Unknown if log.was_witnessed && !is_vouched_for => Some(REBOOTED),
+            _ => None,
+        }
     }
 
     /// Logs this instance's last write, if it crashed or gave up between the commit and the entry.
@@ -299,7 +352,11 @@ impl Write<'_> {
     /// Has the books await each instance whose log they may lack, and that no change of lineage has made absent.
     async fn await_the_forgotten(&mut self, logs: &[(SendLog, u64)]) -> Result<(), Error> {
         let mut is_lapse_hidden = self.books.memory().is_lapse_hidden;
+        let unheard_of = self.unheard_of(logs).await?;
         let mut awaited = BTreeMap::new();
+        for id in &unheard_of {
+            awaited.insert(id.as_str(), Instance::awaited(id, 0));
+        }
         for (log, held) in logs.iter().filter(|(log, held)| *held < log.end()) {
             let row = self.row_of(log);
             is_lapse_hidden |= row.is_none_or(|row| row.lineage == self.lineage);
@@ -311,8 +368,7 @@ impl Write<'_> {
         if is_lapse_hidden || (has_started && sql::is_sqlite(&self.db)) {
             let is_at_hand = |id: &str| logs.iter().any(|(log, _)| log.instance() == id);
             // A service that has gained or lost its `wallet` keeps its log in another place, and has lost none.
-            let has_key =
-                |(log, _): &(SendLog, u64)| !log.instance().starts_with(Instance::KEYLESS);
+            let has_key = |(log, _): &(SendLog, u64)| log.has_key();
             let is_alike = |row: &Instance| row.has_key() == logs.iter().any(has_key);
             let is_awaited =
                 |row: &&Instance| !is_at_hand(&row.id) && (is_lapse_hidden || is_alike(row));
@@ -430,6 +486,8 @@ impl PayoutWrite<'_> {
         let mut rows = Vec::new();
         let mut signed = BTreeMap::new();
         for (log, held) in &logs {
+            let known = self.inner.instances.iter().map(|row| row.id.clone());
+            log.note_instances(known.collect()).await?;
             let is_own = self.inner.books.instance.as_deref() == Some(log.instance());
             let stored = self.inner.row_of(log);
             let seen_at = stored.map_or(0, |row| row.seen_at);

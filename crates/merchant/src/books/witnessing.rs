@@ -7,7 +7,7 @@
 //! So each write *witnesses* the last entries of the other instances: it puts them in its own log, before its own.
 //! And a read that finds an entry which this log lacks makes a write before it answers.
 
-use super::{Books, Write, sql};
+use super::{Books, Write, sql, standing};
 use crate::{Error, records::LastEntry, send_log::Entry};
 use sqlx::AnyConnection;
 use std::collections::HashMap;
@@ -39,8 +39,40 @@ impl Witnessed {
 }
 
 impl Books {
+    /// Take this before a read, for [`Self::may_show`].
+    pub fn upsets(&self) -> u64 {
+        self.memory().upsets()
+    }
+
+    /// Waits until what has been read since `upsets` is in a send log. It must be read again if this says no: a
+    /// restore may have taken away a write that was read, and its last entry with it.
+    pub async fn may_show(&self, upsets: u64) -> Result<bool, Error> {
+        self.logged().await?;
+        if self.config.is_postgres() {
+            let lineage = standing::lineage(&mut *self.readers.acquire().await?).await?;
+            if !self.memory().is_of(&lineage) {
+                self.write().await?.rollback().await?;
+            }
+        }
+        Ok(self.upsets() == upsets)
+    }
+
+    /// What `reading` gives, once that is in a send log.
+    pub async fn shown<T, F>(&self, reading: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        loop {
+            let upsets = self.upsets();
+            let answer = reading().await?;
+            if self.may_show(upsets).await? {
+                return Ok(answer);
+            }
+        }
+    }
+
     /// Waits until whatever has been read from the books so far is in a send log too.
-    pub async fn logged(&self) -> Result<(), Error> {
+    pub(super) async fn logged(&self) -> Result<(), Error> {
         if self.instance.is_none() {
             return Ok(());
         }
@@ -59,14 +91,23 @@ impl Books {
         if is_logged() {
             return Ok(());
         }
-        self.write().await?.commit().await
+        let write = self.write().await?;
+        if write.is_stranger {
+            return Err(Error::CatchingUp);
+        }
+        write.commit().await
     }
 }
 
 impl Write<'_> {
     /// The other instances' last entries, if this write is logged and its log lacks them.
     pub(super) async fn unwitnessed(&mut self) -> Result<Vec<LastEntry>, Error> {
-        let Some(own) = self.books.instance.as_ref().filter(|_| self.is_logged) else {
+        let Some(own) = self
+            .books
+            .instance
+            .as_ref()
+            .filter(|_| self.is_logged && !self.is_stranger)
+        else {
             return Ok(Vec::new());
         };
         let witnessed = self.books.memory().witnessed.clone();
@@ -77,6 +118,11 @@ impl Write<'_> {
 }
 
 impl LastEntry {
+    /// Whether it says that signing was halted or resumed.
+    pub(super) fn has_switch(&self) -> bool {
+        serde_json::from_str(&self.line).is_ok_and(|entry: Entry| entry.switch.is_some())
+    }
+
     /// Its line for another instance's log. That has its own, later, word on halts and instances.
     pub(super) fn witnessed_line(&self) -> Option<String> {
         let entry = Entry {

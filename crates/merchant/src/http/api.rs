@@ -354,8 +354,8 @@ pub async fn events(
     caller.needs(&[Scope::Read])?;
     let Query(EventPage { after }) = options?;
     let clause = format!("WHERE number > $1 ORDER BY number LIMIT {PAGE}");
-    let events: Vec<Event> = merchant.books.select(&clause, &[after.into()]).await?;
-    merchant.books.logged().await?;
+    let (books, after) = (&merchant.books, [after.into()]);
+    let events: Vec<Event> = books.shown(|| books.select(&clause, &after)).await?;
     Ok(Json(events.into_iter().map(Delivery::from).collect()))
 }
 

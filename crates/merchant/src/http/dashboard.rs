@@ -37,8 +37,18 @@ pub fn router() -> Router<Arc<Merchant>> {
 }
 
 /// Draws `page`, or else why there is none.
-async fn draw(merchant: &Merchant, session: &Session, page: Result<Page, Error>) -> Response {
-    let page = merchant.books.logged().await.and(page);
+async fn draw(
+    merchant: &Merchant,
+    session: &Session,
+    page: impl Future<Output = Result<Page, Error>>,
+) -> Response {
+    let upsets = merchant.books.upsets();
+    let page = page.await;
+    let page = match merchant.books.may_show(upsets).await {
+        Ok(true) => page,
+        Ok(false) => Err(Error::CatchingUp),
+        Err(error) => Err(error),
+    };
     let (status, page) = match page.map_err(Problem::from) {
         Ok(page) => (axum::http::StatusCode::OK, page),
         Err(problem) => {
@@ -65,7 +75,7 @@ async fn draw(merchant: &Merchant, session: &Session, page: Result<Page, Error>)
 }
 
 async fn overview(State(merchant): Service, session: Session) -> Response {
-    let page = pages::overview(&merchant, &session.caller).await;
+    let page = pages::overview(&merchant, &session.caller);
     draw(&merchant, &session, page).await
 }
 
@@ -79,7 +89,7 @@ async fn list(
         merchant.caught_up(list == "payouts").await?;
         pages::list(&merchant, &list, filter?.0).await
     };
-    draw(&merchant, &session, page.await).await
+    draw(&merchant, &session, page).await
 }
 
 async fn record(
@@ -88,12 +98,14 @@ async fn record(
     Path((list, id)): Path<(String, String)>,
 ) -> Response {
     let caller = &session.caller;
-    let page = match list.as_str() {
-        "invoices" => pages::invoice(&merchant, caller, &id).await,
-        "payments" => pages::payment(&merchant, caller, &id).await,
-        "payouts" => pages::payout(&merchant, caller, &id).await,
-        "deposit-links" => pages::deposit_link(&merchant, &id).await,
-        _ => Err(Error::NotFound("page")),
+    let page = async {
+        match list.as_str() {
+            "invoices" => pages::invoice(&merchant, caller, &id).await,
+            "payments" => pages::payment(&merchant, caller, &id).await,
+            "payouts" => pages::payout(&merchant, caller, &id).await,
+            "deposit-links" => pages::deposit_link(&merchant, &id).await,
+            _ => Err(Error::NotFound("page")),
+        }
     };
     draw(&merchant, &session, page).await
 }
@@ -142,7 +154,7 @@ async fn act(
     };
     match outcome.await {
         Ok(path) => Redirect::to(&format!("{HOME}{path}")).into_response(),
-        Err(error) => draw(&merchant, &session, Err(error)).await,
+        Err(error) => draw(&merchant, &session, async { Err(error) }).await,
     }
 }
 

@@ -3,7 +3,7 @@
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{HELD, TreasuryState},
+    books::{HELD, REBOOTED, TreasuryState},
     now,
 };
 use axum::{
@@ -84,7 +84,8 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     let stale = now().saturating_sub(STALE_MS);
     let totals = books.totals().await?;
-    let state = books.standing().await?.state(books.is_surveyed());
+    let standing = books.standing().await?;
+    let state = standing.state();
     let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
     let is_stuck = async |kind: &str| {
         let clause = format!("WHERE {STUCK} AND kind {kind} LIMIT 1");
@@ -121,6 +122,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         (
             state != TreasuryState::Signing,
             "The treasury is not signing.",
+            "treasury",
+        ),
+        (
+            standing.treasury.halted.as_deref() == Some(REBOOTED),
+            REBOOTED,
             "treasury",
         ),
     ];

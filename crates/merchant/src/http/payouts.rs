@@ -335,7 +335,12 @@ pub struct InstanceView {
 
 impl TreasuryView {
     pub async fn of(merchant: &Merchant) -> Result<Self, Error> {
-        let standing = merchant.books.standing().await?;
+        let books = &merchant.books;
+        let mut standing = books.standing().await?;
+        // A halt is shown once it is logged. But whoever must retire an instance has to see its id.
+        if standing.treasury.halted.is_some() && standing.absent.is_empty() {
+            standing = books.shown(|| books.standing()).await?;
+        }
         let totals = merchant.books.totals().await?;
         let treasury = &standing.treasury;
 
@@ -349,7 +354,7 @@ impl TreasuryView {
         let present = standing.present.iter().map(view(true));
         let is_today = treasury.day >= now() / DAY_MS;
         Ok(Self {
-            state: standing.state(merchant.books.is_surveyed()),
+            state: standing.state(),
             halted: treasury.halted.clone(),
             balance: totals.explained().saturating_sub(treasury.spent),
             spent_today: if is_today { treasury.spent_today } else { 0 },

@@ -372,6 +372,10 @@ async fn a_reference_that_names_another_payout_cannot_cancel_it() {
 
 /// An honest indexer of what the shop has sent. As docs/history.md allows, its first page is empty, and has more.
 async fn slow_indexer(shop: &Shop) -> String {
+    indexer(shop, true).await
+}
+
+pub async fn indexer(shop: &Shop, is_slow: bool) -> String {
     let (committee, account) = (shop.committee.clone(), shop.config.account);
     let page = async move |Query(search): Query<HashMap<String, String>>| {
         let is_out = search["direction"] == "out";
@@ -379,7 +383,7 @@ async fn slow_indexer(shop: &Shop) -> String {
             transfers: Vec::new(),
             bundles: Vec::new(),
             cursor: "next".into(),
-            more: is_out && !search.contains_key("cursor"),
+            more: is_slow && is_out && !search.contains_key("cursor"),
             restarted: false,
             incomplete: false,
         };

@@ -46,7 +46,7 @@ impl Shop {
     }
 
     /// Each file of the first instance's send log.
-    fn read_send_log(&self) -> Vec<(Vec<u8>, PathBuf)> {
+    pub fn read_send_log(&self) -> Vec<(Vec<u8>, PathBuf)> {
         let files = fs::read_dir(self.send_log("a")).unwrap();
         let paths = files.map(|file| file.unwrap().path());
         paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
@@ -57,6 +57,12 @@ impl Shop {
         let entries = self.send_log("a").join("entries-0000000000");
         let bytes = fs::read(&entries).unwrap();
         fs::write(entries, &bytes[..bytes.len() - 10]).unwrap();
+
+        // The witness had been told of the write, and not of its sync.
+        let witness = &self.witnesses("a-")[0];
+        let text = fs::read_to_string(witness).unwrap();
+        let synced = text[..20].parse::<u64>().unwrap() - 10;
+        fs::write(witness, format!("{synced:020}{}", &text[20..])).unwrap();
     }
 
     async fn link(&self) -> String {
@@ -316,9 +322,7 @@ async fn a_send_log_that_is_copied_back_with_the_database_halts_the_treasury() {
     restore_the_whole_machine(true).await;
 }
 
-/// A known issue: no record of the cancellation is left anywhere.
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout was sent")]
 async fn a_cancellation_holds_through_a_snapshot_of_the_whole_machine() {
     restore_the_whole_machine(false).await;
 }

@@ -15,8 +15,13 @@ use tokio::time::sleep;
 
 const STEPS: usize = 60;
 
+/// From this seed on, instances on PostgreSQL cannot read each other's logs.
+const APART: u64 = 4;
+
 struct Story {
     shop: Shop,
+    /// Whether each instance has a machine of its own.
+    is_apart: bool,
     random: StdRng,
     approver: String,
     urls: Vec<String>,
@@ -33,6 +38,7 @@ impl Story {
         shop.config.limits.per_payout = Some(Amount(700));
         let mut story = Self {
             approver: shop.add_key("finance", &[Scope::Approve]).await,
+            is_apart: seed >= APART && shop.is_on_postgres(),
             shop,
             random: StdRng::seed_from_u64(seed),
             urls: Vec::new(),
@@ -50,7 +56,11 @@ impl Story {
         let mut order = ["a", "b"];
         order.shuffle(&mut self.random);
         for instance in order {
-            self.shop.start_as(instance).await;
+            if self.is_apart {
+                self.shop.start_apart(instance).await;
+            } else {
+                self.shop.start_as(instance).await;
+            }
             self.urls.push(self.shop.config.public_url.clone());
         }
     }
@@ -198,4 +208,9 @@ async fn tell(seed: u64) {
 #[tokio::test]
 async fn what_was_acknowledged_holds_at_the_end_of_any_story() {
     futures_util::future::join_all((0..4).map(tell)).await;
+}
+
+#[tokio::test]
+async fn and_of_any_story_of_two_machines() {
+    futures_util::future::join_all((APART..APART + 3).map(tell)).await;
 }

@@ -1,9 +1,11 @@
 //! Send logs are copied back in any order, and a payout's story may be split between two. It ends the same.
 
 use crate::{
+    amnesia::indexer,
     gateway::{key, now},
     shop::{NO_REFERENCE, Shop, TABLES, eventually, path_of},
 };
+use lantern_client::Client;
 use lantern_merchant::{Scope, records::Amount};
 use lantern_protocol::Transfer;
 use serde_json::json;
@@ -48,7 +50,7 @@ impl Shop {
     }
 
     /// Funds the account, and checks that only a new payout is sent.
-    async fn assert_nothing_waits(&self) {
+    pub async fn assert_nothing_waits(&self) {
         self.pay(NO_REFERENCE, 10_000);
         let before = self.sent();
         self.paid("new", 100).await;
@@ -173,6 +175,75 @@ async fn a_payout_whose_key_was_paid_on_other_terms_stays_cancelled() {
     shop.assert_nothing_waits().await;
 }
 
+/// As that, but the key is paid in the next slot, and one page of an indexer shows both.
+#[tokio::test]
+async fn so_does_one_that_is_beaten_and_displaced_in_one_write() {
+    let mut shop = Shop::funded(2_000).await;
+    let path = shop.pocket("displaced", 1_500).await;
+    let backup = shop.back_up().await;
+    shop.stop().await;
+    let signed = *shop.committee.seen.borrow().iter().next().unwrap();
+    shop.beat(0);
+    shop.committee.holds_transfers.send_replace(true);
+    let (sequence, amount) = (1, 400);
+    shop.committee.certify(
+        Transfer {
+            sequence,
+            amount,
+            ..signed
+        },
+        now(),
+    );
+    shop.config.indexers = vec![indexer(&shop, false).await];
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(3));
+    shop.start().await;
+    shop.once(&path, "status", "cancelled").await;
+
+    shop.committee.holds_transfers.send_replace(false);
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(shop.get(&path).await["status"], "cancelled");
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.assert_nothing_waits().await;
+}
+
+/// A run was forgotten with its log, and its requests were sent again in another order. Then the old run wins.
+#[tokio::test]
+async fn a_payout_that_a_forgotten_run_paid_in_another_slot_is_not_paid_again() {
+    let mut shop = Shop::funded(1_000).await;
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let mut paths = Vec::new();
+    for (key, amount) in [("first", 2_000), ("second", 3_000)] {
+        let path = shop.withdraw(key, amount).await;
+        shop.once(&path, "status", "awaiting_funds").await;
+        paths.push(path);
+    }
+    shop.committee.holds_transfers.send_replace(true);
+    shop.pay(NO_REFERENCE, 10_000);
+    eventually(async || (shop.committee.seen.borrow().len() == 2).then_some(())).await;
+    for signed in shop.committee.seen.borrow().iter() {
+        let sequence = 1 - signed.sequence;
+        shop.committee.certify(
+            Transfer {
+                sequence,
+                ..*signed
+            },
+            now(),
+        );
+    }
+    shop.committee.holds_transfers.send_replace(false);
+
+    shop.once(&paths[0], "status", "confirmed").await;
+    shop.paid("last", 100).await;
+    assert_eq!(shop.sent(), [3_000, 2_000, 100], "a payout was paid twice");
+    let resolve = format!("{}/resolve", paths[1]);
+    let resolved = shop
+        .post_as(&finance, &resolve, "k", json!({"paid": true}))
+        .await;
+    assert_eq!(resolved["status"], "confirmed");
+    shop.assert_balanced().await;
+}
+
 /// Its instance is given up for lost, and comes back once another has learned of the winner from the network.
 #[tokio::test]
 async fn a_payout_is_not_forgotten_because_its_slot_was_taken() {
@@ -230,18 +301,23 @@ async fn restores_that_interrupt_check_ins_lose_nothing() {
     shop.assert_nothing_waits().await;
 }
 
-/// A known issue: neither the backup nor any log at hand says that the second instance exists.
+/// The backup does not say that the second instance exists, and its log is out of reach.
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout was sent")]
 async fn an_instance_that_no_other_ever_saw_is_waited_for() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     shop.dump().await;
     shop.hand_over_to("b").await;
     shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
     shop.leave("b").await;
+    std::fs::remove_file(&shop.witnesses("b-")[0]).unwrap();
 
     shop.restore(TABLES).await;
     shop.start_as("a").await;
+    shop.assert_awaits_instances().await;
+
+    std::fs::rename(shop.send_log(AWAY), shop.send_log("b")).unwrap();
+    shop.config.disk_never_goes_back = true;
+    shop.start_as("b").await;
     shop.assert_nothing_waits().await;
 }
 
@@ -296,6 +372,30 @@ async fn a_payment_that_one_instance_has_shown_outlasts_the_crash_of_another_and
     shop.replay(backup, ["a", "b"]).await;
     let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
     assert_eq!(invoice["status"], "paid");
+}
+
+/// The second instance reaches no gateway, so it makes no heartbeat, which would have logged the halt.
+#[tokio::test]
+async fn a_halt_that_one_instance_has_shown_outlasts_the_crash_of_another() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    shop.linger().await;
+    shop.act("/v1/treasury", "halt").await;
+    shop.stop().await;
+    shop.tear_last_entry();
+    let cut_off = Client::new(shop.client.network().clone(), &["http://127.0.0.1:1"]).unwrap();
+    let connected = std::mem::replace(&mut shop.client, cut_off);
+    shop.start_as("b").await;
+    assert!(shop.get("/v1/treasury").await["halted"].is_string());
+
+    shop.client = connected;
+    shop.replay(backup, ["a", "b"]).await;
+    assert!(
+        shop.get("/v1/treasury").await["halted"].is_string(),
+        "nobody has resumed"
+    );
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("new", 100).await;
 }
 
 /// At each start an instance logs the other's last entry again, which by then may be out of date.

@@ -47,6 +47,7 @@ impl Service {
             anywhere,
         );
         shared.webhook = Some(Endpoint::new(format!("http://{}", hooks.local_addr()?)));
+        shared.witnesses = Some(".".into());
         shared.database = args.postgres.clone().unwrap_or(shared.database);
 
         let mut service = Self {

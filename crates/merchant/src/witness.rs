@@ -1,0 +1,172 @@
+//! The witness: what a machine remembers of a send log, outside its disk, until it next boots.
+//!
+//! A snapshot takes the log back with the database, and nothing on that disk can show it. So each log's *mark*, a
+//! number that grows with all that is logged, is also kept in memory, where a killed process leaves it intact. It is
+//! noted before each write, and again after the sync. A whole log's mark is one of those two, or between them.
+//!
+//! A witness is never synced, so it is believed only within the boot that wrote it. No copy of it is believed, nor
+//! one that another user could have written. Validators keep one for the same reason (`docs/design.md#old-disks`).
+
+use crate::Config;
+use lantern_protocol::Digest;
+use rustix::{fs::OFlags, process::geteuid};
+use std::{
+    env,
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
+
+/// The container image makes this folder.
+const OWN_FOLDER: &str = "/run/lantern";
+const SHARED_FOLDER: &str = "/dev/shm";
+
+/// The kernel draws this at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// How many digits a mark is written with. The file is one line: the two marks, the place and the seal.
+const DIGITS: usize = 20;
+
+/// What a witness says of its log.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    /// It holds all that was ever logged.
+    Whole,
+    /// It has gone back.
+    Old,
+    /// There is no witness, as after a reboot, or the log was written without it.
+    Unknown,
+}
+
+/// What a witness held at one moment.
+pub struct Testimony {
+    synced: u64,
+    begun: u64,
+    place: String,
+}
+
+impl Verdict {
+    /// Judges a `mark` that was read between two testimonies. Another process may be writing that log.
+    pub fn of(before: Option<Testimony>, mark: u64, after: Option<Testimony>) -> Self {
+        match (before, after) {
+            (Some(before), _) if mark < before.synced => Self::Old,
+            (Some(_), Some(after)) if mark <= after.begun => Self::Whole,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+/// The witnesses of the logs in one folder.
+#[derive(Clone)]
+pub struct Witnesses {
+    folder: PathBuf,
+    /// What each file's name starts with. Its instance's id follows.
+    prefix: String,
+    /// Stands for the account and the logs' folder.
+    place: String,
+}
+
+impl Witnesses {
+    pub fn of(logs: &Path, config: &Config) -> Self {
+        let user = geteuid().as_raw();
+        let usual = || {
+            let is_ours = fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user);
+            if is_ours { OWN_FOLDER } else { SHARED_FOLDER }.into()
+        };
+        // systemd lists a unit's folders with colons between them.
+        let of_unit = || env::split_paths(&env::var_os("RUNTIME_DIRECTORY")?).next();
+        let logs = std::path::absolute(logs).unwrap_or_else(|_| logs.into());
+        let account = config.account.to_string();
+        Self {
+            folder: config
+                .witnesses
+                .clone()
+                .or_else(of_unit)
+                .unwrap_or_else(usual),
+            prefix: format!("lantern-merchant-{user}-"),
+            place: Digest::of(&[account.as_bytes(), logs.as_os_str().as_encoded_bytes()])
+                .to_string(),
+        }
+    }
+
+    pub fn path(&self, instance: &str) -> PathBuf {
+        self.folder.join(format!("{}{instance}", self.prefix))
+    }
+
+    /// What the witness of `instance` says, if it can be believed.
+    pub fn testimony(&self, instance: &str) -> Option<Testimony> {
+        let (file, seal) = self.open(instance, false).ok()?;
+        let text = io::read_to_string(file).ok()?;
+        let [synced, begun, place, found] = text.split(' ').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        (found == seal).then_some(Testimony {
+            synced: synced.parse().ok()?,
+            begun: begun.parse().ok()?,
+            place: place.into(),
+        })
+    }
+
+    /// Every instance that has kept its log here since the boot. A snapshot from before its first start lacks that log.
+    pub fn instances(&self) -> Vec<String> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let names = files.filter_map(|file| file.file_name().into_string().ok());
+        let ids = names.filter_map(|name| Some(name.strip_prefix(&self.prefix)?.to_owned()));
+        let is_here = |id: &String| self.testimony(id).is_some_and(|it| it.place == self.place);
+        ids.filter(is_here).collect()
+    }
+
+    /// Has the witness of `instance` vouch for a log at `mark`.
+    pub fn begin(&self, instance: &str, mark: u64) -> io::Result<Witness> {
+        let (file, seal) = self.open(instance, true)?;
+        let text = format!("{mark:0DIGITS$} {mark:0DIGITS$} {} {seal}", self.place);
+        file.write_all_at(text.as_bytes(), 0)?;
+        file.set_len(text.len() as u64)?;
+        Ok(Witness(file))
+    }
+
+    /// The file, and its seal, which stands for this boot and this very file.
+    fn open(&self, instance: &str, may_create: bool) -> io::Result<(File, String)> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(may_create)
+            .truncate(false)
+            .mode(0o600)
+            .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed())
+            .open(self.path(instance))?;
+        let about = file.metadata()?;
+        let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
+        if !is_private || !about.is_file() || about.nlink() != 1 {
+            return Err(io::Error::other("it is not this user's alone"));
+        }
+        let born = (about.created().ok()).and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        let seal = Digest::of(&[
+            &about.ino().to_le_bytes(),
+            &born.unwrap_or_default().as_nanos().to_le_bytes(),
+            &fs::read(BOOT_ID)?,
+        ]);
+        Ok((file, seal.to_string()))
+    }
+}
+
+/// The witness of a log that is being written.
+pub struct Witness(File);
+
+impl Witness {
+    /// Call this before the write that takes the log to `mark`.
+    pub fn expect(&self, mark: u64) -> io::Result<()> {
+        self.note(mark, DIGITS + 1)
+    }
+
+    /// Call this after its sync, and before anything rests on it.
+    pub fn confirm(&self, mark: u64) -> io::Result<()> {
+        self.note(mark, 0)
+    }
+
+    fn note(&self, mark: u64, offset: usize) -> io::Result<()> {
+        (self.0).write_all_at(format!("{mark:0DIGITS$}").as_bytes(), offset as u64)
+    }
+}

@@ -1,0 +1,418 @@
+//! Machines that reboot, whose disks go back, or that cannot read each other's send logs.
+
+use crate::{
+    gateway::{key, now},
+    shop::{NO_REFERENCE, Shop, TABLES, eventually},
+};
+use futures_util::future::join_all;
+use lantern_protocol::Transfer;
+use serde_json::json;
+use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
+use std::{fs, path::PathBuf, time::Duration};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    time::sleep,
+};
+
+/// The database, and each file of the first instance's send log.
+type Snapshot = (String, Vec<(Vec<u8>, PathBuf)>);
+
+impl Shop {
+    async fn snapshot(&mut self) -> Snapshot {
+        let backup = self.back_up().await;
+        self.stop().await;
+        let files = self.read_send_log();
+        self.start().await;
+        (backup, files)
+    }
+
+    async fn roll_back(&mut self, (backup, files): Snapshot) {
+        self.go_back_to(backup).await;
+        for (_, path) in self.read_send_log() {
+            if files.iter().all(|(_, kept)| *kept != path) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        for (bytes, path) in files {
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
+    /// Restarts the machine, and the database with it.
+    async fn reboot(&mut self) {
+        self.stop().await;
+        self.lose_witnesses();
+        self.execute("DELETE FROM birthmark; INSERT INTO birthmark VALUES (1)")
+            .await;
+        self.start().await;
+    }
+
+    /// Funds the account, and checks that nothing more is sent while the treasury is in `state`.
+    async fn assert_held_in(&self, state: &str) {
+        let (before, since) = (self.sent(), now());
+        self.pay(NO_REFERENCE, 10_000);
+        let treasury = eventually(async || {
+            let treasury = self.get("/v1/treasury").await;
+            (treasury["state"] != "learning").then_some(treasury)
+        })
+        .await;
+        // Time for an idle leader's next read. A slow machine can only hide a payout, and the state shows the bug too.
+        sleep(Duration::from_millis((since + 1_500).saturating_sub(now()))).await;
+        assert_eq!(self.sent(), before, "a cancelled payout was sent");
+        assert_eq!(treasury["state"], state);
+    }
+
+    pub async fn assert_awaits_instances(&self) {
+        self.assert_held_in("awaiting_instances").await;
+    }
+
+    /// Checks that the treasury has halted, and does what the guide says: cancels `path` again, and resumes.
+    async fn assert_halts_for(&self, path: &str) {
+        self.assert_held_in("halted").await;
+        self.cancel(path).await;
+        self.insist("/v1/treasury/resume", "k", json!({})).await;
+        self.assert_nothing_waits().await;
+    }
+
+    async fn cancel(&self, path: &str) {
+        let answer = self.insist(&format!("{path}/cancel"), "k", json!({})).await;
+        assert_eq!(answer["status"], "cancelled");
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_comes_with_a_reboot_halts_the_treasury() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    assert!(shop.text("/health").await.contains("has rebooted"));
+
+    // A kill does not end the doubt.
+    shop.restart().await;
+    shop.assert_halts_for(&path).await;
+    shop.restart().await;
+    shop.paid("after a kill", 100).await;
+}
+
+/// Only a gateway holds the forgotten transfer. Every test ends by checking that no slot was signed twice.
+#[tokio::test]
+async fn no_slot_is_signed_twice_after_a_snapshot() {
+    for is_rebooted in [false, true] {
+        let mut shop = Shop::funded(1_000).await;
+        let snapshot = shop.snapshot().await;
+        shop.pocket("first", 200).await;
+        shop.roll_back(snapshot).await;
+        if is_rebooted {
+            shop.lose_witnesses();
+        }
+        shop.start().await;
+        shop.withdraw("second", 300).await;
+        shop.assert_held_in("halted").await;
+    }
+}
+
+#[tokio::test]
+async fn a_reboot_needs_nobody_if_the_disk_never_goes_back_but_a_witness_is_still_heard() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.config.disk_never_goes_back = true;
+    shop.reboot().await;
+    shop.paid("after a reboot", 100).await;
+
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+}
+
+#[tokio::test]
+async fn a_reboot_needs_nobody_if_the_database_ran_on_elsewhere() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.linger().await;
+    shop.stop().await;
+    shop.lose_witnesses();
+    shop.start().await;
+    shop.paid("new", 100).await;
+}
+
+/// As when the witnesses' folder is on the disk after all, and a backup has it.
+#[tokio::test]
+async fn a_copy_of_a_witness_is_not_believed() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let snapshot = shop.snapshot().await;
+    let witness = shop.witnesses("a-").remove(0);
+    let copy = shop.machine().join("copy");
+    fs::copy(&witness, &copy).unwrap();
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    fs::rename(copy, witness).unwrap();
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+}
+
+/// A known issue: the machine is in every way as it was, so no record of the cancellation is left anywhere.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout was sent")]
+async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.stop().await;
+    let witness = shop.witnesses("a-").remove(0);
+    let memory = fs::read(&witness).unwrap();
+    let files = shop.read_send_log();
+    shop.dump().await;
+    shop.start().await;
+    shop.cancel(&path).await;
+
+    shop.roll_back((shop.config.database.clone(), files)).await;
+    shop.revert().await;
+    fs::write(witness, memory).unwrap();
+    shop.start().await;
+    shop.pay(NO_REFERENCE, 10_000);
+    let has_ended = async || {
+        let is_halted = shop.get("/v1/treasury").await["state"] == "halted";
+        (is_halted || !shop.sent().is_empty()).then_some(())
+    };
+    eventually(has_ended).await;
+    assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
+}
+
+/// The service has come back under another name, so the snapshot lacks that log altogether.
+#[tokio::test]
+async fn a_send_log_that_a_snapshot_has_removed_is_waited_for() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let snapshot = shop.snapshot().await;
+    shop.stop().await;
+    shop.start_as("b").await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    fs::remove_dir_all(shop.send_log("b")).unwrap();
+    shop.start_as("a").await;
+    shop.assert_awaits_instances().await;
+    shop.retire_the_absent().await;
+    shop.assert_halts_for(&path).await;
+
+    // One that was retired is not waited for again.
+    shop.restart().await;
+    shop.paid("after a kill", 100).await;
+}
+
+#[tokio::test]
+async fn the_halt_for_an_old_disk_holds_through_a_further_restore() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    drop(shop.merchant().await.unwrap());
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+}
+
+/// The log goes back first, while the books still know all. Much later, the books go back.
+#[tokio::test]
+async fn books_that_need_what_a_send_log_once_lost_halt() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let (backup, files) = shop.snapshot().await;
+    shop.cancel(&path).await;
+    shop.invoice(900).await;
+    shop.roll_back((shop.config.database.clone(), files)).await;
+    shop.start().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+}
+
+#[tokio::test]
+async fn a_new_instance_records_nothing_until_an_older_one_knows_of_it() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.dump().await;
+    shop.stop().await;
+    shop.start_apart("b").await;
+    for (path, body) in [
+        (format!("{path}/cancel"), json!({})),
+        ("/v1/deposit-links".into(), json!({"customer": "ada"})),
+    ] {
+        assert_eq!(shop.post(&path, "k", body).await["code"], "catching_up");
+    }
+    // SQLite serves one machine.
+    if !shop.is_on_postgres() {
+        return;
+    }
+
+    // The older one only checks in, and logs no write.
+    let second = shop
+        .config
+        .witnesses
+        .replace(shop.machine().parent().unwrap().into());
+    shop.config.instance = Some("a".into());
+    drop(shop.merchant().await.unwrap());
+    shop.config.witnesses = second;
+    shop.cancel(&path).await;
+    shop.stop().await;
+
+    shop.restore(TABLES).await;
+    shop.start_apart("a").await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("b").await;
+    shop.assert_nothing_waits().await;
+}
+
+#[tokio::test]
+async fn a_new_machine_takes_over_once_the_lost_one_is_retired() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.stop().await;
+    shop.start_apart("b").await;
+    shop.retire_the_absent().await;
+    shop.assert_halts_for(&path).await;
+    shop.invoice(900).await;
+}
+
+/// The second instance is stopped from before the snapshot of the database's memory until after the revert.
+#[tokio::test]
+async fn an_instance_that_starts_waits_for_what_a_revert_may_have_lost() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    shop.stop_last().await;
+    shop.dump().await;
+    shop.cancel(&path).await;
+    shop.stop().await;
+    shop.revert().await;
+
+    shop.start_apart("b").await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("a").await;
+    shop.assert_nothing_waits().await;
+}
+
+/// Carries connections to `server` while `is_up`, and gives its own address.
+async fn link_to(server: String, is_up: watch::Receiver<bool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&server).await.unwrap();
+            let mut is_up = is_up.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_up.wait_for(|is_up| !is_up) => {}
+                    _ = copy_bidirectional(&mut near, &mut far) => {}
+                }
+            });
+        }
+    });
+    address
+}
+
+/// As that, but the second instance runs throughout, and is cut off from the database.
+#[tokio::test]
+async fn so_does_an_instance_that_was_cut_off() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let (first, url) = (shop.config.public_url.clone(), shop.config.database.clone());
+    let server = url.split(['@', '/']).nth(3).unwrap();
+    let is_up = watch::Sender::new(true);
+    shop.config.database = url.replace(server, &link_to(server.into(), is_up.subscribe()).await);
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    shop.config.database = url;
+
+    let second = std::mem::replace(&mut shop.config.public_url, first);
+    is_up.send_replace(false);
+    // The cut has to be longer than any that is overlooked.
+    sleep(Duration::from_millis(2_500)).await;
+    shop.dump().await;
+    shop.cancel(&path).await;
+    shop.stop_first().await;
+    shop.revert().await;
+    is_up.send_replace(true);
+
+    shop.config.public_url = second;
+    shop.treasury_once("awaiting_instances").await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("a").await;
+    shop.assert_nothing_waits().await;
+}
+
+/// The write that is read here stands for one whose instance crashed before its entry. The lock holds the service up
+/// after that read, until a restore has taken the write away, and its last entry too.
+#[tokio::test]
+async fn a_write_that_is_restored_away_just_after_it_was_read_is_not_shown() {
+    let (shop, path) = Shop::with_a_waiting_payout().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.linger().await;
+    shop.dump().await;
+    let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+    db.execute("BEGIN; UPDATE totals SET events = events; LOCK last_entries")
+        .await
+        .unwrap();
+    shop.execute("UPDATE payouts SET status = 'cancelled'")
+        .await;
+
+    let restore = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'last_entries'::regclass \
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database())";
+        while sqlx::query_scalar::<_, i64>(waiting)
+            .fetch_one(&mut db)
+            .await
+            .unwrap()
+            == 0
+        {
+            sleep(Duration::from_millis(5)).await;
+        }
+        let put =
+            |table| format!("DELETE FROM {table}; INSERT INTO {table} SELECT * FROM old_{table};");
+        let statements: String = TABLES.split_whitespace().map(put).collect();
+        db.execute(AssertSqlSafe(statements + "COMMIT"))
+            .await
+            .unwrap();
+    };
+    let (answer, ()) = tokio::join!(shop.get(&path), restore);
+    assert_ne!(answer["status"], "cancelled", "no log holds that");
+    shop.once(&path, "status", "awaiting_funds").await;
+}
+
+/// The account has sent a transfer whose receipt is gone. Some of these requests span the write of the quorum's answer.
+#[tokio::test]
+async fn a_treasury_that_is_learning_is_never_said_to_be_signing() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.stop().await;
+    let by_hand = Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        recipient: key(7).address(),
+        ..shop.transfer(NO_REFERENCE, 100)
+    };
+    shop.committee.pruned_below.send_replace(1);
+    shop.committee.certify(by_hand, now());
+    for _ in 0..5 {
+        shop.execute("UPDATE treasury SET certified_below = 0")
+            .await;
+        shop.start().await;
+        let ask = async |_| {
+            for _ in 0..25 {
+                assert_eq!(shop.get("/v1/treasury").await["state"], "learning");
+            }
+        };
+        join_all((0..16).map(ask)).await;
+        shop.stop().await;
+    }
+}
