@@ -2,7 +2,19 @@
 
 > 2027-01-02, `835f58a`. **A record.**
 
-The test profile's build, on three cores of a machine that was heavily loaded. Each was run once.
+The test profile's build, on three cores of a machine that was heavily loaded. Each was run once, unless it says otherwise.
+
+## Kills, and the two SDKs compared
+
+These are of `79a8f58`, which has the fixes of `835f58a`.
+
+| Run | Result |
+|---|---|
+| `test/chaos.ts`, for its full 120 s | Passed. 8,755 slots were each signed once, and nothing was paid twice. It killed 636 wallets, 96 validators, 55 gateways and 30 indexers. An earlier run, just before `835f58a`, passed too. |
+| `test/differential.ts`, with 20,000 cases of each kind | Passed, with no case that had two meanings. So did an earlier run. |
+| `npm test`, which has the cases in Chromium, and `npm run test:live` | All 91 and all 7 passed. |
+| By hand: a payout of `41281c3` was killed with 3,000 rows pending | This build upgraded its outbox from 4 to 5, and paid each row once. |
+| By hand: `pay --timeout 2`, with no quorum | It ended after 2.04 s, with exit code 1. |
 
 ## Seven hostile gateways before the honest one
 
