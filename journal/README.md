@@ -163,6 +163,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 |---|---|
 | [Checks of the promises, and three that failed at full size](runs/checks-of-the-promises.md) | Every independent check up to `260a6af`. |
 | [The last check](runs/the-last-check.md) | Its review, its rehearsals, and every run at full size. |
+| [Attacking a gateway for three minutes](runs/attacking-a-gateway.md) | Memory and payments under each attack, and the false gap traced. |
 | [Checks while the bugs were mended](runs/checks-while-mending.md) | The runs of the outside check, from `8fbde3f` to `41281c3`. |
 | [Checking every promise again](runs/checking-every-promise-again.md) | The outside check from `41281c3` on, and what became of W1 to W22. |
 | [What the fixes cost a payment](runs/what-the-fixes-cost.md) | `8fbde3f` against the mended code, on one machine. |

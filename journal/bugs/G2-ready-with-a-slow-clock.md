@@ -1,6 +1,6 @@
 # G2: `/ready` said 200 at a gateway that could pay nobody
 
-> 2027-01-02, `f95fbcd`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Partly fixed.**
 
 ## How it showed
 
@@ -8,7 +8,7 @@ With the gateway's clock 90 s slow, validators refused every batch, and `/ready`
 
 ## The cause
 
-The gateway checked that a validator's clock was not behind its own, and not that it was too far ahead.
+The gateway checked that a validator's clock was not behind its own, and not that it was too far ahead. And it took a validator's word that it voted.
 
 ## The fix
 
@@ -16,7 +16,10 @@ A validator counts as voting only if its clock is less than a minute ahead of ou
 
 Nor does one count that has been sent batches for 5 s, and has voted on none. It counts again once it votes, its link is made anew, or it has been sent no batch for 30 s.
 
-**What is left.** A liar still counts if it votes now and then, sends votes that refuse everything, or keeps breaking its link. No probe would help, since it could vote on that. And an idle gateway cannot know who would vote.
+Nor does one that leaves a transfer stalled for 5 s, if `f + 1` have voted for that, at most `f` refuse it, none shows a rival, and no receipt has held this validator's vote meanwhile. It counts again once a receipt does, or after 30 s.
+
+**No fix is possible for what is left.** A liar that votes for some payers and not for others still counts. It could vote on any probe, and for every payer until the moment that `/ready` has answered. To leave out all who might do that would be never to be ready.
+For the same reason an idle gateway cannot know who would vote.
 
 ## What it cost
 
@@ -24,11 +27,11 @@ If the validators that a gateway needs all stall for 5 s, it is not ready until 
 
 ## Tests
 
-`validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow`, in `core/tests/gateway/asking.rs`, failed with the fix taken out. A real gateway on a clock 90 s slow now answers 503, and went on doing so.
+In `core/tests/gateway/asking.rs`, `validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow`, `a_validator_that_withholds_its_votes_does_not_count_as_voting` and
+`a_validator_whose_votes_refuse_everything_does_not_count_as_voting` each failed before its part of the fix. A real gateway on a clock 90 s slow now answers 503, and went on doing so.
+`transfers_that_honest_validators_refuse_leave_them_counted_as_voting` shows that bad transfers do not make a gateway unready.
+`a_validator_that_votes_only_for_an_accomplice_does_not_count_as_voting` shows what is left, and is expected to fail. Wallets go on to another gateway after 5 s.
 
 ## The independent attack
 
-A gateway lost its link to one honest validator of four, and a liar answered its polls and no batch. After 20 s it had paid nobody, and still counted a quorum as voting.
-`a_validator_that_withholds_its_votes_does_not_count_as_voting` showed it, and now passes. Only a validator that casts no vote at all is left out, so a backlog does not take a gateway out of its load balancer.
-
-`a_validator_whose_votes_refuse_everything_does_not_count_as_voting` shows what is left, and is expected to fail. Wallets go on to another gateway after 5 s.
+A gateway lost its link to one honest validator of four, and a liar cast no vote, or only refusals. After 20 s it had paid nobody, and still counted a quorum as voting. The second and third rules came of that. Nobody else has attacked the third.

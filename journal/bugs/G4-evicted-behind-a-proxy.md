@@ -1,6 +1,6 @@
 # G4: Behind a proxy, one address evicted the holders of tokens
 
-> 2027-01-02, `f95fbcd`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Partly fixed.**
 
 ## How it showed
 
@@ -8,23 +8,27 @@ One stranger opened WebSockets through the proxy, and the server hung up on a to
 
 ## The cause
 
-All of a proxy's connections held places under the proxy's own address.
+All of a proxy's connections held places under the proxy's own address. Over HTTP/2 its clients also share a connection, and to close that was the server's only way to be rid of one.
 
 ## The fix
 
 On each HTTP/1 request from a proxy, the connection's place moves to that request's client.
 
+On a proxy's HTTP/2 connection, a client that leaves its answer unread, or overflows the line for room, has only its own stream reset. So that this is possible, a stream's end is kept back until its bytes are written.
+The connection is closed only if the bytes are still held a second later, which means that the proxy itself does not read.
+
+**What is left.** The tables of such a connection never shrink, and are charged to the proxy. By default they have 96 MB, and strangers can fill that with 1,024 requests at once on each of about 80 connections. One is then closed, whoever else it carries.
+Not to charge them would leave memory unbounded. A proxy that keeps at most 32 such connections cannot get that far, nor can one that speaks HTTP/1.1.
+
 ## What it cost
 
-Over HTTP/2 a proxy's clients share a connection, so it cannot be one client's. The guide says to have the proxy speak HTTP/1.1.
+One more empty frame for each answer to a proxy over HTTP/2.
 
 ## Tests
 
-`behind_a_proxy_one_address_cannot_evict_a_tokens_connection`, in `http/tests/serving.rs`, failed with the fix taken out.
+In `http/tests/serving.rs`, `behind_a_proxy_one_address_cannot_evict_a_tokens_connection` and `behind_an_http2_proxy_one_address_cannot_end_a_tokens_request` each failed before its part of the fix.
+`strangers_cannot_have_a_proxys_http2_connections_closed_for_their_tables` shows what is left, and is expected to fail.
 
 ## The independent attack
 
-Outside testing's own test passes. Through a proxy that speaks HTTP/2, one stranger that left a long answer unread had the connection closed, and with it a token's feed.
-`behind_an_http2_proxy_one_address_cannot_end_a_tokens_request` shows it, and is expected to fail.
-
-No mend was built. Once the library has an answer's bytes, the server can free them only by closing the connection. It could refuse HTTP/2 from proxies, which would stop every gateway that is set up so.
+Outside testing's own test passes. A reviewer found the route through HTTP/2. Nobody else has attacked the fix for that, and it has not run behind a real proxy.

@@ -21,3 +21,7 @@ With a full queue, a closed stream's transfers stay for up to 4 s. Withdrawals f
 ## Tests
 
 `closing_a_stream_takes_its_transfers_out_of_the_queue` and `a_siblings_refusal_is_not_applied_to_a_rival`, in `core/tests/gateway/`, and `a_transfer_can_be_withdrawn_while_it_is_checked_and_sent_again`, in `gateway/src/engine/intake.rs`, failed with the fix taken out.
+
+## The independent attack
+
+It held. `through_random_withdrawals_no_sound_transfer_gets_its_rivals_refusal` crosses a home's refusals with withdrawals and closed streams. A real gateway's queue was empty after a stream closed, and after 300 lists that were each withdrawn at once. Another stream could withdraw none of them.

@@ -1,6 +1,6 @@
 # J8: Questions about one frozen account made everyone's fail
 
-> 2027-01-02, `f95fbcd`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Fixed.**
 
 ## How it showed
 
@@ -13,11 +13,12 @@ Validators limit long answers for each gateway, and whoever asked most often got
 ## The fix
 
 Once more than `f` validators are too busy for a question, it waits for a turn (`core/src/gateway/long_turns.rs`). So do new questions about that account, and all those of a client that has four such. The next turn is for the
-question whose client and account have lately had the fewest bytes. One answer serves all who were waiting to ask about the account.
+question whose client and account have lately had the fewest bytes. Anyone can use up an account's share, so every other turn goes by the client's bytes and the length of the account's last answer.
+The newest question about that account is the one that is put, so its answer serves all who wait.
 
 ## What it cost
 
-A turn can take a second, and a question times out after five. So an attacker who brings a new address and a new frozen account each second can still crowd others out, as [the known limits](../../docs/security.md#crowding-out-other-callers) say.
+A turn can take a second, and a question times out after five. So an attacker who brings a new address and a new frozen account each second can still crowd others out. That is [Z71](Z71-a-flood-from-many-addresses.md), as [the page on security](../../docs/security.md#crowding-out-other-callers) says.
 
 ## Tests
 
@@ -31,5 +32,5 @@ The first fix gave clients turns in rotation, and broke in three ways. All are m
 - Twelve addresses each kept one question open about their own frozen account, and a wallet got 0 answers of 10. That is `several_clients_with_long_answers_do_not_fail_one_whose_answers_are_shorter`. The wallet begins after 15 s, since each attacker counts as new until it has had a turn.
 - The shared answer exhausted the gateway's memory ([Z30](Z30-a-shared-answer-was-copied.md)).
 
-A second attack added six addresses that kept asking about the wallet's own account. What they had counted against it, and 2 of its 10 questions failed. That is not mended, and no mend was built:
-to leave accounts out of the count would let each new address take a turn with one long account. `others_cannot_use_up_the_turns_of_a_wallets_account` shows it, and is expected to fail.
+A second attack added six addresses that kept asking about the wallet's own account. What they had counted against it, and 2 of its 10 questions failed. The alternating turns came of that.
+`others_cannot_use_up_the_turns_of_a_wallets_account` now passes, and so does the same with up to 200 such addresses. Nobody else has attacked that last change.

@@ -1,6 +1,6 @@
 # J9: A liar had a slow read released with the quick ones, and all of them failed
 
-> 2027-01-02, `f95fbcd`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Partly fixed.**
 
 ## How it showed
 
@@ -14,9 +14,14 @@ Queries that a slow read released all went into one new read, which was as slow.
 
 Released queries wait up to 400 ms for every validator's hint. They then share a read only if the same validators wait for them. No honest validator waits for a quick one, so it never shares with a slow one whose validator has said so. Clients with the fewest go first.
 
+Liars can sort quick queries into more reads than can start. But they cannot hold up a read that has only quick ones. So if such a read is slow again, its accounts and clients are *culprits* for up to a minute.
+Twice a second, the released queries of all others are also tried together.
+
+**What is left.** An attacker that brings a new address and a new slow account several times a second is never known in time, and holds up each of those reads. Only the sorted reads then get through.
+
 ## What it cost
 
-A released read may start 400 ms later. Liars can split quick queries into many reads, which start one batch interval apart. An honest hint that takes over 400 ms is not counted.
+A released read may start 400 ms later. While liars split them, two more reads start each second. An honest hint that takes over 400 ms is not counted.
 
 ## Tests
 
@@ -25,6 +30,5 @@ A released read may start 400 ms later. Liars can split quick queries into many 
 ## The independent attack
 
 Ten liars of 31 each said that they waited for a random half of the queries, so that nearly every quick query needed a read of its own. At 50 reads a second, 292 of 1,000 failed. At 25 a second none did.
-`liars_cannot_give_each_quick_query_a_read_of_its_own` shows it, and is expected to fail.
-
-No mend was built. Hints alone cannot tell an honest validator that waits from a liar, so to merge such queries lets a slow one back in. To merge only those of light clients would be undone by about a dozen addresses, since that is how many slow reads are open at once.
+The culprits came of that. `liars_cannot_give_each_quick_query_a_read_of_its_own` now passes, and so does the same with a client for each query.
+`nor_if_every_slow_query_has_a_new_address_and_a_new_account` shows what is left, and is expected to fail. Nobody else has attacked that last change.

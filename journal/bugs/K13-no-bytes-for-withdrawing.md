@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `the_protocols_page_gives_the_bytes_of_a_withdrawal`, in `gateway/tests/documents.rs`, builds a message as the page says, and checks that the page says so.
+
+## The independent attack
+
+It held. A Python client that was written from the page withdrew 20 of 50 transfers at a real gateway. Four malformed withdrawals each closed only their own stream.

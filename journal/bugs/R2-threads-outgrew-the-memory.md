@@ -21,3 +21,7 @@ Nothing measured. The run at third size has not been repeated.
 ## Tests
 
 `long_answers_are_checked_on_a_few_threads`, in `cli/tests/gateway/exhaustion.rs`, saw 30 new threads without the limit, and allows three.
+
+## The independent attack
+
+It held. With 100 validators, of which 33 sent the longest replies for three minutes, a gateway [had 9 threads and at most 466 MiB](../runs/attacking-a-gateway.md). The other 67 were down, and all had addresses and not names, so that is not the run that first showed it.

@@ -21,3 +21,7 @@ With no room, a look at an account of over about 140 locks gets 429.
 ## Tests
 
 `many_questions_about_a_frozen_account_take_no_more_than_their_budget`, in `cli/tests/gateway/exhaustion.rs`, was stopped at 2,029 and 2,231 MiB before the fix. It now peaks at about 200.
+
+## The independent attack
+
+It held. Asked on 3,000 connections again and again for three minutes, a gateway [held at most 156 MiB](../runs/attacking-a-gateway.md).

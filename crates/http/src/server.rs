@@ -234,7 +234,15 @@ struct Spawner(Arc<Connection>);
 
 impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Spawner {
     fn execute(&self, request: F) {
-        if !self.0.is_hung_up() {
+        if self.0.is_hung_up() {
+            return;
+        }
+        if self.0.is_proxy {
+            // The library resets a stream whose task is dropped, and drops what it had yet to send on it.
+            let reset = CancellationToken::new();
+            let request = reset.clone().run_until_cancelled_owned(request);
+            tokio::spawn(async move { drop(request::RESET.scope(reset, request).await) });
+        } else {
             tokio::spawn(request);
         }
     }

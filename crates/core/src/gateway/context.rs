@@ -73,11 +73,11 @@ impl Context {
         ])
     }
 
-    /// Takes one of `validators` at random.
-    pub fn pick(&mut self, validators: &mut Vec<ValidatorId>) -> Option<ValidatorId> {
+    /// Takes one at random from `among` these.
+    pub fn pick<T>(&mut self, among: &mut Vec<T>) -> Option<T> {
         let Digest([low, high, ..]) = self.draw();
-        let at = usize::from(u16::from_le_bytes([low, high])).checked_rem(validators.len())?;
-        Some(validators.swap_remove(at))
+        let at = usize::from(u16::from_le_bytes([low, high])).checked_rem(among.len())?;
+        Some(among.swap_remove(at))
     }
 
     pub fn batch_interval(&self) -> Duration {

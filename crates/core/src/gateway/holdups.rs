@@ -9,9 +9,45 @@
 //! query from being released. They can have a slow one released with it, if only a few honest
 //! validators wait for that. But no honest validator waits for a quick one. So released queries share a
 //! read only if the very same validators wait for them.
+//!
+//! Liars cannot hold up such a read if its queries are quick. So one that is slow again names its [`Culprits`].
 
-use lantern_protocol::ValidatorId;
+use super::{Client, tuning::reads as tuning};
+use lantern_protocol::{Address, ValidatorId};
+use lantern_safety::Instant;
 use std::collections::BTreeSet;
+
+/// The accounts that have lately been slow to read, and the clients that asked, in two generations.
+#[derive(Default)]
+pub struct Culprits {
+    known: [(BTreeSet<Client>, BTreeSet<Address>); 2],
+    forget_at: Instant,
+}
+
+impl Culprits {
+    pub fn add(&mut self, client: Client, account: Address) {
+        let (clients, accounts) = &mut self.known[0];
+        if clients.len() + accounts.len() < tuning::MAX_CULPRITS {
+            clients.insert(client);
+            accounts.insert(account);
+        }
+    }
+
+    pub fn is_slow(&self, account: &Address) -> bool {
+        (self.known.iter()).any(|(_, accounts)| accounts.contains(account))
+    }
+
+    pub fn has(&self, client: Client, account: &Address) -> bool {
+        self.is_slow(account) || (self.known.iter()).any(|(clients, _)| clients.contains(&client))
+    }
+
+    pub fn forget(&mut self, now: Instant) {
+        if now >= self.forget_at {
+            self.known[1] = std::mem::take(&mut self.known[0]);
+            self.forget_at = now + tuning::LIFETIME;
+        }
+    }
+}
 
 pub struct Holdups {
     /// Who has given a hint since the read was last asked.

@@ -7,6 +7,9 @@
 //!
 //! A turn can take a second, so a question would time out before a few clients had each had one. The next turn is
 //! therefore for the question whose client and account have lately had least of the allowance.
+//!
+//! Anyone can ask about an account, and so use up its share. So every other turn goes by the client's share alone, and by
+//! how long the account's last answer was.
 
 use super::{Client, context::RequestId, tuning::quorum_calls as tuning};
 use lantern_protocol::Address;
@@ -23,8 +26,8 @@ pub type Question = (Client, Address);
 pub struct LongTurns {
     /// The questions that wait for a turn, or have one.
     waiting: BTreeSet<RequestId>,
-    /// Whose turn it is, and when that ends.
-    current: Option<(RequestId, Instant)>,
+    /// Which is being put, whose turn that is, and when it ends.
+    current: Option<(RequestId, Question, Instant)>,
     /// The accounts that validators were too busy to tell of, in questions that are still open: all, and each client's.
     accounts: BTreeSet<Address>,
     by_client: BTreeMap<Client, BTreeSet<Address>>,
@@ -32,6 +35,9 @@ pub struct LongTurns {
     used_by: BTreeMap<Client, usize>,
     used_on: BTreeMap<Address, usize>,
     halve_at: Option<Instant>,
+    /// The length of the last answer about each of those accounts, and whether the next turn goes by that.
+    lengths: BTreeMap<Address, usize>,
+    goes_by_length: bool,
 }
 
 impl LongTurns {
@@ -56,24 +62,34 @@ impl LongTurns {
         self.waiting.insert(id);
     }
 
+    /// Notes that a question has had an answer of so many `bytes`. If that was in a turn, whoever had the turn pays.
+    pub fn answered(&mut self, id: RequestId, question: Question, bytes: usize) {
+        let current = self.current.filter(|&(put, ..)| put == id);
+        let question = current.map_or(question, |(_, winner, _)| winner);
+        self.lengths.insert(question.1, bytes);
+        self.charge(question, bytes);
+    }
+
     /// Notes that a question has taken so many `bytes` of the allowance.
-    pub fn charge(&mut self, (client, account): Question, bytes: usize) {
+    fn charge(&mut self, (client, account): Question, bytes: usize) {
         *self.used_by.entry(client).or_default() += bytes;
         *self.used_on.entry(account).or_default() += bytes;
     }
 
-    /// The question whose turn it is, and whether that has just begun. `open` finds a question that is still open.
+    /// The question to put, and whether its turn has just begun. `open` finds a question that is still open, and
+    /// `newest` the latest that asks the same, whose answer serves them all.
     pub fn turn(
         &mut self,
         now: Instant,
         open: impl Fn(RequestId) -> Option<Question>,
+        newest: impl Fn(RequestId) -> RequestId,
     ) -> Option<(RequestId, bool)> {
         self.forget(now);
-        if let Some((id, until)) = self.current.take()
-            && let Some(question) = open(id)
+        if let Some((id, question, until)) = self.current.take()
+            && open(id).is_some()
         {
             if now < until {
-                self.current = Some((id, until));
+                self.current = Some((id, question, until));
                 return Some((id, false));
             }
             self.charge(question, tuning::WHOLE_TURN_BYTES);
@@ -85,12 +101,16 @@ impl LongTurns {
         let (id, question) =
             waiting.min_by_key(|&(id, question)| (self.used(question), Reverse(id)))?;
         self.charge(question, tuning::LEAST_TURN_BYTES);
-        self.current = Some((id, now + tuning::LONG_TURN));
+        let id = newest(id);
+        self.current = Some((id, question, now + tuning::LONG_TURN));
+        self.goes_by_length = !self.goes_by_length;
         Some((id, true))
     }
 
     fn used(&self, (client, account): Question) -> usize {
-        self.used_by.get(&client).unwrap_or(&0) + self.used_on.get(&account).unwrap_or(&0)
+        let length = self.lengths.get(&account).filter(|_| self.goes_by_length);
+        let of_account = length.or(self.used_on.get(&account));
+        self.used_by.get(&client).unwrap_or(&0) + of_account.unwrap_or(&0)
     }
 
     /// Halves what has been used, if that is due, and forgets what is then less than any turn costs.
@@ -105,5 +125,6 @@ impl LongTurns {
         };
         self.used_by.retain(|_, bytes| halve(bytes));
         self.used_on.retain(|_, bytes| halve(bytes));
+        (self.lengths).retain(|account, _| self.used_on.contains_key(account));
     }
 }

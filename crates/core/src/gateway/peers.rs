@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{limits::RelayLimit, validator::MAX_BATCH_AGE};
 use lantern_protocol::{
-    Network, Parameters, Position, ValidatorId,
+    Network, Parameters, Position, ValidatorId, Vote,
     api::ValidatorView,
     wire::{Phase, Reply, RequestError, Status},
 };
@@ -42,6 +42,10 @@ struct Peer {
     refused: Option<Instant>,
     /// When it was sent the first and the last of the batches since its latest vote, on this link.
     unvoted: Option<(Instant, Instant)>,
+    /// When it last left a stalled transfer without its vote, although an honest validator had voted for that. And when
+    /// a receipt last held its vote.
+    obstructed: Option<Instant>,
+    helped: Option<Instant>,
     /// When it was last offered a relay.
     relayed: Option<Instant>,
     relay_limit: RelayLimit,
@@ -185,6 +189,26 @@ impl Peers {
         }
         self.batches.push_front(id);
         self.batches.truncate(tuning::LATEST_BATCHES);
+    }
+
+    /// Notes that a transfer has long had the votes of `supporters` alone, through no fault that its sender can be shown
+    /// to have. The others are not counted as voting, unless receipts have lately held their votes.
+    pub fn stalled(&mut self, now: Instant, supporters: &[Vote]) {
+        for (id, peer) in (0..).zip(&mut self.peers) {
+            let has_helped = (peer.helped).is_some_and(|at| now < at + tuning::WITHHOLDING_AFTER);
+            if peer.is_serving(now) && !has_helped && supporters.iter().all(|vote| vote.voter != id)
+            {
+                peer.obstructed = Some(now);
+            }
+        }
+    }
+
+    /// Notes that `votes` have made receipts.
+    pub fn certified(&mut self, now: Instant, votes: &[Vote]) {
+        for vote in votes {
+            let peer = &mut self.peers[usize::from(vote.voter)];
+            (peer.obstructed, peer.helped) = (None, Some(now));
+        }
     }
 
     /// Notes a reply. Returns false if there is no such validator.
@@ -363,10 +387,11 @@ impl Peer {
                 .is_none_or(|at| now >= at + tuning::SILENT_AFTER)
     }
 
-    /// Whether it has long been sent batches, and has voted on none. In a backlog votes are late, but they keep coming.
+    /// Whether it has long been sent batches, and has voted on none, or to no use. In a backlog votes are late, but they keep coming.
     fn withholds_votes(&self, now: Instant) -> bool {
         self.lately_unvoted(now)
             .is_some_and(|(first, last)| last >= first + tuning::WITHHOLDING_AFTER)
+            || (self.obstructed).is_some_and(|at| now < at + tuning::FORGIVEN_AFTER)
     }
 
     fn lately_unvoted(&self, now: Instant) -> Option<(Instant, Instant)> {

@@ -215,7 +215,15 @@ impl QuorumCalls {
             .set_long(long.filter_map(QuorumCall::question));
 
         let open = |id| self.open.get(&id)?.question();
-        let Some((id, has_begun)) = self.long_turns.turn(context.now, open) else {
+        let newest = |id| {
+            let request = &self.open[&id].request;
+            let is_shared = matches!(request, Request::AccountInfo(_));
+            let mut later = self.open.range(id..).rev();
+            let same =
+                later.find(|(_, call)| is_shared && call.is_queued && call.request == *request);
+            same.map_or(id, |(&id, _)| id)
+        };
+        let Some((id, has_begun)) = self.long_turns.turn(context.now, open, newest) else {
             return;
         };
         let call = self
@@ -241,7 +249,7 @@ impl QuorumCalls {
         }
         let call = self.close(id);
         if let Some(question) = call.question().filter(|_| call.is_queued) {
-            self.long_turns.charge(question, call.median_reply());
+            self.long_turns.answered(id, question, call.median_reply());
         }
         if !call.is_queued || !matches!(call.request, Request::AccountInfo(_)) {
             return;

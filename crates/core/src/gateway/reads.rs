@@ -21,7 +21,7 @@ use super::{
     Client, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
-    holdups::Holdups,
+    holdups::{Culprits, Holdups},
     pace::Pace,
     relay,
     tuning::reads as tuning,
@@ -89,6 +89,8 @@ struct OpenRead {
     holdups: Holdups,
     /// The queries that it has released, while they wait for the other validators' hints.
     leaving: Vec<usize>,
+    /// Whether the very same validators had waited for all of its queries, until it turns out to be slow.
+    is_sorted: bool,
 }
 
 pub struct Reads {
@@ -103,6 +105,10 @@ pub struct Reads {
     pace: Pace,
     /// Released queries have a pace of their own. Attackers decide when those come, and must not put off the others.
     released_pace: Pace,
+    culprits: Culprits,
+    /// When the released queries of all others are next tried together, and whether the next sorted read is drawn by lot.
+    next_together: Instant,
+    draws_lots: bool,
 }
 
 impl Reads {
@@ -116,6 +122,9 @@ impl Reads {
             late: BTreeMap::new(),
             pace: Pace::new(interval, tuning::FULL_RATE),
             released_pace: Pace::new(interval, tuning::FULL_RATE),
+            culprits: Culprits::default(),
+            next_together: Instant::ZERO,
+            draws_lots: false,
         }
     }
 
@@ -212,6 +221,14 @@ impl Reads {
                 timed_out.append(&mut open.readers);
             }
             self.released.extend(open.release(context));
+            if open.is_slow(context.now)
+                && std::mem::take(&mut open.is_sorted)
+                && open.barriers.len() < context.network.quorum()
+            {
+                for asked in &open.readers {
+                    self.culprits.add(asked.client, asked.query.account);
+                }
+            }
             if open.has_ended(context) {
                 ended.push(id);
             } else if !open.is_late(context) {
@@ -226,6 +243,7 @@ impl Reads {
         for asked in timed_out {
             self.fail(context, asked, Code::Unavailable);
         }
+        self.culprits.forget(context.now);
         self.sort_released(context);
 
         if context.peers.has_quorum() {
@@ -240,6 +258,11 @@ impl Reads {
             Reader::Caller(ticket) => self.callers.contains(&(asked.query, ticket)),
             Reader::Audit(audit) => context.now < audit.started + tuning::CALLER_TIMEOUT,
         });
+
+        // Slow reads must leave room for others.
+        if self.open.len() >= tuning::MAX_OPEN / 2 {
+            (self.released).retain(|(asked, _)| !self.culprits.is_slow(&asked.query.account));
+        }
 
         let mut counts = BTreeMap::<Client, usize>::new();
         for (asked, _) in &self.released {
@@ -258,23 +281,47 @@ impl Reads {
             let waiting = iter::from_fn(|| self.waiting.pop());
             let queries: Vec<_> = waiting.take(MAX_QUERIES).collect();
             self.pace.sent(now, queries.len());
-            self.start(context, queries);
+            self.start(context, queries, false);
         }
 
         // These have waited once already, and are thought to be quick, so unanswered reads do not hold them back.
         let is_due = now >= self.released_pace.due_after(Duration::ZERO);
         if !self.released.is_empty() && is_due && self.make_room() {
-            let first = self.released[0].1.clone();
-            let alike = self
-                .released
-                .extract_if(.., |(_, waiters)| *waiters == first);
-            let queries: Vec<_> = alike.map(|(asked, _)| asked).collect();
-            self.released_pace.sent(now, queries.len());
-            self.start(context, queries);
+            self.start_released(context);
         }
     }
 
-    fn start(&mut self, context: &mut Context, readers: Vec<Asked>) {
+    /// Starts a read of released queries for which the same validators wait.
+    ///
+    /// Liars can sort quick queries into more such reads than can start. So now and then all but the culprits' are
+    /// tried together as well, and every other sorted read is drawn by lot, which finds the culprits.
+    fn start_released(&mut self, context: &mut Context) {
+        let now = context.now;
+        let mut others: Vec<_> = (0..self.released.len())
+            .filter(|&at| {
+                let Asked { client, query, .. } = self.released[at].0;
+                !self.culprits.has(client, &query.account)
+            })
+            .collect();
+
+        let waiters = |&at: &usize| &self.released[at].1;
+        let are_split = (others.iter()).any(|at| waiters(at) != waiters(&others[0]));
+        let is_sorted = !are_split || now < self.next_together;
+        let queries: Vec<_> = if is_sorted {
+            self.draws_lots = are_split && !self.draws_lots;
+            let drawn = self.draws_lots.then(|| context.pick(&mut others)).flatten();
+            let first = self.released[drawn.unwrap_or(0)].1.clone();
+            let alike = (self.released).extract_if(.., |(_, waiters)| *waiters == first);
+            alike.map(|(asked, _)| asked).collect()
+        } else {
+            self.next_together = now + tuning::TOGETHER_INTERVAL;
+            others.iter().map(|&at| self.released[at].0).collect()
+        };
+        self.released_pace.sent(now, queries.len());
+        self.start(context, queries, is_sorted);
+    }
+
+    fn start(&mut self, context: &mut Context, readers: Vec<Asked>, is_sorted: bool) {
         let queries = readers.iter().map(|asked| asked.query).collect();
         let read = Read { queries };
         let id = context.ask_all(Request::Read(read.clone()));
@@ -282,6 +329,7 @@ impl Reads {
             digest: read.id(),
             holdups: Holdups::new(read.queries.len()),
             leaving: Vec::new(),
+            is_sorted,
             read,
             readers,
             started: context.now,

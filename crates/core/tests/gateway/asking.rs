@@ -2,7 +2,7 @@
 
 use crate::{
     backlog::set_links,
-    scripted::{OPENING_BALANCE, Role, validator_key},
+    scripted::{ACCOMPLICES_AMOUNT, OPENING_BALANCE, Role, validator_key},
     world::{EPOCH, World, wallet},
 };
 use lantern_core::{
@@ -359,11 +359,53 @@ fn a_validator_that_withheld_its_votes_counts_again_once_no_batch_has_been_sent_
     assert_eq!(count_voting(&world), 3);
 }
 
-/// An open bug (G2).
 #[test]
-#[should_panic(expected = "it counts a quorum as voting")]
 fn a_validator_whose_votes_refuse_everything_does_not_count_as_voting() {
     let world = stuck_on(Role::Settler);
+    assert_eq!(count_voting(&world), 2, "it counts a quorum as voting");
+}
+
+#[test]
+fn a_validator_whose_votes_are_of_no_use_counts_again_once_a_receipt_holds_its_vote() {
+    for liar in [Role::Settler, Role::WrongBatch] {
+        let mut world = stuck_on(liar);
+        assert_eq!(count_voting(&world), 2, "{liar:?}");
+        world.cast(0..1, Role::Honest);
+        world.submit(0, 1, vec![world.transfer(50, 0, 99, 7)]);
+        world.run(3_000);
+        assert_eq!(count_voting(&world), 3, "{liar:?}");
+    }
+}
+
+/// Otherwise anyone could take an idle gateway out of its load balancer.
+#[test]
+fn transfers_that_honest_validators_refuse_leave_them_counted_as_voting() {
+    let mut world = World::new(4, 40);
+    for validator in &mut world.validators {
+        validator.clock = EPOCH + 55_000;
+    }
+    set_links(&mut world, 0..1, 3..4, false);
+    let rival = world.transfer(1, 0, 2, 8);
+    world.validators[0].lock(rival);
+    let (locked, unfunded) = (
+        world.transfer(1, 0, 2, 7),
+        world.transfer(3, 0, 2, u64::MAX),
+    );
+    world.submit(0, 1, vec![locked, unfunded, world.transfer(4, 9, 2, 7)]);
+    for _ in 0..20 {
+        world.run(1_000);
+        assert_eq!(count_voting(&world), 3);
+    }
+}
+
+/// What is left of G2, which no gateway can mend. The liar votes for an accomplice, who could be any payer.
+#[test]
+#[should_panic(expected = "it counts a quorum as voting")]
+fn a_validator_that_votes_only_for_an_accomplice_does_not_count_as_voting() {
+    let mut world = stuck_on(Role::Selective);
+    world.submit(0, 2, vec![world.transfer(50, 0, 99, ACCOMPLICES_AMOUNT)]);
+    world.run(1_000);
+    assert_eq!(world.confirmed.len(), 1);
     assert_eq!(count_voting(&world), 2, "it counts a quorum as voting");
 }
 

@@ -6,8 +6,8 @@ use crate::{
     scripted::{OPENING_BALANCE, Role},
     world::World,
 };
-use lantern_core::gateway::{Input, Settings, SiblingMessage};
-use lantern_protocol::{SignedTransfer, api::Code};
+use lantern_core::gateway::{Failure, Input, Settings, SiblingMessage};
+use lantern_protocol::{Digest, SignedTransfer, Slot, api::Code};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Two gateways of one operator, 75 ms apart, before validators that take 2,500 transfers a second.
@@ -384,4 +384,54 @@ fn a_homes_overloaded_is_passed_on_only_for_a_transfer_that_has_gone_nowhere_els
         world.input(0, Input::Sibling(0, refusal));
         assert_eq!(world.codes(), [code]);
     }
+}
+
+/// Wallets send a sound transfer and an unfunded rival, and withdraw them or close their streams, at random. The first
+/// gateway is cut off, so its home's refusals cross those withdrawals.
+#[test]
+fn through_random_withdrawals_no_sound_transfer_gets_its_rivals_refusal() {
+    let (mut refused, mut confirmed) = (0, 0);
+    for seed in 0..60_u64 {
+        let settings = Settings {
+            siblings: 1,
+            refused_hold_ms: 100,
+            ..Settings::default()
+        };
+        let mut world = World::with_settings(4, 20, settings);
+        set_links(&mut world, 0..1, 0..4, false);
+        world.run(3_000);
+
+        let mut tickets = BTreeMap::new();
+        for ticket in 1..=200_u64 {
+            let [who, kind, how, wait, ..] =
+                Digest::of(&[&seed.to_le_bytes(), &ticket.to_le_bytes()]).0;
+            let (sender, is_sound) = (ticket / 10 * 2 + u64::from(who % 2), kind % 4 == 0);
+            let amount = if is_sound { 1 } else { u64::MAX / 2 };
+            let signed = world.transfer(sender, 0, 999, amount);
+            let slots = vec![signed.transfer.slot()];
+            match tickets.insert(sender, ticket) {
+                Some(ticket) if how % 2 == 0 => world.input(0, Input::Close(ticket)),
+                Some(ticket) => world.input(0, Input::Withdraw { ticket, slots }),
+                None => {}
+            }
+            world.run(u64::from(how / 128));
+            world.submit(0, ticket, vec![signed]);
+
+            let before = world.unconfirmed.len();
+            world.run(wait.into());
+            let is_refused = |(slot, failure): &(Slot, Failure)| {
+                *slot == signed.transfer.slot() && failure.code == Code::InsufficientFunds
+            };
+            if world.unconfirmed[before..].iter().any(is_refused) {
+                assert!(!is_sound, "seed {seed}, ticket {ticket}");
+                refused += 1;
+            }
+        }
+
+        (tickets.into_values()).for_each(|ticket| world.input(0, Input::Close(ticket)));
+        world.run(2_000);
+        assert_eq!(world.gateways.each_ref().map(|it| it.load().0), [0, 0]);
+        confirmed += world.confirmed.len();
+    }
+    assert!(refused > 0 && confirmed > 0, "{refused} and {confirmed}");
 }

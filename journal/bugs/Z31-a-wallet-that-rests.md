@@ -1,0 +1,27 @@
+# Z31: A wallet that rested between its tries stayed at a sick sibling
+
+> 2027-01-02, `41281c3`. **Fixed.**
+
+## How it showed
+
+In an attack on [G10](G10-a-sibling-that-confirms-nothing.md)'s fix, 50 wallets each tried for 3 s and rested for 2, at a healthy gateway with a backlog. Its sibling confirmed nothing. After 25 s, 12 had no receipt.
+
+## The cause
+
+In a backlog the gateway looks for senders to take back every 5 s. Those wallets were resting each time.
+
+## The fix
+
+A sender is also judged when it comes back, and stays here if it is overdue at its home. The gateway remembers a withdrawn slot for at least 8 s, so a wallet that rests for longer may start afresh.
+
+## What it cost
+
+Two lookups for each new sender that has a home elsewhere.
+
+## Tests
+
+`nor_do_wallets_that_rest_between_their_tries`, in `core/tests/gateway/starving.rs`, paid 38 of 50 before the fix.
+
+## The independent attack
+
+None yet.

@@ -1,0 +1,35 @@
+# Attacking a gateway for three minutes
+
+> 2027-01-02, `41281c3`. **A record.**
+
+An independent reviewer made these runs, with release builds. They had four cores of a machine whose load was between 120 and 310, and up to five ran on those at once. So the times are pessimistic.
+
+## The false gap
+
+This is [the outside check](../../check/README.md), with its two usual excuses, for [K11](../bugs/K11-a-false-gap.md).
+
+| Build | Seed | Result |
+|---|---|---|
+| `41281c3` | 8 | `D40/false-gap` 1 |
+| The same, as a debug build that logs every cursor | 8, twice | Stopped early, once one had shown a cursor set back, and the gap that followed |
+| With the fix, and that log | 3 | Passed, with 113,011 transfers certified |
+| The same | 8 | Passed, with 113,879 |
+
+In the last run the watched subscriber was told of one gap, while logs turned over within seconds, and had indeed missed 150 payments. One that stays away for up to 4 s was told of a gap then too, and had missed none. That is what K11 leaves open.
+
+## Each attack alone
+
+The attacks are those of outside testing, and of `cli/tests/gateway/exhaustion.rs`, repeated without a pause against default settings. Each attacker had an address of its own, in a network namespace.
+A token's holder and a client at another address each paid once a second. The first five ran before the last changes for J8 and Z31.
+
+| Attack | Most MiB in the first and the last 30 s | Peak | Slowest payment, s: token, other |
+|---|---|---|---|
+| Unread preflights over HTTP/2 | 132, 148 | 148 | 0.1, 0.2 |
+| Bursts of 1,024 requests | 184, 188 | 201 | 0.5, 0.4 |
+| Forged transfers from 1,000 addresses | 113, 122 | 122 | 0.2, 0.2 |
+| Bodies of 24 MB from five addresses | 211, 210 | 211 | 0.1, 0.1 |
+| Replays of the other client's old transfers | 76, 93 | 93 | 0.1, 0.2 |
+| 3,000 unread padded receipts, with 13 validators | 269, 270 | 294 | 0.5, 0.5 |
+| 3,000 unread looks at a frozen account | 156, 155 | 156 | 0.6, 0.6 |
+| 200 such looks a second | 86, 91 | 91 | 0.1, 0.1 |
+| 33 liars of 100 send the longest votes and pages | 427, 464 | 466 | No honest validator ran |
