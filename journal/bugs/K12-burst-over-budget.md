@@ -9,23 +9,30 @@ Outside testing saw 5.5 MB in a store with a budget of 4 MiB, once, while its sy
 ## The cause
 
 The pruner looks at the disk after records have been written, and relies on margins of 1/8 for old log and 1/32 for the rest. A burst can be larger: one record is up to 1.3 MB, and all that waited for a stalled sync is written at once.
-By reading, the burst does not grow with the budget, and the default's least margin is 512 MiB.
+So can the answers to fetches that were under way when the disk filled.
 
 ## The fix
 
-What waits for a sync now counts towards the budget before it is written, so a stalled disk hides nothing.
+- What waits for a sync counts towards the budget before it is written, so a stalled disk hides nothing.
+- Each look sets a ceiling, and near it the rules are told their [room in bytes](../../crates/core/src/validator/room.rs) before each message. They refuse a delivered or fetched entry that does not fit, and any vote once the room is gone.
+  A refused entry counts as if it had been logged, so the validator asks for a checkpoint, or goes beyond its budget if the others need it, just as before.
+- If much has come since the last look, the log's thread prunes old records before it writes.
 
-**What is left.** The budget is still checked only after a record has been accepted. One record, or what comes between two checks, can exceed the margin of a budget of under about 40 MiB.
-To refuse by size, the rules would have to know the room in bytes. A validator that the others need also [goes beyond its budget](K8-full-validator-waits.md) on purpose.
+**What is left.** A vote is not weighed beforehand, so one batch and its locks can pass the margin of a budget of under about 40 MiB. A batch may be 1.3 MB, so a budget of 1 MiB must either be exceeded or never vote on it.
+For budgets between those we chose not to refuse by size. Whether a batch will be logged shows only as it is checked, so a stranger with no money could make such a validator seem full. If a refusal did not count as full, no checkpoint need ever come, and the batch would wait for ever.
+A validator that the others need also [goes beyond its budget](K8-full-validator-waits.md) on purpose.
 
 ## What it cost
 
-Nothing.
+A refused entry is fetched again. If no checkpoint comes, it counts for five turns. Nothing changes while 16 MiB of the budget are left, but for a counter.
 
 ## Tests
 
-`a_disk_that_hangs_does_not_hide…` in `validator/faults.rs` has the stalled disk, and failed without the fix. `a_burst_does_not_take_a_small_store_over_its_budget` in `validator/budget.rs` is expected to fail.
+`a_burst_does_not_take_a_small_store_over_its_budget` and `nor_does_a_burst_that_it_has_fetched` in `validator/budget.rs`, and `a_disk_that_hangs_does_not_hide…` in `validator/faults.rs`. Each failed without its fix.
+The earlier pruning and the refusal of votes have no test of their own. Expected to fail: `a_vote_on_one_large_batch_does_not_take_a_tiny_store_over_its_budget`.
+
+The outside check's seed 2, with its budget of 4 MiB, had shown a store 59% over for 8 s. Run again, it showed one sample 0.3% over, while that validator had gone beyond its budget on purpose.
 
 ## The independent attack
 
-By reading only. The count is raised before the log's thread can lower it, and is back at zero after the last sync, so it cannot keep a validator from voting once its disk answers. We found no harm.
+The first point was attacked by reading, and no harm was found. Nobody has attacked the others.

@@ -1,6 +1,6 @@
 # K9: Frozen accounts fill the disks, and nobody votes again
 
-> 2027-01-02, `848d9f4`. **Open.**
+> 2027-01-02, `848d9f4`. **No fix is possible.**
 
 ## How it showed
 
@@ -12,13 +12,18 @@ A lock on a slot whose votes are split never settles, and is logged again at eve
 
 ## The fix
 
-None. No fix can bound it without a price for each account.
+None. A fix would have to bound what frozen accounts take, however many reserves are given up.
 
-1. A validator cannot forget such a lock. Its vote and `f` hidden ones may be part of a certificate, so to forget it allows a double spend. To agree that no certificate exists would take consensus.
-2. It cannot refuse such a lock beforehand. When it votes, it has seen one well-formed, funded transfer, exactly as from an honest sender.
-3. So each account can leave at least one lock for ever, and any disk is filled by enough accounts. To refuse all new locks beyond some share is the same halt, sooner.
+1. **A validator cannot refuse such a lock beforehand.** When it votes, it has seen one well-formed, funded transfer, exactly as from an honest sender. The rival comes later. To refuse all new locks beyond some share is the same halt, sooner.
+2. **It cannot forget that it voted there.** Its vote and `f` hidden ones may be part of a certificate, so a vote for a rival allows a double spend. To agree that no certificate exists would take consensus.
+3. **Nor can it forget whom the lock pays.** That recipient may hold a receipt, so its reads must be flagged (P8), while those of every account that no such lock pays must not be, or one frozen account would put all balances in doubt for ever.
+   The sender chooses the recipients freely. So the flags alone tell any two sets of them apart, and no way of storing them is smaller than the set.
+4. So each frozen account leaves some bytes for ever, and any disk is filled by enough of them. The same is true of any account, at 88 bytes.
 
-Only the price can change. Allowing one lock for each account once a share is spent would raise it a few times, and slow every honest long run from then on. A larger reserve raises it as much, at no such cost.
+**What was tried.** A reviewer proposed to keep only a frozen account's first lock, and one number for the rest. That is safe for votes. We made reads behave so, and a recipient who held a receipt for the second transfer of a run
+then got a read that neither counted it nor was flagged. That is a wrong answer, by point 3, so the attempt was dropped.
+
+Only the price can change. Smaller locks would raise it by a factor, and so would one lock for each account once a share is spent, which slows every honest long run from then on. A larger reserve raises it as much, at no such cost.
 The network votes again when operators raise their budgets.
 
 ## What it cost
@@ -28,9 +33,8 @@ Nothing.
 ## Tests
 
 `frozen_accounts_do_not_fill_a_disk_for_good` in `validator/budget.rs` is expected to fail. `sim/tests/lasting.rs` measures the price.
+`a_lock_behind_a_contested_slot_flags_its_own_recipients_read_and_no_other`, in `traps/reading.rs`, is the test that the attempt failed.
 
 ## The independent attack
 
-The page said that no fix is possible. Its argument shows only that a validator cannot *forget* a lock, and needs some bytes for each account. So does any account, at 88 bytes, and a frozen one takes about a hundred times that.
-To refuse a vote is always safe. So a validator could replace the locks behind a contested slot with one number, the last sequence on which it must never vote again. That would raise the price several times, to that of one lock and its proof.
-But reads list those locks and recovery copies them, so both rules would change, and so would the store's format. Nobody has tried that, so the bug is open.
+A reviewer found that an earlier argument showed only that a lock cannot be forgotten, and not that it must be kept in any detail. Point 3 and the attempt answer that. Nobody has checked them.

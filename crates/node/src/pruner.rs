@@ -9,6 +9,9 @@
 //! again, beyond its budget: at once if the others are too few to go on without it, and otherwise if no checkpoint comes
 //! in a turn. On a file system that is no larger than the budget, it stops early enough to leave room for that. No budget
 //! ever ends the process.
+//!
+//! A burst can come between two looks at the disk. So each look also sets a ceiling on what may be appended. The rules refuse
+//! an entry that would pass it, and that entry then counts as if it had been logged.
 
 use crate::{
     disk::{Storage, or_halt},
@@ -16,10 +19,15 @@ use crate::{
     hub::{Work, spawn},
 };
 use lantern_core::validator::{DiskPressure, Input, Leeway};
+use lantern_protocol::wire::MAX_FRAME;
+use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Acquire, Relaxed, Release},
+        },
         mpsc::{self, RecvTimeoutError},
     },
     thread::JoinHandle,
@@ -37,6 +45,9 @@ const TURNS_BEFORE_OVERDRAFT: u32 = 1;
 /// The same while it downloads a checkpoint, which will free the disk unless a liar offers it.
 const TURNS_BEFORE_OVERDRAFT_IN_DOWNLOAD: u32 = 4;
 
+/// For how many turns an entry that did not fit counts, if no checkpoint comes. That is longer than the wait for an overdraft.
+const TURNS_WANTED: u32 = TURNS_BEFORE_OVERDRAFT_IN_DOWNLOAD + 1;
+
 /// One part in so many of the file system is kept for going beyond the budget.
 const OVERDRAFT_SHARE: u64 = 8;
 
@@ -50,12 +61,46 @@ pub(crate) struct Pruner {
     told: Arc<Told>,
     stop: mpsc::Sender<()>,
     thread: JoinHandle<()>,
+    /// Whether the rules were last told of a limit on their room.
+    has_told_room: bool,
 }
 
-/// What the rules last said.
-struct Told {
+/// What the rules last said, and the answer.
+#[derive(Default)]
+pub(crate) struct Told {
     keep_from: AtomicU64,
     is_indispensable: AtomicBool,
+    /// All the bytes that they have appended, what that was at the last look, and what it may come to.
+    appended: AtomicU64,
+    looked_at: AtomicU64,
+    ceiling: AtomicU64,
+    /// The size of an entry that they have just refused.
+    wanted: AtomicU64,
+    pruning: Mutex<()>,
+}
+
+impl Told {
+    /// Old records may take all but an eighth of the budget. So if much has come since the last look, they go before it is written.
+    pub fn prune_before_a_burst(&self, storage: &Storage) {
+        let unseen = (self.appended.load(Relaxed)).saturating_sub(self.looked_at.load(Relaxed));
+        if let Some(budget) = (storage.hub.config.budget()).filter(|budget| unseen > budget / 32) {
+            let reserved = storage.store.blobs().bytes() + storage.hub.unsynced_bytes.load(Relaxed);
+            self.prune(storage, reserved, budget - budget / 8);
+        }
+    }
+
+    /// Prunes until the log and what is `reserved` fit in `room`, or the rules need all the rest.
+    fn prune(&self, storage: &Storage, reserved: u64, room: u64) {
+        let _alone = self.pruning.lock();
+        let (log, keep_from) = (&storage.log, self.keep_from.load(Relaxed));
+        while reserved + log.bytes_from(0) > room
+            && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
+        {
+            or_halt(log.prune(start));
+            let pruned = Work::Disk(storage.load, Input::Pruned(start));
+            storage.hub.verified.push(Lane::OWN, Duration::ZERO, pruned);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -65,6 +110,8 @@ struct Watch {
     leeway: Leeway,
     /// Since when the budget has been spent.
     spent_since: Option<Instant>,
+    /// The size of an entry that did not fit, since when, and where the needed log began then.
+    wanted: Option<(u64, Instant, u64)>,
 }
 
 /// The pressure when `needed` of `limit` bytes are taken. The margins are for what is written
@@ -88,6 +135,22 @@ fn pressure(needed: u64, budget: u64, available: u64, may_overdraw: bool) -> Dis
 }
 
 impl Watch {
+    /// The room that an entry is waiting for. It counts until a checkpoint has come, since otherwise none might be asked for.
+    fn wanted(&mut self, storage: &Storage, told: &Told, keep_from: u64) -> u64 {
+        let turn = Duration::from_millis(storage.hub.network.parameters().checkpoint_turn_ms);
+        (self.wanted)
+            .take_if(|(_, at, from)| *from != keep_from || at.elapsed() > turn * TURNS_WANTED);
+        let held = self.wanted.map_or(0, |(bytes, ..)| bytes);
+        match told.wanted.swap(0, Relaxed) {
+            0 => held,
+            bytes => {
+                self.wanted
+                    .insert((held.max(bytes), Instant::now(), keep_from))
+                    .0
+            }
+        }
+    }
+
     /// Whether the budget has been spent for so long that the next checkpoint must be waiting for us.
     fn has_waited(&self, storage: &Storage, told: &Told) -> bool {
         let turns = if told.is_indispensable.load(Relaxed) {
@@ -161,7 +224,8 @@ impl Pruner {
         let (stop, stopped) = mpsc::channel();
         let told = Arc::new(Told {
             keep_from: keep_from.into(),
-            is_indispensable: false.into(),
+            ceiling: u64::MAX.into(),
+            ..Told::default()
         });
         let heard = told.clone();
         let thread = spawn("pruner", move || {
@@ -177,7 +241,35 @@ impl Pruner {
                 keep_to_budget(&storage, &heard, &mut watch);
             }
         });
-        Self { told, stop, thread }
+        Self {
+            told,
+            stop,
+            thread,
+            has_told_room: false,
+        }
+    }
+
+    pub fn told(&self) -> Arc<Told> {
+        self.told.clone()
+    }
+
+    /// Notes bytes that the hub already counts as unsynced.
+    pub fn on_append(&self, bytes: u64) {
+        self.told.appended.fetch_add(bytes, Release);
+    }
+
+    /// How much the rules may append for the next message, unless no message could take so much, and they know it.
+    pub fn room_to_tell(&mut self) -> Option<u64> {
+        let room =
+            (self.told.ceiling.load(Relaxed)).saturating_sub(self.told.appended.load(Relaxed));
+        let is_near = room < 2 * MAX_FRAME as u64;
+        let was_near = std::mem::replace(&mut self.has_told_room, is_near);
+        (is_near || was_near).then_some(if is_near { room } else { u64::MAX })
+    }
+
+    /// Says that an entry of this size was refused for lack of room.
+    pub fn want(&self, bytes: u64) {
+        self.told.wanted.fetch_max(bytes, Relaxed);
     }
 
     /// Lets the records before `keep_from` go, when their room is wanted.
@@ -198,6 +290,8 @@ impl Pruner {
 
 fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     let keep_from = told.keep_from.load(Relaxed);
+    // This is read first, so that what comes meanwhile may be counted twice, and is never missed.
+    let appended = told.appended.load(Acquire);
     let Storage {
         hub, store, log, ..
     } = storage;
@@ -221,20 +315,18 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
 
     // The margins are for what is written between two checks.
     let room = (budget - budget / 8).min((used + free).saturating_sub(SPARE_BYTES));
-    while reserved + log.bytes_from(0) > room
-        && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
-    {
-        or_halt(log.prune(start));
-        hub.verified.push(
-            Lane::OWN,
-            Duration::ZERO,
-            Work::Disk(storage.load, Input::Pruned(start)),
-        );
-    }
+    told.prune(storage, reserved, room);
+    told.looked_at.store(appended, Relaxed);
 
     let budget_mib = budget >> 20;
     let needed_mib = needed >> 20;
-    watch.note_pressure(storage, told, needed, budget, used + free);
+    let wanted = watch.wanted(storage, told, keep_from);
+    watch.note_pressure(storage, told, needed + wanted, budget, used + free);
+    let limit = match watch.room {
+        DiskPressure::Overdrawn => used + free,
+        _ => budget.min(used + free),
+    };
+    (told.ceiling).store(appended + limit.saturating_sub(needed), Relaxed);
     if needed > budget / 5 * 4 && watch.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
         watch.warned_at = Some(Instant::now());
         tracing::warn!(

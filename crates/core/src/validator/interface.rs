@@ -37,6 +37,9 @@ pub enum Input {
     DiskPressure(DiskPressure),
     /// And this much for votes that payments wait for.
     Leeway(Leeway),
+    /// The log may grow by no more than this for the next input. What does not fit is refused, and
+    /// [named](super::Validator::wanted_room). A driver whose budget is far from spent need never send this.
+    Room(u64),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),

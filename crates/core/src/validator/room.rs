@@ -1,0 +1,42 @@
+//! Room in the log, in bytes. [`DiskPressure`] comes only after the fact, so alone it would let a burst pass any budget.
+
+use super::{disk::DiskPressure, replica::Replica, weight::entry_weight};
+use lantern_protocol::{Entry, wire::RequestError};
+
+#[derive(Debug, Default)]
+pub(super) struct Room {
+    /// What is left, if there is a limit.
+    left: Option<u64>,
+    /// The size of the entry that did not fit.
+    wanted: Option<u64>,
+}
+
+impl Room {
+    pub fn set(&mut self, bytes: u64) {
+        (self.left, self.wanted) = (Some(bytes), None);
+    }
+
+    pub fn wanted(&self) -> Option<u64> {
+        self.wanted
+    }
+
+    /// Takes the room for `entry`, if there is enough. One with no news needs none, or any replay could make us seem full.
+    pub fn admits(&mut self, replica: &Replica, entry: &Entry) -> bool {
+        let weight = entry_weight(entry) as u64;
+        match &mut self.left {
+            Some(left) if *left >= weight => *left -= weight,
+            Some(_) if !replica.has_settled(entry) => self.wanted = Some(weight),
+            _ => return true,
+        }
+        self.wanted.is_none()
+    }
+
+    /// Refuses a vote if the room has gone before the pressure could say so. It is not weighed beforehand, since a batch that
+    /// nobody can pay for is not logged, and must not make us seem full either.
+    pub fn check_vote(&self, replica: &Replica) -> Result<(), RequestError> {
+        match self.left == Some(0) && replica.disk_pressure() == DiskPressure::Normal {
+            true => Err(RequestError::Busy),
+            false => Ok(()),
+        }
+    }
+}
