@@ -36,14 +36,15 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
     };
     let mut restore = Restore::new(identity, None);
     let (witness, _) = restore.consult(Testimony::Nothing, false);
+    let pruner = Pruner::start(storage.clone(), 0);
     let mut driver = Driver {
         hub: &hub,
         links: &Links::new(),
         load: 0,
         machine: Box::new(restore.finish(hub.now())),
-        writer: Writer::start(log, witness, storage.clone()),
+        writer: Writer::start(log, witness, storage.clone(), pruner.told()),
         jobs: Jobs::start(storage.clone()),
-        pruner: Pruner::start(storage, 0),
+        pruner,
         next_tick: Instant::now(),
         next_locator: Instant::now(),
         answers_room: None,
