@@ -809,3 +809,9 @@ Three helpers stand for events that the new witness would see differently ([Z50]
 No other test's body changed. The outside check gives its nodes a `RUNTIME_DIRECTORY`, so that the witness is deleted with the run.
 
 Verdict: awaited (M2, Z50).
+
+## A burst no longer takes a small store over its budget
+`a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).
+`layers.rs` lists the new module `room`, and the driver's test starts its pruner before its writer. No assertion changed.
+
+Verdict: awaited (K12).

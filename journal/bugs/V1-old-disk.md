@@ -58,7 +58,7 @@ Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_o
 Expected to fail: `two_old_disks_never_vouch_for_each_other` and `a_disk_that_goes_back_with_its_witness_gives_no_second_vote`.
 The model holds for one rollback beside a reboot or a lost disk. It breaks if a doubt counts itself, even only on a store that looks new, or if a recovery counts a doubter.
 
-Before the exception for new stores was dropped, 12,800 seeds with `--reboots` were clean. The outside check's `old-disk-cut` on five seeds, and `reboot-old-disk`, `reboot` and `reboot-all` on one, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md).
+Before the exception for new stores was dropped, 12,800 seeds with `--reboots` were clean, and 3,000 after it. Also before it, the outside check's `old-disk-cut` on five seeds, and `reboot-old-disk`, `reboot` and `reboot-all` on one, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md).
 The unit and the container image were not run. In a mount namespace, as root and as another user, a real network with no setting started with one dark, though `/run/lantern` was made only after `init`.
 After a reboot the same start waited, where it had voted before, and `lantern trust` ended that.
 
@@ -66,6 +66,9 @@ After a reboot the same start waited, where it had voted before, and `lantern tr
 
 Two reviewers showed three routes, each with one old disk: the backup that holds the witness, a witness that was passed over for a hard link, and a disk that goes back to its `init`. The last was first narrowed to a network that shows no payment.
 The second reviewer showed that a liar and a peer that was dark from the first can make any network look so, and the exception was then dropped. Nobody has attacked that change, or the rules for a witness out of reach.
+
+A reviewer also ran the places that localnet and the lab give their witnesses (`3dd701f`, `acec54b`). A localnet voted at once at its first start, at a restart and after its folder was moved. A copy of the folder doubted its disks, and then voted.
+Neither it nor the lab's scenario tests left a file in `/dev/shm`. By reading, a lab that is killed outright does leave its folder there.
 
 Four real validators were upgraded from `8fbde3f` one by one, behind an old gateway, with a wipe of an old one and a step back among them. All 233 payments went through. Each upgrade took 13 or 14 s, and beside a dark validator it needed `lantern trust`.
 Another user can take the witness's name in `/dev/shm` first, which by reading only makes every start doubt.

@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 With every hundredth port held, in a network namespace of its own, that test failed before the fix and passed after it. CI does not hold ports like that, since other tests need them.
+
+## The independent attack
+
+A reviewer ran that test again with every hundredth port held, and it passed. So did the tests that start a scenario, on free ports. Nothing was found.
