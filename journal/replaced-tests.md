@@ -815,3 +815,11 @@ Verdict: awaited (M2, Z50).
 `layers.rs` lists the new module `room`, and the driver's test starts its pruner before its writer. No assertion changed.
 
 Verdict: awaited (K12).
+
+## The stock that fills a log is made of batches
+The three tests in `traps/overdrafts.rs` filled logs with the receipts of a long run, which are [no longer logged by their square](bugs/L6-run-logged-by-its-square.md). Their stock is now a batch for each length of the run, which takes 96 bytes a transfer and not 56.
+The counts, budgets and limits are the same, and so is the check that the first log was filled.
+`a_store_is_refused_when…`, in `store/tests/damage.rs`, took 3 for a version of the future. It now takes the one after the newest.
+`a_stranger_that_slides_a_run…`, in `validator/lopsided.rs`, slid one run of 128, which no longer fills a log, so the checkpoint that it waits for was never due. It now slides 44 runs of 17, which are still logged whole and take as many bytes as the budget. Its limits are the same.
+
+Verdict: awaited (L6).

@@ -11,6 +11,7 @@
 //! A new kind stops this file compiling. Name it here, and the test then asks for a sample.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_core::validator::{Extension, LogIndex};
 use lantern_core::validator::{Record, Snapshot};
 use lantern_fuzz::TARGETS;
 use lantern_protocol::{api::Outcome, wire::*, *};
@@ -235,10 +236,21 @@ fn records_keep_their_bytes() {
         Request::Proofs(proofs) => Some(Record::Proofs(proofs)),
         _ => None,
     });
-    let others = [Record::Suspect, Record::Jump(5)];
+    let receipt = seeds("record").find_map(|record| match record {
+        Record::Learnt(entry) => match &*entry {
+            lantern_protocol::Entry::Receipt(run) => Some(run.receipt().clone()),
+            lantern_protocol::Entry::Batch(..) => None,
+        },
+        _ => None,
+    });
+    let extension = Extension::new(&receipt.unwrap(), LogIndex(7), 0, false);
+    let others = [
+        Record::Suspect,
+        Record::Jump(5),
+        Record::Extends(extension.into()),
+    ];
 
-    let name =
-        names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends);
     pin_kinds(
         STORE,
         "records",

@@ -1,6 +1,6 @@
 # L6: A run that is delivered one receipt at a time is logged by its square
 
-> 2027-01-02, `848d9f4`. **Open.**
+> 2027-01-02, `79a8f58`. **Fixed.**
 
 ## How it showed
 
@@ -12,18 +12,24 @@ Each receipt holds its run so far, is news, and is logged whole, so that peers c
 
 ## The fix
 
-None. Since [V4](V4-lopsided-logs.md) a log that fills alone brings a checkpoint. But this is a cheap way to get the stock that [Z10](Z10-no-room-to-catch-up.md) needs.
+A receipt of over 16 transfers is logged as what it adds to a shorter one for the same run, in a new kind of record ([`long_runs.rs`](../../crates/core/src/validator/replica/long_runs.rs)). It is made whole when it is read, and checked against its hash.
+It extends one that added at least twice as much, so reading it takes a dozen records at most. Pruning keeps those, as it keeps a certificate's batch. This holds however the receipt came, so a liar's feed gains nothing.
 
-**An attempt that failed.** We answered `Busy` to a receipt that repeats over 16 settled transfers, but for one a second from each sender. That gives peers time to bring the whole batch, or to finish the run.
-It passed the test below, with logs of 164 KB at most. But a sender that delivered one receipt a second, and had locked a rival in every slot, left 31 MB at *every* honest validator. So did one whose victim was cut off, with 25 to 30 MB.
-It would also have done nothing about a liar's own feed, so it was not kept.
+The twin was in votes. A run that grew by one transfer in each batch was logged whole each time, and that needed no certificate. Now a vote logs a long run only from its first lock that changed.
 
-The real fix is a record that extends an earlier receipt, which changes the store's format and what pruning must keep. We did not attempt that.
+An earlier attempt paced such receipts with `Busy`. A sender that delivered one a second beat it, with 31 MB at every honest validator, so it was not kept.
 
 ## What it cost
 
-Nothing.
+**The store is now version 3, in one step, so a validator cannot go back to `8fbde3f` with its store.** It would have to recover from its peers.
+
+Peers still fetch each receipt whole, and those that are parked are logged whole again at a checkpoint, within the room for parking. A certified *batch* is still logged whole for one new transfer, though each of those takes its own round of votes.
+That is how a sender [fills a log](V4-lopsided-logs.md), and lays in the stock that [Z10](Z10-no-room-to-catch-up.md) needs.
 
 ## Tests
 
-`traps/trickle.rs` is expected to fail.
+`traps/trickle.rs`. Its first test was expected to fail, and now passes. The second reads every receipt back through checkpoints and restarts. The third is the twin's, and fails without that fix.
+
+## The independent attack
+
+Nobody has attacked it.

@@ -39,7 +39,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [L5](L5-sitting-on-fetches.md) | 2 | A liar holds each fetch for 10 s | Fixed |
 | [J3](J3-abandoning-delays-reads.md) | 2 | Abandoning transfers faster than they are finished delays reads without bound | Partly fixed |
 | [J4](J4-cramped-seeds.md) | 2 | With tiny budgets, or links only through relays, some seeds never settle | Partly fixed |
-| [L6](L6-run-logged-by-its-square.md) | 3 | A run that is delivered one receipt at a time is logged by its square | Open |
+| [L6](L6-run-logged-by-its-square.md) | 3 | A run that is delivered one receipt at a time is logged by its square | Fixed |
 | [K9](K9-frozen-accounts-fill-disks.md) | 3 | Frozen accounts fill the disks, and nobody votes again | No fix is possible |
 | [J5](J5-default-budget.md) | 3 | Liars' own wasted turns outlast the default disk budget | Fixed |
 | [J6](J6-tiny-tls-records.md) | 3 | Peers' TLS work is charged to nobody | Fixed |

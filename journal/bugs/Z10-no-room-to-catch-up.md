@@ -4,7 +4,7 @@
 
 ## How it showed
 
-It was found by attacking the room that [K8](K8-full-validator-waits.md) keeps for going beyond the budget. In the simulator, a sender and one liar put by the receipts of a long run, which are [logged by their square](L6-run-logged-by-its-square.md).
+It was found by attacking the room that [K8](K8-full-validator-waits.md) keeps for going beyond the budget. In the simulator, a sender and one liar put by the receipts of a long run, which were then [logged by their square](L6-run-logged-by-its-square.md).
 While the validators could not reach each other, a stranger delivered 900 of those to one validator, and 30 of another run to a second. Then it went away, the network healed, and the liar stayed silent.
 A hundred turns later nobody voted. The file systems were a seventh larger than the budgets, as the guide advises. A real validator, with its peers down, took deliveries up to ten times its budget, where the test stopped.
 
@@ -29,3 +29,8 @@ A receipt that only its holder has cannot be delivered to such a validator until
 ## Tests
 
 `traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `nor_fill_two_validators…` is expected to fail.
+
+## The independent attack
+
+Since L6 was fixed, receipts no longer fill a log. Batches that each hold the run so far do, so the tests now deliver those, and the fix held against them.
+By reading, a liar could still have a largest batch of settled slots voted on beyond the budget, and logged for one new transfer. Such a validator now refuses batches of over 1,024. That narrows the route, and a liar's feed is still another.

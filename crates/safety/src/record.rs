@@ -3,7 +3,8 @@
 use crate::{Lock, LogIndex, RecoveryState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Batch, Certificate, Entry, Equivocation, Position, Shortfall, Signed, SignedBatch,
+    Batch, Certificate, Digest, Entry, Equivocation, Inclusion, Position, Predecessor, Receipt,
+    Shortfall, Signed, SignedBatch, Transfer, encode,
 };
 use std::sync::Arc;
 
@@ -34,6 +35,70 @@ pub enum Record {
     Jump(u64),
     /// Proofs of equivocation: new, or logged again before their old records are pruned.
     Proofs(Vec<Equivocation>),
+    /// An entry of its feed: a receipt, less what it repeats of an earlier one.
+    Extends(Box<Extension>),
+}
+
+/// A receipt holds its run from the start. This is what one adds to a shorter receipt for the same run.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Extension {
+    /// The `Learnt` or `Extends` record of the shorter receipt.
+    pub base: LogIndex,
+    /// The hash of the whole receipt, so that a wrong base cannot pass.
+    hash: Digest,
+    /// The transfers before its own, from the base's own on.
+    later: Vec<Predecessor>,
+    transfer: Transfer,
+    run: u16,
+    leaf: u32,
+    path: Vec<Digest>,
+    /// Its first path and its certificate, unless they are the base's.
+    proof: Option<(Vec<Digest>, Certificate)>,
+}
+
+impl Extension {
+    /// What `receipt` adds to the one in the record `base`, which has so many `earlier` transfers, and perhaps the same proof.
+    pub fn new(receipt: &Receipt, base: LogIndex, earlier: usize, has_same_proof: bool) -> Self {
+        let inclusion = &receipt.inclusion;
+        Self {
+            base,
+            hash: Digest::of(&[&encode(receipt)]),
+            later: inclusion.earlier[earlier..].to_vec(),
+            transfer: inclusion.transfer,
+            run: inclusion.run,
+            leaf: inclusion.leaf,
+            path: inclusion.path.clone(),
+            proof: (!has_same_proof)
+                .then(|| (inclusion.first_path.to_vec(), receipt.certificate.clone())),
+        }
+    }
+
+    /// The whole receipt, if `base` is the one that it extends.
+    pub fn onto(self, base: Receipt) -> Option<Receipt> {
+        let earlier = [&base.inclusion.earlier[..], &self.later].concat();
+        let (first_path, certificate) = match self.proof {
+            Some((first_path, certificate)) => (first_path.into(), certificate),
+            None => (base.inclusion.first_path, base.certificate),
+        };
+        let inclusion = Inclusion {
+            transfer: self.transfer,
+            run: self.run,
+            earlier: earlier.try_into().ok()?,
+            leaf: self.leaf,
+            path: self.path,
+            first_path,
+        };
+        let receipt = Receipt {
+            inclusion,
+            certificate,
+        };
+        (Digest::of(&[&encode(&receipt)]) == self.hash).then_some(receipt)
+    }
+
+    /// Its certificate, unless that is the base's.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.proof.as_ref().map(|(_, certificate)| certificate)
+    }
 }
 
 impl Record {

@@ -8,7 +8,7 @@
 //! transfer never stops another from being applied, and the ledger is a function of the *set* of certified transfers. A
 //! certificate may be delivered however late, often or out of order. An entry is logged only if it adds to that set.
 
-use crate::{Hints, LogIndex, Permit, Record, Row, Rows, Safety, state::Applied};
+use crate::{Extension, Hints, LogIndex, Permit, Record, Row, Rows, Safety, state::Applied};
 use lantern_protocol::{Address, Batch, Entry, EntryId, Leaves, Listing, Network, Transfer};
 use std::{ops::Range, sync::Arc};
 
@@ -75,6 +75,8 @@ pub struct Known<'a> {
     pub open: Option<&'a Leaves>,
     /// A record that holds its batch, so that only the certificate need be logged.
     pub batch_record: Option<LogIndex>,
+    /// What to log in place of a receipt. If that is wrong, replay finds the log damaged too.
+    pub extension: Option<&'a Extension>,
 }
 
 /// What came of an entry.
@@ -130,6 +132,9 @@ impl Safety {
             self.wal.append(match (&**entry, known.batch_record) {
                 (Entry::Batch(_, certificate), Some(batch_record)) => {
                     Record::Certified(batch_record, certificate.clone())
+                }
+                (Entry::Receipt(_), _) if let Some(extension) = known.extension => {
+                    Record::Extends(extension.clone().into())
                 }
                 _ => Record::Learnt(entry.clone()),
             });

@@ -234,7 +234,7 @@ impl Safety {
         Ok(())
     }
 
-    /// Locks the unsettled slots of `prefixes`. Returns those prefixes whose locks changed, and so must be logged.
+    /// Locks the unsettled slots of `prefixes`. Returns the parts of those whose locks changed, and so must be logged.
     pub(crate) fn lock_prefixes(
         &mut self,
         now: Instant,
@@ -257,8 +257,14 @@ impl Safety {
             if let Some(first) = locking.first_new {
                 accepted.newly_locked.push(first..leaves.end);
             }
-            if locking.is_changed {
-                changed.push(leaves);
+            // A run that grows by one in each batch must not be logged by its square. A short one is kept whole, since its
+            // certificate is then more likely to be logged without its batch.
+            match locking.first_changed {
+                Some(first) if first - leaves.start > BASE_DEPTH.into() => {
+                    changed.push(first..leaves.end)
+                }
+                Some(_) => changed.push(leaves),
+                None => {}
             }
         }
         changed
@@ -283,7 +289,7 @@ impl Safety {
             let leaves = changed.iter().cloned().flatten();
             let part = leaves.map(|leaf| signed.get(leaf)).collect();
             let part = SignedBatch::new(signed.batch.header().issued, part)
-                .expect("prefixes of runs are runs");
+                .expect("parts of runs are runs");
             self.wal.append(Record::Voted(part, Vec::new()));
         }
         None

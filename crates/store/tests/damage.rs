@@ -221,7 +221,7 @@ fn a_wiped_store_is_empty_and_cannot_be_created_again() {
 
 #[test]
 fn a_store_is_refused_when_in_use_or_anothers_or_of_another_version() {
-    for other in [1u8, 3] {
+    for other in [1u8, lantern_store::VERSIONS.reads + 1] {
         let disk = Disk::new(0);
         let store = disk.store();
         assert!(matches!(Store::lock(disk.setup()), Err(Error::Locked(_))));

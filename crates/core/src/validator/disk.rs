@@ -1,8 +1,8 @@
 //! What a validator keeps on its disk: a log of [`Record`]s, on top of a [`Snapshot`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_protocol::{Batch, Checkpoint, Digest, Entry, Network, State, decode};
-use lantern_safety::{LogIndex, Record};
+use lantern_protocol::{Batch, Checkpoint, Digest, Entry, Network, Receipt, State, decode};
+use lantern_safety::{Extension, LogIndex, Record};
 use std::sync::Arc;
 
 /// The disk, as jobs see it. A driver stops the process if the disk fails, so nothing here can.
@@ -155,8 +155,28 @@ pub(super) fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entr
             Some(Entry::Batch(read_batch(disk, batch_record)?, certificate))
         }
         Record::Learnt(entry) => Some(Arc::unwrap_or_clone(entry)),
+        Record::Extends(extension) => Some(read_extended(disk, index, *extension)?.0.into()),
         _ => None,
     })
+}
+
+/// The whole receipt whose record at `index` is `extension`, and the oldest record that it takes to read that.
+pub(super) fn read_extended(
+    disk: &dyn Disk,
+    index: LogIndex,
+    extension: Extension,
+) -> Result<(Receipt, LogIndex), Gone> {
+    let base = extension.base;
+    let bytes = disk.record(base.0).filter(|_| base < index).ok_or(Gone)?;
+    let (shorter, oldest) = match decode(&bytes).map_err(|_| Gone)? {
+        Record::Extends(earlier) => read_extended(disk, base, *earlier)?,
+        Record::Learnt(entry) => match &*entry {
+            Entry::Receipt(run) => (run.receipt().clone(), base),
+            Entry::Batch(..) => return Err(Gone),
+        },
+        _ => return Err(Gone),
+    };
+    Ok((extension.onto(shorter).ok_or(Gone)?, oldest))
 }
 
 /// The batch in the `Voted` or `Learnt` record at `index`.

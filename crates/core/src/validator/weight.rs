@@ -9,6 +9,9 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Voted(signed, _) => signed.signatures.len() * 160,
         Record::Certified(_, certificate) => certificate_weight(certificate),
         Record::Learnt(entry) => entry_weight(entry),
+        Record::Extends(extension) => {
+            borsh::object_length(extension).expect("counting cannot fail")
+        }
         Record::Locks(locks) => locks.iter().map(Lock::bytes).sum(),
         Record::Proofs(proofs) => size_of_val(proofs.as_slice()),
         Record::Cursors(cursors) => cursors.len() * 100,

@@ -99,6 +99,7 @@ fn a_certificate_is_logged_without_a_batch_that_the_log_holds() {
     assert!(Arc::ptr_eq(certified.batch().unwrap(), &shared));
 
     let known = Known {
+        extension: None,
         open: Some(&Leaves(vec![0b10])),
         batch_record: accepted.record,
     };

@@ -103,6 +103,11 @@ impl Cluster {
         let certificate = match effect {
             Effect::Reply(_, answer) => return self.watch_answer(from, answer),
             Effect::Append(Record::Certified(_, certificate)) => certificate,
+            Effect::Append(Record::Extends(extension))
+                if let Some(new) = extension.certificate() =>
+            {
+                new
+            }
             Effect::Append(Record::Learnt(entry)) => match &**entry {
                 Entry::Batch(_, certificate) => certificate,
                 Entry::Receipt(run) => &run.receipt().certificate,

@@ -19,7 +19,7 @@ pub(in crate::validator) struct Listed {
     pub id: EntryId,
     /// How a feed names it.
     pub listing: Listing,
-    /// The earlier record that holds its batch, if its own does not.
+    /// The earlier record that holds its batch, or the start of its receipt, if its own does not.
     pub batch_record: Option<LogIndex>,
 }
 

@@ -1,7 +1,6 @@
 //! What a replica derives from its log, beside the safety core. Replay builds it, and the replica then keeps it up to date.
 
 use super::{contests::Contests, dropped::Dropped, hints::Caches, parking::ParkedBytes};
-use crate::validator::weight::record_weight;
 use lantern_protocol::{Batch, Entry, Equivocation, Network, Transfer, ValidatorId};
 use lantern_safety::{Hasher, LogIndex, MissingBatch, Record, Replay, Settled};
 use std::sync::Arc;
@@ -36,14 +35,15 @@ impl Indexes {
         }
     }
 
-    /// Calls [`Replay::record`], and takes note of what it did.
+    /// Calls [`Replay::record`], and takes note of what it did. The record had this `weight` in the log.
     pub fn replay(
         &mut self,
         replay: &mut Replay,
         record: Record,
+        weight: u64,
         batch_at: impl FnOnce(LogIndex) -> Option<Arc<Batch>>,
     ) -> Result<Option<Settled>, MissingBatch> {
-        self.log_weight += record_weight(&record);
+        self.log_weight += weight;
         if let Record::Proofs(proofs) = &record {
             for proof in proofs {
                 self.contests.keep(replay.ledger(), *proof);

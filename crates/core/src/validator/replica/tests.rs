@@ -83,7 +83,7 @@ fn start(accounts: &[Account], log: &[Record]) -> Replica {
     for record in log {
         let batch_at = |index: LogIndex| log[index.0 as usize].batch().cloned();
         indexes
-            .replay(&mut replay, record.clone(), batch_at)
+            .replay(&mut replay, record.clone(), record_weight(record), batch_at)
             .unwrap();
     }
 

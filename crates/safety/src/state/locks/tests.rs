@@ -48,11 +48,11 @@ fn vote(locks: &mut Locks, model: &mut Model, now: Instant, random: &mut impl Fn
                 None => {
                     model.locks.insert(slot, (signed.get(leaf), issued));
                     expected.first_new.get_or_insert(leaf);
-                    expected.is_changed = true;
+                    expected.first_changed.get_or_insert(leaf);
                 }
                 Some((_, oldest)) if issued < *oldest => {
                     *oldest = 0;
-                    expected.is_changed = true;
+                    expected.first_changed.get_or_insert(leaf);
                 }
                 Some(_) => {}
             }
