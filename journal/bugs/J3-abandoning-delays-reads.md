@@ -1,6 +1,6 @@
 # J3: Abandoning transfers faster than they are finished delays reads without bound
 
-> 2027-01-02, `d7f8038`. **Partly fixed.**
+> 2027-01-02, `79a8f58`. **Partly fixed.**
 
 ## How it showed
 

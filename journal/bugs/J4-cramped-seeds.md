@@ -1,6 +1,6 @@
 # J4: With tiny budgets, or links only through relays, some seeds never settle
 
-> 2027-01-02, `d7f8038`. **Partly fixed.**
+> 2027-01-02, `79a8f58`. **Partly fixed.**
 
 ## How it showed
 
@@ -48,4 +48,4 @@ With hoarders, budgets of 20 to 30 KB met the second kind often, before it was p
 The votes that take no new lock had two faults. One transfer that a full validator lacked cost the whole batch its vote, which `a_validator_with_no_leeway_votes_on_the_part…` shows.
 And a liar could have a largest batch of settled slots voted on, whose certificate is logged with all of it. A validator that is short of room now refuses a batch that is longer than an honest collector's. Nobody has attacked the leeway.
 
-Of seeds 0 to 299 with both `--hoarders` and `--cramped`, 12 failed before the leeway, and 7 with it. In the four of those that we looked at, frozen accounts' locks took much of the budget ([K9](K9-frozen-accounts-fill-disks.md)).
+Of seeds 0 to 299 with both `--hoarders` and `--cramped`, 12 failed before the leeway, and 6 with it. In the four of those that we looked at, frozen accounts' locks took much of the budget ([K9](K9-frozen-accounts-fill-disks.md)).

@@ -1,6 +1,6 @@
 # K8: One full validator stops every payment for four turns
 
-> 2027-01-02, `d7f8038`. **Fixed.**
+> 2027-01-02, `79a8f58`. **Fixed.**
 
 ## How it showed
 
@@ -20,14 +20,14 @@ The twin was a file system no larger than the budget, where it could never go be
 
 That left a pause beside `f` liars that answer polls and withhold their votes: 38 s in the simulator, and a turn more for each that they wasted. Two things end it.
 
-- **It votes again without a checkpoint** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). A validator that is short of room has *leeway*: a quarter of the room beyond its budget, and at most one more budget.
+- **It votes again without a checkpoint** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). A validator that has been short of room for 15 s has *leeway*: a quarter of the room beyond its budget, and at most one more budget.
   Collectors' batches may draw on it. They show that payments are failing, so for the next 10 s listed gateways may too, for 5,000 transfers a second, and all strangers for as many. Those two get at most half of it.
 - **Its plea counts in about three seconds** ([`roll_call.rs`](../../crates/core/src/validator/checkpoint/roll_call.rs)). While someone pleads and transfers have to be finished, each validator asks everyone for a vote, once a turn.
   If those that answer and do not plead are no quorum, a checkpoint is due.
 
 ## What it cost
 
-A validator whose budget is too small exceeds it sooner. Anyone who abandons a transfer can make a full one do so at once, and not after a turn.
+A validator whose budget is too small exceeds it sooner. **After 15 s with no checkpoint that frees it, it also votes beyond its budget,** by a thirty-second for gateways and by up to one more budget for collectors. Anyone who abandons a transfer can bring that about.
 On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%. Until the checkpoint, payments go at the pace above, so a heavier load backs up.
 
 By arithmetic, the leeway lasts for over ten turns at the default budget. No finite room lasts for ever, so payments still stop if no checkpoint comes in that time ([L2](L2-spoiled-turns.md)),
@@ -52,4 +52,6 @@ A second attack found that tries were counted even when they succeeded. After on
 In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `nor_by_abandoning…` in `traps/pleas.rs` failed without that.
 Liars that answer roll calls, and let each lock settle just before its eighth try, can still make a plea wait four turns. Payments then go at the leeway's pace.
 
-A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. Nobody has attacked the leeway or the roll call.
+A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. Nobody has attacked the roll call.
+
+At first the leeway opened at once. The outside check then found stores 1.4% over their budgets under an ordinary load with `f` dark, though a checkpoint was seconds away. That is why it waits 15 s, which `nor_do_they_wait_for_that_checkpoint…` checks.

@@ -1,6 +1,6 @@
 # L5: A liar holds each fetch for 10 s
 
-> 2027-01-02, `d7f8038`. **Fixed.**
+> 2027-01-02, `79a8f58`. **Fixed.**
 
 ## How it showed
 

@@ -200,7 +200,12 @@ fn nor_do_they_wait_for_that_checkpoint_while_the_leeway_lasts() {
             0..10,
             Request::Vote(cluster.batch(&[pay(0)])),
         );
-        assert!(cluster.run_until(5_000, |cluster| cluster.account(0, ALICE).next == 1));
+        let is_finished = |cluster: &Cluster| cluster.account(0, ALICE).next == 1;
+        assert!(
+            !cluster.run_until(14_000, is_finished),
+            "it did not wait for a checkpoint first"
+        );
+        assert!(cluster.run_until(11_000, is_finished));
         let second = cluster.batch(&[pay(1)]);
         let certificate = cluster.collect(&second, &[0, 1, 2, 3, 4, 5, 6], &[]);
         assert!(

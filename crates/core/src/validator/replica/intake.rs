@@ -5,7 +5,7 @@
 //! already. So after a partition, an honest collector whose locks are all open can still finish them.
 //!
 //! **Short of room,** a validator stops voting, and waits for a checkpoint. But Byzantine validators can withhold their votes
-//! and waste their turns, and no checkpoint frees a lock. So it has some [`Leeway`]. Collectors' batches may always draw on
+//! and waste their turns, and no checkpoint frees a lock. So it has some [`Leeway`]. After a while, collectors' batches may draw on
 //! that. They show that payments are failing, and then others' may too, at a pace that makes it last for many turns.
 
 use super::Replica;
@@ -16,7 +16,9 @@ use crate::{
         disk::{DiskPressure, Leeway},
         tuning::{
             finish::MAX_COLLECTED,
-            intake::{FEW, LEAST_OPEN, LEEWAY_BURST, LEEWAY_PER_MILLI, NEEDED_FOR},
+            intake::{
+                FEW, LEAST_OPEN, LEEWAY_BURST, LEEWAY_PER_MILLI, NEEDED_FOR, SHORT_BEFORE_LEEWAY,
+            },
             leftovers::{COUNT_FOR, COUNT_INTERVAL, MOST_IN_CALM},
         },
     },
@@ -56,6 +58,8 @@ struct Brought {
 pub(super) struct Intake {
     brought: BTreeMap<Bringer, Brought>,
     leeway: Leeway,
+    /// When we last became short of room.
+    pub short_since: Instant,
     /// When a collector last asked for a vote on a transfer that had not settled, and that transfer.
     collected: Option<(Instant, SignedTransfer)>,
 }
@@ -73,7 +77,7 @@ impl Replica {
 
     /// Whether payments may be waiting for votes that we have the leeway for.
     pub fn is_leeway_wanted(&self) -> bool {
-        self.disk_pressure >= DiskPressure::High
+        self.has_long_been_short()
             && self.intake.leeway != Leeway::Spent
             && self.lately_collected().is_some()
     }
@@ -83,8 +87,15 @@ impl Replica {
         self.is_leeway_wanted() && self.has_leeway(Leeway::ForAll)
     }
 
+    /// A checkpoint usually comes sooner, and then the budget is kept.
+    fn has_long_been_short(&self) -> bool {
+        self.disk_pressure >= DiskPressure::High
+            && self.now.steady >= self.intake.short_since + SHORT_BEFORE_LEEWAY
+    }
+
     pub(super) fn has_leeway(&self, least: Leeway) -> bool {
-        self.disk_pressure != DiskPressure::Full
+        self.has_long_been_short()
+            && self.disk_pressure != DiskPressure::Full
             && self.intake.leeway <= least
             && !self.is_swamped()
     }
