@@ -72,7 +72,9 @@ impl Witnesses {
     pub fn of(logs: &Path, config: &Config) -> Self {
         let user = geteuid().as_raw();
         let usual = || {
-            let is_ours = fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user);
+            // In a container that is run as root, it is still the only place that outlasts a restart.
+            let is_ours =
+                fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user || user == 0);
             if is_ours { OWN_FOLDER } else { SHARED_FOLDER }.into()
         };
         // systemd lists a unit's folders with colons between them.

@@ -1,8 +1,8 @@
 //! Payments that the network holds and no feed shows. Nobody who paid in time is told to pay again.
 
 use crate::{
-    gateway::{key, now},
-    shop::{NO_REFERENCE, Shop, eventually},
+    gateway::{Gateway, key, now},
+    shop::{NO_REFERENCE, Shop, eventually, serve},
 };
 use lantern_protocol::{Equivocation, Receipt, Transfer, Undecided};
 use serde_json::json;
@@ -217,6 +217,38 @@ async fn one_gateway_cannot_hide_a_deposit_from_a_busy_exchange() {
         eventually(async || (shop.count("/v1/payments?customer=ada").await == count).then_some(()))
             .await;
     }
+}
+
+/// Four gateways are listed. The first three hide the payment, and admit no gap.
+#[tokio::test]
+async fn one_honest_gateway_of_four_shows_a_busy_shop_its_payment() {
+    let mut shop = Shop::funded(1_000).await;
+    let honest = Gateway::new(shop.committee.clone());
+    let mut urls = Vec::new();
+    for gateway in [0, 1, 0]
+        .map(|index| &shop.gateways[index])
+        .into_iter()
+        .chain([&honest])
+    {
+        urls.push(serve(gateway.router()).await);
+    }
+    shop.client = lantern_client::Client::new(shop.committee.network.clone(), &urls).unwrap();
+    shop.restart().await;
+    shop.linger().await;
+
+    shop.become_busy();
+    let id = shop.invoice(3).await;
+    let in_time = shop.created_at(&id).await;
+    honest.show(&shop.committee.certify(shop.transfer(&id, 1000), in_time));
+    let has_ended = async || {
+        let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+        (invoice["status"] != "open").then_some(invoice)
+    };
+    assert_eq!(
+        eventually(has_ended).await["status"],
+        "paid",
+        "it was paid in time"
+    );
 }
 
 #[tokio::test]

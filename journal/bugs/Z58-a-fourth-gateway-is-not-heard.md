@@ -1,0 +1,21 @@
+# Z58: Three gateways can hide a payment from a busy shop, beside an honest fourth
+
+> 2027-01-02, `5f70f71`. **Fixed.**
+
+## How it showed
+A shop that is paid without a pause listed four gateways. Three left a payment out, and admitted no gap. Its invoice expired, though it was paid in time. The guide called this a limit (W20).
+
+## The cause
+Only three feeds were followed, and the other gateways were searched only when a quorum's sum showed a shortfall. New payments hide that.
+
+## The fix
+Every listed gateway is followed. If all of them lie, and the first indexer too, such a shop can still be misled, as the guide says.
+
+## What it cost
+Each receipt is verified once for each gateway, where it was at most three times. Any listed gateway can have a busy shop hold its unpaid invoices, by hanging up. Nothing changes with three gateways or fewer, and the cost with more was not measured.
+
+## Tests
+`one_honest_gateway_of_four_shows_a_busy_shop_its_payment`, in `crates/merchant/tests/service/missing.rs`, failed with only three followed.
+
+## The independent attack
+None yet.
