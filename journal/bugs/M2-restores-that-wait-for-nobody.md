@@ -1,6 +1,6 @@
 # M2: Two kinds of PostgreSQL restore wait for nobody
 
-> 2027-01-02, `41281c3`. **Fixed.**
+> 2027-01-02, `5f70f71`. **Fixed.**
 
 ## How it showed
 A restore that emptied the tables with `DELETE` had a cancelled payout sent. An instance that was newer than the backup was not awaited, and its slot was signed twice.

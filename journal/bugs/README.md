@@ -152,6 +152,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z55](Z55-a-cancellation-after-receipts-out-of-order.md) |  | A restore undoes a cancellation that came between two receipts | Fixed |
 | [Z56](Z56-signing-said-while-learning.md) |  | The treasury is said to be whole while it is still learning | Fixed |
 | [Z57](Z57-paid-in-another-slot.md) |  | A payout that a forgotten run paid in another slot is paid again | Fixed |
+| [Z58](Z58-a-fourth-gateway-is-not-heard.md) |  | Three gateways can hide a payment from a busy shop, beside an honest fourth | Fixed |
 | [Z60](Z60-a-statement-holds-up-a-repair.md) |  | A statement that nobody reads holds up a repair | Fixed |
 | [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers without proofs repeat it | Partly fixed |
 | [Z62](Z62-a-negative-number-stops-the-scrub.md) |  | One negative number stops a SQLite indexer's checks | Fixed |

@@ -16,7 +16,9 @@ Logging before the commit was rejected, since it would bring back writes that ne
 The look follows the read, so a crash and a restore could both fall between the two. A read is therefore made again if the lineage has changed since it began, or if the instance [lost sight of the database](M2-restores-that-wait-for-nobody.md) meanwhile.
 
 ## What it cost
-One more query for each read and each write, and on PostgreSQL a second for a read. Beside a busy instance, a read may wait for a write, which all waiting readers share. A log may grow twice as fast, and each batch of receipts is written to the database twice. An instance whose log's disk refuses an entry shows no records. None of this was measured.
+One more query for each read and each write, and on PostgreSQL a second for a read. Beside a busy instance, a read may wait for a write, which all waiting readers share. A log may grow twice as fast, and each batch of receipts is written to the database twice. An instance whose log's disk refuses an entry shows no records.
+
+With one instance on SQLite, a read took 1.8 ms, against 1.5 to 1.8 without the fix. The worst case is two on PostgreSQL, where each read at one follows a write at the other. A read then took 7 to 9 ms in place of 2, with half as much processor time again, and twice the log. [The runs](../runs/the-merchant-service-again.md#what-z54-costs) were on a loaded machine.
 
 ## Tests
 In `crates/merchant/tests/service/two_logs.rs`: `what_one_instance_has_shown…`, `a_running_instance_logs_the_last_write…` and `a_payment_that_one_instance_has_shown…` each failed before the fix, on SQLite. `an_old_entry_that_is_logged_again…` guards against a fault that the fix could have brought, and fails with its guard taken out.

@@ -1,6 +1,6 @@
 # Z56: The treasury is said to be whole while it is still learning
 
-> 2027-01-02, `41281c3`. **Fixed.**
+> 2027-01-02, `5f70f71`. **Fixed.**
 
 ## How it showed
 Just after a start, `/v1/treasury` said `halted` or `signing` while the books lacked a transfer. A test then resumed too early, was refused, and hung. Nothing was signed wrongly, since signing looks under the books' lock.

@@ -1,6 +1,6 @@
 # Z57: A payout that a forgotten run paid in another slot is paid again
 
-> 2027-01-02, `41281c3`. **Fixed.**
+> 2027-01-02, `5f70f71`. **Fixed.**
 
 ## How it showed
 A run of two payouts is forgotten with its send log, while a gateway holds it. The operator resumes, the requests are sent again, and they are signed in the other order. Then the old run is certified. One payout was signed a third time, and paid twice.

@@ -148,7 +148,7 @@ async fn a_copy_of_a_witness_is_not_believed() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let snapshot = shop.snapshot().await;
     let witness = shop.witnesses("a-").remove(0);
-    let copy = shop.machine().join("copy");
+    let copy = witness.with_file_name("copy");
     fs::copy(&witness, &copy).unwrap();
     shop.cancel(&path).await;
     shop.roll_back(snapshot).await;
@@ -250,13 +250,9 @@ async fn a_new_instance_records_nothing_until_an_older_one_knows_of_it() {
     }
 
     // The older one only checks in, and logs no write.
-    let second = shop
-        .config
-        .witnesses
-        .replace(shop.machine().parent().unwrap().into());
-    shop.config.instance = Some("a".into());
+    shop.move_to("a");
     drop(shop.merchant().await.unwrap());
-    shop.config.witnesses = second;
+    shop.share_log("a", "b");
     shop.cancel(&path).await;
     shop.stop().await;
 
@@ -286,6 +282,7 @@ async fn an_instance_that_starts_waits_for_what_a_revert_may_have_lost() {
     }
     shop.start_apart("b").await;
     shop.treasury_once("signing").await;
+    shop.share_log("b", "a");
     shop.stop_last().await;
     shop.dump().await;
     shop.cancel(&path).await;
@@ -332,6 +329,7 @@ async fn so_does_an_instance_that_was_cut_off() {
     shop.start_apart("b").await;
     shop.treasury_once("signing").await;
     shop.config.database = url;
+    shop.share_log("b", "a");
 
     let second = std::mem::replace(&mut shop.config.public_url, first);
     is_up.send_replace(false);
