@@ -33,3 +33,21 @@ A token's holder and a client at another address each paid once a second. The fi
 | 3,000 unread looks at a frozen account | 156, 155 | 156 | 0.6, 0.6 |
 | 200 such looks a second | 86, 91 | 91 | 0.1, 0.1 |
 | 33 liars of 100 send the longest votes and pages | 427, 464 | 466 | No honest validator ran |
+
+Replays were then run for 13 minutes, and stayed between 89 and 93 MiB after the second. Preflights, bursts and the long bodies together, for three minutes, left a merchant service at 164 MiB at most, and an indexer at 155.
+Each answered another address within 0.6 s.
+
+## All together
+
+These had 13 validators, of which 4 lied, so a payment needed every honest one. Those, the gateway and the attackers all shared the four cores. The gateway's code was that of `c9113b6`.
+
+| Run | Most MiB in each 30 s | Slowest payment, s: token, other | Slowest look at a frozen account, s |
+|---|---|---|---|
+| With a tenth attack, and the liars flooding the honest validators too | 674, 682, 716, 729, 719, 707 | 32.4, 45.4 | 10.8 |
+| With the tenth, and the liars flooding only the gateway | 712, 730, 723, 763, 718, 755 | 9.7, 13.9 | No answer in 178 |
+| The nine above | 606, 637, 677, 695, 708, 708 | 5.4, 5.3 | 2.8 |
+
+**Memory stayed far below 2 GB, but no run paid the token's holder within 5 s every time.** In the last, one of its 124 payments took longer. The gateway's busiest threads spent over two thirds of that run waiting for a core.
+
+The tenth attack is new: 300 subscriptions from `oldest` to an account with padded receipts, which are never read, and of which ten are replaced each second. In the second run, the gateway's link to each honest validator was reset 9 to 16 times.
+That was not traced, and has no test. The tenth attack alone, for a minute, reset no link and delayed nobody. None of this has been repeated on an idle machine.
