@@ -174,6 +174,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [The first runs at full size with one queue](runs/full-size-with-one-queue.md) | `bdb5f46`, with 33 validators dark, slow or killed. |
 | [Runs on one machine](runs/runs-on-one-machine.md) | Every measurement on one machine up to `260a6af`. |
 | [The wallets' last runs](runs/wallets-last-round.md) | Kills, the two SDKs compared, and seven flooding gateways. |
+| [The history, after Z61](runs/the-history.md) | Indexers that were away, upgraded or damaged, and what checking each answer costs. |
 | [Beside Mysticeti and CometBFT](runs/beside-other-systems.md) | The same payments through two consensus systems. |
 
 ## Proposals

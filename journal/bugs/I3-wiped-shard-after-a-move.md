@@ -24,4 +24,4 @@ The three `that_is_wiped` tests in `clickhouse.rs`, which all failed before.
 
 ## The independent attack
 
-By reading only, and nothing was found. The tests were run again on two shards.
+A shard was dropped under a real indexer, after validators had pruned. [It gave no wrong statement](../runs/the-history.md#an-upgrade-and-damage), and mended itself from its peer.

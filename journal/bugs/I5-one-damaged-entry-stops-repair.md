@@ -24,4 +24,4 @@ A page of entries is verified before it is sent.
 
 ## The independent attack
 
-The peer's side was read, and damage of another kind was tried on one indexer: numbers that cannot be read at all. That found [Z62](Z62-a-negative-number-stops-the-scrub.md). No new way was found to stop a copy.
+The peer's side was read, and damage of another kind was tried on one indexer: numbers that cannot be read at all. That found [Z62](Z62-a-negative-number-stops-the-scrub.md). A real indexer later [copied every sound transfer](../runs/the-history.md#an-upgrade-and-damage) from a peer with three kinds of damage at once.

@@ -1,6 +1,6 @@
 # I7: One start with the packaged settings erases an archive
 
-> 2027-01-02, `1fad841`. **Fixed.**
+> 2027-01-02, `4954cd9`. **Fixed.**
 
 ## How it showed
 
@@ -12,19 +12,22 @@ Only the settings said that a store was an archive.
 
 ## The fix
 
-The store has an empty file `archive` or `not-an-archive`. With the first, `archive = false` is refused by every command, until the operator renames it. A store with neither is from an older release, and is taken for an archive if its log alone is over the budget.
+The store has an empty file `archive` or `not-an-archive`. With the first, `archive = false` is refused by every command, until the operator renames it. A store with neither is from an older release. It is taken for an archive if its log alone is over the budget,
+or if it has never been pruned and is already too long for these settings. So no first start prunes one.
 
 ## What it cost
 
-An operator who lowers the budget at the very upgrade may be refused once, and told what to do. An older archive that is still within the budget cannot be told apart, unless it is first started with its own settings.
+An operator who lowers the budget at the very upgrade may be refused once, and told what to do.
+
+An older archive that is smaller still holds just what an ordinary store does, and that must upgrade unattended. So it can only be taken for what its settings say. It loses nothing at that start, and `archive = true` still saves it. But left so, it is pruned once it has grown to the budget, and emptied if it is damaged.
 
 ## Tests
 
-`an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away`, on real validators. It fails without the refusal. The first reproduction now ends in that refusal, with the log whole.
+`an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away` and `an_unmarked_archive_within_the_budget_is_not_pruned_by_a_start_without_its_settings`, on real validators. Each fails without its refusal. The first reproduction now ends in that refusal, with the log whole.
 
 ## The independent attack
 
-By reading only. An ordinary validator also keeps as much log as fits its budget, so nothing in an unmarked store within the budget shows that it was an archive. Such a store is pruned like any other: once its log and its states take seven eighths of the budget, which may be at that very start.
+Two attacks on real validators each **erased an unmarked archive**, started with `archive = false`. Both are mended, and in the tests.
 
-A second attack, on real validators, **erased an archive**: an unmarked one, with a damaged label, started with `archive = false`. The store was wiped before anything looked whether it was an archive. `lantern recover` wipes by the same function.
-That function now marks the store first, by the size of its log's files, and so refuses. The test above has this case, and failed without the change.
+- One had a damaged label, and was wiped before anything looked whether it was an archive. `lantern recover` wipes by the same function. That now marks the store first, by the size of its log's files.
+- The other's log took nine tenths of the budget, and pruning begins at seven eighths.

@@ -154,7 +154,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z57](Z57-paid-in-another-slot.md) |  | A payout that a forgotten run paid in another slot is paid again | Fixed |
 | [Z58](Z58-a-fourth-gateway-is-not-heard.md) |  | Three gateways can hide a payment from a busy shop, beside an honest fourth | Fixed |
 | [Z60](Z60-a-statement-holds-up-a-repair.md) |  | A statement that nobody reads holds up a repair | Fixed |
-| [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers without proofs repeat it | Partly fixed |
+| [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers repeat it or leave transfers out | Fixed |
 | [Z62](Z62-a-negative-number-stops-the-scrub.md) |  | One negative number stops a SQLite indexer's checks | Fixed |
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |

@@ -1,34 +1,42 @@
-# Z61: Until damage is found, answers without proofs repeat it
+# Z61: Until damage is found, answers repeat it or leave transfers out
 
-> 2027-01-02, `de1c05d`. **Partly fixed.**
+> 2027-01-02, `4954cd9`. **Fixed.**
 
 ## How it showed
 
-An amount was altered in an indexer's database, and a statement that was asked for at once had status 200 and the wrong amount. Lists without proofs, and so the explorer's sums, read the same rows.
+An amount was altered in an indexer's database, and a statement that was asked for at once had status 200 and the wrong amount. With a search key lost, it had status 200 and lacked the transfer.
+Lists, lookups and the volume were misled in the same ways.
 
 ## The cause
 
-Those answers trusted the rows. Only the scrub, an audit or a request for a proof checked them ([I4](I4-lost-receipts-called-complete.md)). The scrub takes a tenth of a core, so on a long history a round is long.
+Answers trusted the tables. Only the scrub, an audit or a request for a proof checked them ([I4](I4-lost-receipts-called-complete.md)). The scrub takes a tenth of a core, so on a long history a round is long.
 
 ## The fix
 
-The key of a transfer's id is a hash of all of it, and is kept in another table beside its time. So every search now looks up that key for each row that it has read. If the key is not there, or a key leads to no row,
-the entry's proof decides. If that fails, the answer is status 503 and the repair begins. A survey also sets aside an entry that has lost all of its rows, so that its keys raise the alarm only once.
+**What is shown** is checked against the key of its id, which is a hash of the whole transfer and lies in another table. If that key is not there, the entry's proof decides.
 
-**An altered row is no longer shown, but a loss can still go unnoticed until the scrub comes:**
+**What is not shown** is checked against counts that are kept apart. Sequence numbers could not do that, since they show nothing of what an account receives. After it has read, each list, statement, volume and "not found" asks whether all that it went by is still there:
 
-- If the key that a search goes by is lost or altered, or the span or era that leads to it, nothing points at the transfer. To know that a list is whole takes a count for each account, kept apart from the keys. That is a new table, and has not been tried.
-- The same holds for a row that is lost together with its proof, or from an entry whose proof does not need it: a run, or a batch of mostly refusals. Its key looks like one that an earlier repair left behind.
-- A list of the whole network uses no keys, so it misses lost rows. The volume and the count of transfers read only the spans, unchecked.
+- SQLite has no checksums, so it keeps [tallies](../../crates/indexer/src/store/sqlite/tally.rs): a sum over each bucket of keys, rows and spans, written by the same transaction. A search adds up the buckets that it has crossed. The eras and the notes have tallies too.
+- ClickHouse checks its own parts, so it can lose only whole ones, or run a mutation. The indexer keeps [a note](../../crates/indexer/src/store/clickhouse/stock.rs) of how many rows each table has in each month, and compares that with what the servers say. Any mutation that is not its own is damage.
 
-Wallets and the merchant service ask for proofs and make a quorum read, so they are not misled.
+If they differ, the answer is status 503 and the repair begins. The survey first takes the counts afresh, so that the alarm ends.
+
+Like any checksum, this misses two faults that cancel. On ClickHouse that is a stray insert and a loss, in one table and month, that fall between two looks or while the indexer is down. An older database is counted as it is found, and then checked in full by its first audit.
 
 ## What it cost
 
-One lookup of a key for each listed row, which on ClickHouse is one more query for each page. That was not measured on a large history. A page that crosses damage is status 503 until the survey has ended.
-If a crash left a ClickHouse database of version 1 with the proofs of a commit and none of its rows, that now counts as damage once.
+[On an overloaded machine](../runs/the-history.md#lantern-lab-history), an account's first page took 18 ms in place of 15 on SQLite, and 88 ms in place of 44 on ClickHouse. Neither was measured on a large history, or at the full load.
+On SQLite a search reads about 80 keys more for each era that it crosses, and all of its own account's there. On ClickHouse each answer makes one more query of each shard, which is slower on a server with many tables, and each commit writes a note.
+The upgrade, and each survey, reads a SQLite file once more.
+
+A page that crosses damage is status 503 until the survey has ended, and on ClickHouse so is every statement. A needless survey follows an operator's mutation, or a restart while a month is on two shards.
 
 ## Tests
 
-`a_statement_is_right_even_before_damage_is_found` alters an amount, a recipient and a time, and loses one row and all of a batch. It asks for a statement, a list and the transfer, and fails without the check.
-`a_row_that_is_lost_from_a_batch_of_refusals_is_mended_for_good` shows that a key which is left behind raises no alarm. `a_statement_is_whole_even_before_a_lost_key_is_found` is expected to fail.
+`a_statement_is_right_even_before_damage_is_found`, and `a_statement_is_whole_even_before_a_lost_key_is_found`, which was expected to fail. The four tests in `omissions.rs` ask by nine routes, after damage to each table, while the indexer runs and while it is down. On SQLite the first two gave wrong answers before, and the last did not notice its damage.
+`a_lost_part_hides_nothing_from_a_statement_even_while_its_month_is_being_moved` loses rows on ClickHouse without a mutation.
+
+## The independent attack
+
+The check of what is shown was attacked by the tests in `omissions.rs`. It showed no altered row, but gave a wrong volume, and status 404 for a lost row. Nor did anything notice, at a start, that the note of what is set aside was lost. The counts mend those. They have not been attacked independently.

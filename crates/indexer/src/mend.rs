@@ -14,9 +14,10 @@ use crate::{
     position::{Position, Window},
     search::ENTRIES_AT_ONCE,
     shared::{RETRY_AFTER, Shared, View, blocking},
-    store::{Aside, StoreError},
+    store::{Aside, Scope, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::encode;
 use std::{
     convert::Infallible,
     sync::{
@@ -39,6 +40,8 @@ const BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
 /// The pause before a survey doubles with each that has not ended the damage, up to a quarter of an hour.
 const MAX_DOUBLINGS: u8 = 10;
 
+pub const SOME_ARE_LOST: &str = "some of what was stored is lost or altered";
+
 /// Damage that has been found, and is not yet mended.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Damage {
@@ -50,6 +53,7 @@ pub struct Damage {
 
 impl Damage {
     pub const NOTE: &str = "damage";
+    pub const OF_A_NOTE: &str = "a note is lost or altered";
 
     pub fn new(why: impl Into<String>) -> Self {
         Self {
@@ -143,6 +147,13 @@ pub struct Survey {
 
 impl Survey {
     pub async fn make(shared: &Shared, view: &View, through: Position) -> Result<Self, StoreError> {
+        // Taking stock forgets that anything was lost, so the damage must be remembered first.
+        let damage = Arc::<[u8]>::from(encode(&shared.alarm.damage()));
+        shared
+            .insist(|| view.store.set_note(Damage::NOTE, damage.clone()))
+            .await?;
+        shared.insist(|| view.store.take_stock()).await?;
+
         let mut survey = Self::default();
         while let Some(rest) = Window::new(survey.through + 1, through) {
             let piece = Piece::check(shared, view, rest).await?;
@@ -183,6 +194,12 @@ pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallib
             shared
                 .alarm
                 .raise("the database lacks commits that it once held");
+        }
+        if !shared
+            .insist(|| view.store.is_intact(Scope::Nothing))
+            .await?
+        {
+            shared.alarm.raise(SOME_ARE_LOST);
         }
         rest_after(began).await;
 

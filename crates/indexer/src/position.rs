@@ -110,6 +110,14 @@ impl Window {
         }
     }
 
+    /// What a search in `order` meets before it comes to `rest`.
+    pub fn before(self, order: Order, rest: Self) -> Option<Self> {
+        match order {
+            Order::Oldest => self.beyond(Order::Newest, rest.first),
+            Order::Newest => self.beyond(Order::Oldest, rest.last),
+        }
+    }
+
     /// What a search in `order` meets after `position`.
     pub fn beyond(self, order: Order, position: Position) -> Option<Self> {
         match order {

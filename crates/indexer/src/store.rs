@@ -10,6 +10,8 @@
 //!
 //! Only `keys` is written out of order, and its rows are small. That is what keeps a transfer cheap to store.
 //!
+//! Each engine also keeps count of what it has written, in a way of its own, so that no answer leaves out what is lost.
+//!
 //! Readers look no further than the last commit that is whole. So a commit appears at once, though ClickHouse has no
 //! transactions.
 
@@ -87,6 +89,30 @@ pub struct Filter {
     pub keys: Vec<u64>,
     /// Those issued in this time.
     pub issued: Option<Range<Millis>>,
+}
+
+/// What an answer went by, and so what could have hidden something from it.
+#[derive(Clone, Debug)]
+pub enum Scope {
+    /// Only what leads to every row.
+    Nothing,
+    /// Every row in these windows.
+    Rows(Vec<Window>),
+    /// These keys, in a window.
+    Keys(Vec<u64>, Window),
+    /// The spans of these seconds.
+    Spans(Range<u64>),
+}
+
+impl Filter {
+    /// The scope of a search that has crossed `window`.
+    pub fn scope(&self, window: Option<Window>) -> Scope {
+        match window {
+            None => Scope::Nothing,
+            Some(window) if self.keys.is_empty() => Scope::Rows(vec![window]),
+            Some(window) => Scope::Keys(self.keys.clone(), window),
+        }
+    }
 }
 
 /// The first transfers of a window that pass a filter.
@@ -388,8 +414,23 @@ impl Store {
     pub async fn lacks_rows(&self, head: Head) -> Result<bool> {
         match &self.engine {
             Engine::Sqlite(_) => Ok(false),
-            Engine::ClickHouse(engine) => Ok(engine.count_rows().await? < head.transfers),
+            Engine::ClickHouse(engine) => {
+                Ok(engine.count_rows().await? < head.transfers || !engine.is_intact().await?)
+            }
         }
+    }
+
+    /// Whether nothing in `scope` has been lost since it was written, or since [`Self::take_stock`]. Ask after reading.
+    pub async fn is_intact(&self, scope: Scope) -> Result<bool> {
+        match &self.engine {
+            Engine::Sqlite(engine) => engine.is_intact(scope).await,
+            Engine::ClickHouse(engine) => engine.is_intact().await,
+        }
+    }
+
+    /// Takes the database as it now is, so that only later losses show. A survey must follow.
+    pub async fn take_stock(&self) -> Result<()> {
+        on_engine!(self.take_stock())
     }
 
     /// The positions of the entries in `window` that have a proof, in any order.

@@ -14,7 +14,7 @@ use crate::{
     position::{self, PER_MILLISECOND, Position, Window},
     repair::Repair,
     shared::{Reach, Shared, View, blocking},
-    store::{Commit, Head, Store, StoreError},
+    store::{Aside, Commit, Head, Store, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::TryStreamExt as _;
@@ -44,7 +44,6 @@ const SAVE_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 const SAVE_SCRUB_EVERY: Duration = Duration::from_secs(600);
 
 const PROGRESS_NOTE: &str = "progress";
-const ASIDE_NOTE: &str = "aside";
 const RUNS_NOTE: &str = "runs";
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -179,7 +178,7 @@ impl<'a> Loader<'a> {
             shared,
             view: View {
                 head: Head::default(),
-                aside: Arc::new(read(shared, &store, ASIDE_NOTE).await?),
+                aside: Arc::new(read(shared, &store, Aside::NOTE).await?),
                 runs: Arc::new(read(shared, &store, RUNS_NOTE).await?),
                 reach: Reach::default(),
                 doubt: None,
@@ -232,7 +231,7 @@ impl<'a> Loader<'a> {
         )
         .await?;
         save(self.shared, store, RUNS_NOTE, encode(&**runs)).await?;
-        save(self.shared, store, ASIDE_NOTE, encode(&**aside)).await?;
+        save(self.shared, store, Aside::NOTE, encode(&**aside)).await?;
         self.show();
         Ok(())
     }
@@ -307,7 +306,7 @@ impl<'a> Loader<'a> {
         }
         let View { store, aside, .. } = &self.view;
         save(shared, store, RUNS_NOTE, encode(&*runs)).await?;
-        save(shared, store, ASIDE_NOTE, encode(&**aside)).await?;
+        save(shared, store, Aside::NOTE, encode(&**aside)).await?;
         self.show();
 
         for &piece in &survey.to_index {

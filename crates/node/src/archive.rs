@@ -18,12 +18,13 @@ pub(crate) fn check(config: &Config) -> Result<(), Error> {
     Ok(())
 }
 
-/// Marks the store whose log takes `log_bytes`, before anything is pruned or wiped.
-pub(crate) fn mark(config: &Config, log_bytes: u64) -> Result<(), Error> {
-    // A store from before there were marks was an archive if its log alone is over the budget.
-    let is_archive = config
-        .budget()
-        .is_none_or(|budget| !config.store.join(ORDINARY).exists() && log_bytes > budget);
+/// Marks the store whose log takes `log_bytes`, before anything is pruned or wiped. It `is_overdue` if it has never
+/// been pruned, and is too long for these settings.
+pub(crate) fn mark(config: &Config, log_bytes: u64, is_overdue: bool) -> Result<(), Error> {
+    // A store from before there were marks was an archive if it holds more than an ordinary one would have kept.
+    let is_archive = config.budget().is_none_or(|budget| {
+        !config.store.join(ORDINARY).exists() && (is_overdue || log_bytes > budget)
+    });
     let marker = config
         .store
         .join(if is_archive { ARCHIVE } else { ORDINARY });

@@ -14,6 +14,7 @@
 //! an entry that would pass it, and that entry then counts as if it had been logged.
 
 use crate::{
+    Error,
     disk::{Storage, or_halt},
     fair::Lane,
     hub::{Work, spawn},
@@ -288,6 +289,35 @@ impl Pruner {
     }
 }
 
+/// What a store is pruned to. The margins are for what is written between two checks.
+fn room(budget: u64, available: u64) -> u64 {
+    (budget - budget / 8).min(available.saturating_sub(SPARE_BYTES))
+}
+
+/// What is set aside for two states.
+fn states(blobs: u64, accounts: u64) -> u64 {
+    blobs.max(2 * ACCOUNT_BYTES * accounts)
+}
+
+/// Whether the log has never been pruned, and is already too long to be kept beside this many accounts.
+pub(crate) fn would_first_prune(
+    storage: &Storage,
+    accounts: u64,
+    keep_from: u64,
+) -> Result<bool, Error> {
+    let Storage {
+        hub, store, log, ..
+    } = storage;
+    let (blobs, log_bytes) = (store.blobs().bytes(), log.bytes_from(0));
+    let available = blobs + log_bytes + store.free_bytes()?;
+    let is_over = |budget| {
+        // A new store has nothing to prune, however little room there is.
+        let has_old_records = keep_from > 0 || log_bytes > room(budget, u64::MAX);
+        has_old_records && states(blobs, accounts) + log_bytes > room(budget, available)
+    };
+    Ok(log.held().start == 0 && hub.config.budget().is_some_and(is_over))
+}
+
 fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     let keep_from = told.keep_from.load(Relaxed);
     // This is read first, so that what comes meanwhile may be counted twice, and is never missed.
@@ -297,7 +327,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     } = storage;
     let blobs = store.blobs().bytes();
     let free = or_halt(store.free_bytes());
-    let states = blobs.max(2 * ACCOUNT_BYTES * hub.status().map_or(0, |status| status.accounts));
+    let states = states(blobs, hub.status().map_or(0, |status| status.accounts));
 
     // The next checkpoint writes the locks again before their old records can go, so they need their room twice.
     let locks = hub.status().map_or(0, |status| status.lock_bytes);
@@ -313,9 +343,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     };
     hub.metrics.disk_budget.set(budget as i64);
 
-    // The margins are for what is written between two checks.
-    let room = (budget - budget / 8).min((used + free).saturating_sub(SPARE_BYTES));
-    told.prune(storage, reserved, room);
+    told.prune(storage, reserved, room(budget, used + free));
     told.looked_at.store(appended, Relaxed);
 
     let budget_mib = budget >> 20;

@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 pub struct Aside(BTreeMap<Position, Position>);
 
 impl Aside {
+    pub const NOTE: &str = "aside";
+
     pub fn contains(&self, position: Position) -> bool {
         self.covers(Window::only(position))
     }

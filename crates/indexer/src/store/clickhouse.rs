@@ -17,6 +17,7 @@
 mod block;
 mod lease;
 mod shard;
+mod stock;
 
 pub use lease::Term;
 
@@ -44,6 +45,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use stock::Stock;
 
 /// The fewest positions that one step of a search is allowed to bring back from a server.
 const SAMPLE: usize = 1 << 15;
@@ -77,6 +79,10 @@ pub struct ClickHouse {
     lease: Lease,
     /// One key from each sample that lacked some.
     missed_keys: Mutex<BTreeSet<KeyRow>>,
+    /// What the servers must hold.
+    stock: Mutex<Stock>,
+    /// Held by whoever is changing that.
+    restocking: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -170,6 +176,19 @@ impl ClickHouse {
             ));
         }
 
+        let saved = note(&shards[0], Stock::NOTE).await?;
+        let saved: Option<Stock> = saved.and_then(|bytes| decode(&bytes).ok());
+        // Without this note, rows that have been stored again would be listed twice.
+        if saved.as_ref().is_some_and(Stock::has_rows)
+            && note(&shards[0], Aside::NOTE).await?.is_none()
+        {
+            let damage = Some(Damage::new(Damage::OF_A_NOTE));
+            set_note(&shards[0], Damage::NOTE, &encode(&damage)).await?;
+        }
+        let stock = match saved {
+            Some(stock) => stock,
+            None => Stock::of(&shards).await?,
+        };
         let writing = Mutex::default();
         Ok((
             Self {
@@ -177,6 +196,8 @@ impl ClickHouse {
                 writing,
                 lease,
                 missed_keys: Mutex::default(),
+                stock: Mutex::new(stock),
+                restocking: tokio::sync::Mutex::default(),
             },
             label,
         ))
@@ -232,6 +253,12 @@ impl ClickHouse {
             );
         }
 
+        // Rows that a crash left behind must not make up for a later loss.
+        let now = Stock::of(&self.shards).await?;
+        if now.keeps(&self.stock.lock()) {
+            self.set_stock(now).await?;
+        }
+
         let is_open = |(number, _): &(usize, Position)| !self.shards[*number].is_cold;
         *self.writing.lock() = Writing {
             lasts: lasts.into_iter().enumerate().filter(is_open).collect(),
@@ -279,7 +306,36 @@ impl ClickHouse {
         count_rows(&self.shards).await
     }
 
+    pub async fn is_intact(&self) -> Result<bool> {
+        let due = self.stock.lock().clone();
+        // Rows that are being moved between shards can slip between two shards' answers.
+        for _ in 0..2 {
+            let now = Stock::of(&self.shards).await?;
+            if now.keeps(&due) {
+                self.stock.lock().see(now);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub async fn take_stock(&self) -> Result<()> {
+        let _alone = self.restocking.lock().await;
+        if self.writing.lock().is_retry {
+            // Some of its rows would be counted twice.
+            return Err(StoreError::Unavailable("a commit is unfinished".into()));
+        }
+        self.set_stock(Stock::of(&self.shards).await?).await
+    }
+
+    async fn set_stock(&self, stock: Stock) -> Result<()> {
+        self.set_note(Stock::NOTE, encode(&stock).into()).await?;
+        *self.stock.lock() = stock;
+        Ok(())
+    }
+
     pub async fn append(&self, commit: &Arc<Commit>) -> Result<()> {
+        let _alone = self.restocking.lock().await;
         let (number, last, is_retry) = self.writing.lock().begin();
         let shard = &self.shards[number];
         let added = commit.head();
@@ -293,9 +349,14 @@ impl ClickHouse {
             )));
         }
 
+        let mut stock = self.stock.lock().clone();
+        stock.add("transfers", commit.transfers.iter().map(|row| row.position));
+        stock.add("keys", commit.keys.iter().map(|row| row.position));
+
         self.lease.check().await?;
         if shown == last {
             append(shard, commit, is_retry).await?;
+            set_note(&self.shards[0], Stock::NOTE, &encode(&stock)).await?;
             self.lease.check().await?;
             insert_spans(shard, &commit.spans).await?;
         } else if shown != added.last {
@@ -305,6 +366,9 @@ impl ClickHouse {
             );
             return Err(StoreError::Lost(why));
         }
+
+        stock.add("spans", commit.spans.iter().map(|span| span.head.last));
+        *self.stock.lock() = stock;
 
         let mut writing = self.writing.lock();
         writing.lasts.insert(number, added.last);
@@ -464,13 +528,24 @@ impl ClickHouse {
             }
         }
 
+        // A deletion counts as ended a little after its rows have gone.
+        let pending = "SELECT count() FROM system.mutations WHERE database = currentDatabase() AND table = 'spans' AND NOT is_done";
+        for shard in &self.shards {
+            while shard.number(pending).await? > 0 {
+                tokio::time::sleep(DELETION_POLL).await;
+            }
+        }
+
+        let mut stock = self.stock.lock().clone();
         if let Some(shard) = self.shards.iter().find(|shard| !shard.is_cold)
             && !spans.is_empty()
         {
             insert_keys(shard, &keys).await?;
             insert_spans(shard, &spans).await?;
+            stock.add("keys", keys.iter().map(|row| row.position));
         }
-        Ok(())
+        stock.accept("spans", Stock::of(&self.shards).await?);
+        self.set_stock(stock).await
     }
 
     pub async fn proofs(&self, entries: &[Position]) -> Result<Vec<(Position, Vec<u8>)>> {

@@ -49,3 +49,11 @@ CREATE TABLE IF NOT EXISTS notes (
     name  TEXT PRIMARY KEY,
     value BLOB NOT NULL
 ) STRICT;
+
+-- sqlite/tally.rs says what these are.
+CREATE TABLE IF NOT EXISTS tallies (
+    kind   INTEGER NOT NULL,
+    bucket INTEGER NOT NULL,
+    sum    INTEGER NOT NULL,
+    PRIMARY KEY (kind, bucket)
+) STRICT, WITHOUT ROWID;

@@ -1,0 +1,102 @@
+//! The stock, which shows that what a search did not find is not there.
+//!
+//! ClickHouse never changes a part, and checks each against its checksum. So a row can drop out of an answer only with
+//! its whole part, or by a mutation. Each server knows its count of rows and its mutations without reading any data.
+//! The indexer keeps a note of what those should be. Counts are added up over the shards, so a month may be moved.
+
+use super::{Result, Shard};
+use crate::position::{Position, time_of};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::try_join_all;
+use jiff::{Timestamp, tz::Offset};
+use std::collections::BTreeMap;
+
+/// The tables that an answer can leave something out for. A proof that is lost makes it fail instead.
+const TABLES: &str = "database = currentDatabase() AND table IN ('transfers', 'keys', 'spans')";
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Stock {
+    /// The rows of each table in each month.
+    rows: BTreeMap<(String, u64), u64>,
+    /// The most that have been seen of those on each shard. So a month's copies do not make up for a loss, while it
+    /// is being moved. A shard may only drop all of them.
+    seen: BTreeMap<(String, u64, u32), u64>,
+    /// For each table, a number that rises whenever a mutation begins or ends.
+    mutations: BTreeMap<String, u64>,
+}
+
+impl Stock {
+    pub const NOTE: &str = "stock";
+
+    /// What the servers hold now.
+    pub async fn of(shards: &[Shard]) -> Result<Self> {
+        let sql = format!(
+            "SELECT table, toUInt64(partition) AS month, sum(rows) FROM system.parts WHERE active AND {TABLES} \
+             GROUP BY table, month UNION ALL \
+             SELECT table, toUInt64(0) AS month, toUInt64(toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) \
+             FROM system.mutations WHERE {TABLES} GROUP BY table"
+        );
+        let ask = |shard| {
+            Shard::select(shard, &sql, |columns, row| {
+                let table = String::from_utf8(columns.bytes(0, row)?.to_vec()).ok()?;
+                Some((table, columns.number(1, row)?, columns.number(2, row)?))
+            })
+        };
+        let answers = try_join_all(shards.iter().map(ask)).await?;
+
+        let mut stock = Self::default();
+        for (answer, shard) in answers.into_iter().zip(0..) {
+            for (table, month, number) in answer {
+                if month == 0 {
+                    *stock.mutations.entry(table).or_default() += number;
+                } else {
+                    stock.seen.insert((table.clone(), month, shard), number);
+                    *stock.rows.entry((table, month)).or_default() += number;
+                }
+            }
+        }
+        Ok(stock)
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    /// Whether it has all that `earlier` had.
+    pub fn keeps(&self, earlier: &Self) -> bool {
+        let has_rows = |(part, rows): (_, &u64)| self.rows.get(part).unwrap_or(&0) >= rows;
+        let is_unchanged = |(table, number)| earlier.mutations.get(table) >= Some(number);
+        let is_no_less = |(part, rows)| earlier.seen.get(part) <= Some(rows);
+        earlier.rows.iter().all(has_rows)
+            && self.seen.iter().all(is_no_less)
+            && self.mutations.iter().all(is_unchanged)
+    }
+
+    /// Notes what each shard holds `now`, when nothing is lost.
+    pub fn see(&mut self, mut now: Self) {
+        for (part, rows) in &mut now.seen {
+            *rows = self.seen.get(part).map_or(*rows, |&seen| seen.max(*rows));
+        }
+        self.seen = now.seen;
+    }
+
+    /// Counts in rows that have been inserted at these positions.
+    pub fn add(&mut self, table: &str, positions: impl Iterator<Item = Position>) {
+        let mut days = BTreeMap::<u64, u64>::new();
+        positions.for_each(|at| *days.entry(time_of(at) / 86_400_000).or_default() += 1);
+        for (day, rows) in days {
+            let time = Timestamp::from_second(day as i64 * 86_400).unwrap_or(Timestamp::MAX);
+            let date = Offset::UTC.to_datetime(time);
+            let month = date.year() as u64 * 100 + date.month() as u64;
+            *self.rows.entry((table.into(), month)).or_default() += rows;
+        }
+    }
+
+    /// Takes one table to be as it is `now`.
+    pub fn accept(&mut self, table: &str, now: Self) {
+        self.seen.retain(|(name, ..), _| name != table);
+        self.rows.retain(|(name, _), _| name != table);
+        (self.rows).extend(now.rows.into_iter().filter(|((name, _), _)| name == table));
+        (self.mutations).extend(now.mutations.into_iter().filter(|(name, _)| name == table));
+    }
+}

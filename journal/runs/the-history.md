@@ -1,0 +1,49 @@
+# The history, after Z61
+
+> 2027-01-02, `41281c3`. **A record.**
+
+These ran once each, on three cores of a machine that was heavily overloaded. So the times say little. Unless a row says otherwise, the build was a development one, of the code just before [Z61's fix](../bugs/Z61-damage-that-is-not-yet-found.md) was last changed.
+
+## Every indexer away
+
+[The outside check](../../check/README.md) played `-acts indexers-away -faulty dark` against a release build of `41281c3`. For the last two rows a copy of it was changed. [K3](../bugs/K3-every-indexer-is-down.md) says what follows.
+
+| Change | Broken, beside J21's check |
+|---|---|
+| None | D48 1, D71 40,084, D73 2,550, D74 2. Both indexers said `incomplete`, with 20,042 `missing`. The merchant service's books were whole. |
+| One honest validator is an archive | Only D27, since the check holds that archive to a budget. The indexers became complete unaided. |
+| The merchant service is down too | The same four, and D59, D67 and D68. Its books lacked 3,153.00. It reported just that sum, 27 s after its start, and from then on failed `/health`. Three paid invoices stayed open, and none expired. A refund was still being refused at the end. |
+
+## Outside testing's cases
+
+They ran from copies with other ports, and with the default disk budget's text brought up to date.
+
+| Case | Outcome |
+|---|---|
+| A clock that was a day fast | The follower gets its payments. |
+| A statement through nginx, broken off | The client gets an error. The script does not catch that, and so exits with 1. |
+| An indexer that is cut off | `following` is 0. `promtool` passes the tests of the alerts. |
+| An archive without its settings | It is refused, and its log is whole. |
+| The explorer, in Chromium | As written, it waits in vain for damage that was mended within 4 s. With the damage done after the pruning, the overview says that the database is damaged, and the account shows no balance. It still exits with 1, since it looks for the older word "differ". |
+| The write-ahead log, beside searches | At most 117 MB was seen, over 275,564 transfers. |
+
+## An upgrade, and damage
+
+Two real indexers of `8fbde3f`, on SQLite and on two ClickHouse shards, stored 6,000 payments and were upgraded in place. Neither reported damage, and each one's cursor gave just the ten later payments. Then validators pruned, and a statement of 36,010 lines was asked for again and again. No answer was wrong.
+
+| Damage, while it ran | Outcome |
+|---|---|
+| A ClickHouse shard was dropped (I3) | Refusals for 71 s, until it was mended from its peer. |
+| SQLite lost a proof and a row, and `eras` went negative, while its peer was down (I5, Z62) | A new indexer copied all 35,963 sound transfers from it. Both named the same count of holes, and both were whole once the peer was back. |
+
+## `lantern-lab history`
+
+Each run had four validators, and killed the indexer once. "Before" is `41281c3`, built in the same way. No run had a transfer missing or repeated.
+
+| Database | Faults | Transfers | First page, p50, before | After |
+|---|---|---|---|---|
+| SQLite | One liar | 90,000 | 15 ms | 18 ms |
+| ClickHouse 18.16, two shards | One liar | 20,000 | 44 ms | 88 ms |
+| The same, on servers with 500 other databases | One liar | 30,000 | 221 ms | 606 ms, and some timed out |
+| SQLite | `--chaos 1` | 22,500 | Not run | 11 ms |
+| ClickHouse 18.16, two shards | `--chaos 2` | 22,500 | Not run | 93 ms |
