@@ -1,6 +1,6 @@
 # I7: One start with the packaged settings erases an archive
 
-> 2027-01-02, `4954cd9`. **Fixed.**
+> 2027-01-02, `83bf24e`. **Fixed.**
 
 ## How it showed
 

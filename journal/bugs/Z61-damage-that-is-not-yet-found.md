@@ -1,6 +1,6 @@
 # Z61: Until damage is found, answers repeat it or leave transfers out
 
-> 2027-01-02, `4954cd9`. **Fixed.**
+> 2027-01-02, `83bf24e`. **Fixed.**
 
 ## How it showed
 

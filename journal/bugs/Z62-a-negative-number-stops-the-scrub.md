@@ -1,6 +1,6 @@
 # Z62: One negative number stops a SQLite indexer's checks
 
-> 2027-01-02, `4954cd9`. **Fixed.**
+> 2027-01-02, `83bf24e`. **Fixed.**
 
 ## How it showed
 
