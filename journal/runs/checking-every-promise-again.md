@@ -2,4 +2,106 @@
 
 > 2027-01-02, `41281c3`. **A record.**
 
-An independent reviewer, who wrote none of the product, is running [the outside check](../../check/README.md) again.
+An independent reviewer, who wrote none of the product, ran [the outside check](../../check/README.md) again while others mended what was still open. These are all of those runs, and none was repeated for a pass.
+Two to four went at a time on five cores, of a machine of 32 whose load average passed 220. The seed is 1 unless a row says otherwise. Each excused only `P8/undecided` and `P3/signed-twice-after-loss`
+([J21](../bugs/J21-split-vote-read.md) and [J22](../bugs/J22-second-signature.md)), whose counts are under "Excused". No check was found unable to fail.
+
+## On `41281c3`
+
+This is a release build. No run found money spent twice, a loss or a wrong answer. Three acts stopped payments, as [K10](../bugs/K10-lost-disk-beside-f-silent.md) and [K9](../bugs/K9-frozen-accounts-fill-disks.md) say that they will.
+A run that stops has no last reads, so most checks are not made on it.
+
+| Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
+|---|---|---|---|---|---|---|
+| `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 83 | 75,024 | None | 100 and 0 | Passed |  |
+| `-seed 11` | 260 | 108,487 | None | 332 and 9 | Passed |  |
+| `-acts calm -faulty dark` | 14 | 2,563 | None | 18 and 0 | Passed |  |
+| `-acts rot -faulty dark` | 19 | 4,110 | None | 26 and 0 | Passed |  |
+| `-acts wipe-beside-faulty -faulty dark` | 125 | 860 | None | 0 and 0 | `D17/slow-read` 42, `D6/hung` 1, `P10/never-back` 1, `P5/late` 32 | K10 |
+| `-acts wallet-lost -faulty dark` | 18 | 3,426 | None | 26 and 0 | Passed |  |
+| `-acts hoard -faulty dark` | 182 | 10,077 | None | 0 and 0 | `D17/slow-read` 9, `D27/stays-full` 328, `D6/hung` 1, `P5/late` 40 | K9. With Z80's fix |
+| `-seed 12` | 284 | 105,031 | None | 313 and 9 | Passed |  |
+| `-acts reboot,reboot-all` | 52 | 6,247 | None | 22 and 0 | Passed |  |
+| `-acts hoard -faulty dark` | 37 | 8,476 | None | 40 and 0 | Passed | A copy of the act with 4 rounds for 60, of which two withhold the rivals. It shows only [Z80's fix](../bugs/Z80-judge-and-rival-runs.md#tests) |
+| `-acts false-delivery -faulty dark -typescript sdk/typescript` | 19 | 2,812 | None | 26 and 0 | Passed |  |
+| `-acts silent-gateways -faulty dark -typescript sdk/typescript` | 30 | 5,930 | None | 48 and 0 | Passed |  |
+| `-acts replaying-gateway -faulty dark -typescript sdk/typescript` | 177 | 37,635 | None | 358 and 0 | Passed |  |
+| `-seed 13` | 283 | 115,848 | None | 352 and 10 | Passed |  |
+| `-acts padded -faulty dark` | 51 | 36,449 | None | 72 and 0 | Passed |  |
+| `-acts download-interrupted -faulty dark` | 59 | 80,512 | None | 20 and 0 | Passed |  |
+| `-acts dials -faulty dark` | 31 | 3,236 | None | 18 and 0 | Passed |  |
+| `-acts preflights -faulty dark` | 71 | 18,653 | None | 122 and 0 | Passed |  |
+| `-acts reboot-old-disk` | 74 | 1,556 | None | 56 and 1 | Passed |  |
+| `-acts bursts -faulty dark` | 70 | 19,058 | None | 120 and 0 | Passed |  |
+| `-acts lopsided -faulty dark` | 52 | 865 | None | 8 and 0 | Passed |  |
+| `-acts reboot-beside-faulty -faulty dark` | 127 | 1,016 | None | 0 and 0 | `D17/slow-read` 55, `D6/hung` 1, `P10/never-back` 1, `P5/late` 39 | K10 |
+| `-acts false-delivery -faulty dark` | 9 | 1,585 | None | 12 and 0 | Passed |  |
+| `-acts silent-gateways -faulty dark` | 20 | 5,695 | None | 30 and 0 | Passed |  |
+| `-acts replaying-gateway -faulty dark` | 21 | 6,450 | None | 34 and 0 | Passed |  |
+| `-acts babbling-gateway -faulty dark` | 17 | 5,765 | None | 26 and 0 | Passed |  |
+| `-seed 16 -faulty dark` | 325 | 141,696 | None | 479 and 0 | Passed | To compare with `7d10694`, below |
+
+## On later code
+
+These are the builds that the tests use, and not release builds. **Nothing after `4954cd9` was run.**
+
+| Commit | Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
+|---|---|---|---|---|---|---|---|
+| `d7f8038` | `-seed 17` | 274 | 111,260 | None | 264 and 10 | Passed |  |
+| `d7f8038` | `-seed 14 -faulty worst` | 279 | 133,178 | None | 325 and 0 | Passed |  |
+| `d7f8038` | `-seed 18` | 261 | 122,393 | None | 274 and 9 | Passed |  |
+| `d7f8038` | `-seed 15 -faulty fickle` | 263 | 146,122 | None | 219 and 0 | Passed |  |
+| `7d10694` | `-acts wallet-lost -faulty dark` | 16 | 3,964 | None | 26 and 0 | Passed |  |
+| `7d10694` | `-acts false-delivery,silent-gateways,babbling-gateway,replaying-gateway -faulty dark` | 52 | 15,191 | None | 86 and 0 | Passed |  |
+| `7d10694` | `-seed 16 -faulty dark` | 228 | 135,027 | None | 316 and 0 | `D27/over-budget` 5 | K8's new leeway: see below |
+| `7d10694` | `-acts indexers-away -faulty dark` | 93 | 33,722 | None | 58 and 0 | `D27/over-budget` 1, `D48/after-restore` 1, `D71/held-once` 39,532, `D73/missed` 2,544, `D74/holes` 2 | K3, and the leeway. D49 held |
+| `7d10694` | `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 141 | 81,886 | None | 218 and 0 | `D27/over-budget` 11 | The same. At most 6.3% over |
+| `7d10694` | `-acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 351 | 54,620 | processor 1, at most 0.5 s | 674 and 0 | `P5/late` 1 | See below |
+| `d39e2d0` | `-seed 19` | 375 | 112,138 | None | 396 and 11 | Passed |  |
+| `d39e2d0` | `-acts merchant-old-machine -faulty dark` | 22 | 3,486 | None | 22 and 0 | `D2/merchant-goes-back` 10, `D3/invoice-forgotten` 9 | What is left of Z50 |
+| `d39e2d0` | `-seed 21` | 313 | 112,205 | None | 362 and 10 | Passed |  |
+| `4954cd9` | `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 125 | 80,258 | None | 178 and 0 | Passed |  |
+| `4954cd9` | `-seed 16 -faulty dark` | 233 | 131,164 | None | 308 and 0 | Passed |  |
+
+- **A fix broke D27.** [K8](../bugs/K8-full-validator-waits.md)'s leeway, of `79a8f58`, let a full validator go on voting, and three runs found stores over their budget of 4 MiB. Two of them have the same flags as runs that passed on `41281c3`.
+  Since `4954cd9` the leeway opens only after 15 s without room. Both of those then passed. `indexers-away` was not played again.
+- **One payment with the TypeScript SDK took 30.03 s,** behind the replaying gateway, where 30 are allowed. That run failed, and stands. The machine is the likely cause. Each payment there starts Node anew, and the twenty before the attack took up to 24 s.
+  Meanwhile no plain payment of the check's own took over 2.3 s. We began the act again on `d39e2d0`, only to watch Node, and ended it unjudged. In one payment of 12 s, its main thread ran for 0.6 s, and waited 7.4 s for a core.
+  The act should be played again on a quiet machine.
+
+## The list and its check, against the originals
+
+The reviewer read every line that differs from those of the outside testing. **No promise was dropped or weakened.** The list differs by one link, and by D81 to D94, which are new. No check, act, limit or default was removed or loosened.
+`D71/denies` allows "not yet" for a minute after an indexer's own fault, but the original ignored that answer altogether. `D86/delivered` may go untested in a default run, but it is new. [The changed tests](../replaced-tests.md#a-last-reading-of-the-repairs-and-of-what-stayed-narrower) have their verdicts too.
+
+## What became of W1 to W22
+
+Those mark [where a document weakened a promise](../../docs/promise-list.md#where-the-documents-weaken-or-contradict). This is by reading the documents and [the bugs' pages](../bugs/README.md), which say how far each is mended.
+Whatever is left of a bug is in [the known issues](../../README.md#known-issues).
+
+| Mark | Its bugs | Note |
+|---|---|---|
+| W1 | V1 | "Known limits" no longer lists it |
+| W2 | J22 | |
+| W3 | L3 | Mended among 16 validators. **D4 has not been run at full size on the mended code** |
+| W4 | Z71, Z72, V6, K8, L2 | Load above capacity and slow links were in no list, and are now Z71 and Z72. D29 itself lets a wrong clock cost liveness |
+| W5 | J3 | A transfer whose every holder loses its disk exists nowhere, and leaves no account stuck |
+| W6 | J12 | |
+| W7 | J21 | |
+| W8 | V5, V8, R1, X4, L5 | The check holds catching up to 60 s. The pause to install a checkpoint is within that |
+| W9 | K10, V3, V7 | |
+| W10 | I9 | |
+| W11 | K5, K6, M2, M4, Z50 | |
+| W12 | K3 | |
+| W13 | K9, L6, Z71 | Crowding out from many addresses was in no list, and is now Z71 |
+| W14 | J3, J9, L2, L5 | |
+| W15 | K12, K8 | A validator also exceeds its budget on purpose, which K12's row now says. No test is expected to fail for that part |
+| W16 | V2, V6, N3 | |
+| W17 | L2, X5 | |
+| W18 | G1, K11, C15, Z48 | A stored cursor could still hide a payment, which was in no list. That is Z48 |
+| W19 | C2, C4, K4, Z42 | |
+| W20 | M6, M9 | Gateways that hide a payment from a busy shop were in no list. That is Z58 |
+| W21 | K3, I4, J15, Z61 | |
+| W22 | J20 | |
+
+["Known limits"](../../docs/security.md#known-limits) had listed V1, J21, J22, Z50, L6 and the unbounded delays of reads and checkpoints. It now keeps only what breaks no promise.
