@@ -23,6 +23,9 @@ use tokio::time::{sleep, timeout};
 /// How long a caller may take to send one frame, or to read one answer.
 const DEADLINE: Duration = Duration::from_secs(20);
 
+/// How many bytes a stranger may send before the others on its thread have their turn.
+const TURN_BYTES: usize = 32 << 10;
+
 /// Serves one connection until it ends. Its waiting lookups and its unsent answers end with it.
 pub(crate) async fn serve(
     hub: &Hub,
@@ -50,6 +53,7 @@ async fn receive(
     let Payer {
         identity, traffic, ..
     } = &connected.payer;
+    let mut in_turn = 0;
     loop {
         let length = reader.length().await?;
         let penalty = inbound.take_penalty();
@@ -71,6 +75,14 @@ async fn receive(
 
         place.touch();
         inbound.receive(hub, bytes, grant);
+
+        in_turn += length;
+        if in_turn >= TURN_BYTES {
+            in_turn = 0;
+            if connected.lane.class == Class::Stranger {
+                tokio::task::yield_now().await;
+            }
+        }
     }
 }
 
