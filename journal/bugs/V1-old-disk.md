@@ -28,6 +28,8 @@ Attacks found more routes, which are closed too:
 | A copy of the store is started in another folder | The witness is named for the key, and locked |
 | Anyone can write in its folder | It is believed only if it is this user's alone, and no link |
 | One backup holds the store and the witness | The seal covers the file's inode and time of birth |
+| That backup is copied over the witness, which leaves the same file | Each write holds its own time, which must be within 2 s of the file's |
+| A snapshot of memory is resumed, and votes on a split slot at any time later | A peer that follows its log from beyond the end is asked for the position that we signed. That exposes it, and it recovers. This only [narrows the route](#what-is-left-and-why-no-fix-is-possible) |
 | The validator runs without its witness, which later vouches for a copy from just that moment | One that is passed over is blanked. One whose name, owner or mode has changed since its last write is not believed. Beside one that can be neither read nor shown to be absent, the validator does not start |
 
 ## What is left, and why no fix is possible
@@ -39,9 +41,9 @@ Let `n = 3f + 1`. A payment must go through while any `f` honest validators are 
   With one old disk, `f` must be cut off, and there we do wait.
 - **Memory goes back with the disk.** After that run, one of *A* is resumed from a snapshot, and the other `f` are cut off. It, *B* and the liars are just as they would be had it only been paused, with `f` dark. There it must vote.
   No check by peers helps, whether of log indexes, counters or connections: every honest peer that saw it get further is in *A*. Only something on its machine that no snapshot holds could tell, such as a hardware counter or a notice from the hypervisor.
-  We use neither. A peer's evidence is asked for only at a start, so a resumed process is not exposed even by a peer in reach. To ask more often would only race the attacker's one request for a vote.
+  We use neither. A peer in reach exposes it when it next follows its log, unless that has grown past the old end by then. But an attacker who asks for the vote first, or cuts those peers off, still gets it.
 
-The same holds if the key has run where its witness cannot be reached at all, as under another user or an older build, and the disk then goes back, with no reboot, to exactly where that witness left off.
+A backup of both that is copied back in place within 2 s of its last write is such a case too. The same holds if the key has run where its witness cannot be reached at all, as under another user or an older build, and the disk then goes back, with no reboot, to exactly where that witness left off.
 [The design's table](../../docs/design.md#the-limit-on-recovery) lists each case.
 
 ## What it cost
@@ -50,11 +52,11 @@ The same holds if the key has run where its witness cannot be reached at all, as
 - **A reboot beside `f` silent validators stops payments** until one returns or the operator speaks ([K10](K10-lost-disk-beside-f-silent.md)).
 - **So does a reboot between `init` and the first start,** or an `init` on another machine, by another user or by an older build. Beside `f` dark, that first start needs `lantern trust`.
 - After a reboot, readers of that validator's feed start again from the beginning of its log. If most reboot together, a subscriber may be told of a gap.
-- The wire has a version 4. Each sync has two more writes, of 128 bytes to memory.
+- The wire has a version 4. Each sync has two more writes, of 128 bytes to memory. A witness of `41281c3` is not believed, so that upgrade counts as a reboot.
 
 ## Tests
 
-Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_only_the_witness_knows_of_recovers`; six planted bugs, from `witness-is-ignored` on.
+Traps `amnesia.rs` and `reboots.rs`; processes `reboots.rs` and `a_backup_that_only_the_witness_knows_of_recovers`; the planted bugs, from `witness-is-ignored` on.
 Expected to fail: `two_old_disks_never_vouch_for_each_other` and `a_disk_that_goes_back_with_its_witness_gives_no_second_vote`.
 The model holds for one rollback beside a reboot or a lost disk. It breaks if a doubt counts itself, even only on a store that looks new, or if a recovery counts a doubter.
 
@@ -65,7 +67,18 @@ After a reboot the same start waited, where it had voted before, and `lantern tr
 ## The independent attack
 
 Two reviewers showed three routes, each with one old disk: the backup that holds the witness, a witness that was passed over for a hard link, and a disk that goes back to its `init`. The last was first narrowed to a network that shows no payment.
-The second reviewer showed that a liar and a peer that was dark from the first can make any network look so, and the exception was then dropped. Nobody has attacked that change, or the rules for a witness out of reach.
+The second reviewer showed that a liar and a peer that was dark from the first can make any network look so, and the exception was then dropped.
+
+A third reviewer attacked that change, and the rules for a witness out of reach. By reading, `init`'s word cannot be used twice, through the handover or otherwise, and no other user can plant one. Two routes were shown, and each test failed first:
+
+- A backup that was copied over the witness was believed, and the old disk restarted as if whole: `nor_does_one_that_is_copied_over_the_witness`.
+- A resumed snapshot spent twice 11 s later, with every peer in reach, since a split slot waits for ever: `a_snapshot_of_memory_is_exposed_by_the_first_peer_that_follows_it`.
+  That is in the simulator, where the new rule ends it. No real machine's memory was resumed. `a_liars_cursor_beyond_the_log_exposes_nobody` shows that a liar gains nothing.
+
+A witness that is no longer believed also forgot that its key had run, so a second `init` gave its word. It now remembers. Nobody has attacked these three changes.
+
+Both arguments above were checked, and hold. One could count doubters only once over `f + 1` have been seen, so that two old disks alone could not vouch for each other. It was not built: two honest reboots beside `f - 1` dark would then need an operator,
+and four validators could not reboot two at a time.
 
 A reviewer also ran the places that localnet and the lab give their witnesses (`3dd701f`, `acec54b`). A localnet voted at once at its first start, at a restart and after its folder was moved. A copy of the folder doubted its disks, and then voted.
 Neither it nor the lab's scenario tests left a file in `/dev/shm`. By reading, a lab that is killed outright does leave its folder there.

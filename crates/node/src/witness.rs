@@ -14,7 +14,11 @@ use crate::{Config, Error, hub::halt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_core::validator::Testimony;
 use lantern_protocol::{Digest, Millis, Network, decode, encode};
-use rustix::{fs::OFlags, process::geteuid};
+use rustix::{
+    fs::OFlags,
+    process::geteuid,
+    time::{ClockId, clock_gettime},
+};
 use std::{
     fs::{self, File, Metadata, TryLockError},
     io,
@@ -33,11 +37,16 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The file is a seal, a length and the [`Contents`], padded to this. One small write replaces it, so a kill cannot tear it.
 const SIZE: usize = 128;
 
+/// How far the file's time may be from the one that it holds. Some file systems keep whole seconds.
+const WRITE_SLACK: Millis = 2_000;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Contents {
     testimony: Testimony,
     /// The latest time of day that the clock's readings have implied for the boot.
     booted: Millis,
+    /// When this was written. A copy that is put back into the very same file gives that a later time.
+    written_at: Millis,
 }
 
 pub(crate) struct WitnessFile {
@@ -154,11 +163,16 @@ impl WitnessFile {
             _ => file.read_exact_at(&mut bytes, 0)?,
         }
         // Only a write sets both times. After any other change, as of its name, mode or owner, it may have been out of reach.
-        if (about.ctime(), about.ctime_nsec()) != (about.mtime(), about.mtime_nsec()) {
-            bytes = [0; SIZE];
-            file.write_all_at(&bytes, 0)?;
+        let is_changed = (about.ctime(), about.ctime_nsec()) != (about.mtime(), about.mtime_nsec());
+        let found = unseal(key, &bytes);
+        let modified = millis(about.mtime(), about.mtime_nsec());
+        let is_copy = found.is_some_and(|found| modified.abs_diff(found.written_at) > WRITE_SLACK);
+        let mut contents = found.unwrap_or_default();
+        if is_changed || is_copy {
+            // It still shows that the key has run since the boot.
+            contents.testimony = Testimony::Nothing;
+            write(&file, key, contents)?;
         }
-        let contents = unseal(key, &bytes).unwrap_or_default();
         (self.open, self.contents) = (Some((file, key)), contents);
         Ok(())
     }
@@ -186,11 +200,32 @@ impl WitnessFile {
     pub fn keep(&mut self, testimony: Testimony) {
         self.contents.testimony = testimony;
         if let Some((file, key)) = &self.open
-            && let Err(error) = file.write_all_at(&seal(*key, self.contents), 0)
+            && let Err(error) = write(file, *key, self.contents)
         {
             halt(lantern_store::Error::of(&self.path, error));
         }
     }
+}
+
+/// Writes `contents` with the time of the write, and again if we were held up between the two.
+fn write(file: &File, key: Digest, mut contents: Contents) -> io::Result<()> {
+    loop {
+        contents.written_at = kernel_time();
+        file.write_all_at(&seal(key, contents), 0)?;
+        if kernel_time().abs_diff(contents.written_at) <= WRITE_SLACK / 4 {
+            return Ok(());
+        }
+    }
+}
+
+/// The clock that files are dated by. This bypasses the C library, whose clock a fault test may have moved.
+fn kernel_time() -> Millis {
+    let now = clock_gettime(ClockId::Realtime);
+    millis(now.tv_sec, now.tv_nsec)
+}
+
+fn millis(seconds: i64, nanoseconds: i64) -> Millis {
+    (seconds.saturating_mul(1_000)).saturating_add(nanoseconds / 1_000_000) as Millis
 }
 
 /// It is named for the key and not for the store, so that a copy in another folder answers to the same witness. But test
@@ -261,6 +296,7 @@ fn a_testimony_is_believed_only_by_the_owner_and_the_boot_that_wrote_it() {
     let contents = Contents {
         testimony: Testimony::Word(7),
         booted: 1,
+        written_at: 2,
     };
     let bytes = seal(ours, contents).try_into().unwrap();
     assert_eq!(unseal(ours, &bytes), Some(contents));
@@ -284,4 +320,23 @@ fn a_word_that_was_left_before_our_folder_was_made_is_used_once() {
 
     at("shared").keep(Testimony::Word(2));
     assert_eq!([start(), start()], [Testimony::Nothing; 2]);
+}
+
+/// Or a second `lantern init` would give its word for a key that has voted.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_witness_that_is_no_longer_believed_still_shows_that_the_key_has_run() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = folder.path().join("witness");
+    let open = || WitnessFile::at(path.clone(), Digest([1; 32])).unwrap();
+    open().raise_booted(7);
+    open().keep(Testimony::Word(1));
+    assert_eq!(open().testimony(), Testimony::Word(1));
+
+    File::open(&path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    for _ in 0..2 {
+        let witness = open();
+        assert_eq!(witness.testimony(), Testimony::Nothing);
+        assert_eq!(witness.booted(), 7);
+    }
 }

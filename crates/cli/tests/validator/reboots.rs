@@ -8,7 +8,7 @@ use crate::{
     operating::assert_refused,
 };
 use lantern_protocol::wire::Phase;
-use std::{fs, os::unix::fs::PermissionsExt as _, process::Command};
+use std::{fs, os::unix::fs::PermissionsExt as _, process::Command, time::Duration};
 
 /// Waits until validator 0 has said for the `nth` time that it waits in vain, and sees that it still does.
 async fn goes_on_doubting(cluster: &Cluster, nth: usize) {
@@ -192,6 +192,25 @@ async fn a_witness_that_comes_back_from_a_backup_says_nothing() {
     restore_backup(&cluster);
     fs::remove_file(&witness).unwrap();
     fs::copy(&copy, &witness).unwrap();
+    cluster.start(0, "");
+    assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
+}
+
+/// Such a backup is as often copied over what is there, which leaves the same file. Only its time shows that.
+#[tokio::test]
+async fn nor_does_one_that_is_copied_over_the_witness() {
+    let mut cluster = Cluster::new().await;
+    let [witness, copy] = ["witness", "copy"].map(|name| cluster.path(0, name));
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    fs::copy(&witness, &copy).unwrap();
+    tokio::time::sleep(Duration::from_millis(2_100)).await;
+    cluster.restart(&[0]).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
+
+    cluster.kill(&ALL);
+    restore_backup(&cluster);
+    fs::write(&witness, fs::read(copy).unwrap()).unwrap();
     cluster.start(0, "");
     assert_eq!(cluster.status(0).await.phase, Phase::Doubting);
 }
