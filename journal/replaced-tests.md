@@ -798,9 +798,6 @@ By a reviewer who wrote none of them. Five tests had been made strict again by t
 
 **CI does not run those two originals,** since they would add minutes to it. Their smaller forms do run. Before a release, run `cargo test --workspace --test gateway exhaustion -- --ignored`.
 
-Verdict: awaited (V1).
-
-
 ## The merchant's tests know of witnesses, and an unseen instance is waited for
 `an_instance_that_no_other_ever_saw_is_waited_for` was expected to fail ([M2](bugs/M2-restores-that-wait-for-nobody.md)). It asked for a new payout to be sent while the only record of a cancellation was out of reach, which no right service can do.
 It has the same set-up, and also takes that instance's witness away. It now requires that nothing is sent and the instance is awaited. Then the log comes back, and the old check follows.
@@ -814,7 +811,7 @@ Verdict: awaited (M2, Z50).
 `a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).
 `layers.rs` lists the new module `room`, and the driver's test starts its pruner before its writer. No assertion changed.
 
-Verdict: awaited (K12).
+**Checked by a reviewer who did not write the change,** by reading the commits. Stricter. Both tests only lost their `should_panic`, and the other two changes touch no assertion.
 
 ## The stock that fills a log is made of batches
 The three tests in `traps/overdrafts.rs` filled logs with the receipts of a long run, which are [no longer logged by their square](bugs/L6-run-logged-by-its-square.md). Their stock is now a batch for each length of the run, which takes 96 bytes a transfer and not 56.

@@ -29,10 +29,12 @@ A refused entry is fetched again. If no checkpoint comes, it counts for five tur
 ## Tests
 
 `a_burst_does_not_take_a_small_store_over_its_budget` and `nor_does_a_burst_that_it_has_fetched` in `validator/budget.rs`, and `a_disk_that_hangs_does_not_hide…` in `validator/faults.rs`. Each failed without its fix.
-The earlier pruning and the refusal of votes have no test of their own. Expected to fail: `a_vote_on_one_large_batch_does_not_take_a_tiny_store_over_its_budget`.
+`traps/room.rs` tests the refusal of votes, and an entry that is sent again. The earlier pruning has no test of its own. Expected to fail: `a_vote_on_one_large_batch_does_not_take_a_tiny_store_over_its_budget`.
 
 The outside check's seed 2, with its budget of 4 MiB, had shown a store 59% over for 8 s. Run again, it showed one sample 0.3% over, while that validator had gone beyond its budget on purpose.
 
 ## The independent attack
 
-The first point was attacked by reading, and no harm was found. Nobody has attacked the others.
+The first point was attacked by reading, and no harm was found. A second reviewer found that a parked entry was weighed each time that it was sent, though it was in the log already.
+So anyone could repeat it, and keep a validator with a small budget from voting. It now needs no room: `a_parked_entry_that_is_sent_again_needs_no_room` fails without that.
+By reading, any other refused entry makes a validator full at most its own size too soon, and the log's thread cannot deadlock with the pruner.

@@ -15,7 +15,7 @@ A lock on a slot whose votes are split never settles, and is logged again at eve
 None. A fix would have to bound what frozen accounts take, however many reserves are given up.
 
 1. **A validator cannot refuse such a lock beforehand.** When it votes, it has seen one well-formed, funded transfer, exactly as from an honest sender. The rival comes later. To refuse all new locks beyond some share is the same halt, sooner.
-2. **It cannot forget that it voted there.** Its vote and `f` hidden ones may be part of a certificate, so a vote for a rival allows a double spend. To agree that no certificate exists would take consensus.
+2. **It cannot forget that it voted there.** Its vote and `f` hidden ones may be part of a certificate, so a vote for a rival allows a double spend. Not even consensus could release it: while `f` are silent and `f` may lie, either rival may hold a certificate.
 3. **Nor can it forget whom the lock pays.** That recipient may hold a receipt, so its reads must be flagged (P8), while those of every account that no such lock pays must not be, or one frozen account would put all balances in doubt for ever.
    The sender chooses the recipients freely. So the flags alone tell any two sets of them apart, and no way of storing them is smaller than the set.
 4. So each frozen account leaves some bytes for ever, and any disk is filled by enough of them. The same is true of any account, at 88 bytes.
@@ -37,4 +37,5 @@ Nothing.
 
 ## The independent attack
 
-A reviewer found that an earlier argument showed only that a lock cannot be forgotten, and not that it must be kept in any detail. Point 3 and the attempt answer that. Nobody has checked them.
+A reviewer found that an earlier argument showed only that a lock cannot be forgotten, and not that it must be kept in any detail. Point 3 and the attempt answer that. A second reviewer checked them by reading, and corrected point 2, which had said that consensus would do.
+Point 3 shows only that the set of recipients must be kept, and for those that have an account a bit each would do. So a frozen account could cost much less than its 8 KB or so. Point 4 does not depend on that, and it is why no fix is possible.

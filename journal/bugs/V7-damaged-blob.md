@@ -35,4 +35,5 @@ A peer that showed an earlier checkpoint, or none, was counted as holding ours. 
 A second reviewer played a real liar, which shows a true checkpoint and then sends false blobs, says `Busy` for ever, or says nothing. The validator kept its log and voted each time:
 `a_liar_neither_spoils_nor_holds_up_the_blobs_that_replace_damaged_ones`. That fails if a blob leaves the queue when it is asked for.
 
-Nobody has attacked the spares.
+A third read the spares against power cuts and against `8fbde3f`, and found no harm. A cut before the rename leaves a spare that is newer than `base`, which is what the rename would have left.
+An old build that is killed as it wipes a store leaves a spare, but then either the whole log, or one that is damaged or empty, and so recovers. No older build was run for this.

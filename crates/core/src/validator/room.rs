@@ -25,7 +25,7 @@ impl Room {
         let weight = entry_weight(entry) as u64;
         match &mut self.left {
             Some(left) if *left >= weight => *left -= weight,
-            Some(_) if !replica.has_settled(entry) => self.wanted = Some(weight),
+            Some(_) if !is_held(replica, entry) => self.wanted = Some(weight),
             _ => return true,
         }
         self.wanted.is_none()
@@ -39,4 +39,9 @@ impl Room {
             false => Ok(()),
         }
     }
+}
+
+/// Whether `entry` has settled, or is logged and waits for an earlier one.
+fn is_held(replica: &Replica, entry: &Entry) -> bool {
+    replica.has_settled(entry) || (replica.feed()).knows(&entry.listing(replica.network()).id())
 }
