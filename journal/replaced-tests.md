@@ -820,3 +820,16 @@ The counts, budgets and limits are the same, and so is the check that the first 
 `a_stranger_that_slides_a_run…`, in `validator/lopsided.rs`, slid one run of 128, which no longer fills a log, so the checkpoint that it waits for was never due. It now slides 44 runs of 17, which are still logged whole and take as many bytes as the budget. Its limits are the same.
 
 Verdict: awaited (L6).
+
+## Two payouts say that they keep their order
+`a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile`, in `cli/tests/restoring.rs`, and `a_payout_that_stops_midway_does_not_say_that_nothing_was_signed`, in `client/tests/sdk/copies.rs`, stand for `lantern payout`, which calls `Wallet::in_order`. They did not call it.
+Without it, their 4,096 rows now take a round trip each ([Z42](bugs/Z42-a-pending-row-pays-again.md)). The second still passed, in 43 s on a loaded machine. Both now call it, and nothing else changed.
+
+Verdict: awaited (Z42).
+
+## An audit after a cut that falls within a payout
+`an_audit_adds_a_checkpoint_up_to_the_supply`, in `cli/tests/books.rs`, paid 100 rows, and waited for a checkpoint that held exactly those. A cut may fall within the payout, and an idle network makes no further checkpoint.
+It waited in vain in 2 runs of 16 on a loaded machine, with a checkpoint that held the first row, which now goes alone ([Z42](bugs/Z42-a-pending-row-pays-again.md)).
+It now pays 100 more after each checkpoint that lacks some. It still demands one that holds exactly what was paid, within the same time.
+
+Verdict: awaited (Z42).

@@ -138,13 +138,14 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z31](Z31-a-wallet-that-rests.md) |  | A wallet that rested between its tries stayed at a sick sibling | Fixed |
 | [Z40](Z40-a-paused-payout-pays-again.md) |  | A payout that was paused pays rows again | Fixed |
 | [Z41](Z41-a-list-in-another-order.md) |  | The Rust SDK pays an id twice if a list has another order | Fixed |
-| [Z42](Z42-a-pending-row-pays-again.md) |  | An old folder sends a pending row that another copy has paid | Partly fixed |
+| [Z42](Z42-a-pending-row-pays-again.md) |  | An old folder sends a pending row that another copy has paid | Fixed |
 | [Z43](Z43-a-call-outlasts-its-timeout.md) |  | A wallet's call can outlast its timeout | Fixed |
 | [Z44](Z44-tests-lose-their-ports.md) |  | Tests lost their ports while a server was down | Fixed |
 | [Z45](Z45-depth-is-bought-twice.md) |  | A paused wallet buys depth that another copy has bought | Fixed |
 | [Z46](Z46-nothing-signed-after-signing.md) |  | A payout that stops midway says that nothing was signed | Fixed |
 | [Z47](Z47-an-indexers-cursor-skips.md) |  | An indexer's cursor that skips leaves a wallet unsure for good | Fixed |
 | [Z48](Z48-a-stored-cursor-hides-a-payment.md) |  | A liar's cursor that was stored hides a payment | Fixed |
+| [Z49](Z49-finish-fails-while-pending.md) |  | `lantern finish` reports a failure while a payment is pending | Fixed |
 | [Z50](Z50-snapshot-of-the-whole-machine.md) |  | A snapshot that takes the database and the send log back together goes unnoticed | Partly fixed |
 | [Z51](Z51-a-beaten-signature-outranks-a-cancellation.md) |  | After a restore, a signature that lost its slot outranks a cancellation | Fixed |
 | [Z52](Z52-a-refund-before-its-invoice.md) |  | A refund that comes back before its invoice is not counted | Fixed |

@@ -17,3 +17,7 @@ No more reads than before. A payout stops, as `unsure`, if one of its own rows s
 
 ## Tests
 `a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile`, in `cli/tests/restoring.rs`. It failed before the fix, both with the caller's word and without.
+
+## The independent attack
+The review after the last run was still skipped by `--not-paid-before`. So a beaten row that another copy had paid in the next slot was reported as unpaid, with advice to pay it under a new id. `Wallet::pay` did the same.
+Both now review the slots since they began. `a_word_about_the_past_does_not_have_a_paid_row_called_unpaid`, in `client/tests/sdk/copies.rs`, failed before that.

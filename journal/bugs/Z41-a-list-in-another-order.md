@@ -16,3 +16,7 @@ A Rust caller who began a list with `not_paid_before` must give that word again 
 
 ## Tests
 `a_list_in_another_order_pays_nobody_twice`, in `cli/tests/restoring.rs`, which failed before the fix.
+
+## The independent attack
+A payout's rows are not always paid in order: one that was beaten may be paid later, by another copy. A wallet that took such a row for the payout's beginning overlooked the rows before it, and paid one twice.
+Now only rows that this folder signed narrow the review, and a stamp counts in any slot. `a_row_that_was_paid_late_hides_none_that_was_paid_before_it`, in `client/tests/sdk/copies.rs`, failed before that.

@@ -1,39 +1,49 @@
 # Z42: An old folder sends a pending row that another copy has paid
 
-> 2027-01-02, `835f58a`. **Partly fixed.**
+> 2027-01-02, `835f58a`. **Fixed.**
 
 ## How it showed
 A wallet signed `coffee` for slot 0 and `rent` for slot 1, and died. A restored copy paid the rent in slot 0. The old folder then finished its rows, and so paid the rent again in slot 1.
 
 ## The cause
-A wallet reviewed a payment before it signed it, and never before it sent it. It takes two rows pending at once, which the TypeScript SDK and the browser wallet never sign.
+A transfer is valid whatever takes the slots before it. A wallet reviewed a payment before it signed it, and never before it sent it. It takes two rows pending at once, which the TypeScript SDK and the browser wallet never sign.
 
 ## The fix
-A named row is now sent only once the wallet has seen what took each slot before it. No pause can outdate that: another copy can then pay only in the row's own slot, where one of the two loses, or in a later one, after it has seen the row.
+A named row leaves the folder only once the wallet has seen what took each slot before it. No pause can outdate that: another copy can then pay only in the row's own slot, where one of the two loses, or in a later one, after it has seen the row.
 
-The outbox notes which slots were undecided when its pending rows were signed. A row is held back, as `pending`, in three cases:
+A payout cannot afford a round trip for each row. It is signed in runs of 4,096, and every copy divides it alike. **The first row of a run goes alone, and its slot gives each later row a home:** the second row's is the next slot, and so on.
+That first row is paid once, and any copy sees it before it signs for a later slot. So all agree on the homes.
 
-| One of those slots holds | It goes |
+- Rows go together only in their homes. Two copies that do so sign the same bytes.
+- A row that lies after its home goes alone, so the wallet has seen what took its home.
+- A row that would lie before its home is not sent, since another copy's may still be on its way.
+
+A row is held back, as `pending`, if a slot that was undecided when it was signed holds one of these:
+
+| That slot holds | The row goes |
 |---|---|
 | The row's stamp | Never. The folder works again once another copy has used the row's slot. |
-| A transfer from elsewhere that looks the same | After `lantern finish --not-paid-before`, or once its own slot is settled |
-| A transfer that nobody shows | The same, or once its receipt is found |
+| The first row of the same run, from another copy, later than it lay here | The same |
+| A transfer from elsewhere that looks the same | After `lantern finish --not-paid-before`, once for each such row, or once its own slot is settled |
+| A transfer that nobody shows | After that word, or once its receipt is found |
 
-Two kinds of run still go out together. One is a payout: every copy pays its rows in the same order, so none can have a row in an earlier slot than a run that began at the next one. The other is any run of over 16 rows, which is checked after a fresh read.
-
-**What is left** is a run that is already on its way, or that a gateway sits on, when another copy pays one of its later rows. For a payout, that takes an earlier row that has nothing to do with it, or both copies' runs in flight at once.
-No wallet can prevent this and also pay many in one round trip. A transfer is valid whatever took the slots before it. So whoever holds the second of two can put it through after another copy has used the first slot,
-and that copy cannot see it ([K4](K4-a-restore-signs-a-rival.md)). The only cures are one round trip for each row, which is 29 minutes for a run of 4,096 at 430 ms, or a transfer that names the one before it, which is a new protocol.
+This binds only copies that have the fix. What `8fbde3f` has already sent stays valid.
 
 ## What it cost
-Up to 16 named payments that are pending together take a round trip each, where they shared one. Those left by an earlier command take a read each too. A longer run takes one more read, unless it is a payout's.
-The outbox's format is now 5.
+- **Named payments take a round trip each,** which is 2.3 a second at 430 ms. That includes a Rust caller's `pay_all` without `in_order`, its concurrent calls of `pay` with keys, and rows that an older outbox left pending.
+- A payout takes one more round trip for each 4,096 rows.
+- If another payment comes in the middle of a run, the rest of that run goes one at a time: up to 29 minutes at 430 ms. That takes a restored or second copy, or rows that are added to a finished payout.
+- A run cannot be added to while its first row is pending, or if one of its rows was beaten.
+- The outbox's format is 6. One test now sends 4,096 rows one at a time, which took over a minute on a loaded machine.
 
 ## Tests
-In `client/tests/sdk/copies.rs`, `wherever_an_old_folder_is_paused_its_pending_rows_repeat_nothing` and `nor_do_they_in_the_process_that_signed_them` pause the sender at each of its waits. `a_row_that_may_be_a_repeat_waits_for_the_users_word` covers a look-alike and a missing receipt.
-They failed before the fix, as did `a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys_payment`. Two tests in `cli/tests/restoring.rs` cover the command.
-`nor_do_they_in_a_long_run` shows what is left, and is expected to fail.
+All but two, in `cli/tests/restoring.rs`, are in `client/tests/sdk/copies.rs`. `wherever_an_old_folder_is_paused_its_pending_rows_repeat_nothing`, `nor_do_they_in_the_process_that_signed_them` and `nor_do_they_in_a_long_run` pause the sender at each of its waits. The last was expected to fail, and has the same body.
+`two_copies_payouts_in_flight_at_once_repeat_no_row` has a gateway sit on both copies' runs, and checks that no choice among them pays a row twice. Two more cover rows that would lie before their homes.
+`a_payouts_rows_go_together_after_the_first_even_in_a_restored_copy` shows the good path.
 
 ## The independent attack
-The first fix looked for the stamp only in the last 4,096 slots, and `an_old_folder_holds_back_a_repeat_that_lies_more_than_a_run_later` paid twice. That mend, `ed3d29f`, was attacked in turn by pausing the sender at each wait, which paid twice too.
-The present fix has not been attacked independently.
+The first fix looked for the stamp only in the last 4,096 slots. The second paid twice if the sender was paused. The third, `835f58a`, still sent payouts and runs of over 16 rows together, and two copies' payouts could then repeat a row. Its reviewer wrote the homes.
+
+That reviewer also found that `finish --not-paid-before` released every look-alike, where the message had named one. `the_word_for_one_held_row_releases_no_other` failed before that was mended. An outbox in the format of `8fbde3f`, with rows pending, paid each once.
+
+The homes have not been attacked independently.

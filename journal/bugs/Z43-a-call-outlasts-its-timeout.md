@@ -23,4 +23,7 @@ A payment that comes after a long history or a long backlog may need several cal
 `a_payment_ends_by_its_timeout`, in `client/tests/sdk/wallet.rs`, and three tests in `timeouts.test.ts`, failed before the fix. `client/tests/sdk/timeouts.rs` shows that seven silent gateways leave time to pay, and what a call says when its time is up.
 
 ## The independent attack
-None yet.
+A gateway held a short list whose slots had already settled. The send then used the whole timeout, and left none to fetch the receipts, so `finish` ended without them. `a_run_that_settled_long_ago_does_not_stay_pending` failed that way in three runs of four, on a loaded machine.
+The receipts are now fetched as soon as a read shows the slots settled.
+
+In 84 further trials, four gateways each went silent after 0 to 15 requests of a payment or a short list. With a fifth that was honest, every call paid. Without it, every call ended in time, and said `pending` exactly if a row was.

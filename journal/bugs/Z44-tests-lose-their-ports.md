@@ -16,3 +16,6 @@ Nothing. No limit, timing or assertion changed.
 
 ## Tests
 The failure was not reproduced. `a_reserved_port_is_free_to_its_server_and_to_no_other_reservation` tests the holding.
+
+## The independent attack
+A search for the same pattern found it in the demo's tests, whose `freePort` let go of an ephemeral port. It now chooses above that range. No failure was seen there.

@@ -19,4 +19,4 @@ A Rust caller that matches on such an error should match on `Error::reason`.
 `a_payout_that_stops_midway_does_not_say_that_nothing_was_signed`, in `client/tests/sdk/copies.rs`, failed before the fix.
 
 ## The independent attack
-None yet.
+By reading only. Each error that says that nothing was signed is reworded, and `unanswered` does not say so.

@@ -19,4 +19,4 @@ A history that does not add up is read and verified again. TypeScript keeps the 
 `a_cursor_that_skipped_does_not_leave_a_wallet_unsure_for_good`, in `client/tests/sdk/copies.rs`, and its twin in `timeouts.test.ts`. Both failed before the fix.
 
 ## The independent attack
-None yet.
+By reading only. Nothing was found.

@@ -19,4 +19,7 @@ The cursor is longer, and only its first part suits the HTTP API. A subscriber t
 `a_liars_cursor_that_was_stored_does_not_hide_a_payment`, in `cli/tests/hostile_gateways.rs`, and its twin in `hostile.test.ts`. Before the fix the second failed, and the first was still waiting when it was stopped after 30 s.
 
 ## The independent attack
-None yet.
+A subscriber dropped the liar from its list, and kept one gateway. That one resumed from the liar's cursor, with no witness, so the payment stayed hidden, in both SDKs. A lone gateway now resumes from its own place.
+`a_gateway_that_is_left_alone_is_not_given_the_cursor_of_one_that_was_dropped`, in `client/tests/sdk/client.rs`, and its twin in `hostile.test.ts`, failed before that.
+
+By reading: the merchant service follows one gateway at a time and stores plain cursors, statements hand a list only to a subscription, and `check/` keeps its own. A subscriber that had only one gateway, and adds another, still starts both from the first one's word.

@@ -98,8 +98,8 @@ fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Resu
     let beaten: Vec<_> = rows(Fate::Beaten).collect();
     ensure!(
         beaten.is_empty(),
-        "rows {beaten:?} were not paid, because another wallet with this key took their slots. Pay only those \
-         rows, under a new --id"
+        "rows {beaten:?} were not paid, because another wallet with this key took their slots. If that wallet \
+         has this payout too, let it finish, and run this again. Otherwise pay only those rows, under a new --id"
     );
 
     let total: u128 = sent

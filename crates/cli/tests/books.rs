@@ -26,8 +26,17 @@ fn an_audit_adds_a_checkpoint_up_to_the_supply() {
     );
 
     pay(&net, "a", 100);
+    let (mut paid, mut claim) = (100, genesis["checkpoint"]["claim"].clone());
     eventually("a checkpoint holds the payments", || {
-        net.run("audit").lines[0]["state"]["transfers"] == 100
+        let audit = net.run("audit").lines.remove(0);
+        let is_whole = audit["state"]["transfers"] == paid;
+        // A cut may fall within a payout. The next is not due until the log grows again.
+        if !is_whole && audit["checkpoint"]["claim"] != claim {
+            claim = audit["checkpoint"]["claim"].clone();
+            pay(&net, &paid.to_string(), 100);
+            paid += 100;
+        }
+        is_whole
     });
     net.kill(Validator(0));
     assert_eq!(net.run("audit").ok()["supply"], supply);

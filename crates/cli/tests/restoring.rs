@@ -418,7 +418,7 @@ async fn a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile(
                     .ok();
             }
         };
-        let wallet = open(&net, "localnet/wallets/alice");
+        let wallet = open(&net, "localnet/wallets/alice").in_order();
         // The caller's word is about the time before the payout began.
         let wallet = if has_word {
             wallet.not_paid_before()

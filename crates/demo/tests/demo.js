@@ -1,6 +1,7 @@
 // Starts the demo as a newcomer does, in a folder of its own.
 
 import { execFileSync, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -35,10 +36,22 @@ export async function startDemo(test, { options: more = [], prepare } = {}) {
   throw new Error(`the demo stopped: ${JSON.stringify(said)}`);
 }
 
+const given = new Set();
+
+/** A port for a server that starts later. It lies above Linux's ephemeral range, so no connection takes it meanwhile. */
 export async function freePort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
+  for (;;) {
+    const port = randomInt(61_000, 65_536);
+    if (given.has(port)) continue;
+    given.add(port);
+    const server = createServer().listen(port, "127.0.0.1");
+    try {
+      await once(server, "listening");
+    } catch (error) {
+      if (error.code === "EADDRINUSE") continue;
+      throw error;
+    }
+    await once(server.close(), "close");
+    return port;
+  }
 }

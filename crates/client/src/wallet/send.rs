@@ -1,10 +1,21 @@
 //! Sending. Only the outbox is ever sent, oldest first, so every way of paying is also a way of resuming.
+//!
+//! A transfer is valid whatever takes the slots before it, and another copy of the key may pay a named row in one of
+//! those. So a named row leaves the folder only once the wallet has seen what took them all.
+//!
+//! The exception is a list that every copy pays [in the same order](Wallet::in_order). The first row of each run of it
+//! goes alone, and its slot gives each later row a *home*: the next slot for the next row. Every copy sees that. Rows
+//! go together only in their homes, where two copies sign the same bytes. Elsewhere they go one at a time, and never
+//! before their homes, where another copy's may still be on its way.
 
-use super::{Fate, Payment, SHORT, Sent, Wallet, outbox::Transaction, sync::Synced};
+use super::{
+    Fate, Payment, SHORT, Sent, Wallet, outbox::Transaction, review::Contents, sync::Synced,
+};
 use crate::{Error, Hint};
+use futures_util::future::try_join_all;
 use lantern_protocol::{
-    Address, Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified,
-    Verify as _, api::Code,
+    Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _,
+    api::Code,
 };
 use std::{
     collections::{HashMap, HashSet},
@@ -26,12 +37,22 @@ impl Wallet {
         };
 
         // The folder that took its slot may have paid it in another.
-        let vetted = wallet.vet(payments, self.opened_at).await;
+        let began = (new > 0).then_some(signed[0].transfer.sequence);
+        let vetted = wallet.vet_again(began, payments).await;
         vetted.map_err(|error| error.after_signing(new))?;
         match self.find(key).await? {
             Some(sent) if sent.fate != Fate::Beaten => wallet.confirm(sent.signed.transfer).await,
             _ => outcome,
         }
+    }
+
+    /// Reviews payments after they were sent. The caller's word does not cover the slots from `began` on.
+    async fn vet_again(&self, began: Option<u64>, payments: &[Payment]) -> Result<(), Error> {
+        match began.filter(|_| self.not_paid_before) {
+            Some(began) => self.vet_from(began, payments, self.opened_at).await?,
+            None => self.vet(payments, self.opened_at).await?,
+        };
+        Ok(())
     }
 
     /// The receipt of a transfer that is in the outbox.
@@ -97,6 +118,7 @@ impl Wallet {
         let tally = self.transact(|books| Ok(books.tally()?)).await?;
         let mut vetted = vetted.or(tally).unwrap_or_default().next;
 
+        let began = vetted;
         let mut slots = Vec::with_capacity(payments.len());
         for run in payments.chunks(MAX_RUN) {
             // Any time may have passed since the last run, and another folder may have paid this one meanwhile.
@@ -114,7 +136,7 @@ impl Wallet {
         }
 
         // The folder that took a row's slot may have paid that row in another.
-        self.vet(payments, self.opened_at).await?;
+        self.vet_again(Some(began), payments).await?;
         let keys: Vec<_> = payments.iter().map(|payment| payment.key.clone()).collect();
         self.transact(move |books| {
             let sent = keys.iter().zip(slots).map(|(key, sequence)| match key {
@@ -137,7 +159,12 @@ impl Wallet {
             self.transact(move |books| Ok(books.vouch(sequence)?))
                 .await?;
         }
-        self.timed(pending.len()).finish_pending().await
+        match self.timed(pending.len()).finish_pending().await {
+            Err(Error::Unanswered(hint)) if !self.pending(1).await?.is_empty() => {
+                Err(Error::Pending(hint))
+            }
+            finished => finished,
+        }
     }
 
     /// As [`Self::finish`], but the caller's word releases nothing.
@@ -160,18 +187,29 @@ impl Wallet {
     /// Sends until nothing up to `sequence` is pending. Returns how many transfers it sent.
     pub(super) async fn send_through(&self, sequence: u64) -> Result<usize, Error> {
         let mut count = 0;
+        // Whether a read may show that rows which an earlier command left have settled since.
+        let mut is_stale = true;
         loop {
             let turn = timeout(self.client.time_left(), self.sending.lock()).await;
-            let pending = self.pending(MAX_RUN).await?;
-            if pending
-                .first()
-                .is_none_or(|first| first.signed.transfer.sequence > sequence)
-            {
+            let first = self.pending(1).await?.pop();
+            let first = first.map(|sent| sent.signed.transfer.sequence);
+            let Some(first) = first.filter(|&first| first <= sequence) else {
                 return Ok(count);
-            }
+            };
 
             let _turn = turn.map_err(|_| held("an earlier payment is still pending".into()))?;
-            let pending = self.sendable(pending).await?;
+            let mut pending = Vec::new();
+            if is_stale && first < self.opened_at {
+                pending = self.overtaken(first).await?;
+            }
+            is_stale = !pending.is_empty();
+            if pending.is_empty() {
+                pending = self.sendable(first).await?;
+            }
+            if pending.is_empty() {
+                // Another process has finished them.
+                continue;
+            }
             let began = self.client.began();
             let sent = self.send(&pending).await;
             let left = self
@@ -193,42 +231,51 @@ impl Wallet {
         }
     }
 
-    /// The first of `pending` that may be sent now.
-    ///
-    /// Another folder may pay a named row in an earlier slot, for as long as that slot is open. So the row waits until
-    /// the wallet has seen what took those slots. That costs a round trip for each row, which a long run cannot afford.
-    /// It goes together, after a read. So does a list that every copy pays in the same order: no copy has a row earlier.
-    async fn sendable(&self, mut pending: Vec<Sent>) -> Result<Vec<SignedTransfer>, Error> {
-        let first = pending[0].signed.transfer.sequence;
-        let is_left_over = first < self.opened_at;
-        let is_own_list = self.is_in_order && !is_left_over;
-        let second_named = (1..pending.len()).find(|&index| pending[index].key.is_some());
-        if let Some(second_named) = second_named.filter(|_| !is_own_list) {
-            let is_long = pending.len() > SHORT;
-            if is_long || is_left_over {
-                let settled = match self.counters().await {
-                    Err(Error::Unanswered(hint)) => return Err(Error::Pending(hint)),
-                    counters => counters?.next,
-                };
-                // Those in settled slots can move no more money, and sending them shows what took the slots.
-                if settled > first {
-                    let signed = pending.into_iter().map(|sent| sent.signed);
-                    return Ok(signed.filter(|it| it.transfer.sequence < settled).collect());
-                }
-            }
-            if !is_long {
-                pending.truncate(second_named);
-            }
+    /// The pending rows whose slots are settled, if they would otherwise go one at a time. They can move no more money,
+    /// and sending them shows what took the slots.
+    async fn overtaken(&self, first: u64) -> Result<Vec<SignedTransfer>, Error> {
+        let second = self.transact(move |books| Ok(books.next_named(first + 1)?));
+        if second.await?.is_none() {
+            return Ok(Vec::new());
+        }
+        let settled = match self.counters().await {
+            Err(Error::Unanswered(hint)) => return Err(Error::Pending(hint)),
+            counters => counters?.next,
+        };
+        let rows = self.transact(move |books| Ok(books.pending_before(settled)?));
+        Ok(rows.await?.into_iter().map(|sent| sent.signed).collect())
+    }
+
+    /// The pending rows that may be sent now, given that every slot before `first` is decided.
+    async fn sendable(&self, first: u64) -> Result<Vec<SignedTransfer>, Error> {
+        let rows = self.transact(move |books| {
+            let alone = match books.run_of(first)? {
+                Some(run) if run.is_home && run.lead.fate == Fate::Confirmed => run.end,
+                _ => first + 1,
+            };
+            Ok(books.pending_before(books.next_named(alone)?.unwrap_or(u64::MAX))?)
+        });
+        let mut pending = rows.await?;
+        if pending
+            .first()
+            .is_none_or(|sent| sent.signed.transfer.sequence != first)
+        {
+            return Ok(Vec::new());
         }
 
         let taken = self.taken_before(first, &pending).await?;
         let mut doubts = pending.iter().map(|sent| taken.doubt(sent)).enumerate();
         match doubts.find_map(|(index, doubt)| Some((index, doubt?))) {
             // Once its own slot is settled, sending it can pay nobody again.
-            Some((0, _)) if self.counters().await.is_ok_and(|it| it.next > first) => {
-                pending.truncate(1)
+            Some((0, doubt)) => {
+                let settled = self.counters().await.map_or(0, |it| it.next);
+                if settled <= first {
+                    return Err(held(doubt));
+                }
+                pending = self
+                    .transact(move |books| Ok(books.pending_before(settled)?))
+                    .await?;
             }
-            Some((0, doubt)) => return Err(held(doubt)),
             Some((index, _)) => pending.truncate(index),
             None => {}
         }
@@ -248,16 +295,25 @@ impl Wallet {
         }
         self.transact(move |books| {
             let transfers = books.unnamed(undecided..end)?;
-            let unchecked_ones = transfers.iter().filter(|it| it.sequence >= unchecked);
             Ok(Taken {
                 references: transfers.iter().map(|it| it.reference).collect(),
-                unchecked: unchecked_ones
-                    .map(|it| ((it.recipient, it.amount, it.reference), it.sequence))
+                contents: (transfers.iter())
+                    .map(|it| (contents(it), it.sequence))
                     .collect(),
+                vouched: unchecked,
+                restart: restart(&books, end)?,
                 unproved: unproved(books)?,
             })
         })
         .await
+    }
+
+    /// Fetches the receipts of those of `pending` that lie before the slot `settled`. Says whether that decided them all.
+    async fn fetch_settled(&self, pending: &[SignedTransfer], settled: u64) -> Result<bool, Error> {
+        let sequences = pending.iter().map(|signed| signed.transfer.sequence);
+        let sequences = sequences.filter(|&sequence| sequence < settled);
+        let found = try_join_all(sequences.map(|sequence| self.fetch_receipt(sequence))).await?;
+        Ok(found.iter().flatten().count() == pending.len())
     }
 
     /// Sends `pending`, and records whatever is proved about it.
@@ -276,11 +332,15 @@ impl Wallet {
                 let read = async {
                     sleep(self.client.time_left() / 3).await;
                     settled = self.counters().await.map_or(0, |counters| counters.next);
+                    // A short list's timeout is shared, so none of it would be left to fetch receipts afterwards.
+                    if pending.len() <= SHORT && self.fetch_settled(pending, settled).await? {
+                        return Ok(());
+                    }
                     future::pending().await
                 };
                 tokio::select! {
                     outcome = self.client.pay_all(pending, |bundle| bundles.push(bundle.into_inner())) => outcome,
-                    never = read => never,
+                    fetched = read => fetched,
                 }
             }
         };
@@ -321,8 +381,12 @@ impl Wallet {
 #[derive(Default)]
 struct Taken {
     references: HashSet<Reference>,
-    /// The sequences of those that the user has not checked.
-    unchecked: HashMap<(Address, u64, Reference), u64>,
+    /// Their sequences.
+    contents: HashMap<Contents, u64>,
+    /// The slot of the row that the user has checked. That word is for no other row.
+    vouched: u64,
+    /// A slot in which another copy began this run anew, so that its rows here lie before their homes.
+    restart: Option<u64>,
     /// A slot that the user has not checked, and whose receipt nobody shows.
     unproved: Option<u64>,
 }
@@ -347,20 +411,51 @@ impl Taken {
             ));
         }
 
+        if let Some(restart) = self.restart {
+            return Some(format!(
+                "another copy of this key has begun this list with sequence {restart}, and may have sent the payment \
+                 that this folder signed with sequence {sequence}. Finish the list from the other copy, or a restored \
+                 one: this folder works again once that has used its slots"
+            ));
+        }
+
         // A program that does not stamp would have sent a stamped payment with no reference.
         let reference = stamp.map_or(reference, |_| Reference::default());
-        let alike = self.unchecked.get(&(recipient, amount, reference)).copied();
-        let suspect = alike.or(self.unproved)?;
-        let why = match alike {
-            Some(_) => "was signed in another copy of this key, and looks the same",
-            None => "has no receipt that anyone shows",
-        };
+        let alike = self.contents.get(&(recipient, amount, reference));
+        let alike = alike.filter(|_| sequence != self.vouched).map(|alike| {
+            format!("the transfer with sequence {alike} was signed in another copy of this key, and looks the same")
+        });
+        let unproved = self.unproved.map(|last| {
+            format!(
+                "nobody shows the receipts of some earlier slots, up to sequence {last}, which could have paid any \
+                 payment that is pending here"
+            )
+        });
+        let why = alike
+            .into_iter()
+            .chain(unproved)
+            .reduce(|one, other| format!("{one}, and {other}"))?;
         Some(format!(
-            "the payment with sequence {sequence} is held back, since the transfer with sequence {suspect} {why}. If \
-             you have checked that those are two payments, run `lantern finish --not-paid-before`. If they are \
-             one, make the next payment from the other copy, or a restored one"
+            "the payment with sequence {sequence} is held back, since {why}. If you have checked that nothing would \
+             be paid twice, run `lantern finish --not-paid-before`. Otherwise make the next payment from the other \
+             copy, or a restored one"
         ))
     }
+}
+
+/// Where another copy has paid the first row of the run that holds the slot `sequence`, if it did so within that run.
+fn restart(books: &Transaction<'_>, sequence: u64) -> Result<Option<u64>, Error> {
+    let run = books.run_of(sequence)?;
+    let Some(run) = run.filter(|run| run.lead.fate != Fate::Confirmed) else {
+        return Ok(None);
+    };
+    let lead = run.lead.signed.transfer;
+    let mut winners = books.winners(lead.sequence..sequence)?.into_iter();
+    Ok((winners.find(|it| contents(it) == contents(&lead))).map(|it| it.sequence))
+}
+
+fn contents(transfer: &Transfer) -> Contents {
+    (transfer.recipient, transfer.amount, transfer.reference)
 }
 
 fn bundle(receipt: Receipt) -> Bundle {
@@ -382,7 +477,7 @@ fn stamp_of(sent: &Sent) -> Option<Reference> {
 }
 
 /// The wallet's own reason for leaving a transfer pending.
-fn held(detail: String) -> Error {
+pub(super) fn held(detail: String) -> Error {
     Error::Pending(Hint {
         gateway: "the wallet".into(),
         code: None,

@@ -4,12 +4,13 @@
 //! only grows, and the second is exact, so the check holds however many payments race.
 
 use super::{
-    Payment, Sent, Wallet,
+    Fate, Payment, Sent, Wallet,
     outbox::{Tally, Transaction},
+    send::held,
     sync::Synced,
 };
 use crate::{Error, format_money};
-use lantern_protocol::{Address, Network, SignedTransfer, Transfer};
+use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
 use std::{collections::BTreeSet, slice, sync::Arc};
 
 impl Wallet {
@@ -79,6 +80,7 @@ impl Wallet {
         let network = self.client.network().clone();
         let sender = self.address();
         let key = self.key.clone();
+        let is_in_order = self.is_in_order;
         self.transact(move |books| {
             if is_stale(&books)? {
                 return Ok((Vec::new(), 0));
@@ -100,6 +102,12 @@ impl Wallet {
             let first = tally.next;
             if needed > 0 {
                 books.begin_signing(first)?;
+            }
+            if is_in_order {
+                let mut next = first;
+                for run in payments[..count].chunks(MAX_RUN) {
+                    next = place(&books, run, next)?;
+                }
             }
 
             let mut sign = |payment: &Payment| {
@@ -181,6 +189,40 @@ impl Payment {
             reference: self.reference,
         }
     }
+}
+
+/// Notes whether the unsigned rows of `run` will be [at home](super::send) if they take the slots from `next` on.
+/// Returns the slot after theirs. Fails if a row could lie before a home that another copy gives it.
+fn place(books: &Transaction<'_>, run: &[Payment], next: u64) -> Result<u64, Error> {
+    let rows = run.iter().map(|payment| lookup(books, payment));
+    let rows = rows.collect::<Result<Vec<_>, _>>()?;
+    let Some(known) = rows.iter().position(Option::is_none) else {
+        return Ok(next);
+    };
+    let end = next + rows.iter().filter(|row| row.is_none()).count() as u64;
+
+    // These two take a list that has grown since its beginning was signed.
+    if let Some(beaten) = rows.iter().flatten().find(|row| row.fate == Fate::Beaten)
+        && let Some(winner) = books.receipt(beaten.signed.transfer.sequence)?
+    {
+        return Err(Error::Beaten(Box::new(winner)));
+    }
+    let is_home = match &rows[0] {
+        Some(lead) if lead.fate == Fate::Pending => {
+            return Err(held(
+                "finish the list's first payment before you add to it".into(),
+            ));
+        }
+        Some(lead) => {
+            lead.fate == Fate::Confirmed && lead.signed.transfer.sequence + known as u64 == next
+        }
+        None => true,
+    };
+    books.add_run(
+        next..end,
+        is_home && rows[known..].iter().all(Option::is_none),
+    )?;
+    Ok(end)
 }
 
 fn unsigned(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Error> {

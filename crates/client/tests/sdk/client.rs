@@ -212,3 +212,15 @@ async fn a_delivery_goes_on_until_a_read_counts_it() {
     assert_eq!(client.deliver(&receipt).await.unwrap(), Delivery::Settled);
     assert_eq!(fake.ledger().settled.len(), 1);
 }
+
+#[tokio::test]
+async fn a_gateway_that_is_left_alone_is_not_given_the_cursor_of_one_that_was_dropped() {
+    let fake = Fake::new();
+    let client = fake.client(&[Honest]).await;
+    for stored in ["liar,", "liar,0123456789abcdef:liar", "own"] {
+        let mut payments = client.payments(key(8).address(), Some(stored.into()));
+        assert_eq!(payments.next().await.cursor, "Honest");
+    }
+    let asked = ["cursor=oldest", "cursor=oldest", "cursor=own"];
+    assert_eq!(fake.ledger().subscriptions, asked);
+}

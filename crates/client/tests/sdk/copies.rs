@@ -5,7 +5,8 @@ use crate::{
     wallet::{Scene, payment, run_for},
 };
 use lantern_client::{Error, Payment, Wallet};
-use lantern_protocol::MAX_RUN;
+use lantern_protocol::{MAX_RUN, Transfer};
+use std::collections::BTreeMap;
 
 fn order() -> Payment {
     Payment {
@@ -60,11 +61,244 @@ async fn nor_do_they_in_the_process_that_signed_them() {
     pause_pending_rows(1, false).await;
 }
 
-/// An open bug: see `journal/bugs/Z42-a-pending-row-pays-again.md`.
 #[tokio::test]
-#[should_panic(expected = "the rent was paid twice")]
 async fn nor_do_they_in_a_long_run() {
     pause_pending_rows(16, true).await;
+}
+
+/// The rows of a payout, for 101 and up.
+fn wages(scene: &Scene, count: u64) -> Vec<Payment> {
+    let row = |row: u64| payment(101 + row, &row.to_string()).stamped(scene.fake.sender);
+    (0..count).map(row).collect()
+}
+
+async fn with_indexer(scene: &Scene, wallet: &Wallet) -> Wallet {
+    let indexers = [scene.fake.indexer().await];
+    let client = wallet.client().clone().with_indexers(&indexers);
+    Wallet::open(wallet.folder(), client.unwrap()).unwrap()
+}
+
+/// Pays out `rows` through a gateway that passes on `honest` transfers, and sits on the rest. Returns those.
+async fn sit_on(scene: &Scene, wallet: &Wallet, rows: &[Payment], honest: usize) -> Vec<Transfer> {
+    scene.fake.ledger().allowance = Some(honest);
+    _ = wallet.in_order().pay_all(rows, drop).await;
+    let mut ledger = scene.fake.ledger();
+    ledger.allowance = None;
+    std::mem::take(&mut ledger.withheld)
+}
+
+/// Fails if whoever has the transfers in `held` could have a row paid twice.
+fn assert_no_repeat_is_possible(scene: &Scene, held: &[Transfer], case: &str) {
+    let ledger = scene.fake.ledger();
+    let open = held
+        .iter()
+        .filter(|it| !ledger.settled.contains_key(&it.slot()));
+    let mut slots = BTreeMap::new();
+    for transfer in ledger.settled.values().chain(open) {
+        let slot = *slots.entry(transfer.reference).or_insert(transfer.sequence);
+        assert!(
+            slot == transfer.sequence || transfer.amount < 100,
+            "a row can be paid twice, {case}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn two_copies_payouts_in_flight_at_once_repeat_no_row() {
+    // The first copy has some rows confirmed. Other payments may take some slots. The second goes on, some way.
+    let cases = (0..3).flat_map(|a| (0..3).flat_map(move |x| (0..2).map(move |b| (a, x, b))));
+    for (first, others, second) in cases {
+        let case = format!("after {first} rows, {others} other payments and {second} more rows");
+        let scene = Scene::new();
+        let rows = wages(&scene, 6);
+        let mut held = sit_on(&scene, &scene.open(&[Honest]).await, &rows, first).await;
+
+        let (copy, _folder) = scene.restore().await;
+        for other in 0..others {
+            let tea = scene.elsewhere((first + other) as u64, 1);
+            copy.client().pay(&tea).await.unwrap();
+        }
+        let copy = with_indexer(&scene, &copy).await;
+        held.extend(sit_on(&scene, &copy, &rows, second).await);
+        assert_no_repeat_is_possible(&scene, &held, &case);
+
+        copy.in_order().pay_all(&rows, drop).await.unwrap();
+        assert_no_repeat_is_possible(&scene, &held, &case);
+        assert!(rows.iter().all(|row| times_paid(&scene, row.amount) == 1));
+    }
+}
+
+#[tokio::test]
+async fn a_payouts_rows_go_together_after_the_first_even_in_a_restored_copy() {
+    let scene = Scene::new();
+    let rows = wages(&scene, 6);
+    let held = sit_on(&scene, &scene.open(&[Honest]).await, &rows, 1).await;
+    assert_eq!(held.len(), 5);
+
+    let (copy, _folder) = scene.restore().await;
+    let copy = with_indexer(&scene, &copy).await;
+    assert_eq!(sit_on(&scene, &copy, &rows, 1).await, held[1..]);
+}
+
+#[tokio::test]
+async fn a_payout_that_another_copy_began_a_slot_later_sends_no_row_early() {
+    let scene = Scene::new();
+    let rows = wages(&scene, 6);
+    let old = scene.open(&[Honest]).await.in_order();
+    old.sign(&rows[..5]).await.unwrap();
+
+    let (copy, _folder) = scene.restore().await;
+    copy.pay(payment(1, "tea")).await.unwrap();
+    let held = sit_on(&scene, &copy, &rows, 1).await;
+    assert_eq!(old.finish().await.unwrap_err().code(), "pending");
+    assert_no_repeat_is_possible(&scene, &held, "in the old folder");
+
+    copy.finish().await.unwrap();
+    old.finish().await.unwrap();
+    assert!(rows.iter().all(|row| times_paid(&scene, row.amount) == 1));
+}
+
+#[tokio::test]
+async fn nor_does_one_that_has_grown_since_it_was_beaten() {
+    let scene = Scene::new();
+    let rows = wages(&scene, 6);
+    let old = scene.open(&[Honest]).await;
+    old.in_order().sign(&rows[..2]).await.unwrap();
+
+    let (copy, _folder) = scene.restore().await;
+    copy.pay(payment(1, "tea")).await.unwrap();
+    let held = sit_on(&scene, &copy, &rows, 1).await;
+    let grown = scene
+        .open(&[Honest])
+        .await
+        .in_order()
+        .pay_all(&rows, drop)
+        .await;
+    assert_no_repeat_is_possible(&scene, &held, "in the old folder");
+    assert_eq!(grown.unwrap_err().code(), "beaten");
+}
+
+/// What another copy signs for `rows`, from the slot 0 on.
+fn transfers_of(scene: &Scene, rows: &[&Payment]) -> Vec<Transfer> {
+    let transfer = |(row, sequence): (&&Payment, u64)| Transfer {
+        recipient: row.recipient,
+        reference: row.reference,
+        ..scene.elsewhere(sequence, row.amount).transfer
+    };
+    rows.iter().zip(0..).map(transfer).collect()
+}
+
+fn paid_elsewhere(scene: &Scene, rows: &[&Payment]) {
+    let transfers = transfers_of(scene, rows).into_iter();
+    (scene.fake.ledger().settled).extend(transfers.map(|it| (it.slot(), it)));
+}
+
+#[tokio::test]
+async fn a_row_that_was_paid_late_hides_none_that_was_paid_before_it() {
+    // The first row was beaten, and paid after the second, which has a reference of its own.
+    let scene = Scene::new();
+    let rows = [wages(&scene, 1).remove(0), order()];
+    paid_elsewhere(&scene, &[&rows[1], &rows[0]]);
+    let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    for _ in 0..2 {
+        let asked = wallet.in_order().pay_all(&rows, drop).await;
+        assert_eq!(times_paid(&scene, 100), 1);
+        assert_eq!(asked.unwrap_err().code(), "unsure");
+    }
+
+    // This folder pays the first row late, from a shorter file.
+    let scene = Scene::new();
+    let rows = wages(&scene, 3);
+    paid_elsewhere(&scene, &[&rows[1]]);
+    let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    for rows in [&rows[..1], &rows] {
+        wallet.in_order().pay_all(rows, drop).await.unwrap();
+    }
+    assert!(rows.iter().all(|row| times_paid(&scene, row.amount) == 1));
+}
+
+#[tokio::test]
+async fn a_word_about_the_past_does_not_have_a_paid_row_called_unpaid() {
+    for is_list in [false, true] {
+        let scene = Scene::new();
+        let rows = wages(&scene, 1);
+        // Just as the row is sent, another copy takes its slot, and pays it in the next.
+        let rivals = transfers_of(&scene, &[&payment(1, "tea"), &rows[0]]);
+        scene.fake.ledger().rivals = rivals;
+        let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+        let wallet = wallet.not_paid_before();
+        let paid = if is_list {
+            wallet.pay_all(&rows, drop).await.unwrap()[0]
+                .signed
+                .transfer
+        } else {
+            *wallet.pay(rows[0].clone()).await.unwrap().transfer()
+        };
+        assert_eq!((paid.sequence, times_paid(&scene, 101)), (1, 1));
+    }
+}
+
+#[tokio::test]
+async fn an_outbox_of_the_first_release_pays_its_pending_rows_once() {
+    for is_paid_elsewhere in [false, true] {
+        let scene = Scene::new();
+        let rows = wages(&scene, 6);
+        let wallet = scene.open(&[Honest]).await.in_order();
+        wallet.sign(&rows).await.unwrap();
+        let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
+        let outbox = rusqlite::Connection::open(wallet.folder().join(outbox)).unwrap();
+        let downgrade = "DROP TABLE runs; DROP TABLE doubts; DROP INDEX winners; ALTER TABLE sent DROP winner_key;
+                         ALTER TABLE account DROP owner; PRAGMA user_version = 3";
+        outbox.execute_batch(downgrade).unwrap();
+
+        if is_paid_elsewhere {
+            paid_elsewhere(&scene, &[&rows[5]]);
+        }
+        let finished = scene.open(&[Honest]).await.finish().await;
+        assert_eq!(finished.is_err(), is_paid_elsewhere);
+        assert!(
+            rows[1..]
+                .iter()
+                .all(|row| times_paid(&scene, row.amount) == 1)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_finish_that_reaches_nobody_says_whether_anything_is_pending() {
+    let scene = Scene::new();
+    let silent = scene.open(&[Silent]).await;
+    let late = silent.since(tokio::time::Instant::now() - silent.client().timeout(), 1);
+    assert_eq!(late.finish().await.unwrap_err().code(), "unanswered");
+    scene.open(&[Honest]).await.sign(&[order()]).await.unwrap();
+    assert_eq!(late.finish().await.unwrap_err().code(), "pending");
+}
+
+#[tokio::test]
+async fn the_word_for_one_held_row_releases_no_other() {
+    let scene = Scene::new();
+    let old = scene.open(&[Honest]).await;
+    let other = Payment {
+        amount: 200,
+        key: Some("other".into()),
+        ..order()
+    };
+    let rows = [payment(1, "coffee"), payment(2, "tea"), order(), other];
+    old.sign(&rows).await.unwrap();
+    let (copy, _folder) = scene.restore().await;
+    copy.pay_all(&rows[2..], drop).await.unwrap();
+
+    let held = old.finish().await.unwrap_err().to_string();
+    assert!(held.contains("sequence 2 is held back"), "{held}");
+    let held = old.not_paid_before().finish().await;
+    assert_eq!((times_paid(&scene, 100), times_paid(&scene, 200)), (2, 1));
+    assert!(
+        held.unwrap_err()
+            .to_string()
+            .contains("sequence 3 is held back")
+    );
+    old.not_paid_before().finish().await.unwrap();
+    assert_eq!(times_paid(&scene, 200), 2);
 }
 
 #[tokio::test]
@@ -147,7 +381,7 @@ async fn two_processes_in_one_folder_buy_no_depth_twice() {
 #[tokio::test]
 async fn a_payout_that_stops_midway_does_not_say_that_nothing_was_signed() {
     let scene = Scene::new();
-    let wallet = scene.open(&[Honest]).await;
+    let wallet = scene.open(&[Honest]).await.in_order();
     let gift = lantern_protocol::Transfer {
         sender: crate::fake::key(9).address(),
         recipient: wallet.address(),

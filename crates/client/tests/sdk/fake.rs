@@ -3,7 +3,7 @@
 use axum::{
     Json, Router,
     extract::{
-        Path, State, WebSocketUpgrade,
+        Path, RawQuery, State, WebSocketUpgrade,
         ws::{Message, WebSocket},
     },
     http::StatusCode,
@@ -89,6 +89,14 @@ pub struct Ledger {
     pub dripped: usize,
     /// How many transfers an indexer leaves out of its next page, though its cursor moves past them.
     pub skipped: usize,
+    /// How many more transfers gateways pass on, if there is a limit.
+    pub allowance: Option<usize>,
+    /// Those that they refused after that, and kept.
+    pub withheld: Vec<Transfer>,
+    /// Transfers that settle just before the next that a gateway is sent.
+    pub rivals: Vec<Transfer>,
+    /// The query of every subscription.
+    pub subscriptions: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -188,6 +196,16 @@ impl Fake {
     fn submit(&self, transfer: Transfer) -> Result<Bundle, Code> {
         let mut ledger = self.ledger();
         ledger.seen.push(transfer);
+        for rival in std::mem::take(&mut ledger.rivals) {
+            ledger.settled.insert(rival.slot(), rival);
+        }
+        if ledger.allowance == Some(0) {
+            if !ledger.withheld.contains(&transfer) {
+                ledger.withheld.push(transfer);
+            }
+            return Err(Code::Invalid);
+        }
+        ledger.allowance = ledger.allowance.map(|left| left - 1);
         match self.manner {
             Manner::Refuses(code) => Err(code),
             Manner::Honest
@@ -402,7 +420,12 @@ async fn page(
     }))
 }
 
-async fn payments(State(fake): State<Fake>, Path(address): Path<Address>) -> String {
+async fn payments(
+    State(fake): State<Fake>,
+    Path(address): Path<Address>,
+    RawQuery(query): RawQuery,
+) -> String {
+    fake.ledger().subscriptions.extend(query);
     let paid: Vec<_> = fake
         .ledger()
         .settled
