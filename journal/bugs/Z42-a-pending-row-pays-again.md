@@ -1,6 +1,6 @@
 # Z42: An old folder sends a pending row that another copy has paid
 
-> 2027-01-02, `835f58a`. **Fixed.**
+> 2027-01-02, `247a73a`. **Fixed.**
 
 ## How it showed
 A wallet signed `coffee` for slot 0 and `rent` for slot 1, and died. A restored copy paid the rent in slot 0. The old folder then finished its rows, and so paid the rent again in slot 1.

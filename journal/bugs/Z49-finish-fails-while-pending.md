@@ -1,6 +1,6 @@
 # Z49: `lantern finish` reports a failure while a payment is pending
 
-> 2027-01-02, `835f58a`. **Fixed.**
+> 2027-01-02, `247a73a`. **Fixed.**
 
 ## How it showed
 An independent reviewer compared the guides' exit codes and error codes with the code. With a payment pending and no gateway in reach, `finish` said `unanswered`, which exits with 1. The guide promises 75.
