@@ -794,7 +794,7 @@ By a reviewer who wrote none of them. Five tests had been made strict again by t
 | Forgers, on real processes | The original is back in `exhaustion.rs`, with its 6,000 forgers and its 1,024 MiB. It passed, in 81 s on a busy machine. |
 | A shop that reads at 4 Mbit/s, among 31 validators | Back as `nor_can_it_if_the_shop_reads_at_four_megabits`, with its 24 padded runs of three and its 60 s. They are delivered through the gateway, and not straight to validators. It passed, in 123 s with its set-up. |
 | The spoiler's stock is laid in over a liar's links | Left. It makes the same attack every time, where a stranger's was sometimes refused. Whether a stranger could still do it is untested. |
-| A merchant `Config` that is built by hand, with no send log | Left. `lantern merchant` cannot be given one, and [K5](bugs/K5-forgotten-invoices.md) says so. |
+| A merchant `Config` that is built by hand, with no send log | Refused since ([K5](bugs/K5-forgotten-invoices.md)). |
 
 **CI does not run those two originals,** since they would add minutes to it. Their smaller forms do run. Before a release, run `cargo test --workspace --test gateway exhaustion -- --ignored`.
 
@@ -805,7 +805,18 @@ It has the same set-up, and also takes that instance's witness away. It now requ
 Three helpers stand for events that the new witness would see differently ([Z50](bugs/Z50-snapshot-of-the-whole-machine.md)). `tear_last_entry` leaves the witness as that crash would. `lose_entries` leaves a log of version 4, which had none. `lose_outbox` loses the machine's witnesses too.
 No other test's body changed. The outside check gives its nodes a `RUNTIME_DIRECTORY`, so that the witness is deleted with the run.
 
-Verdict: awaited (M2, Z50).
+**Checked by a reviewer who did not write the change,** by reading. As strict. The old test could pass only by signing while a cancellation was out of reach. The new one keeps its last check, and adds that nothing is sent meanwhile.
+Each helper leaves the witness as its event would. The check's `RUNTIME_DIRECTORY` is outside the two folders that its old disks take back, as a unit's is, and changes no limit, timing or draw.
+
+## The merchant's tests always have a send log, and outlast a stall
+No assertion, limit or timing changed.
+
+- A service with no send log is now refused ([K5](bugs/K5-forgotten-invoices.md)), so keyless tests have one. Two relied on there being nothing to copy back, and now blank that log first: `the_feed_goes_back_with_the_database` and `a_list_that_is_followed…`.
+- `tear_last_entry`, and the test of a snapshot of memory that is expected to fail, write a witness by hand. They now write its time too ([Z100](bugs/Z100-a-stale-merchant-witness.md)), or it would be taken for a restored file.
+- `a_leader_whose_send_log_fails_lets_another_send` deleted the leader's log. If the machine then stalled for two seconds, the other instance rightly waited for that log, and the test hung. The log is now moved to where only the other can read it. It fails for the leader just as before.
+- The outside check counts the new answer `may_be_forgotten` as it does a 404. Otherwise `D3/invoice-forgotten` would pass although the invoices are lost.
+
+Verdict: awaited (K5, Z100, Z102).
 
 ## A burst no longer takes a small store over its budget
 `a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).

@@ -18,6 +18,5 @@ As for M4. A service on PostgreSQL with no `wallet` now needs a disk that lasts,
 In `crates/merchant/tests/service/restores.rs`: `all_that_was_acknowledged…`. `a_service_without_the_key_keeps_its_invoices_through_a_restore` too. `a_service_without_the_key_never_runs_without_a_send_log` is in `crates/cli/tests/merchant.rs`.
 
 ## The independent attack
-The first fix let such a service run with no log, and forget. The refusal closes that for `lantern merchant`. A program that builds its `Config` by hand can still leave the log out.
-
-The test of the keyless log, and that of the refusal, each fail with their fix taken out.
+The first fix let such a service run with no log, and forget. `lantern merchant` then refused that, but a program that built its `Config` by hand could still leave the log out, or name a wallet and not hand it over.
+`Merchant::open` now refuses both: `settings_that_are_built_by_hand_cannot_leave_the_send_log_out`. Each of these tests fails with its fix taken out.

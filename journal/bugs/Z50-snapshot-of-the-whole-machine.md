@@ -21,7 +21,10 @@ The loss is now noticed before anything is signed. Each send log has a witness i
 
 The halt is logged, so it outlasts a further restore. A log that went back alone notes its gap, and books that later need those entries halt.
 
-**What is left.** What both records forgot is gone: invoices are unknown, and a cancelled payout is pending again until the operator cancels it once more. So the outside check's `merchant-old-machine` still breaks `D2/merchant-goes-back` and `D3/invoice-forgotten`. Keeping the entries in memory too might pass that act, but would help no machine that boots from a snapshot.
+**What is left, and why no fix is possible.** What both records forgot is gone. The service [says that it may have forgotten](Z103-denying-what-may-be-forgotten.md), but two things can still go back.
+A payout that was asked for and cancelled since the snapshot is opened anew if its request is sent again. And an invoice that was cancelled since is open again, once the books have every payment.
+Neither reached the network, so the machine is exactly as if the payout had never been asked for, or the invoice never cancelled. To refuse in that state is to refuse every new payout for ever. To refuse only during the halt would be worse, since the request would then be paid as soon as it was taken. The halt is there so that the operator can repeat it and cancel it first.
+Keeping the entries in memory too would help no machine that boots from a snapshot.
 
 Nothing is noticed if the machine's memory goes back with its disk, or if it boots from a snapshot that is older than its first witness. Every bit of such a machine is as it once rightly was, so no program on it can tell. Only a record elsewhere closes these, and PostgreSQL on another machine is one.
 
@@ -30,7 +33,10 @@ With SQLite, or PostgreSQL on the same machine, **each reboot stops payouts and 
 
 ## Tests
 In `crates/merchant/tests/service/restores.rs`, `a_cancellation_holds_through_a_snapshot_of_the_whole_machine` was expected to fail, and now passes unchanged. `machines.rs` has the reboot, the slot, the setting, a copied witness, a vanished log, the further restore and the gap. Those failed with their rules taken out.
-`a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too` is expected to fail.
+`a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too` and `a_request_that_a_snapshot_forgot_is_still_cancelled` are expected to fail.
 
 ## The independent attack
-None yet of the witness. The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.
+It found [Z100](Z100-a-stale-merchant-witness.md) and [Z103](Z103-denying-what-may-be-forgotten.md). The unit and the image were only read: the unit keeps its folder over a restart, and the image's volume lasts as long as its container. A container that is made anew counts as rebooted, unless that volume is named.
+
+The outside check's `merchant-old-machine` still fails, and pays nothing twice. No invoice went back, and none got 404. But ten times a cancelled payout was opened anew by its repeated request (`D2/merchant-goes-back`), and the invoices since the snapshot are lost (`D3/invoice-forgotten`).
+The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.

@@ -18,4 +18,4 @@ Each receipt is verified once for each gateway, where it was at most three times
 `one_honest_gateway_of_four_shows_a_busy_shop_its_payment`, in `crates/merchant/tests/service/missing.rs`, failed with only three followed.
 
 ## The independent attack
-None yet.
+By reading only. A gateway that keeps hanging up costs a write each time, and keeps the books in doubt, which holds invoices and expires none. Each feed has one gateway, so the service never stores one of the [lists of cursors](Z48-a-stored-cursor-hides-a-payment.md). If the gateways are reordered, one may resume from another's cursor, but each start puts the books in doubt until a quorum's sum agrees. Many such gateways at once were not run.

@@ -143,8 +143,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn halt(config: Config, client: Client, out: Output) -> Result<()> {
-    let merchant = Merchant::open(config, client, None).await?;
-    merchant.halt("`lantern merchant halt` was run.").await?;
+    Merchant::halt_books(&config, &client, "`lantern merchant halt` was run.").await?;
     let prose = "Halted. Nothing will be signed until POST /v1/treasury/resume.";
     out.print(&json!({ "halted": true }), prose);
     Ok(())

@@ -2,11 +2,12 @@
 //!
 //! A restore makes a paid invoice open again, a confirmed payout unsigned, and a new record unknown. So only a record
 //! that has reached its end is given as it is found. Any other waits until the books hold every instance's send log,
-//! and for a payout, all that a quorum says the account has sent.
+//! and for a payout, all that a quorum says the account has sent. If a send log was lost too, `books/losses.rs`
+//! says what cannot be known.
 
 use crate::{
     Error, Invoice, Merchant, Payout, Status,
-    books::{Filter, Listed},
+    books::{Filter, Listed, Loss},
     records::{DepositLink, Payment},
 };
 use std::time::Duration;
@@ -30,6 +31,11 @@ pub trait Answered: Listed {
     fn is_certified(&self) -> bool {
         false
     }
+
+    /// Whether `loss` may have taken its status back, and the network has yet to tell.
+    fn is_unknown_after(&self, _loss: &Loss) -> bool {
+        false
+    }
 }
 
 impl Answered for Payment {}
@@ -39,6 +45,10 @@ impl Answered for DepositLink {}
 impl Answered for Invoice {
     fn has_ended(&self) -> bool {
         self.status != Status::Open
+    }
+
+    fn is_unknown_after(&self, loss: &Loss) -> bool {
+        loss.may_have_reopened(self)
     }
 }
 
@@ -68,7 +78,18 @@ impl Merchant {
                     outcome => _ = outcome?,
                 }
             }
-            books.when_whole(R::IS_PAYOUT, || books.get(id)).await
+            let reading = || async {
+                // First, since what ends its doubt may also change the record.
+                let loss = books.loss().await?;
+                match (books.get::<R>(id).await, loss) {
+                    (Err(Error::NotFound(name)), Some(_)) => Err(Error::MayBeForgotten(name)),
+                    (Ok(found), Some(loss)) if found.is_unknown_after(&loss) => {
+                        Err(Error::CatchingUp)
+                    }
+                    (outcome, _) => outcome,
+                }
+            };
+            books.when_whole(R::IS_PAYOUT, reading).await
         };
         // The public asks for invoices, and must not be able to hold its turn at the books.
         if R::IS_PAYOUT {
@@ -81,7 +102,15 @@ impl Merchant {
     /// One page of the records that `filter` picks.
     pub(crate) async fn list<R: Answered>(&self, filter: &Filter) -> Result<Vec<R>, Error> {
         let books = &self.books;
-        patiently(|| books.when_whole(R::IS_PAYOUT, || books.list(filter))).await
+        let reading = || async {
+            let loss = books.loss().await?;
+            let page: Vec<R> = books.list(filter).await?;
+            let is_unknown = |loss| page.iter().any(|record| record.is_unknown_after(&loss));
+            (!loss.is_some_and(is_unknown))
+                .then_some(page)
+                .ok_or(Error::CatchingUp)
+        };
+        patiently(|| books.when_whole(R::IS_PAYOUT, reading)).await
     }
 
     /// Fails if the books may lack something, counting payouts only `with_payouts`.

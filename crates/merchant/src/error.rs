@@ -34,6 +34,9 @@ pub enum Error {
     /// There is no such record.
     #[error("There is no such {0}.")]
     NotFound(&'static str),
+    /// There is no such record, but a send log has been lost, or may have been.
+    #[error("No such {0} is known. It may be one that a restore has lost.")]
+    MayBeForgotten(&'static str),
     /// An idempotency key came back with a different request.
     #[error("This idempotency key was used for a different request.")]
     KeyReused,
@@ -93,6 +96,11 @@ impl Error {
                 "Send it again in a moment. If this lasts, see /v1/treasury.",
             ),
             Self::NotFound(_) => (404, "not_found", "Check the id."),
+            Self::MayBeForgotten(_) => (
+                409,
+                "may_be_forgotten",
+                "Check the id. If the service once gave it, trust your own books.",
+            ),
             Self::WrongMethod => (
                 405,
                 "wrong_method",

@@ -100,23 +100,26 @@ impl Merchant {
 
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let network = client.network();
-        let mut log = None;
+        let log;
         let mut salt = Reference(rand::random());
         if let Some(wallet) = &wallet {
             let logs = wallet.folder().join(format!("send-logs-{}", network.id()));
             let witnesses = Witnesses::of(&logs, &config);
-            log = Some(SendLog::open(logs.join(config.instance_name()), witnesses)?);
+            log = SendLog::open(logs.join(config.instance_name()), witnesses)?;
             if let Ok(secret) = wallet.secret_for("deposit links") {
                 salt = payout::hashed_reference(&[&secret.0]);
             }
         } else if let (None, Some(logs)) = (&config.wallet, &config.send_logs) {
             let name = records::Instance::KEYLESS.to_owned() + &config.instance_name();
-            log = Some(SendLog::open(
-                logs.join(name),
-                Witnesses::of(logs, &config),
-            )?);
+            log = SendLog::open(logs.join(name), Witnesses::of(logs, &config))?;
+        } else {
+            return Err(Error::Setup(
+                "Give the service its `wallet`, or leave that out and set `send_logs`. With no send log, a restore of \
+                 the database would forget invoices."
+                    .into(),
+            ));
         }
-        let books = Books::open(&config, network, log, salt).await?;
+        let books = Books::open(&config, network, Some(log), salt).await?;
         Ok(Arc::new(Self {
             indexers: Indexer::all(&config, client.network())?,
             is_leader: watch::Sender::new(wallet.is_none()),
@@ -167,6 +170,13 @@ impl Merchant {
     /// Stops all signing, on every instance, until an operator resumes.
     pub async fn halt(&self, reason: &str) -> Result<(), Error> {
         self.books.halt(reason).await
+    }
+
+    /// As [`Self::halt`], whether or not a service runs. It needs no key, and touches no send log.
+    pub async fn halt_books(config: &Config, client: &Client, reason: &str) -> Result<(), Error> {
+        config.check(client.network())?;
+        let books = Books::open(config, client.network(), None, Reference(rand::random())).await?;
+        books.halt(reason).await
     }
 
     fn wallet(&self) -> Result<&Wallet, Error> {

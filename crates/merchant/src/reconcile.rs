@@ -76,6 +76,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         search = (missing > 0).then(|| search.unwrap_or_else(start_search));
 
         books.close_overdue_invoices(&comparison).await?;
+        books.reconcile_loss(&comparison).await?;
         sleep(INTERVAL).await;
     }
 }

@@ -327,7 +327,8 @@ pub(crate) struct LastEntry {
     pub line: String,
 }
 
-/// Where one indexer's history resumes, or a payment feed other than the first.
+/// Where one indexer's history resumes, or a payment feed other than the first. Its table also has the notes of
+/// `books/absences.rs` and `books/losses.rs`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HistoryCursor {
     /// The indexer's URL, or the feed's name.

@@ -17,9 +17,14 @@ use crate::{
 use lantern_protocol::{Millis, SignedTransfer, Transfer, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeMap,
+    ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind, Write as _},
-    os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
+    os::unix::{
+        ffi::OsStringExt as _,
+        fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
+    },
     path::{Path, PathBuf},
     sync::Arc,
     time::UNIX_EPOCH,
@@ -30,10 +35,16 @@ const ID: &str = "id";
 const RUN: &str = "last-run";
 /// Says which file `id` was when the log was last used. A copy of the folder has another.
 const ORIGINAL: &str = "original";
-/// Is there once the log has had a witness. Until then, the lack of one is no sign of a reboot.
+/// Says where its witness is, once the log has had one. Until then, the lack of one is no sign of a reboot.
 const WITNESSED: &str = "witnessed";
 /// Is there until an older instance's log has noted this one (`books/absences.rs`).
 const STRANGER: &str = "stranger";
+/// Is there from when it finds that it was called absent, until every other instance has checked in.
+const RETURNED: &str = "returned";
+/// For each instance that this one has seen to be absent, that absence's id (`books/absences.rs`).
+const ABSENCES: &str = "absent-";
+/// Is there once the log has been seen to go back (`books/losses.rs`).
+const WENT_BACK: &str = "went-back";
 /// An empty file for each instance that has been seen. Another process may add its own.
 const NOTES: &str = "knows-";
 /// The position below which entries may be missing, since the log once went back and the books did not.
@@ -147,6 +158,8 @@ pub struct SendLog {
     witness: Option<Arc<Witness>>,
     /// Whether a restore could leave no trace of its instance.
     pub is_stranger: bool,
+    /// Whether another instance may still take it for absent.
+    pub has_returned: bool,
     /// What this process last logged of each.
     pub switch: Option<Switch>,
     pub instances: Vec<String>,
@@ -209,6 +222,7 @@ impl SendLog {
             witnesses,
             witness: None,
             is_stranger: folder.join(STRANGER).exists(),
+            has_returned: folder.join(RETURNED).exists(),
             switch: None,
             instances: Vec::new(),
         };
@@ -267,10 +281,14 @@ impl SendLog {
         if self.verdict != Verdict::Whole {
             self.witness = self.new_witness();
         }
-        let was_witnessed = self.was_witnessed;
+        let (witnesses, instance) = (self.witnesses.clone(), self.instance.clone());
         self.on_disk(move |folder| {
-            if !was_witnessed {
-                replace(folder, WITNESSED, &[])?;
+            let place = witnesses.path(&instance).into_os_string().into_vec();
+            let earlier = read_if_there(&folder.join(WITNESSED))?;
+            if earlier.as_ref() != Some(&place) {
+                let earlier = OsString::from_vec(earlier.unwrap_or_default());
+                witnesses.supersede(&instance, earlier.as_ref())?;
+                replace(folder, WITNESSED, &place)?;
             }
             replace(folder, ORIGINAL, &identity(folder)?)
         })
@@ -339,6 +357,55 @@ impl SendLog {
             self.is_stranger = false;
         }
         Ok(())
+    }
+
+    /// Makes it durable whether another instance may still take this one for absent.
+    pub async fn set_returned(&mut self, has_returned: bool) -> Result<(), Error> {
+        if self.has_returned != has_returned {
+            self.on_disk(move |folder| match has_returned {
+                true => replace(folder, RETURNED, &[]),
+                false => remove(folder, RETURNED),
+            })
+            .await?;
+            self.has_returned = has_returned;
+        }
+        Ok(())
+    }
+
+    /// The id of each absence that is noted here, by its instance.
+    pub async fn absences(&self) -> Result<BTreeMap<String, String>, Error> {
+        self.on_disk(|folder| {
+            let mut absences = BTreeMap::new();
+            for file in fs::read_dir(folder)? {
+                let file = file?;
+                if let Some(id) = file.file_name().to_string_lossy().strip_prefix(ABSENCES) {
+                    absences.insert(id.into(), fs::read_to_string(file.path())?);
+                }
+            }
+            Ok(absences)
+        })
+        .await
+    }
+
+    /// Makes the `absence` of `instance` durable, or its end.
+    pub async fn note_absence(&self, instance: &str, absence: Option<String>) -> Result<(), Error> {
+        let name = format!("{ABSENCES}{instance}");
+        self.on_disk(move |folder| match absence {
+            Some(absence) => replace(folder, &name, absence.as_bytes()),
+            None => remove(folder, &name),
+        })
+        .await
+    }
+
+    /// Whether it has ever been seen to go back, as it `has_now`.
+    pub async fn went_back(&self, has_now: bool) -> Result<bool, Error> {
+        self.on_disk(move |folder| {
+            if has_now {
+                replace(folder, WENT_BACK, &[])?;
+            }
+            folder.join(WENT_BACK).try_exists()
+        })
+        .await
     }
 
     /// Whether its instance holds the key.
@@ -521,4 +588,12 @@ fn draft(folder: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
 fn replace(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     draft(folder, bytes)?.persist(folder.join(name))?;
     File::open(folder)?.sync_all()
+}
+
+/// The file stays gone after a power cut.
+fn remove(folder: &Path, name: &str) -> io::Result<()> {
+    match fs::remove_file(folder.join(name)) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => File::open(folder)?.sync_all(),
+    }
 }

@@ -5,7 +5,8 @@
 //! noted before each write, and again after the sync. A whole log's mark is one of those two, or between them.
 //!
 //! A witness is never synced, so it is believed only within the boot that wrote it. No copy of it is believed, nor
-//! one that another user could have written. Validators keep one for the same reason (`docs/design.md#old-disks`).
+//! one that another user could have written. A backup may be written back into the very same file, so each write also
+//! holds its own time, which must be the file's. Validators keep one for the same reason (`docs/design.md#old-disks`).
 
 use crate::Config;
 use lantern_protocol::Digest;
@@ -26,8 +27,12 @@ const SHARED_FOLDER: &str = "/dev/shm";
 /// The kernel draws this at each boot.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// How many digits a mark is written with. The file is one line: the two marks, the place and the seal.
+/// How many digits a number is written with. The file is one line: the two marks with the time between them, the place
+/// and the seal. So one write changes either mark together with the time.
 const DIGITS: usize = 20;
+
+/// How many whole seconds a file's time may be later than the time that it holds.
+const LAG: i64 = 1;
 
 /// What a witness says of its log.
 #[derive(Clone, Copy, PartialEq)]
@@ -94,17 +99,21 @@ impl Witnesses {
     }
 
     pub fn path(&self, instance: &str) -> PathBuf {
-        self.folder.join(format!("{}{instance}", self.prefix))
+        let path = self.folder.join(format!("{}{instance}", self.prefix));
+        std::path::absolute(&path).unwrap_or(path)
     }
 
     /// What the witness of `instance` says, if it can be believed.
     pub fn testimony(&self, instance: &str) -> Option<Testimony> {
         let (file, seal) = self.open(instance, false).ok()?;
+        // First, since another process may be writing.
+        let changed = file.metadata().ok()?.ctime();
         let text = io::read_to_string(file).ok()?;
-        let [synced, begun, place, found] = text.split(' ').collect::<Vec<_>>()[..] else {
+        let [synced, time, begun, place, found] = text.split(' ').collect::<Vec<_>>()[..] else {
             return None;
         };
-        (found == seal).then_some(Testimony {
+        let is_untouched = changed - LAG <= time.parse().ok()?;
+        (found == seal && is_untouched).then_some(Testimony {
             synced: synced.parse().ok()?,
             begun: begun.parse().ok()?,
             place: place.into(),
@@ -123,10 +132,32 @@ impl Witnesses {
     /// Has the witness of `instance` vouch for a log at `mark`.
     pub fn begin(&self, instance: &str, mark: u64) -> io::Result<Witness> {
         let (file, seal) = self.open(instance, true)?;
-        let text = format!("{mark:0DIGITS$} {mark:0DIGITS$} {} {seal}", self.place);
-        file.write_all_at(text.as_bytes(), 0)?;
-        file.set_len(text.len() as u64)?;
-        Ok(Witness(file))
+        let clock = tempfile::tempfile_in(&self.folder)?;
+        let witness = Witness { file, clock };
+        let place = &self.place;
+        let text = |time| format!("{mark:0DIGITS$} {time:0DIGITS$} {mark:0DIGITS$} {place} {seal}");
+        witness.note(0, text)?;
+        Ok(witness)
+    }
+
+    /// Deletes the witness that `instance` had at `earlier`, if that is elsewhere. It will not hear of what is logged
+    /// from now on, so it would vouch for the disk as it is today.
+    pub fn supersede(&self, instance: &str, earlier: &Path) -> io::Result<()> {
+        let file_at = |path: &Path| {
+            fs::symlink_metadata(path)
+                .ok()
+                .map(|it| (it.dev(), it.ino()))
+        };
+        let old = file_at(earlier);
+        if old.is_none() || old == file_at(&self.path(instance)) {
+            return Ok(());
+        }
+        fs::remove_file(earlier).map_err(|error| {
+            io::Error::other(format!(
+                "its old witness, {}, must be deleted: {error}",
+                earlier.display()
+            ))
+        })
     }
 
     /// The file, and its seal, which stands for this boot and this very file.
@@ -155,20 +186,35 @@ impl Witnesses {
 }
 
 /// The witness of a log that is being written.
-pub struct Witness(File);
+pub struct Witness {
+    file: File,
+    /// A file with no name, whose time shows the file system's clock. This process's own may differ.
+    clock: File,
+}
 
 impl Witness {
     /// Call this before the write that takes the log to `mark`.
     pub fn expect(&self, mark: u64) -> io::Result<()> {
-        self.note(mark, DIGITS + 1)
+        self.note(DIGITS + 1, |time| {
+            format!("{time:0DIGITS$} {mark:0DIGITS$}")
+        })
     }
 
     /// Call this after its sync, and before anything rests on it.
     pub fn confirm(&self, mark: u64) -> io::Result<()> {
-        self.note(mark, 0)
+        self.note(0, |time| format!("{mark:0DIGITS$} {time:0DIGITS$}"))
     }
 
-    fn note(&self, mark: u64, offset: usize) -> io::Result<()> {
-        (self.0).write_all_at(format!("{mark:0DIGITS$}").as_bytes(), offset as u64)
+    /// Writes the `text` for the present time, and again if a pause has made that stale.
+    fn note(&self, offset: usize, text: impl Fn(i64) -> String) -> io::Result<()> {
+        loop {
+            self.clock.write_all_at(&[0], 0)?;
+            let time = self.clock.metadata()?.ctime();
+            self.file
+                .write_all_at(text(time).as_bytes(), offset as u64)?;
+            if self.file.metadata()?.ctime() - LAG <= time {
+                return Ok(());
+            }
+        }
     }
 }

@@ -45,7 +45,11 @@ impl<Order, Record> WriteQueue<Order, Record> {
         let mut batch = Vec::new();
         while receiver.recv_many(&mut batch, MAX_WRITE).await > 0 {
             let (orders, replies): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-            for (reply, answer) in replies.into_iter().zip(write(orders).await?) {
+            let answers = match write(orders).await {
+                Err(Error::CatchingUp) => replies.iter().map(|_| Err(Error::CatchingUp)).collect(),
+                answers => answers?,
+            };
+            for (reply, answer) in replies.into_iter().zip(answers) {
                 // A caller who has hung up will ask again, with the same key.
                 reply.send(answer).ok();
             }

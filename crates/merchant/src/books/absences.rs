@@ -7,17 +7,22 @@
 //! That also makes a new instance known. Whoever checks in notes in its log every instance that the books have, so
 //! that a backup which lacks one cannot hide it. Until an older log has such a note, a new instance is a *stranger*,
 //! and acknowledges nothing.
+//!
+//! Nobody need wait for an instance that cannot have written. So one that has stopped watching is *called absent*, in
+//! the books and in the others' logs. When it finds that in the books, it acknowledges nothing until every other has
+//! checked in, and so has taken the absence out of its log. **While a log and the books have the same absence, that
+//! instance has acknowledged nothing since,** whatever has been reverted.
 
 use super::{Books, Write, recall::AWAITED, sql};
 use crate::{
     Error, now,
-    records::{Instance, LastEntry},
+    records::{HistoryCursor, Instance, LastEntry},
     send_log::SendLog,
     witness::Verdict,
 };
 use lantern_protocol::Millis;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
@@ -27,6 +32,21 @@ const POLL: Duration = Duration::from_millis(200);
 
 /// Taking a snapshot of a machine's memory, and reverting it, is taken to need longer than this.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+
+/// The connections that have been used lately. A server that hides when has no instance called absent.
+const WATCHERS: &str = "SELECT application_name::text FROM pg_stat_activity WHERE datname = current_database() \
+    AND application_name IS NOT NULL AND coalesce(state_change, now()) > now() - interval '2 seconds'";
+
+/// What the connection is called on which `instance` watches. Its id ends in a random part.
+fn watcher_name(instance: &str) -> String {
+    let random = instance.rsplit('-').next().unwrap_or_default();
+    format!("lantern merchant watcher {random}")
+}
+
+/// The name under which the books keep the absence of `instance`, among the cursors.
+fn absence_of(instance: &str) -> String {
+    format!("absence {instance}")
+}
 
 /// What this process has seen of the count of writes.
 #[derive(Clone, Default)]
@@ -71,10 +91,13 @@ impl Books {
         let Some(pool) = &self.watcher else {
             return Ok(());
         };
+        let name = watcher_name(self.instance.as_deref().unwrap_or_default());
         let look = async {
             loop {
                 let mut db = pool.acquire().await?;
-                let writes = sql::count(&mut db, "SELECT writes FROM totals").await? as u64;
+                let query = "SELECT writes, set_config('application_name', $1, false) FROM totals";
+                let query = sqlx::query_scalar::<_, i64>(query).bind(name.clone());
+                let writes = sql::in_time(query.fetch_one(&mut *db)).await? as u64;
                 drop(db);
                 {
                     let watch = &mut self.memory().watch;
@@ -86,6 +109,7 @@ impl Books {
         };
         // A revert shows only if the count has moved since its snapshot, and heartbeats need a gateway.
         let stir = async {
+            let mut were_silent = BTreeSet::new();
             loop {
                 let before = self.memory().watch.writes;
                 sleep(LONGEST_GAP).await;
@@ -93,6 +117,16 @@ impl Books {
                 if is_still && self.count("SELECT count(*) FROM instances").await? > 1 {
                     self.write().await?.commit().await?;
                 }
+
+                let silent = self.silent().await?;
+                let absent: Vec<_> = silent
+                    .intersection(&were_silent)
+                    .map(|(id, _)| id)
+                    .collect();
+                if !absent.is_empty() {
+                    self.write().await?.call_absent(&absent).await?;
+                }
+                were_silent = silent;
             }
         };
         tokio::select! {
@@ -100,64 +134,203 @@ impl Books {
             failure = stir => failure,
         }
     }
+
+    /// The other instances that seem not to be watching, with their heartbeats. A mistake here costs only a check-in.
+    async fn silent(&self) -> Result<BTreeSet<(String, Millis)>, Error> {
+        let mut rows: Vec<Instance> = self.select("", &[]).await?;
+        rows.retain(|row| Some(&row.id) != self.instance.as_ref());
+        if !rows.is_empty() {
+            let mut db = self.readers.acquire().await?;
+            let names: Vec<String> =
+                sql::in_time(sqlx::query_scalar(WATCHERS).fetch_all(&mut *db)).await?;
+            rows.retain(|row| !names.contains(&watcher_name(&row.id)));
+        }
+        Ok(rows.into_iter().map(|row| (row.id, row.seen_at)).collect())
+    }
 }
 
 impl Write<'_> {
+    /// The other instances' logs that this one can read.
+    async fn others_at_hand(&mut self) -> Vec<SendLog> {
+        let Some(own) = &self.turn.log else {
+            return Vec::new();
+        };
+        let mut at_hand = own.neighbours().await.unwrap_or_default();
+        // It may have run here without the key.
+        if let Some(logs) = self
+            .books
+            .config
+            .send_logs
+            .clone()
+            .filter(|_| own.has_key())
+        {
+            at_hand.extend(own.others_in(logs).await.unwrap_or_default());
+        }
+        // Another machine may have a copy of a log. Only a witness shows that this is the one in use.
+        let is_sqlite = sql::is_sqlite(&self.db);
+        at_hand.retain(|log| is_sqlite || log.verdict == Verdict::Whole);
+        at_hand
+    }
+
+    /// The id of each absence that the books have, by its instance.
+    async fn absences(&mut self) -> Result<BTreeMap<String, String>, Error> {
+        let names: Vec<_> = self
+            .instances
+            .iter()
+            .map(|row| absence_of(&row.id))
+            .collect();
+        let found = sql::find::<HistoryCursor>(&mut self.db, "id", &names).await?;
+        let with_absence = |row: &Instance| {
+            let absence = found.iter().find(|it| it.id == absence_of(&row.id))?;
+            Some((row.id.clone(), absence.cursor.clone()))
+        };
+        Ok(self.instances.iter().filter_map(with_absence).collect())
+    }
+
+    /// The instances that may have done something which the books have lost, and that are not yet awaited.
+    async fn unseen(&mut self, at_hand: &[SendLog]) -> Result<Vec<Instance>, Error> {
+        let absences = self.absences().await?;
+        let Some(own) = &self.turn.log else {
+            return Ok(Vec::new());
+        };
+        let noted = own.absences().await?;
+        let is_sqlite = sql::is_sqlite(&self.db);
+        let is_unseen = |row: &&Instance| {
+            // On SQLite, one that differs so is this same service, before it gained or lost its `wallet`.
+            let is_own = row.id == own.instance() || (is_sqlite && row.has_key() != own.has_key());
+            let is_held =
+                (at_hand.iter()).any(|log| log.instance() == row.id && log.end() <= row.logged);
+            let is_absent =
+                (noted.get(&row.id)).is_some_and(|id| absences.get(&row.id) == Some(id));
+            row.lineage == self.lineage && !is_own && !is_held && !is_absent
+        };
+        Ok(self.instances.iter().filter(is_unseen).cloned().collect())
+    }
+
+    async fn await_all(&mut self, mut rows: Vec<Instance>) -> Result<(), Error> {
+        rows.iter_mut().for_each(|row| row.lineage = AWAITED.into());
+        Ok(sql::put(&mut self.db, &rows).await?)
+    }
+
     /// Awaits each instance that may have done something unseen, and makes this one known to the logs at hand.
     pub(super) async fn come_back(mut self) -> Result<(), Error> {
         let books = self.books;
         let absences = books.memory().watch.absences();
-        let is_sqlite = sql::is_sqlite(&self.db);
-        let mut awaited = Vec::new();
+        let at_hand = self.others_at_hand().await;
         if let Some(own) = self.turn.log.as_mut() {
-            // Another machine may have a copy of a log. Only a witness shows that this is the one in use.
-            let mut at_hand = own.neighbours().await.unwrap_or_default();
-            // It may have run here without the key.
-            if let Some(logs) = books.config.send_logs.clone().filter(|_| own.has_key()) {
-                at_hand.extend(own.others_in(logs).await.unwrap_or_default());
-            }
-            at_hand.retain(|log| is_sqlite || log.verdict == Verdict::Whole);
-
-            for row in &self.instances {
-                let log = at_hand.iter().find(|log| log.instance() == row.id);
-                if let Some(log) = log {
-                    log.note_instances(vec![own.instance().into()]).await?;
-                    if !log.is_stranger {
-                        own.end_strangeness().await?;
-                    }
-                }
-                // On SQLite, one that differs so is this same service, before it gained or lost its `wallet`.
-                let is_own =
-                    row.id == own.instance() || (is_sqlite && row.has_key() != own.has_key());
-                let is_held = log.is_some_and(|log| log.end() <= row.logged);
-                if row.lineage == self.lineage && !is_own && !is_held {
-                    let lineage = AWAITED.into();
-                    awaited.push(Instance {
-                        lineage,
-                        ..row.clone()
-                    });
+            let is_listed =
+                |log: &&SendLog| self.instances.iter().any(|row| row.id == log.instance());
+            for log in at_hand.iter().filter(is_listed) {
+                log.note_instances(vec![own.instance().into()]).await?;
+                if !log.is_stranger {
+                    own.end_strangeness().await?;
                 }
             }
         }
 
-        if awaited.is_empty() {
+        let unseen = self.unseen(&at_hand).await?;
+        if unseen.is_empty() {
             self.rollback().await?;
         } else {
-            sql::put(&mut self.db, &awaited).await?;
+            self.await_all(unseen).await?;
             self.commit().await?;
         }
         books.memory().watch.back_after = Some(absences);
         Ok(())
     }
 
-    /// Finds out whether this instance is still a stranger. Any other that is present has noted it.
+    /// Whether this instance was paused after the write began, and another may have written meanwhile. A snapshot of the
+    /// database's memory holds open transactions too, so this one may have been undone, and then brought back.
+    pub(super) async fn has_missed_something(&mut self) -> Result<bool, Error> {
+        if !self.books.memory().watch.has_been_away() {
+            return Ok(false);
+        }
+        let at_hand = self.others_at_hand().await;
+        Ok(!self.unseen(&at_hand).await?.is_empty())
+    }
+
+    /// Calls the `silent` instances absent. This instance has missed nothing of theirs, or it would be awaiting them.
+    async fn call_absent(mut self, silent: &[&String]) -> Result<(), Error> {
+        let at_hand = self.others_at_hand().await;
+        let absences = self.absences().await?;
+        let Some(own) = &self.turn.log else {
+            return self.rollback().await;
+        };
+        let noted = own.absences().await?;
+
+        let mut new = Vec::new();
+        for row in self
+            .instances
+            .iter()
+            .filter(|row| silent.contains(&&row.id))
+        {
+            if row.lineage != self.lineage || at_hand.iter().any(|log| log.instance() == row.id) {
+                continue;
+            }
+            let absence = absences.get(&row.id).cloned().unwrap_or_else(|| {
+                let (id, cursor) = (absence_of(&row.id), rand::random::<u64>().to_string());
+                new.push_mut(HistoryCursor { id, cursor }).cursor.clone()
+            });
+            // Before the commit, since the absence may end at once. If that fails, no books ever have this id.
+            if noted.get(&row.id) != Some(&absence) {
+                own.note_absence(&row.id, Some(absence)).await?;
+            }
+        }
+        if new.is_empty() {
+            return self.rollback().await;
+        }
+        sql::put(&mut self.db, &new).await?;
+        self.commit().await
+    }
+
+    /// Whether another instance has called this one absent.
+    pub(super) async fn is_called_absent(&mut self) -> Result<bool, Error> {
+        let Some(own) = self
+            .books
+            .instance
+            .as_ref()
+            .filter(|_| self.books.watcher.is_some())
+        else {
+            return Ok(false);
+        };
+        let found = sql::find::<HistoryCursor>(&mut self.db, "id", &[absence_of(own)]).await?;
+        Ok(!found.is_empty())
+    }
+
+    /// Ends this instance's absence, and awaits every other.
+    pub(super) async fn end_absence(mut self) -> Result<(), Error> {
+        let mut others = self.instances.clone();
+        if let Some(own) = &mut self.turn.log {
+            own.set_returned(true).await?;
+            others.retain(|row| row.id != own.instance());
+            sql::delete::<HistoryCursor>(&mut self.db, &[absence_of(own.instance())]).await?;
+        }
+        self.await_all(others).await?;
+        self.commit().await
+    }
+
+    /// Takes out of this instance's log the absences that have ended. No check-in may be committed before this.
+    pub(super) async fn forget_ended_absences(&mut self) -> Result<(), Error> {
+        let absences = self.absences().await?;
+        if let Some(own) = &self.turn.log {
+            for (instance, noted) in own.absences().await? {
+                if absences.get(&instance) != Some(&noted) {
+                    own.note_absence(&instance, None).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds out whether this instance is still a stranger. Any other that is present has noted it, and its return.
     pub(super) async fn check_strangeness(&mut self) -> Result<(), Error> {
         let awaits_instances = self.awaits_instances();
         if let Some(log) = &mut self.turn.log {
             if !awaits_instances {
                 log.end_strangeness().await?;
+                log.set_returned(false).await?;
             }
-            self.is_stranger = log.is_stranger;
+            self.is_stranger = log.is_stranger || log.has_returned;
         }
         Ok(())
     }

@@ -32,6 +32,11 @@ impl Books {
             .filter_map(|invoice| Some((invoice.idempotency_key.clone()?, invoice)))
             .collect();
 
+        let loss = match known.is_empty() {
+            true => None,
+            false => self.loss().await?,
+        };
+
         let mut answers = Vec::new();
         for Order {
             terms,
@@ -41,6 +46,9 @@ impl Books {
             answers.push(match key.as_ref().and_then(|key| known.get(key)) {
                 // Another instance may have opened it, or closed it.
                 _ if awaits_instances && key.is_some() => Err(Error::CatchingUp),
+                Some(invoice) if loss.iter().any(|loss| loss.may_have_reopened(invoice)) => {
+                    Err(Error::CatchingUp)
+                }
                 Some(invoice) if invoice.terms() == *terms => {
                     // The first request may have crashed between its commit and its entry.
                     write.entry.invoices.push(invoice.clone());

@@ -39,6 +39,12 @@ pub const REBOOTED: &str = "The machine has rebooted, so nothing shows whether i
 
 const OLD_DISK: &str = "The send log has gone back in time, and has forgotten what came after.";
 
+const COPIED: &str =
+    "The send log is a copy. If it is from a backup, it has forgotten what came after.";
+
+/// Why signing halts when a send log may have gone back.
+pub(super) const DOUBTS: [&str; 3] = [REBOOTED, OLD_DISK, COPIED];
+
 /// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
 /// The numbers stay exact in JSON until the year 2255.
 const NUMBERS_PER_MS: u64 = 1000;
@@ -194,15 +200,24 @@ impl Books {
         let logs = write.logs_at_hand().await?;
         let has_started = self.check_ins() == 0;
         let mut doubt = None;
-        for (log, held) in logs.iter().filter(|(log, _)| log.has_key()) {
+        let (mut is_loss_new, mut is_loss_certain) = (false, false);
+        for (log, held) in &logs {
+            let has_shrunk = log.has_shrunk().await?;
+            let is_old = has_shrunk || (has_started && log.verdict == Verdict::Old);
+            is_loss_new |= is_old;
+            is_loss_certain |= log.went_back(is_old).await?;
+            if !log.has_key() {
+                continue;
+            }
             let at_start = write.doubt_about(log).filter(|_| has_started);
             if at_start.is_some() && log.first_end < *held {
                 log.note_gap(*held).await?;
             }
-            doubt = at_start
-                .or(log.has_shrunk().await?.then_some(OLD_DISK))
-                .or(doubt);
+            doubt = at_start.or(has_shrunk.then_some(OLD_DISK)).or(doubt);
         }
+        write
+            .note_loss(is_loss_new || doubt.is_some(), is_loss_certain)
+            .await?;
         write.await_the_forgotten(&logs).await?;
         write.begin_era().await?;
         write.commit().await?;
@@ -305,9 +320,7 @@ impl Write<'_> {
         let is_vouched_for = self.books.config.disk_never_goes_back
             || (!sql::is_sqlite(&self.db) && self.row_of(log).is_some_and(is_confirmed));
         match log.verdict {
-            _ if log.is_copy => Some(
-                "The send log is a copy. If it is from a backup, it has forgotten what came after.",
-            ),
+            _ if log.is_copy => Some(COPIED),
             Verdict::Old => Some(OLD_DISK),
             Verdict::Unknown if log.was_witnessed && !is_vouched_for => Some(REBOOTED),
             _ => None,
@@ -483,6 +496,7 @@ impl PayoutWrite<'_> {
             first.0 = own.clone();
         }
 
+        self.inner.forget_ended_absences().await?;
         let mut rows = Vec::new();
         let mut signed = BTreeMap::new();
         for (log, held) in &logs {

@@ -49,7 +49,7 @@ pub struct Comparison {
 
 impl Comparison {
     /// The most that the books can have lacked when the read began.
-    fn most_lacking(&self) -> u128 {
+    pub(super) fn most_lacking(&self) -> u128 {
         self.credited.saturating_sub(self.explained_before)
     }
 

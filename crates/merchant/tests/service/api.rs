@@ -93,7 +93,7 @@ async fn the_books_refuse_another_account() {
     let shop = Shop::open().await;
     let config = Config {
         account: key(8).address(),
-        ..shop.config.clone()
+        ..shop.keyless_config()
     };
     let error = Merchant::open(config, shop.client.clone(), None)
         .await
@@ -107,7 +107,7 @@ async fn books_of_the_first_version_are_refused_clearly() {
     let mut shop = Shop::open().await;
     shop.stop().await;
     shop.execute("ALTER TABLE totals DROP COLUMN version").await;
-    let error = Merchant::open(shop.config.clone(), shop.client.clone(), None)
+    let error = Merchant::open(shop.keyless_config(), shop.client.clone(), None)
         .await
         .err()
         .unwrap();

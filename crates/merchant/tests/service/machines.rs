@@ -5,12 +5,13 @@ use crate::{
     shop::{NO_REFERENCE, Shop, TABLES, eventually},
 };
 use futures_util::future::join_all;
+use lantern_client::Client;
 use lantern_protocol::Transfer;
 use serde_json::json;
 use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
 use std::{fs, path::PathBuf, time::Duration};
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt as _, AsyncWriteExt as _, copy, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::watch,
     time::sleep,
@@ -164,7 +165,7 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     shop.stop().await;
     let witness = shop.witnesses("a-").remove(0);
-    let memory = fs::read(&witness).unwrap();
+    let memory = fs::read_to_string(&witness).unwrap();
     let files = shop.read_send_log();
     shop.dump().await;
     shop.start().await;
@@ -172,7 +173,7 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
 
     shop.roll_back((shop.config.database.clone(), files)).await;
     shop.revert().await;
-    fs::write(witness, memory).unwrap();
+    Shop::write_witness(&witness, &memory);
     shop.start().await;
     shop.pay(NO_REFERENCE, 10_000);
     let has_ended = async || {
@@ -181,6 +182,21 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
     };
     eventually(has_ended).await;
     assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
+}
+
+/// A known issue: the machine is exactly as if that payout had never been asked for.
+#[tokio::test]
+#[should_panic(expected = "it was opened anew")]
+async fn a_request_that_a_snapshot_forgot_is_still_cancelled() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&shop.withdraw("large", 2_000).await).await;
+    shop.roll_back(snapshot).await;
+    shop.start().await;
+    let request = json!({"recipient": key(8).address(), "amount": "2000"});
+    let payout = shop.insist("/v1/payouts", "large", request).await;
+    assert_ne!(payout["status"], "unsigned", "it was opened anew");
+    assert_eq!(payout["status"], "cancelled");
 }
 
 /// The service has come back under another name, so the snapshot lacks that log altogether.
@@ -413,4 +429,265 @@ async fn a_treasury_that_is_learning_is_never_said_to_be_signing() {
         join_all((0..16).map(ask)).await;
         shop.stop().await;
     }
+}
+
+/// A backup that has the witness too is written back into the same files, as `cp -r` does.
+#[tokio::test]
+async fn nor_is_a_witness_that_is_restored_in_place() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    shop.stop().await;
+    let mut files = shop.read_send_log();
+    let witness = shop.witnesses("a-").remove(0);
+    files.push((fs::read(&witness).unwrap(), witness));
+    // No backup is both taken and restored in less.
+    let later = sleep(Duration::from_millis(2_100));
+    shop.start().await;
+    shop.cancel(&path).await;
+    later.await;
+    shop.roll_back((backup, files)).await;
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+}
+
+/// As when it is run by hand for a while, and then by its unit again.
+#[tokio::test]
+async fn a_witness_that_the_service_has_run_without_is_not_believed() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    shop.stop().await;
+    let files = shop.read_send_log();
+    let elsewhere = tempfile::tempdir().unwrap();
+    let usual = shop.config.witnesses.replace(elsewhere.path().into());
+    shop.start().await;
+    shop.cancel(&path).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+
+    shop.roll_back((backup, files)).await;
+    shop.config.witnesses = usual.clone();
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+
+    // Another name for the same folder is no move.
+    let alias = elsewhere.path().join("alias");
+    std::os::unix::fs::symlink(usual.unwrap(), &alias).unwrap();
+    shop.config.witnesses = Some(alias);
+    shop.restart().await;
+    shop.restart().await;
+    shop.paid("after a kill", 100).await;
+}
+
+#[tokio::test]
+async fn what_an_old_disk_may_have_forgotten_is_not_denied() {
+    for is_rebooted in [false, true] {
+        let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+        let path = |id: &str| format!("/v1/invoices/{id}");
+        let order = async |shop: &Shop| {
+            shop.post("/v1/invoices", "order", json!({"amount": "500"}))
+                .await
+        };
+        let paid = order(&shop).await["id"].as_str().unwrap().to_owned();
+        let unpaid = shop.invoice(900).await;
+        let backup = shop.back_up().await;
+        let snapshot = shop.snapshot().await;
+        let forgotten = path(&shop.invoice(900).await);
+        let receipt = shop.pay(&paid, 500);
+        shop.invoice_once(&paid, "status", "paid").await;
+        shop.cancel(&payout).await;
+        assert_eq!(shop.get(&path(&"ab".repeat(16))).await["code"], "not_found");
+
+        shop.roll_back(snapshot).await;
+        if is_rebooted {
+            shop.lose_witnesses();
+        }
+        shop.gateways.iter().for_each(|gateway| gateway.prune());
+        shop.start().await;
+        assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+        assert_eq!(shop.get(&path(&paid)).await["code"], "catching_up");
+        assert_eq!(order(&shop).await["code"], "catching_up");
+        shop.treasury_once("halted").await;
+        assert_eq!(shop.get(&payout).await["code"], "catching_up");
+        assert_eq!(shop.count("/v1/payouts?pending=true").await, 1);
+        let new = shop.invoice(900).await;
+        assert_eq!(shop.get(&path(&new)).await["status"], "open");
+
+        shop.show(&receipt);
+        shop.invoice_once(&paid, "status", "paid").await;
+        shop.invoice_once(&unpaid, "status", "open").await;
+        shop.assert_halts_for(&payout).await;
+
+        // After a reboot, resuming says that nothing was restored. A loss that was seen outlasts a further restore.
+        let code = if is_rebooted {
+            "not_found"
+        } else {
+            "may_be_forgotten"
+        };
+        assert_eq!(shop.get(&forgotten).await["code"], code);
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        assert_eq!(shop.get(&forgotten).await["code"], code);
+    }
+}
+
+impl Shop {
+    /// Two instances on two machines. The first has stopped, and the second has called it absent.
+    async fn with_a_survivor() -> Option<(Self, String)> {
+        let (mut shop, path) = Shop::with_a_waiting_payout().await;
+        if !shop.is_on_postgres() {
+            return None;
+        }
+        // Until then, a stall of this machine would have the second wait for the first, which must then run again.
+        shop.start_apart("b").await;
+        loop {
+            shop.treasury_once("signing").await;
+            shop.stop_first().await;
+            let outcome = async || {
+                let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+                let query = "SELECT EXISTS (SELECT FROM instances WHERE lineage = 'awaited'), \
+                    EXISTS (SELECT FROM history_cursors WHERE id LIKE 'absence a-%')";
+                let found = sqlx::query_as(query).fetch_one(&mut db).await.unwrap();
+                let (is_awaited, is_absent): (bool, bool) = found;
+                (is_awaited || is_absent).then_some(!is_awaited)
+            };
+            if eventually(outcome).await {
+                return Some((shop, path));
+            }
+            shop.stop().await;
+            shop.start_apart("a").await;
+            shop.start_apart("b").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_last_instance_to_run_needs_nobody_after_a_pause_or_a_kill() {
+    let Some((mut shop, _)) = Shop::with_a_survivor().await else {
+        return;
+    };
+    // This stops every task of the service.
+    std::thread::sleep(Duration::from_millis(2_500));
+    for key in ["after a pause", "after a kill"] {
+        let request = json!({"customer": key});
+        shop.post("/v1/deposit-links", key, request).await;
+        let treasury = shop.get("/v1/treasury").await;
+        assert_ne!(treasury["state"], "awaiting_instances", "{key}");
+        shop.paid(key, 100).await;
+        shop.restart().await;
+    }
+}
+
+/// The database's memory is reverted to when the first instance was absent, and the second was not looking.
+#[tokio::test]
+async fn an_absent_instance_that_returns_is_waited_for_again() {
+    let Some((mut shop, path)) = Shop::with_a_survivor().await else {
+        return;
+    };
+    shop.stop().await;
+    shop.dump().await;
+    shop.start_apart("a").await;
+    let link = shop
+        .post("/v1/deposit-links", "k", json!({"customer": "ada"}))
+        .await;
+    assert_eq!(link["code"], "catching_up");
+
+    // The second only checks in. One that was running would log nothing, so its start's entry must not give the revert away.
+    shop.stop().await;
+    shop.move_to("b");
+    drop(shop.merchant().await.unwrap());
+    shop.execute("UPDATE old_instances o SET logged = n.logged FROM instances n WHERE o.id = n.id AND o.id LIKE 'b-%'")
+        .await;
+    shop.share_log("b", "a");
+    shop.start_apart("a").await;
+    shop.cancel(&path).await;
+    shop.stop().await;
+    shop.revert().await;
+
+    shop.start_apart("b").await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("a").await;
+    shop.assert_nothing_waits().await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_was_retired_meanwhile() {
+    let Some((mut shop, path)) = Shop::with_a_survivor().await else {
+        return;
+    };
+    let first = shop.get("/v1/treasury").await["instances"][0]["id"].clone();
+    shop.dump().await;
+    let first = format!("/v1/treasury/instances/{}", first.as_str().unwrap());
+    shop.act(&first, "retire").await;
+    shop.start_apart("a").await;
+    shop.cancel(&path).await;
+    shop.stop().await;
+    shop.revert().await;
+
+    shop.start_apart("b").await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("a").await;
+    shop.assert_nothing_waits().await;
+}
+
+/// Carries connections to `server`, and gives its own address. From when a signature is first stored, it carries no
+/// request until `is_frozen` is cleared.
+async fn freezing_link_to(server: String, is_frozen: watch::Sender<Option<bool>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let carry = async |mut near: TcpStream, mut far: TcpStream, is_frozen: watch::Sender<_>| {
+        let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
+        let forward = async {
+            let mut bytes = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = requests.read(&mut bytes).await {
+                if String::from_utf8_lossy(&bytes[..length]).contains("INSERT INTO outbox") {
+                    is_frozen.send_modify(|it: &mut Option<bool>| _ = it.get_or_insert(true));
+                }
+                drop(is_frozen.subscribe().wait_for(|it| *it != Some(true)).await);
+                to_far.write_all(&bytes[..length]).await.ok();
+            }
+        };
+        tokio::select! {
+            () = forward => {}
+            _ = copy(&mut answers, &mut to_near) => {}
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(&server).await.unwrap();
+            near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
+            tokio::spawn(carry(near, far, is_frozen.clone()));
+        }
+    });
+    address
+}
+
+/// To the paused instance, this is exactly as if the other had undone its write and cancelled the payout, and a
+/// snapshot of the database's memory had then brought the open transaction back.
+#[tokio::test]
+async fn a_signature_that_was_made_before_a_pause_waits_too() {
+    let (mut shop, _) = Shop::with_a_waiting_payout().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let url = shop.config.database.clone();
+    let server = url.split(['@', '/']).nth(3).unwrap();
+    let is_frozen = watch::Sender::new(None);
+    let link = freezing_link_to(server.into(), is_frozen.clone()).await;
+    shop.config.database = url.replace(server, &link);
+    shop.restart().await;
+
+    // The second instance reaches no gateway, so it is never the one that signs.
+    shop.config.database = url;
+    shop.client = Client::new(shop.client.network().clone(), &["http://127.0.0.1:1"]).unwrap();
+    shop.start_apart("b").await;
+    shop.pay(NO_REFERENCE, 10_000);
+    drop(is_frozen.subscribe().wait_for(Option::is_some).await);
+    shop.stop_last().await;
+    sleep(Duration::from_millis(2_500)).await;
+    is_frozen.send_replace(Some(false));
+
+    shop.treasury_once("awaiting_instances").await;
+    sleep(Duration::from_millis(1_500)).await;
+    assert_eq!(shop.sent(), [0; 0], "it may have been cancelled");
+    shop.start().await;
+    eventually(async || (shop.sent() == [2_000]).then_some(())).await;
 }

@@ -219,7 +219,7 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
         ),
     ] {
         shop.execute(change).await;
-        let refusal = Merchant::open(shop.config.clone(), shop.client.clone(), None)
+        let refusal = Merchant::open(shop.keyless_config(), shop.client.clone(), None)
             .await
             .err()
             .unwrap();

@@ -62,7 +62,7 @@ impl Shop {
         let witness = &self.witnesses("a-")[0];
         let text = fs::read_to_string(witness).unwrap();
         let synced = text[..20].parse::<u64>().unwrap() - 10;
-        fs::write(witness, format!("{synced:020}{}", &text[20..])).unwrap();
+        Self::write_witness(witness, &format!("{synced:020}{}", &text[20..]));
     }
 
     async fn link(&self) -> String {
@@ -431,7 +431,7 @@ async fn an_instance_records_only_deposits_while_another_is_awaited() {
     assert_eq!(invoice["status"], "expired");
 }
 
-/// Without a key there is no send log, so only the feed can bring the deposit back.
+/// Without a key the send log is blanked, so only the feed can bring the deposit back.
 #[tokio::test]
 async fn the_feed_goes_back_with_the_database() {
     for shop in [Shop::open().await, Shop::keyless().await] {
@@ -441,6 +441,7 @@ async fn the_feed_goes_back_with_the_database() {
         let slot = shop.pay(&link, 700).transfer().slot();
         let path = format!("/v1/payments/{}-{}", slot.sender, slot.sequence);
         shop.once(&path, "customer", "ada").await;
+        shop.blank_keyless_log();
         shop.revert().await;
         shop.once(&path, "customer", "ada").await;
     }
@@ -463,6 +464,7 @@ async fn a_list_that_is_followed_shows_what_comes_after_a_restore() {
         }
 
         shop.go_back_to(backup).await;
+        shop.blank_keyless_log();
         shop.gateways.iter().for_each(|gateway| gateway.prune());
         shop.start().await;
         let slot = shop.pay(&link, 700).transfer().slot();
@@ -510,7 +512,7 @@ async fn books_that_are_made_anew_beside_an_old_send_log_pay_nothing_again() {
 #[tokio::test]
 async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
     let mut shop = Shop::keyless().await;
-    shop.keep_a_send_log().await;
+    shop.restart().await;
     let backup = shop.back_up().await;
     let path = format!("/v1/invoices/{}", shop.invoice(900).await);
     shop.go_back_to(backup).await;
@@ -536,4 +538,18 @@ async fn a_write_that_crashed_before_its_entry_is_logged_at_the_next_start() {
     shop.start().await;
     shop.paid("new", 100).await;
     assert_eq!(shop.sent(), [100]);
+}
+
+#[tokio::test]
+async fn settings_that_are_built_by_hand_cannot_leave_the_send_log_out() {
+    let mut shop = Shop::keyless().await;
+    shop.invoice(900).await;
+    shop.stop().await;
+    let logs = shop.config.send_logs.take();
+    // The second names a wallet, and the service is not given it.
+    for (wallet, send_logs) in [(None, None), (Some("hot".into()), logs)] {
+        (shop.config.wallet, shop.config.send_logs) = (wallet, send_logs);
+        let refusal = shop.merchant().await.err().expect("it ran with no log");
+        assert!(refusal.to_string().contains("`send_logs`"), "{refusal}");
+    }
 }

@@ -256,12 +256,15 @@ async fn an_instance_that_reaches_no_gateway_lets_another_sign() {
 #[tokio::test]
 async fn a_leader_whose_send_log_fails_lets_another_send() {
     let mut shop = Shop::funded(1_000).await;
+    let elsewhere = shop.send_log("../elsewhere");
+    std::fs::create_dir(&elsewhere).unwrap();
+    shop.config.send_logs = Some(elsewhere.clone());
     shop.config.instance = Some("b".into());
     shop.start().await;
     shop.paid("first", 100).await;
 
-    // As on a disk that is full, or has become read-only.
-    std::fs::remove_dir_all(shop.send_log("a")).unwrap();
+    // As on a disk that is full, or has become read-only. The other can still read it, as it must after a stall.
+    std::fs::rename(shop.send_log("a"), elsewhere.join("a")).unwrap();
     shop.paid("second", 200).await;
     assert_eq!(shop.sent(), [100, 200]);
 }
@@ -282,7 +285,7 @@ async fn an_instance_that_cannot_read_its_send_log_does_not_start() {
 #[tokio::test]
 async fn a_service_without_the_key_records_what_is_sent_by_hand() {
     let mut shop = Shop::keyless().await;
-    shop.keep_a_send_log().await;
+    shop.restart().await;
     shop.pay(NO_REFERENCE, 1_250);
     let by_hand = Transfer {
         sender: shop.config.account,

@@ -1,0 +1,104 @@
+//! Saying "I do not know" once a send log has been lost, or may have been.
+//!
+//! What the books and the log have both forgotten cannot be brought back. But the service need not deny it. So it
+//! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot or a copied
+//! log only makes it possible, and that ends when the operator resumes.
+
+use super::{Books, Comparison, Write, recall::DOUBTS, sql};
+use crate::{
+    Error, Invoice, Payout, Status,
+    records::{HistoryCursor, Treasury},
+};
+use lantern_protocol::Millis;
+use serde::{Deserialize, Serialize};
+use sqlx::AnyConnection;
+
+/// The name under which the books keep it, among the cursors.
+const NAME: &str = "loss";
+
+/// The latest loss.
+#[derive(Serialize, Deserialize)]
+pub struct Loss {
+    /// When it was noticed. Only older records can have gone back.
+    noticed_at: Millis,
+    /// Whether it, or any before it, was certain.
+    is_certain: bool,
+    /// Whether the books have since been proved to hold every payment.
+    is_reconciled: bool,
+    /// Whether signing is still halted for it.
+    #[serde(skip)]
+    is_halted: bool,
+}
+
+impl Loss {
+    async fn read(db: &mut AnyConnection) -> Result<Option<Self>, Error> {
+        let row = sql::find::<HistoryCursor>(db, "id", &[NAME]).await?.pop();
+        Ok(row.and_then(|row| serde_json::from_str(&row.cursor).ok()))
+    }
+
+    async fn store(&self, db: &mut AnyConnection) -> Result<(), Error> {
+        let cursor = serde_json::to_string(self).expect("a loss is plain JSON");
+        let id = NAME.into();
+        Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
+    }
+
+    /// Whether it may have been shown as paid. One that is held already says that this is not known.
+    pub fn may_have_reopened(&self, invoice: &Invoice) -> bool {
+        let is_open = invoice.status == Status::Open && invoice.hold.is_none();
+        is_open && !self.is_reconciled && invoice.created_at <= self.noticed_at
+    }
+
+    /// Whether it may have been shown as cancelled. By resuming, the operator says that it was not.
+    pub fn may_have_revived(&self, payout: &Payout) -> bool {
+        self.is_halted && payout.is_cancellable() && payout.created_at <= self.noticed_at
+    }
+}
+
+impl Books {
+    /// The loss that answers must allow for, if there is one.
+    pub async fn loss(&self) -> Result<Option<Loss>, Error> {
+        let mut db = self.readers.acquire().await?;
+        let Some(mut loss) = Loss::read(&mut db).await? else {
+            return Ok(None);
+        };
+        let Treasury { halted, .. } = sql::only(&mut db).await?;
+        loss.is_halted = halted.is_some_and(|reason| DOUBTS.contains(&reason.as_str()));
+        Ok((loss.is_certain || loss.is_halted).then_some(loss))
+    }
+
+    /// Notes whether `comparison` has proved that the books hold every payment. Call this once it has expired invoices.
+    pub async fn reconcile_loss(&self, comparison: &Comparison) -> Result<(), Error> {
+        let is_due = |loss: &Loss| !loss.is_reconciled && comparison.most_lacking() == 0;
+        let loss = Loss::read(&mut *self.readers.acquire().await?).await?;
+        if !loss.as_ref().is_some_and(is_due) {
+            return Ok(());
+        }
+        let mut write = self.write().await?;
+        let is_current = write.totals.era == comparison.era && !write.awaits_instances();
+        let Some(mut loss) = Loss::read(&mut write.db).await?.filter(|_| is_current) else {
+            return write.rollback().await;
+        };
+        loss.is_reconciled = true;
+        loss.store(&mut write.db).await?;
+        write.commit().await
+    }
+}
+
+impl Write<'_> {
+    /// Notes a loss that `is_new`, or a certain one that the books have forgotten. The caller begins an era.
+    pub(super) async fn note_loss(&mut self, is_new: bool, is_certain: bool) -> Result<(), Error> {
+        let was_certain = Loss::read(&mut self.db)
+            .await?
+            .is_some_and(|loss| loss.is_certain);
+        if !is_new && (was_certain || !is_certain) {
+            return Ok(());
+        }
+        let loss = Loss {
+            noticed_at: self.now,
+            is_certain: is_certain || was_certain,
+            is_reconciled: false,
+            is_halted: false,
+        };
+        loss.store(&mut self.db).await
+    }
+}
