@@ -830,7 +830,8 @@ The counts, budgets and limits are the same, and so is the check that the first 
 `a_store_is_refused_when…`, in `store/tests/damage.rs`, took 3 for a version of the future. It now takes the one after the newest.
 `a_stranger_that_slides_a_run…`, in `validator/lopsided.rs`, slid one run of 128, which no longer fills a log, so the checkpoint that it waits for was never due. It now slides 44 runs of 17, which are still logged whole and take as many bytes as the budget. Its limits are the same.
 
-Verdict: awaited (L6).
+Verdict: all three are sound. The stock of batches is larger than the receipts were, and the test still asserts that the first log was filled. Version 3 is now real, and the next one is refused just as strictly.
+The single sliding run could no longer make a checkpoint due, because of the fix itself. The 44 runs log 2.0 MB at each victim, where votes stop at 1.97 MB, and the test still needs a checkpoint that only the victims call for. `traps/trickle.rs` keeps the long run.
 
 ## Two payouts say that they keep their order
 `a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile`, in `cli/tests/restoring.rs`, and `a_payout_that_stops_midway_does_not_say_that_nothing_was_signed`, in `client/tests/sdk/copies.rs`, stand for `lantern payout`, which calls `Wallet::in_order`. They did not call it.

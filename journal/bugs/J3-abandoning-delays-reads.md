@@ -39,4 +39,5 @@ If partitions leave every collector at its limit, finishing can wait for `f` min
 
 ## The independent attack
 
-The limit for addresses was attacked by reading only. Nobody has attacked the one for validators, or the shared lists.
+The limit for addresses was attacked by reading only. For the other two, the simulator was built so that reads share every list, and each peer may leave only three locks open.
+In 400 seeds of each of seven mixes of modes, no read was wrong and no recovery unsafe, though we did not count how often the limit bound. The limit only refuses votes, and recovery takes its locks by another path.

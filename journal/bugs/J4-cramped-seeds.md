@@ -46,6 +46,7 @@ By reading, a liar's `Busy` brings offers only while a quorum has not answered, 
 With hoarders, budgets of 20 to 30 KB met the second kind often, before it was partly mended: [191 of 1,999 seeds](J16-simulator-missed-the-faults.md#what-the-sweeps-found).
 
 The votes that take no new lock had two faults. One transfer that a full validator lacked cost the whole batch its vote, which `a_validator_with_no_leeway_votes_on_the_part…` shows.
-And a liar could have a largest batch of settled slots voted on, whose certificate is logged with all of it. A validator that is short of room now refuses a batch that is longer than an honest collector's. Nobody has attacked the leeway.
+And a liar could have a largest batch of settled slots voted on, whose certificate is logged with all of it. A validator that is short of room now refuses a batch that is longer than an honest collector's. That test fails with those votes taken out. Frozen accounts' locks can use the leeway up, at K9's price, as they did in four of the seeds below.
 
-Of seeds 0 to 299 with both `--hoarders` and `--cramped`, 12 failed before the leeway, and 6 with it. In the four of those that we looked at, frozen accounts' locks took much of the budget ([K9](K9-frozen-accounts-fill-disks.md)).
+Of seeds 0 to 299 with both `--hoarders` and `--cramped`, 12 failed before the leeway, and 6 with it. All six are [K9](K9-frozen-accounts-fill-disks.md): seeds 62, 120, 204, 227, 243 and 299. At the end of each, all of the wallets' locks were frozen accounts', 49 to 101 of them at each validator that was full.
+Counted twice, those took from 84% of its budget to well over twice it. Checkpoints still came, and did not free them.

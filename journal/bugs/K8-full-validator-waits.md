@@ -27,7 +27,7 @@ That left a pause beside `f` liars that answer polls and withhold their votes: 3
 
 ## What it cost
 
-A validator whose budget is too small exceeds it sooner. **After 15 s with no checkpoint that frees it, it also votes beyond its budget,** by a thirty-second for gateways and by up to one more budget for collectors. Anyone who abandons a transfer can bring that about.
+A validator whose budget is too small exceeds it sooner. **After 15 s with no checkpoint that frees it, it also votes beyond its budget,** by a thirty-second for gateways and by up to one more budget for collectors. Anyone who abandons a transfer can bring that about, and it is open as [Z12](Z12-leeway-beyond-the-budget.md).
 On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%. Until the checkpoint, payments go at the pace above, so a heavier load backs up.
 
 By arithmetic, the leeway lasts for over ten turns at the default budget. No finite room lasts for ever, so payments still stop if no checkpoint comes in that time ([L2](L2-spoiled-turns.md)),
@@ -36,7 +36,7 @@ or if a liar's feed uses the room up ([Z10](Z10-no-room-to-catch-up.md)).
 ## Tests
 
 `one_whose_disk_is_full_waits_no_turn…` in `validator/budget.rs` has turns of an hour, and failed without the fix. `pruner.rs` has a unit test of the room that is kept.
-In `traps/pleas.rs`, `payments_wait_no_longer_than_30_s…` was expected to fail, and passes by the roll call. `nor_do_they_wait_for_that_checkpoint…` gets receipts with no checkpoint at all, and so does `one_that_is_short_of_room_votes_again…` with real processes.
+In `traps/pleas.rs`, `payments_wait_no_longer_than_30_s…` was expected to fail, and passes by the roll call. `nor_do_they_wait_for_that_checkpoint…` gets receipts with no checkpoint at all, and so does `one_that_is_short_of_room_votes_again…` with real processes, which fails with the leeway taken out.
 The outside check that found it, with the same seed, kept P5: validators went beyond their budgets after 4 ms, and the slowest single payment took 8.2 s. One run of the old binary here did not break P5 either, so the test above is the evidence.
 
 ## The independent attack
@@ -52,6 +52,6 @@ A second attack found that tries were counted even when they succeeded. After on
 In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `nor_by_abandoning…` in `traps/pleas.rs` failed without that.
 Liars that answer roll calls, and let each lock settle just before its eighth try, can still make a plea wait four turns. Payments then go at the leeway's pace.
 
-A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. Nobody has attacked the roll call.
+A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. The roll call was attacked only by reading.
 
 At first the leeway opened at once. The outside check then found stores 1.4% over their budgets under an ordinary load with `f` dark, though a checkpoint was seconds away. That is why it waits 15 s, which `nor_do_they_wait_for_that_checkpoint…` checks.

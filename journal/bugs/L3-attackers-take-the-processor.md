@@ -30,7 +30,7 @@ Neither was measured. An attacker with many addresses gets 64 locks for each.
 ## Tests
 
 Unit tests in `fair.rs`, `debts.rs` and `verify/tests.rs`, and `traps/abandoning.rs`. Those of the third, fourth and fifth changes were seen to fail without them. Of the second, `tiny_messages_are_charged_for_being_received` covers the charge for receiving, and failed without it.
-`the_first_queue_is_charged_for_the_rules_and_for_lookups`, in `drive/tests.rs`, covers the other two. It was seen to fail without the charge for lookups.
+`the_first_queue_is_charged_for_the_rules_and_for_lookups`, in `drive/tests.rs`, covers the other two. It was seen to fail without either.
 
 The scenarios ran on eight cores of a 32-core machine whose load average was 40 to 95, so the figures are rough. These are all the runs. The second of each is on the code that landed.
 

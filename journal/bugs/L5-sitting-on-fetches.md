@@ -30,4 +30,4 @@ A liar can still hold a fetch for 2 s.
 
 ## The independent attack
 
-Since `32b0445`, a slow claim binds nobody once 16 entries or fewer are lacking, which hid the bug among up to 16 validators. So the test has 22. Nobody has attacked the hedges.
+Since `32b0445`, a slow claim binds nobody once 16 entries or fewer are lacking, which hid the bug among up to 16 validators. So the test has 22. The hedges were attacked only by reading, which found no more duplicates than the cost above.

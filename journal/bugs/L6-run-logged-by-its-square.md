@@ -32,4 +32,10 @@ That is how a sender [fills a log](V4-lopsided-logs.md), and lays in the stock t
 
 ## The independent attack
 
-Nobody has attacked it.
+It found that such receipts no longer brought a checkpoint nearer, though a restart replays each whole ([Z11](Z11-replay-by-the-square.md), now fixed). It lost no receipt and no lock.
+
+- `no_receipt_that_was_acknowledged_is_lost…`, in `traps/extending.rs`, mixes power cuts, partitions, pruning and installs. It passed 500 seeds, with 1,402 downloads begun. CI runs twelve.
+- `validator/long_runs.rs` kills a real validator, and then reads each receipt whole from its feed. Its peers catch up from that.
+- The simulator's own runs are too short for the new records. So it was built to log every vote and every receipt in part where it could, and ran 400 seeds in each of seven mixes of modes. No promise broke. Few of those seeds extended a receipt.
+
+By reading, only the validator itself decodes its records. Peers, gateways, indexers and `lantern audit` get whole entries, as before. No older build was run against these.

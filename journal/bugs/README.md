@@ -133,6 +133,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
 | [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
 | [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Partly fixed |
+| [Z11](Z11-replay-by-the-square.md) |  | A short log could take a restart hundreds of times as long to replay | Fixed |
+| [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Open |
 | [Z13](Z13-newcomers-behind-a-flood.md) |  | One stranger kept newcomers out of a validator that was short of processor time | Fixed |
 | [Z30](Z30-a-shared-answer-was-copied.md) |  | One answer about a frozen account was copied for all who waited | Fixed |
 | [Z31](Z31-a-wallet-that-rests.md) |  | A wallet that rested between its tries stayed at a sick sibling | Fixed |

@@ -88,7 +88,7 @@ impl Replica {
         (copy, end)
     }
 
-    /// Roughly how many bytes of records have been replayed or appended since this process started.
+    /// Roughly how many bytes of records have been replayed or appended since this process started, with long receipts counted whole.
     pub fn log_weight(&self) -> u64 {
         let untaken: u64 = self.safety.wal().untaken().map(record_weight).sum();
         self.indexes.log_weight + untaken

@@ -1,0 +1,66 @@
+//! What the leeway gives, and what it takes: payments go on without a checkpoint, and the disk goes beyond its budget.
+
+use super::*;
+use lantern_protocol::wire::Request;
+
+const BUDGET: u64 = 100_000;
+
+/// Validator 0 runs short of room, and then validator 3 goes down. No turn ends, as if liars wasted each. Returns the bytes
+/// that validator 0 needs once `rounds` more batches have been paid, each within 30 s.
+fn pay_on_without_a_checkpoint(rounds: u64) -> u64 {
+    const SENDERS: usize = 8;
+    let parameters = Parameters {
+        checkpoint_turn_ms: 3_600_000,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; SENDERS], parameters));
+    cluster.conditions.budget = Some(BUDGET);
+
+    // A sender pads what validator 0 logs, so that the others have room.
+    let padding: Vec<_> = (0..16)
+        .map(|sequence| cluster.founding.transfer(BOB, 1_000 + sequence, BOB, 1))
+        .collect();
+    let mut paid = 0;
+    while cluster.needed_bytes(0) < BUDGET - BUDGET / 16 {
+        let payment = cluster.founding.transfer(ALICE, paid, ALICE, 1);
+        let padded = cluster.batch(&[&padding[..], &[payment]].concat());
+        let certificate = cluster.collect(&padded, &[1, 2, 3], &[]);
+        let entry = lantern_protocol::Entry::Batch(padded.batch, certificate);
+        cluster.pay(payment, &[1, 2, 3]);
+        cluster.deliver(0, entry).unwrap();
+        paid += 1;
+    }
+    cluster.crash(3);
+
+    for sequence in 0..rounds {
+        let pay = |wallet| cluster.founding.transfer(wallet, sequence, wallet, 1);
+        let batch = cluster.batch(&(1..SENDERS).map(pay).collect::<Vec<_>>());
+        cluster.tell(cluster.client(), 0..3, Request::Vote(batch));
+        let is_paid =
+            |cluster: &Cluster| (HONEST.iter()).all(|&id| cluster.account(id, BOB).next > sequence);
+        assert!(cluster.run_until(30_000, is_paid), "payments stopped");
+    }
+    assert!(cluster.validator(0).snapshot().is_none());
+    cluster.needed_bytes(0)
+}
+
+#[test]
+fn the_first_payments_come_from_room_within_the_budget() {
+    assert!(pay_on_without_a_checkpoint(1) <= BUDGET);
+}
+
+#[test]
+fn later_ones_take_no_more_than_another_budget() {
+    assert!(pay_on_without_a_checkpoint(12) <= 2 * BUDGET);
+}
+
+/// Z12 is open.
+#[test]
+#[should_panic(expected = "votes took a store over its budget")]
+fn votes_from_the_leeway_keep_within_the_budget() {
+    let needed = pay_on_without_a_checkpoint(12);
+    assert!(
+        needed <= BUDGET,
+        "votes took a store over its budget: {needed}"
+    );
+}
