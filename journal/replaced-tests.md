@@ -845,3 +845,9 @@ It waited in vain in 2 runs of 16 on a loaded machine, with a checkpoint that he
 It now pays 100 more after each checkpoint that lacks some. It still demands one that holds exactly what was paid, within the same time.
 
 Verdict: awaited (Z42).
+
+## Two archives must now be made to lack a stretch
+`an_indexer_is_filled_by_two_archives_that_each_lack_a_stretch` kept each archive down for a while, so that it would skip those receipts. An archive [now fetches them](bugs/K3-every-indexer-is-down.md), so the test failed its own check that each lacks some.
+Each now comes back as an ordinary validator with a large budget, and is then made an archive again. The workload and every assertion are the same.
+
+Verdict: awaited (K3).

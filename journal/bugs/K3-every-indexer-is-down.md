@@ -17,8 +17,8 @@ An indexer that was away fills its holes unasked, from its peers and from every 
 **While every indexer and archive is down, no fix is possible.** Take a time in which they all are, and in which more is paid than all running machines can store. Receipts cannot be worked out from the ledger, which holds only sums: two orders of payment give one state.
 So the validators must either forget some receipts, or refuse some payments. They cannot tell an indexer that is down from one that is gone for good. To wait for one would therefore halt the network for ever, after a fault of machines that are not in the committee. Anyone may run an indexer, so a stranger could cause that.
 
-**One part could be fixed, and is not.** An archive that was down for several checkpoints installs one when it returns, even if its peers' logs still have that stretch. If no indexer or other archive reads it before they prune, it is lost.
-The archive would have to export its peers' logs into a second store, since its own log cannot take entries from before its checkpoint. That is what an indexer does, and it was not attempted in the validator. So run an indexer beside each archive.
+**An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/core/src/validator/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
+It gives up once every peer in reach has sent what it has, or after ten minutes. If they have all pruned the start of that stretch, the rest cannot settle, and it keeps only as much as it may park, which is 128 MiB.
 
 ## What the outside check finds
 
@@ -34,9 +34,15 @@ With one archive, all four hold. If the merchant service is down as well, it rep
 
 ## What it cost
 
-Nothing.
+An archive that has been away takes longer to catch up, and signs no checkpoint meanwhile. Beside `f` silent validators, checkpoints wait for it. If the receipts are gone, a liar can make that last the whole ten minutes.
+In 1,200 simulated worlds in which every validator did this, no answer was wrong, but a few took up to 38 s to come right, where 30 s is the limit. Real processes ran only in fours, and not at the full load.
 
 ## Tests
 
 `an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away` and `an_indexer_is_filled_by_two_archives_that_each_lack_a_stretch`, on real validators.
-`what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive` and `an_archive_that_was_down_fetches_the_receipts_that_its_peers_still_have` are expected to fail.
+So are `an_archive_that_was_down_fetches_the_receipts_that_its_peers_still_have`, which was expected to fail, and `an_archive_finds_the_one_peer_that_has_its_receipts_and_does_without_if_none_has`.
+`no_liar_keeps_an_archive_from_its_receipts_nor_for_ever_from_a_checkpoint` runs in the simulator. `what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive` is expected to fail.
+
+## The independent attack
+
+The reviewer wrote the archive's export, and nobody else has attacked that. The merchant service's `/health` said ok until it had searched: [Z64](Z64-healthy-before-it-knows.md).

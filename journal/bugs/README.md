@@ -161,6 +161,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z61](Z61-damage-that-is-not-yet-found.md) |  | Until damage is found, answers repeat it or leave transfers out | Fixed |
 | [Z62](Z62-a-negative-number-stops-the-scrub.md) |  | One negative number stops a SQLite indexer's checks | Fixed |
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
+| [Z64](Z64-healthy-before-it-knows.md) |  | The merchant service says that it is healthy before it knows | Fixed |
+| [Z65](Z65-a-mutation-under-way.md) |  | A slow mutation on ClickHouse hides transfers from a statement | Fixed |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
 | [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |

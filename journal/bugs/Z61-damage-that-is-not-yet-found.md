@@ -28,6 +28,7 @@ Like any checksum, this misses two faults that cancel. On ClickHouse that is a s
 
 [On an overloaded machine](../runs/the-history.md#lantern-lab-history), an account's first page took 18 ms in place of 15 on SQLite, and 88 ms in place of 44 on ClickHouse. Neither was measured on a large history, or at the full load.
 On SQLite a search reads about 80 keys more for each era that it crosses, and all of its own account's there. On ClickHouse each answer makes one more query of each shard, which is slower on a server with many tables, and each commit writes a note.
+That sum took 10 ms for an era in which one account has every transfer. A page of that account crosses only an era or two. But one quiet account in 8,192 shares its bucket, and pays that for every era that it crosses.
 The upgrade, and each survey, reads a SQLite file once more.
 
 A page that crosses damage is status 503 until the survey has ended, and on ClickHouse so is every statement. A needless survey follows an operator's mutation, or a restart while a month is on two shards.
@@ -39,4 +40,6 @@ A page that crosses damage is status 503 until the survey has ended, and on Clic
 
 ## The independent attack
 
-The check of what is shown was attacked by the tests in `omissions.rs`. It showed no altered row, but gave a wrong volume, and status 404 for a lost row. Nor did anything notice, at a start, that the note of what is set aside was lost. The counts mend those. They have not been attacked independently.
+The check of what is shown was attacked by the tests in `omissions.rs`. It showed no altered row, but gave a wrong volume, and status 404 for a lost row. Nor did anything notice, at a start, that the note of what is set aside was lost. The counts mend those.
+
+An attack on the counts found [Z65](Z65-a-mutation-under-way.md). Searches that never pause raised no false alarm beside commits, and did not keep a repair from ending: `searches_raise_no_false_alarm_and_keep_no_repair_from_ending`.

@@ -77,6 +77,8 @@ pub struct Merchant {
     gateway: watch::Sender<usize>,
     /// Whether the feeds have been started before.
     has_followed: AtomicBool,
+    /// The books' `reconciled_at` when this instance started, or last began to search. Only a later comparison counts.
+    outdated_comparison: watch::Sender<Option<Millis>>,
     /// Notified when a read says that some payment may be undecided.
     may_be_undecided: Notify,
 }
@@ -121,6 +123,7 @@ impl Merchant {
         }
         let books = Books::open(&config, network, Some(log), salt).await?;
         Ok(Arc::new(Self {
+            outdated_comparison: watch::Sender::new(books.totals().await?.reconciled_at),
             indexers: Indexer::all(&config, client.network())?,
             is_leader: watch::Sender::new(wallet.is_none()),
             config,

@@ -53,6 +53,8 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         if !reaches(&merchant, expected, FEED_TIMEOUT).await? {
             // A search brings new payments before old ones, and they may cover the sum.
             books.doubt().await?;
+            let last = books.totals().await?.reconciled_at;
+            merchant.outdated_comparison.send_replace(last);
             search = Some(start_search());
             reaches(&merchant, expected, SEARCH_TIMEOUT).await?;
         }

@@ -1,6 +1,9 @@
 //! Installing a checkpoint costs as few votes as it can, and happens once.
 
-use lantern_core::validator::{Disk, DiskPressure, Event};
+use lantern_core::{
+    Time,
+    validator::{Disk, DiskPressure, Effect, Event, Input, Machine, Validator},
+};
 use lantern_protocol::{
     Parameters, Position, ValidatorId,
     wire::{Reply, Request, RequestError},
@@ -223,4 +226,72 @@ fn with_a_full_disk_it_hears_of_a_checkpoint_though_its_lists_of_entries_are_ful
     }
     assert!(cluster.account(0, 0).next > 2 * lantern_protocol::wire::MAX_PAGE as u64);
     assert!(cluster.run_until(20_000, |cluster| cluster.count(3, Event::Installed) > 0));
+}
+
+/// Exports no entry, and either says that there are none, or always that there are more to come.
+struct EmptyExports {
+    inner: Box<dyn Machine>,
+    drips: bool,
+    index: u64,
+}
+
+impl Machine for EmptyExports {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.inner.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.inner.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect
+            && let Reply::Export(page) = &mut answer.reply
+        {
+            page.entries.clear();
+            if self.drips {
+                self.index += 1;
+                (page.until.index, page.end.index) = (self.index, u64::MAX);
+            }
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+#[test]
+fn no_liar_keeps_an_archive_from_its_receipts_nor_for_ever_from_a_checkpoint() {
+    let try_out = |liar, drips, is_pruned: bool| {
+        let mut cluster = cluster(20);
+        cluster.conditions.archives = true;
+        cluster.conditions.pruning = is_pruned.then_some(100);
+        cluster.crash(3);
+        make_checkpoints(&mut cluster, &OTHERS, 6);
+        cluster.run(TURN);
+        let index = 0;
+        cluster.wrap(liar, |inner| {
+            Box::new(EmptyExports {
+                inner,
+                drips,
+                index,
+            })
+        });
+
+        cluster.conditions.latency = 200;
+        cluster.start(3);
+        let settled = cluster.validator(0).status().settled;
+        let is_back = |it: &Cluster| it.is_voting(3) && it.validator(3).status().settled == settled;
+        let limit = if is_pruned && drips { 630_000 } else { 30_000 };
+        assert!(
+            cluster.run_until(limit, is_back),
+            "{liar} {drips} {is_pruned}"
+        );
+        assert_eq!(cluster.count(3, Event::Installed), u64::from(is_pruned));
+    };
+    for drips in [false, true] {
+        OTHERS
+            .into_iter()
+            .for_each(|liar| try_out(liar, drips, false));
+        try_out(0, drips, true);
+    }
 }

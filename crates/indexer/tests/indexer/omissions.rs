@@ -241,3 +241,34 @@ async fn nor_does_a_note_that_is_lost_or_altered() {
     };
     join_all([false, true].map(try_out)).await;
 }
+
+/// Searches go on without a pause, beside commits and then beside a repair.
+#[tokio::test]
+async fn searches_raise_no_false_alarm_and_keep_no_repair_from_ending() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    let paid = fill(&world, &indexer).await;
+    let routes = routes(paid);
+    let search = async |route| loop {
+        answers(&indexer, route, "beside other work").await;
+    };
+    let work = async {
+        for amount in 0..4 {
+            let issued = ISSUED + 300_000;
+            world.publish(world.certify(vec![world.transfer(22, 23, 100 + amount)], issued, &[]));
+            let count = world.certified().len() as u64;
+            let is_stored = |status: &lantern_protocol::history::IndexerStatus| {
+                assert_eq!(status.damage, None);
+                status.transfers == count
+            };
+            indexer.wait_for("a commit", is_stored).await;
+        }
+        let found = indexer.wait_for("finding the loss", |status| status.damage.is_some());
+        tokio::join!(found, befall(HARMS[1], &indexer.database));
+        assert_never_wrong(&indexer, paid, "the repair").await;
+    };
+    tokio::select! {
+        () = work => {}
+        _ = join_all([1, 4, 8].map(|route| search(&routes[route]))) => {}
+    }
+}

@@ -1,4 +1,4 @@
-//! What monitors ask. All of it comes from the books, so every instance gives the same answer.
+//! What monitors ask. It comes from the books, so every instance gives the same answer, once it has compared them with a quorum.
 
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
@@ -83,6 +83,7 @@ pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Er
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     let stale = now().saturating_sub(STALE_MS);
+    let outdated = *merchant.outdated_comparison.borrow();
     let totals = books.totals().await?;
     let standing = books.standing().await?;
     let state = standing.state();
@@ -97,6 +98,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         (
             totals.reconciled_at < Some(stale),
             "The books have not been compared with a quorum lately.",
+            "account",
+        ),
+        (
+            totals.reconciled_at == outdated,
+            "It is not known yet whether the books hold every payment.",
             "account",
         ),
         (

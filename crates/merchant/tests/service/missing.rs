@@ -64,6 +64,31 @@ async fn an_invoice_stays_open_while_its_payment_may_be_the_missing_one() {
 }
 
 #[tokio::test]
+async fn health_is_not_ok_before_the_books_are_known_to_be_whole() {
+    let mut shop = Shop::open().await;
+    let is_ok = async |shop: &Shop| (shop.text("/health").await == "ok\n").then_some(());
+    eventually(async || is_ok(&shop).await).await;
+    shop.stop().await;
+    let id = "0".repeat(32);
+    let receipt = shop.committee.certify(shop.transfer(&id, 1000), now());
+
+    shop.start().await;
+    eventually(async || {
+        let health = shop.text("/health").await;
+        assert_ne!(health, "ok\n");
+        health.contains("missing").then_some(())
+    })
+    .await;
+    shop.post("/v1/receipts", "k", json!(receipt)).await;
+    eventually(async || is_ok(&shop).await).await;
+
+    // Nor while it searches for one that was lost as it ran.
+    shop.committee.certify(shop.transfer(&id, 1000), now());
+    let first = eventually(async || Some(shop.text("/health").await).filter(|it| it != "ok\n"));
+    assert!(first.await.contains("not known yet"));
+}
+
+#[tokio::test]
 async fn new_payments_do_not_stand_in_for_one_that_the_feed_pruned() {
     let mut shop = Shop::open().await;
     let abandoned = shop.invoice(3).await;

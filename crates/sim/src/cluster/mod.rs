@@ -61,6 +61,8 @@ pub struct Conditions {
     pub budget: Option<u64>,
     /// The bytes that it can have by going beyond that budget, if that is limited too.
     pub file_system: Option<u64>,
+    /// Whether a validator that starts fetches the receipts of a checkpoint, as an archive does.
+    pub archives: bool,
 }
 
 impl Default for Conditions {
@@ -82,6 +84,7 @@ impl Default for Conditions {
             parked_bytes,
             budget: None,
             file_system: None,
+            archives: false,
         }
     }
 }

@@ -21,7 +21,7 @@ pub struct Stock {
     /// The most that have been seen of those on each shard. So a month's copies do not make up for a loss, while it
     /// is being moved. A shard may only drop all of them.
     seen: BTreeMap<(String, u64, u32), u64>,
-    /// For each table, a number that rises whenever a mutation begins or ends.
+    /// For each table, a number that rises whenever a mutation begins, changes a part, or ends.
     mutations: BTreeMap<String, u64>,
 }
 
@@ -33,7 +33,8 @@ impl Stock {
         let sql = format!(
             "SELECT table, toUInt64(partition) AS month, sum(rows) FROM system.parts WHERE active AND {TABLES} \
              GROUP BY table, month UNION ALL \
-             SELECT table, toUInt64(0) AS month, toUInt64(toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) \
+             SELECT table, toUInt64(0) AS month, \
+             toUInt64((toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) * 16384 - sum(parts_to_do)) \
              FROM system.mutations WHERE {TABLES} GROUP BY table"
         );
         let ask = |shard| {
