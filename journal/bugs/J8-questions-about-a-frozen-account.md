@@ -33,4 +33,4 @@ The first fix gave clients turns in rotation, and broke in three ways. All are m
 - The shared answer exhausted the gateway's memory ([Z30](Z30-a-shared-answer-was-copied.md)).
 
 A second attack added six addresses that kept asking about the wallet's own account. What they had counted against it, and 2 of its 10 questions failed. The alternating turns came of that.
-`others_cannot_use_up_the_turns_of_a_wallets_account` now passes, and so does the same with up to 200 such addresses. Nobody else has attacked that last change. Under ten attacks at once, while a gateway kept losing its links, [such a question went unanswered](../runs/attacking-a-gateway.md#all-together).
+`others_cannot_use_up_the_turns_of_a_wallets_account` now passes, and so does the same with up to 200 such addresses. Nobody else has attacked that last change. Under ten attacks at once, while a gateway kept losing its links, [such a question went unanswered](../runs/attacking-a-gateway.md#all-together). That was [Z32](Z32-a-busy-gateway-lost-its-links.md).

@@ -21,11 +21,12 @@ A subscriber that is ahead keeps its own position, and shares none of the gatewa
 
 An audit follows each new loss at once, and is judged every half second. While `f` or fewer have losses, each validator can bring that about only once a minute, since it may be lying.
 
-**What is left.** An audit takes up to about 3 s, and a loss may be found 2 s late. If a quorum lose unread stretches within that time, or too few others answer meanwhile, a gap is still reported. A reboot of a quorum should count as that, since it begins new feeds; we did not run it.
+**What is left.** An audit takes up to about 3 s, and a loss may be found 2 s late. If a quorum lose unread stretches within that time, or too few others answer meanwhile, a gap is still reported. A reboot no longer loses anything ([Z33](Z33-a-reboot-was-a-gap.md)).
 Faster audits would narrow this, and cannot close it. Validators settle in different orders, so one payment could lie in all those stretches, and the other `f` could be hiding it. To hold the gap back until that is known would be to hold it for ever, also when a payment was missed.
 
 **Comparing totals would hide true gaps,** so it was not built. A gateway does not know what a subscriber was shown before it came. A liar can show an old receipt again, for the amount of a payment that was missed, and the totals then agree.
 `an_old_receipt_for_the_same_amount_does_not_hide_a_gap` plays that. Only the subscriber, who has all its receipts, can compare.
+A gateway could count only receipts that were issued after an earlier read of the total. That was thought through, and not built: it needs such a read for every subscriber, and a wrong clock would then hide a true gap.
 
 ## What it cost
 
@@ -40,4 +41,5 @@ All are in `core/tests/gateway/feed.rs`. `a_gateway_that_is_behind_does_not_set_
 ## The independent attack
 
 A subscriber that changed gateways every 3 s was never audited, and an early audit did not cover later pages of the same loss. Both are mended: see `losses_do_not_add_up_for_a_subscriber_that_changes_gateway_every_three_seconds` and
-`a_loss_that_goes_on_for_a_moment_is_audited_again`. A second reviewer then traced the first cause, and mended it. Nobody else has attacked that.
+`a_loss_that_goes_on_for_a_moment_is_audited_again`. A second reviewer then traced the first cause, and mended it. A third attacked that.
+On real processes it tried cursors beyond the end, of later and of former incarnations, and with the largest numbers. None hid a payment that lay after it. A random search with reboots and pauses found no silent miss. It found Z33.

@@ -50,4 +50,17 @@ These had 13 validators, of which 4 lied, so a payment needed every honest one. 
 **Memory stayed far below 2 GB, but no run paid the token's holder within 5 s every time.** In the last, one of its 124 payments took longer. The gateway's busiest threads spent over two thirds of that run waiting for a core.
 
 The tenth attack is new: 300 subscriptions from `oldest` to an account with padded receipts, which are never read, and of which ten are replaced each second. In the second run, the gateway's link to each honest validator was reset 9 to 16 times.
-That was not traced, and has no test. The tenth attack alone, for a minute, reset no link and delayed nobody. None of this has been repeated on an idle machine.
+That was [Z32](../bugs/Z32-a-busy-gateway-lost-its-links.md). The tenth attack alone, for a minute, reset no link and delayed nobody. None of this has been repeated on an idle machine.
+
+## After the fix for Z32
+
+Another reviewer ran the ten attacks again, with the tests' build, and the liars flooding only the gateway. In the *starved* runs, 28 busy loops shared the four cores too, which left the gateway about one core.
+
+| Run | Seconds | Links reset | Slowest payment, s: token, other | Slowest look, s | Peak MiB |
+|---|---|---|---|---|---|
+| `42d0338` | 80 | 0 | 1.4, 1.3 | 0.8 | 723 |
+| `42d0338`, starved | 90 | 122 | 20.9, 31.0 | No answer | 713 |
+| With only the room for long receipts, starved | 90 | 107 | 38.5, 23.7 | No answer | 719 |
+| With the whole fix, starved | 75 | 2, and none evicted | 9.6, 10.8 | 17.8 | 722 |
+
+The run above in which one payment took 5.4 s had no unanswered look. Its threads waited for a core most of the time, and we did not run it again.

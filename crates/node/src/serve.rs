@@ -13,18 +13,24 @@ use crate::{
 };
 use lantern_core::validator::Caller;
 use lantern_net::{
-    Connection, Dialer, Error, Frame, HEARTBEAT_AFTER, Identity, Link, LinkEvent, LinkLimits,
-    Place, Reader, Received, Writer,
+    Connection, Dialer, Error, Frame, Grant, HEARTBEAT_AFTER, Identity, Link, LinkEvent,
+    LinkLimits, Place, Reader, Received, Writer,
 };
 use lantern_protocol::ValidatorId;
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::{sleep, timeout};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 /// How long a caller may take to send one frame, or to read one answer.
 const DEADLINE: Duration = Duration::from_secs(20);
 
 /// How many bytes a stranger may send before the others on its thread have their turn.
 const TURN_BYTES: usize = 32 << 10;
+
+/// When a write to a stranger counts as stalled. It must be less than a budget's grace.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
 
 /// Serves one connection until it ends. Its waiting lookups and its unsent answers end with it.
 pub(crate) async fn serve(
@@ -36,9 +42,10 @@ pub(crate) async fn serve(
 ) -> Result<Infallible, Error> {
     let (connected, lookups) = Connected::new(hub, caller, identity);
     let _registered = hub.callers.register(connected.clone());
+    let (stalls, is_stalled) = watch::channel(false);
     tokio::select! {
-        ended = receive(hub, connection.reader, &connected, place) => ended,
-        ended = send(connection.writer, &connected) => ended,
+        ended = receive(hub, connection.reader, &connected, place, is_stalled) => ended,
+        ended = send(connection.writer, &connected, &stalls) => ended,
         () = start_lookups(&connected, lookups) => Err(Error::Closed),
     }
 }
@@ -48,6 +55,7 @@ async fn receive(
     mut reader: Reader,
     connected: &Arc<Connected>,
     place: &Place,
+    mut is_stalled: watch::Receiver<bool>,
 ) -> Result<Infallible, Error> {
     let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
     let Payer {
@@ -65,7 +73,10 @@ async fn receive(
             hub.debts.afford(connected.lane.source, length).await;
         }
 
-        let grant = traffic.take(*identity, length).await;
+        let grant = match traffic.try_take(*identity, length) {
+            Some(grant) => grant,
+            None => between_stalls(traffic.take(*identity, length), &mut is_stalled).await,
+        };
         let body = in_time(reader.body(length));
         // A known key's room is its own, so a slow one keeps nobody else waiting.
         let bytes = match connected.lane.class {
@@ -86,7 +97,28 @@ async fn receive(
     }
 }
 
-async fn send(mut writer: Writer, connected: &Connected) -> Result<Infallible, Error> {
+/// Waits for `room`, but does not press for it while the connection's own write is stalled, since that would evict it.
+/// A busy gateway that is not listed would lose its link, and every answer on it, each time that it read a moment late.
+async fn between_stalls(
+    room: impl Future<Output = Grant>,
+    is_stalled: &mut watch::Receiver<bool>,
+) -> Grant {
+    let mut room = pin!(room);
+    loop {
+        let may_press = !*is_stalled.borrow_and_update();
+        tokio::select! {
+            biased;
+            _ = is_stalled.changed() => {}
+            grant = &mut room, if may_press => return grant,
+        }
+    }
+}
+
+async fn send(
+    mut writer: Writer,
+    connected: &Connected,
+    stalls: &watch::Sender<bool>,
+) -> Result<Infallible, Error> {
     let Payer {
         identity,
         traffic,
@@ -109,9 +141,14 @@ async fn send(mut writer: Writer, connected: &Connected) -> Result<Infallible, E
 
         // Whatever this write is, the answers behind it may hold room in either budget.
         let written = lookups.wait_for_client(*identity, write.bytes(), written);
-        traffic
-            .wait_for_client(*identity, write.bytes(), written)
-            .await???;
+        let mut written = pin!(traffic.wait_for_client(*identity, write.bytes(), written));
+        if let Ok(outcome) = timeout(STALLED_AFTER, &mut written).await {
+            outcome???;
+            continue;
+        }
+        stalls.send_replace(true);
+        written.await???;
+        stalls.send_replace(false);
     }
 }
 

@@ -36,6 +36,24 @@ pub struct Position {
 }
 
 impl Position {
+    /// The bit of `incarnation` that [`Self::as_former`] sets. No time has it.
+    const FORMER: Millis = 1 << 63;
+
+    /// This position, for a reader that knows that its incarnation has ended. A validator whose log has outlived that
+    /// incarnation, as it does a reboot, reads on from here. Any other takes it for an unknown one, and reads from the start.
+    pub fn as_former(self) -> Self {
+        let incarnation = self.incarnation | Self::FORMER;
+        Self {
+            incarnation,
+            ..self
+        }
+    }
+
+    /// The incarnation that it names, if it came from [`Self::as_former`].
+    pub fn former_incarnation(self) -> Option<Millis> {
+        self.incarnation.checked_sub(Self::FORMER)
+    }
+
     /// Whether a reader of a feed that has got this far has read all that came before `target`.
     pub fn has_reached(self, target: Self) -> bool {
         self.incarnation == target.incarnation && self.index >= target.index

@@ -229,3 +229,38 @@ async fn a_strangers_buffer_in_the_kernel_has_a_fixed_size() {
     };
     eventually("a fixed buffer", async || (3..1_024).find_map(is_fixed)).await;
 }
+
+/// A busy gateway that is not listed does this. To hang up would lose every vote that is on its way there.
+#[tokio::test]
+async fn a_stranger_that_fills_its_share_and_reads_late_keeps_its_connection() {
+    const QUESTIONS: usize = 80_000;
+    let cluster = Cluster::new().await;
+    let Connection {
+        mut reader,
+        mut writer,
+        ..
+    } = cluster.connect(0).await.unwrap();
+    tokio::spawn(async move {
+        let mut frames = vec![frame(Request::Status); QUESTIONS];
+        while writer.write(&frames).await.is_ok() {
+            frames = vec![Frame::HEARTBEAT];
+            sleep(Duration::from_millis(500)).await;
+        }
+    });
+
+    // Its share stays full once the sockets' buffers are.
+    let mut times_full = 0;
+    while times_full < 15 {
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(cluster.metric(0, "evicted_connections_total").await, 0.0);
+        let held = cluster.metric(0, "held_bytes{class=\"stranger\"}").await;
+        times_full = if held > f64::from(23 << 20) {
+            times_full + 1
+        } else {
+            0
+        };
+    }
+    for _ in 0..QUESTIONS {
+        reader.next().await.unwrap();
+    }
+}

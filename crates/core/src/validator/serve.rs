@@ -84,12 +84,12 @@ pub(super) fn on_scan(
     cursor: Position,
     lookup: impl FnOnce(Stretch) -> Lookup,
 ) {
-    // A cursor of another incarnation is a place in a log that we have lost.
+    // A cursor of another incarnation is a place in a log that we may have lost.
     let end = replica.safety().position();
     let from = if cursor.incarnation == end.incarnation {
         LogIndex(cursor.index.min(end.index))
     } else {
-        LogIndex(0)
+        replica.feed().resume_former(cursor).unwrap_or(LogIndex(0))
     };
     let gap = replica
         .snapshot()

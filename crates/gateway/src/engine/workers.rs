@@ -5,7 +5,7 @@
 
 use std::{io, sync::Arc};
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::{Builder, Handle, Runtime},
     task::JoinHandle,
 };
 
@@ -22,6 +22,21 @@ impl Workers {
             .max_blocking_threads(threads)
             .build()?;
         Ok(Self(Arc::new(Threads(Some(runtime)))))
+    }
+
+    /// Threads that run the tasks which are spawned on their [`Self::handle`].
+    pub fn for_tasks(name: &str, threads: usize) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads(threads)
+            .enable_all()
+            .build()?;
+        Ok(Self(Arc::new(Threads(Some(runtime)))))
+    }
+
+    pub fn handle(&self) -> Handle {
+        let runtime = self.0.0.as_ref().expect("only dropping it takes it");
+        runtime.handle().clone()
     }
 
     /// Runs `job` in its turn, whether or not the outcome is awaited.

@@ -103,13 +103,18 @@ impl Holes {
         self.paused_until = until;
     }
 
-    /// The subscriber has been shown all that lies before `until`.
-    pub fn advance(&mut self, ticket: Ticket, until: Position, has_ended: bool) {
+    /// The subscriber has been shown all that lies before `until`, in a feed that has this `end`.
+    pub fn advance(&mut self, ticket: Ticket, until: Position, end: Position) {
+        let has_ended = until >= end;
         let hole = self
             .open
             .get_mut(&ticket)
             .expect("only an open hole is advanced");
         hole.from = until;
+        if hole.until.incarnation < until.incarnation {
+            // The watch may have gone on from where it stood, and we cannot tell where that now is.
+            hole.until = end;
+        }
         // If the feed ends before the hole does, there are two explanations. The hole may have
         // grown while its poll was under way, and then there is more to ask for. Otherwise the
         // validator's feed is no longer the one that we saw, and nothing can fill the hole.

@@ -6,9 +6,9 @@
 use crate::validator::tuning::replica::{
     LISTED_CHECKPOINTS, MAX_CERTIFIED_SET_BYTES, MAX_PASSED_OVER,
 };
-use lantern_protocol::{CertifiedSet, EntryId, Listing, wire::PAGE_SET_BYTES};
+use lantern_protocol::{CertifiedSet, EntryId, Listing, Millis, Position, wire::PAGE_SET_BYTES};
 use lantern_safety::{Hasher, LogIndex, Map};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// An entry that is in the log, as the feed needs to know it.
 #[derive(Debug)]
@@ -50,6 +50,8 @@ pub(in crate::validator) struct Feed {
     known: Map<EntryId, Option<LogIndex>>,
     /// Those of them that are not listed, oldest first.
     passed_over: VecDeque<EntryId>,
+    /// For each incarnation that restarted on this log: where the log ended at the last such restart.
+    restarts: BTreeMap<Millis, LogIndex>,
 }
 
 impl Feed {
@@ -62,7 +64,20 @@ impl Feed {
             certified_set_bytes: 0,
             known: Map::with_hasher(hasher),
             passed_over: VecDeque::new(),
+            restarts: BTreeMap::new(),
         }
+    }
+
+    /// Notes that a restart began `at` a position, if one did. They come in order.
+    pub fn note_restart(&mut self, at: Option<Position>) {
+        (self.restarts).extend(at.map(|at| (at.incarnation, LogIndex(at.index))));
+    }
+
+    /// Where a reader goes on, if its `cursor` says that it is of a former incarnation, and this log holds that one's records.
+    /// The disk may have gone back, so an index beyond the restart may have been used twice.
+    pub fn resume_former(&self, cursor: Position) -> Option<LogIndex> {
+        let restart = self.restarts.get(&cursor.former_incarnation()?)?;
+        Some(LogIndex(cursor.index).min(*restart))
     }
 
     /// Whether the entry is listed, or was found to hold no news.

@@ -1,0 +1,33 @@
+# Z33: A reboot of a quorum was reported as a gap
+
+> 2027-01-02, `42d0338`. **Fixed.**
+
+## How it showed
+
+An attack on [K11](K11-a-false-gap.md)'s fix. Four real validators were rebooted, and a subscriber resumed from its cursor. It was shown every payment since the genesis again. Where the start of the logs has been pruned, that is a gap, for every subscriber.
+
+## The cause
+
+Since [V1](V1-old-disk.md), a reboot begins a new incarnation, because the disk may have gone back. A cursor of another incarnation was read from the start of the log.
+
+## The fix
+
+A log already records where it ended at each start. Whether or not the disk went back, what lies before that point is as it ever was. So a validator goes on from the cursor or from that point, whichever is earlier.
+
+A gateway must ask for this, by setting the top bit of the cursor's incarnation. An older gateway needs the whole feed again, since it drops what it had yet to read in the old one. An older validator takes such a cursor for an unknown one, as before.
+
+## What it cost
+
+One more poll after each new incarnation. Anyone can invent cursors of former incarnations, and each may need a poll of its own. So after 32 such polls in a row, the rest are read from the start, and may be told of a gap as before.
+So may a cursor that is older than a restart which the validator no longer finds. It looks in the last 512 MB before its checkpoint, and in all that follows.
+
+## Tests
+
+In `core/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `nor_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
+`and_so_it_is_while_validators_reboot_and_the_subscriber_pauses` looks at random for a silent miss.
+In `sim/tests/traps/reboots.rs`: `a_place_in_a_feed_outlives_reboots_and_restarts`, and `but_not_the_part_that_an_old_disk_has_written_anew`.
+On real processes, the subscriber was now shown only the two payments that came after its cursor.
+
+## The independent attack
+
+None yet.
