@@ -174,3 +174,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Fixed |
 | [Z102](Z102-the-survivor-needs-the-operator.md) |  | With one instance down, a restart or a pause of the other stops payouts | Fixed |
 | [Z103](Z103-denying-what-may-be-forgotten.md) |  | After noticing an old disk, the service denies what it forgot | Fixed |
+| [Z104](Z104-no-gateway-no-check-in.md) |  | An instance that reaches no gateway holds up the one that does | Fixed |

@@ -1,6 +1,6 @@
 # Z100: A stale witness vouches for a merchant's old disk
 
-> 2027-01-02, `2519e2e`. **Fixed.**
+> 2027-01-02, `3db07e5`. **Fixed.**
 
 ## How it showed
 A cancelled payout was sent after a restore, with no halt, by two routes. In one, the backup held the witness too, and was written back into the same files. In the other, the service had run for a while with its witness in another folder, as by hand and not by its unit, and then went back to the first.

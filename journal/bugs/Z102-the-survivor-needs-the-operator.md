@@ -1,6 +1,6 @@
 # Z102: With one instance down, a restart or a pause of the other stops payouts
 
-> 2027-01-02, `2519e2e`. **Fixed.**
+> 2027-01-02, `3db07e5`. **Fixed.**
 
 ## How it showed
 One of two instances had been down for a long time. The other was killed, or paused for two seconds. It then signed nothing until an operator retired the first.

@@ -1,6 +1,6 @@
 # Z103: After noticing an old disk, the service denies what it forgot
 
-> 2027-01-02, `2519e2e`. **Fixed.**
+> 2027-01-02, `3db07e5`. **Fixed.**
 
 ## How it showed
 The treasury had halted for an old send log. Yet an invoice that was opened since the snapshot got 404, a paid one was open again until its payment was found, and a cancelled payout was pending.

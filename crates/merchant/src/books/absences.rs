@@ -118,6 +118,12 @@ impl Books {
                     self.write().await?.commit().await?;
                 }
 
+                // Without a gateway, nothing else need make it write, and so check in.
+                let is_own = |row: &Instance| Some(&row.id) == self.instance.as_ref();
+                if self.standing().await?.absent.iter().any(is_own) {
+                    self.write().await?.rollback().await?;
+                }
+
                 let silent = self.silent().await?;
                 let absent: Vec<_> = silent
                     .intersection(&were_silent)

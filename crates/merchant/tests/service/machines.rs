@@ -691,3 +691,27 @@ async fn a_signature_that_was_made_before_a_pause_waits_too() {
     shop.start().await;
     eventually(async || (shop.sent() == [2_000]).then_some(())).await;
 }
+
+/// The second instance has no heartbeat, and nobody asks it anything.
+#[tokio::test]
+async fn an_instance_that_reaches_no_gateway_still_checks_in() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let cut_off = Client::new(shop.client.network().clone(), &["http://127.0.0.1:1"]).unwrap();
+    let connected = std::mem::replace(&mut shop.client, cut_off);
+    shop.start_apart("b").await;
+    shop.treasury_once("learning").await;
+    shop.stop_first().await;
+    shop.client = connected;
+    shop.start_apart("a").await;
+    shop.paid("after a kill", 100).await;
+
+    // No new era comes with this, as none does when the first comes back from a pause.
+    shop.execute(
+        "BEGIN; LOCK totals; UPDATE instances SET lineage = 'awaited' WHERE id LIKE 'b-%'; COMMIT",
+    )
+    .await;
+    shop.treasury_once("signing").await;
+}
