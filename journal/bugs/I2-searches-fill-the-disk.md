@@ -20,7 +20,7 @@ Once for each 128 MB, a commit and new searches wait for the searches under way:
 
 ## Tests
 
-`searches_that_always_overlap_do_not_keep_the_log_growing`, and `a_write_that_finds_the_disk_full_frees_the_log_and_works_once_there_is_room`, in which SQLite's limit on pages stands for the disk. With real validators at 3,000 transfers/s for 100 s, beside the searches that first showed it, the log was never seen above 131 MB.
+`searches_that_always_overlap_do_not_keep_the_log_growing`, and `a_write_that_finds_the_disk_full_frees_the_log_and_works_once_there_is_room`, in which SQLite's limit on pages stands for the disk, and which fails if the log is not emptied then. With real validators at 3,000 transfers/s for 100 s, beside the searches that first showed it, the log was never seen above 131 MB.
 
 ## The independent attack
 

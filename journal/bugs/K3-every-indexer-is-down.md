@@ -1,6 +1,6 @@
 # K3: If every indexer is down while validators prune, receipts are lost
 
-> 2027-01-02, `83bf24e`. **Partly fixed.**
+> 2027-01-02, `15d4b1c`. **Partly fixed.**
 
 ## How it showed
 

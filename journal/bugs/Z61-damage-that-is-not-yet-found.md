@@ -43,3 +43,4 @@ A page that crosses damage is status 503 until the survey has ended, and on Clic
 The check of what is shown was attacked by the tests in `omissions.rs`. It showed no altered row, but gave a wrong volume, and status 404 for a lost row. Nor did anything notice, at a start, that the note of what is set aside was lost. The counts mend those.
 
 An attack on the counts found [Z65](Z65-a-mutation-under-way.md). Searches that never pause raised no false alarm beside commits, and did not keep a repair from ending: `searches_raise_no_false_alarm_and_keep_no_repair_from_ending`.
+A restart at each of the six steps of a move to a cold shard, run once by hand, hid and repeated nothing.

@@ -1,6 +1,6 @@
 # Z64: The merchant service says that it is healthy before it knows
 
-> 2027-01-02, `83bf24e`. **Fixed.**
+> 2027-01-02, `15d4b1c`. **Fixed.**
 
 ## How it showed
 
@@ -20,7 +20,7 @@ After its start, and after it begins a search, an instance waits for the next co
 
 ## Tests
 
-`health_is_not_ok_before_the_books_are_known_to_be_whole`.
+`health_is_not_ok_before_the_books_are_known_to_be_whole`, which fails without the fix.
 
 ## The independent attack
 

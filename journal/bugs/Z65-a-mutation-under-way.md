@@ -1,6 +1,6 @@
 # Z65: A slow mutation on ClickHouse hides transfers from a statement
 
-> 2027-01-02, `83bf24e`. **Fixed.**
+> 2027-01-02, `15d4b1c`. **Fixed.**
 
 ## How it showed
 

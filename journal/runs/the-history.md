@@ -47,3 +47,9 @@ Each run had four validators, and killed the indexer once. "Before" is `41281c3`
 | The same, on servers with 500 other databases | One liar | 30,000 | 221 ms | 606 ms, and some timed out |
 | SQLite | `--chaos 1` | 22,500 | Not run | 11 ms |
 | ClickHouse 18.16, two shards | `--chaos 2` | 22,500 | Not run | 93 ms |
+
+## One timeout that was not seen again
+
+Shortly before Z61's fix was committed, `no_answer_leaves_out_what_is_lost_while_it_runs_or_while_it_is_down` waited 90 s in vain on ClickHouse, once. The cause was not found.
+The committed code then passed it over 30 times, with up to six at once, and three times with both servers starved on one core, where the longest wait that was read was 29 s. The runs that were traced showed no second alarm.
+A test that waits for an indexer now prints why that is incomplete, or what it waits for.

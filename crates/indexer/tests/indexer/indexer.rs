@@ -193,8 +193,15 @@ impl Indexer {
         what: &str,
         is_wanted: impl Fn(&IndexerStatus) -> bool,
     ) -> IndexerStatus {
+        let mut last = None;
         eventually(what, async || {
-            Some(self.get("status").await).filter(&is_wanted)
+            let status: IndexerStatus = self.get("status").await;
+            // Only a test that fails shows this.
+            let why = (status.incomplete.clone(), status.waiting.clone());
+            if last.replace(why.clone()).as_ref() != Some(&why) {
+                eprintln!("{what}: {why:?}");
+            }
+            Some(status).filter(&is_wanted)
         })
         .await
     }
