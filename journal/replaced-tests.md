@@ -816,7 +816,9 @@ No assertion, limit or timing changed.
 - `a_leader_whose_send_log_fails_lets_another_send` deleted the leader's log. If the machine then stalled for two seconds, the other instance rightly waited for that log, and the test hung. The log is now moved to where only the other can read it. It fails for the leader just as before.
 - The outside check counts the new answer `may_be_forgotten` as it does a 404. Otherwise `D3/invoice-forgotten` would pass although the invoices are lost.
 
-Verdict: awaited (K5, Z100, Z102).
+**Checked by a reviewer who did not write the change,** by reading. As strict.
+A blank log leaves the feed as the only way back, as no log did. The witnesses that are written by hand keep their marks and their seal.
+The moved log is read only after a stall, so the other instance must still take over without it. The outside check would otherwise have dropped the new answer unrecorded. It still fails on a lost invoice, and on that answer where nothing was lost.
 
 ## A burst no longer takes a small store over its budget
 `a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).
