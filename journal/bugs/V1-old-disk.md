@@ -61,6 +61,7 @@ Expected to fail: `two_old_disks_never_vouch_for_each_other` and `a_disk_that_go
 The model holds for one rollback beside a reboot or a lost disk. It breaks if a doubt counts itself, even only on a store that looks new, or if a recovery counts a doubter.
 
 Before the exception for new stores was dropped, 12,800 seeds with `--reboots` were clean, and 3,000 after it. Also before it, the outside check's `old-disk-cut` on five seeds, and `reboot-old-disk`, `reboot` and `reboot-all` on one, broke nothing but [J21](J21-split-vote-read.md) and [J22](J22-second-signature.md).
+[Later runs](../runs/old-disks-again.md) repeat most of those without the exception, with 42,500 seeds.
 The unit and the container image were not run. In a mount namespace, as root and as another user, a real network with no setting started with one dark, though `/run/lantern` was made only after `init`.
 After a reboot the same start waited, where it had voted before, and `lantern trust` ended that.
 

@@ -380,3 +380,63 @@ fn a_file_system_no_larger_than_the_budget_keeps_room_to_help_make_a_checkpoint(
     // With room to spare, the whole budget is used.
     assert!(first(2 * BUDGET, false, DiskPressure::High) > Some(BUDGET / 16 * 15));
 }
+
+/// No pruner runs here, as if it had not yet looked.
+#[test]
+fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
+    use crate::{verify::tests::hub, writer::Writer};
+    use lantern_core::validator::{Identity, Record, Restore, Testimony};
+    use lantern_store::{Setup, Store};
+    const BUDGET: u64 = 1 << 20;
+
+    let written_with = |records: u64| {
+        let mut hub = hub();
+        hub.config.disk_budget_mib = std::num::NonZeroU32::MIN;
+        let folder = tempfile::TempDir::new().unwrap();
+        let store = Store::create(Setup {
+            folder: folder.path().join("store"),
+            owner: lantern_protocol::Digest::default(),
+            genesis_state: folder.path().join("state"),
+            segment_bytes: 1 << 16,
+        })
+        .unwrap();
+        let mut log = store.open_log().unwrap();
+        for _ in 0..15 {
+            log.append(|bytes| bytes.extend([0; 1 << 16]));
+            log.sync().unwrap();
+        }
+        let told = Arc::new(Told {
+            keep_from: log.end().into(),
+            ..Told::default()
+        });
+        let identity = Identity {
+            network: hub.network.clone(),
+            me: 0,
+            key: crate::verify::tests::key(0),
+            entropy: [0; 32],
+            parked_bytes: 0,
+        };
+        let (witness, _) = Restore::new(identity, None).consult(Testimony::Nothing, false);
+        let storage = Arc::new(Storage {
+            hub: hub.into(),
+            load: 0,
+            store: store.into(),
+            log: log.reader().clone(),
+        });
+
+        let writer = Writer::start(log, witness, storage.clone(), told.clone());
+        for _ in 0..records {
+            (told.appended).fetch_add(writer.append(Record::Founded), Relaxed);
+        }
+        writer.sync();
+        while storage.hub.unsynced_bytes.load(Relaxed) > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        writer.finish();
+        (storage.log.held().start, storage.log.bytes_from(0))
+    };
+
+    assert_eq!(written_with(10).0, 0);
+    let (_, used) = written_with(10_000);
+    assert!(used <= BUDGET, "{used} bytes are over its budget");
+}
