@@ -853,3 +853,17 @@ Verdict: awaited (Z42).
 Each now comes back as an ordinary validator with a large budget, and is then made an archive again. The workload and every assertion are the same.
 
 Verdict: awaited (K3).
+
+## A look at the disk that could never count every byte
+Two tests in `cli/tests/validator/budget.rs`, of which one is `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost`, pause their load until the metric `disk_used_bytes` reaches the size of the log's and the blobs' folders.
+The log's folder also holds the 12-byte watermark, which the metric leaves out. So the wait ended only if some other record was logged afterwards. On starved cores that test twice waited in vain for "a look at the disk".
+Both now leave the watermark out too. Their load, their limits and all that they assert are unchanged.
+
+Verdict: awaited (Z82).
+
+## A liar that missed its own turn
+`one_liar_cannot_make_an_audit_fail`, in `cli/tests/validator/auditing.rs`, first plays a liar that collects private checkpoints. It had to notice the first 166 ms of its turn, shake hands, and have both signatures a second later.
+On a core shared with 20 busy loops, it failed 2 runs of 2 with "two signatures", before any audit had begun. Nothing promises a signature within a second.
+The liar now connects before its turn, sends the cut as that begins, and waits for the signatures for up to three turns. The 90 s for each checkpoint, the audits and all that is asserted of them are unchanged.
+
+Verdict: awaited (Z82).

@@ -12,14 +12,17 @@ use super::{
     Fate, Payment, SHORT, Sent, Wallet, outbox::Transaction, review::Contents, sync::Synced,
 };
 use crate::{Error, Hint};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, maybe_done};
 use lantern_protocol::{
     Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _,
     api::Code,
 };
 use std::{
     collections::{HashMap, HashSet},
-    future, slice,
+    future,
+    pin::pin,
+    slice,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 use tokio::time::{sleep, timeout};
 
@@ -159,7 +162,16 @@ impl Wallet {
             self.transact(move |books| Ok(books.vouch(sequence)?))
                 .await?;
         }
-        match self.timed(pending.len()).finish_pending().await {
+        let earlier = self.transact(|books| Ok(books.last_unproved(0..i64::MAX as u64)?));
+        let earlier = earlier.await?;
+        let wallet = self.timed(pending.len());
+        let finished = wallet.finish_pending().await;
+        if let (Ok(_), Some(last)) = (&finished, earlier) {
+            // A receipt that nobody showed to an earlier call may only have been late.
+            let again = wallet.fetch_unproved(0..last + 1);
+            (timeout(wallet.client.time_left() / 3, again).await).unwrap_or(Ok(()))?;
+        }
+        match finished {
             Err(Error::Unanswered(hint)) if !self.pending(1).await?.is_empty() => {
                 Err(Error::Pending(hint))
             }
@@ -308,12 +320,30 @@ impl Wallet {
         .await
     }
 
-    /// Fetches the receipts of those of `pending` that lie before the slot `settled`. Says whether that decided them all.
-    async fn fetch_settled(&self, pending: &[SignedTransfer], settled: u64) -> Result<bool, Error> {
-        let sequences = pending.iter().map(|signed| signed.transfer.sequence);
-        let sequences = sequences.filter(|&sequence| sequence < settled);
-        let found = try_join_all(sequences.map(|sequence| self.fetch_receipt(sequence))).await?;
-        Ok(found.iter().flatten().count() == pending.len())
+    /// Fetches the receipts of those of `pending` that lie before the slot `settled`. Silence does not show that one is gone.
+    async fn fetch_settled(&self, pending: &[SignedTransfer], settled: u64) -> Result<Look, Error> {
+        let slots = pending.iter().map(|signed| signed.transfer.slot());
+        let slots: Vec<_> = slots.filter(|slot| slot.sequence < settled).collect();
+        let answers = join_all(slots.iter().map(|&slot| self.client.receipt(slot))).await;
+
+        let (mut found, mut answered) = (Vec::new(), settled);
+        for (slot, answer) in slots.iter().zip(answers) {
+            match answer {
+                Ok(receipt) => found.push(bundle(receipt.into_inner())),
+                Err(Error::Unanswered(Hint { code: None, .. })) => {
+                    answered = answered.min(slot.sequence);
+                }
+                Err(_) => {}
+            }
+        }
+        let is_whole = found.len() == pending.len();
+        self.transact(move |books| Ok(found.iter().try_for_each(|it| books.decide(it))?))
+            .await?;
+        Ok(if is_whole {
+            Look::Decided
+        } else {
+            Look::SettledBefore(answered)
+        })
     }
 
     /// Sends `pending`, and records whatever is proved about it.
@@ -329,18 +359,38 @@ impl Wallet {
                 .map(|receipt| bundles.push(bundle(receipt.into_inner()))),
             _ => {
                 // Validators say nothing of slots that they settled long ago. Only a read shows that.
-                let read = async {
+                let has_read = AtomicBool::new(false);
+                let mut look = pin!(maybe_done(async {
                     sleep(self.client.time_left() / 3).await;
-                    settled = self.counters().await.map_or(0, |counters| counters.next);
-                    // A short list's timeout is shared, so none of it would be left to fetch receipts afterwards.
-                    if pending.len() <= SHORT && self.fetch_settled(pending, settled).await? {
-                        return Ok(());
+                    let next = self.counters().await.map_or(0, |counters| counters.next);
+                    has_read.store(true, Relaxed);
+                    if pending.len() > SHORT {
+                        return Ok(Look::SettledBefore(next));
                     }
-                    future::pending().await
+                    // A short list's timeout is shared, so none of it would be left to fetch receipts afterwards.
+                    self.fetch_settled(pending, next).await
+                }));
+                let decided = async {
+                    look.as_mut().await;
+                    if let Some(Ok(Look::SettledBefore(_))) = look.as_mut().output_mut() {
+                        future::pending().await
+                    }
                 };
-                tokio::select! {
+                let outcome = tokio::select! {
                     outcome = self.client.pay_all(pending, |bundle| bundles.push(bundle.into_inner())) => outcome,
-                    fetched = read => fetched,
+                    () = decided => Ok(()),
+                };
+                // A silent gateway keeps it open to the end, though another has answered.
+                if matches!(outcome, Err(Error::Pending(_))) && has_read.load(Relaxed) {
+                    look.as_mut().await;
+                }
+                match look.take_output() {
+                    Some(Ok(Look::SettledBefore(next))) => {
+                        settled = next;
+                        outcome
+                    }
+                    Some(ended) => ended.map(drop),
+                    None => outcome,
                 }
             }
         };
@@ -375,6 +425,14 @@ impl Wallet {
             _ => Ok(()),
         }
     }
+}
+
+/// What a read, and a search for receipts, showed of a run.
+enum Look {
+    /// All its receipts are stored.
+    Decided,
+    /// The rows before this slot need not wait for theirs.
+    SettledBefore(u64),
 }
 
 /// The transfers from elsewhere that took slots after pending rows were reviewed.

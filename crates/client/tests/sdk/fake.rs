@@ -79,6 +79,8 @@ pub struct Ledger {
     pub locks: Vec<SignedTransfer>,
     /// Whether receipts can no longer be fetched.
     pub pruned: bool,
+    /// Whether requests for receipts get no answer.
+    pub receipts_hang: bool,
     /// Every transfer that any gateway was ever sent.
     pub seen: Vec<Transfer>,
     /// Every query that any gateway was ever sent.
@@ -276,6 +278,9 @@ async fn receipt(
     State(fake): State<Fake>,
     Path((sender, sequence)): Path<(Address, u64)>,
 ) -> Response {
+    if fake.ledger().receipts_hang {
+        return std::future::pending().await;
+    }
     let settled = fake
         .ledger()
         .settled

@@ -455,6 +455,62 @@ async fn a_run_that_settled_long_ago_does_not_stay_pending() {
     }
 }
 
+/// A folder with two pending rows, both of which have settled.
+async fn settled_unseen() -> Scene {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let payments = [payment(1, "a"), payment(2, "b")];
+    for SignedTransfer { transfer, .. } in wallet.sign(&payments).await.unwrap() {
+        let mut ledger = scene.fake.ledger();
+        ledger.settled.insert(transfer.slot(), transfer);
+    }
+    scene
+}
+
+/// The fates of those rows after a `finish` through these gateways.
+async fn finish_within(scene: &Scene, manners: &[Manner], seconds: u64) -> Vec<Fate> {
+    let client = scene.fake.client(manners).await;
+    let client = client.with_timeout(Duration::from_secs(seconds));
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    _ = wallet.finish().await;
+    let sent = wallet.sent(2).await.unwrap();
+    sent.iter().map(|sent| sent.fate).collect()
+}
+
+#[tokio::test]
+async fn a_timeout_does_not_show_that_a_receipt_is_gone() {
+    let scene = settled_unseen().await;
+    scene.fake.ledger().receipts_hang = true;
+    let fates = finish_within(&scene, &[Holds { heartbeats: true }], 3).await;
+    assert_eq!(fates, [Fate::Pending; 2]);
+    let fates = finish_within(&scene, &[Honest], 60).await;
+    assert_eq!(fates, [Fate::Confirmed; 2]);
+}
+
+#[tokio::test]
+async fn a_silent_gateway_does_not_keep_a_pruned_run_pending() {
+    let scene = settled_unseen().await;
+    scene.fake.ledger().pruned = true;
+    // A loaded machine may need longer.
+    for seconds in [3, 10, 60] {
+        let manners = [Holds { heartbeats: true }, Silent];
+        if finish_within(&scene, &manners, seconds).await == [Fate::Settled; 2] {
+            return;
+        }
+    }
+    panic!("it is still pending");
+}
+
+#[tokio::test]
+async fn finishing_asks_again_for_receipts_that_nobody_showed() {
+    let scene = settled_unseen().await;
+    for (pruned, fate) in [(true, Fate::Settled), (false, Fate::Confirmed)] {
+        scene.fake.ledger().pruned = pruned;
+        let fates = finish_within(&scene, &[Refuses(Code::ReceiptExpired)], 60).await;
+        assert_eq!(fates, [fate; 2]);
+    }
+}
+
 #[tokio::test]
 async fn a_new_key_does_not_inherit_the_outbox_of_another() {
     // One outbox has a row, one only a tally, and one is from before outboxes named their owners.
