@@ -1,6 +1,6 @@
 # Z82: A wallet gives up on a receipt that was only late
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `ff2e0be`. **Fixed.**
 
 ## How it showed
 `a_run_that_settled_long_ago_does_not_stay_pending` failed in CI on a loaded machine, and in 4 runs of 5 on a starved core. The rows ended as `Settled`, with no receipts, though the gateway held those.
