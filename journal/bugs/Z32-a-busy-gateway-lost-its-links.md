@@ -32,7 +32,7 @@ A gateway that is starved of processor time is still slow: see [the runs](../run
 ## Tests
 
 `a_stranger_that_fills_its_share_and_reads_late_keeps_its_connection`, in `cli/tests/validator/strangers.rs`, and `a_flood_of_requests_for_long_receipts_stops_no_payment_and_leaves_no_backlog`, in `cli/tests/gateway/exhaustion.rs`, both failed on `42d0338`.
-`links_do_not_wait_for_the_threads_that_serve_requests` and the tests of the room are in `gateway/src/engine/`.
+`links_do_not_wait_for_the_threads_that_serve_requests` failed with those threads taken out. It and the tests of the room are in `gateway/src/engine/`.
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # Z33: A reboot of a quorum was reported as a gap
 
-> 2027-01-02, `42d0338`. **Fixed.**
+> 2027-01-02, `42d0338`. **Partly fixed.**
 
 ## How it showed
 
@@ -18,7 +18,9 @@ A gateway must ask for this, by setting the top bit of the cursor's incarnation.
 
 ## What it cost
 
-One more poll after each new incarnation. Anyone can invent cursors of former incarnations, and each may need a poll of its own. So after 32 such polls in a row, the rest are read from the start, and may be told of a gap as before.
+One more poll after each new incarnation.
+
+**What is left.** Anyone can invent cursors of former incarnations, and each may need a poll of its own. So after 32 such polls in a row, the rest are read from the start, and may be told of a gap as before. With no such limit, they could keep a subscriber waiting instead.
 So may a cursor that is older than a restart which the validator no longer finds. It looks in the last 512 MB before its checkpoint, and in all that follows.
 
 ## Tests
@@ -26,6 +28,7 @@ So may a cursor that is older than a restart which the validator no longer finds
 In `core/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `nor_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
 `and_so_it_is_while_validators_reboot_and_the_subscriber_pauses` looks at random for a silent miss.
 In `sim/tests/traps/reboots.rs`: `a_place_in_a_feed_outlives_reboots_and_restarts`, and `but_not_the_part_that_an_old_disk_has_written_anew`.
+Each failed with the fix taken out. `nor_if_hundreds_of_invented_cursors_came_first` shows what is left, and is expected to fail.
 On real processes, the subscriber was now shown only the two payments that came after its cursor.
 
 ## The independent attack

@@ -62,5 +62,8 @@ Another reviewer ran the ten attacks again, with the tests' build, and the liars
 | `42d0338`, starved | 90 | 122 | 20.9, 31.0 | No answer | 713 |
 | With only the room for long receipts, starved | 90 | 107 | 38.5, 23.7 | No answer | 719 |
 | With the whole fix, starved | 75 | 2, and none evicted | 9.6, 10.8 | 17.8 | 722 |
+| With the whole fix | 180 | 0 | 1.0, 1.1 | 6.8 | 787 |
 
-The run above in which one payment took 5.4 s had no unanswered look. Its threads waited for a core most of the time, and we did not run it again.
+In the last, the machine's load was about 150, and all of the token's 132 payments were within the 5 s. The most MiB in each 30 s were 616, 684, 725, 780, 778 and 787.
+
+The earlier payment of 5.4 s probably waited for the same threads. We did not trace it.
