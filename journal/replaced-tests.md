@@ -755,7 +755,8 @@ So the old faults and the old limit are back beside it, in `and_many_see_no_gap_
 [The reasons](bugs/Z80-judge-and-rival-runs.md). The act `hoard` failed when one of two rival runs settled, as it may. The check now fetches those receipts after its last reads. Failing that, the judge infers the winners, but only where
 exactly one choice makes the sum debited. It already did so for a single slot. No limit, timing, workload or draw from the seed changed. `TestTheJudgeInfersWhichRivalRunSettled` was expected to fail, and now demands all 16 transfers.
 
-Verdict: awaited (Z80).
+Verdict: sound, and as strict. The old judge called a lawful outcome invented money. The new one infers only transfers that the sender signed, one for each slot that a quorum read shows settled and that has no receipt, and only if no other choice makes the sum.
+The receipts that it now fetches are more evidence, and can contradict the ledger. Its three tests pass, and the first fails with the inference taken out. The whole check was not run for this verdict.
 
 ## A first start after a reboot no longer counts its own disk
 `with_one_dark_a_network_starts_for_the_first_time_after_a_reboot`, in `validator/reboots.rs`, asked for just what let a copy of a new store [spend twice](bugs/V1-old-disk.md): no validator can tell the two apart.
@@ -859,11 +860,12 @@ Two tests in `cli/tests/validator/budget.rs`, of which one is `with_no_checkpoin
 The log's folder also holds the 12-byte watermark, which the metric leaves out. So the wait ended only if some other record was logged afterwards. On starved cores that test twice waited in vain for "a look at the disk".
 Both now leave the watermark out too. Their load, their limits and all that they assert are unchanged.
 
-Verdict: awaited (Z82).
+Verdict: sound, and as strict. The metric is the blobs plus the log's records (`node/src/pruner.rs`), so the old wait asked for bytes that it never counts. The wait only paces the load, and the checks against the budget still count the watermark.
 
 ## A liar that missed its own turn
 `one_liar_cannot_make_an_audit_fail`, in `cli/tests/validator/auditing.rs`, first plays a liar that collects private checkpoints. It had to notice the first 166 ms of its turn, shake hands, and have both signatures a second later.
 On a core shared with 20 busy loops, it failed 2 runs of 2 with "two signatures", before any audit had begun. Nothing promises a signature within a second.
 The liar now connects before its turn, sends the cut as that begins, and waits for the signatures for up to three turns. The 90 s for each checkpoint, the audits and all that is asserted of them are unchanged.
 
-Verdict: awaited (Z82).
+Verdict: sound, and as strict. Only the liar's set-up changed. It still needs both signatures on its own cut, for each of five checkpoints, and both audits and their assertions are untouched.
+The test no longer shows by the way that a signature can come within a second, which nothing promises.

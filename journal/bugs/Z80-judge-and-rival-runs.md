@@ -30,4 +30,4 @@ With 800 of those taken out of its record, the old judge broke the same five che
 
 ## The independent attack
 
-None yet. [The change awaits its verdict](../replaced-tests.md#the-outside-check-learns-which-rival-run-settled).
+A reviewer read the change, took the inference out, and saw its test fail. [The verdict](../replaced-tests.md#the-outside-check-learns-which-rival-run-settled) is that it is as strict.
