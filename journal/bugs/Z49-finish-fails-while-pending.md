@@ -22,4 +22,4 @@ Nothing.
 `a_finish_that_reaches_nobody_says_whether_anything_is_pending`, in `client/tests/sdk/copies.rs`, failed before the fix.
 
 ## The independent attack
-None yet.
+A second reviewer read the fix and ran its test, and found nothing.

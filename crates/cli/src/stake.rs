@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use lantern_client::{Payment, Review, Stake, Wallet, parse_amount};
-use lantern_protocol::{BASE_DEPTH, MAX_DEPTH, Network};
+use lantern_protocol::{BASE_DEPTH, MAX_DEPTH, MAX_RUN, Network};
 use serde_json::json;
 use std::io::{IsTerminal as _, stdin};
 use tokio::time::Instant;
@@ -121,6 +121,11 @@ impl StakeOptions {
         let ceiling = ceiling.transpose()?;
         let useful = review.unsigned.div_ceil(PAYOUT_ROUND_TRIPS);
         if self.no_stake || parameters.stake_for(useful) == 0 {
+            return Ok(false);
+        }
+        // A stake in the middle of a run would have the rest of that run go one row at a time.
+        if !(payments.len() - review.unsigned).is_multiple_of(MAX_RUN) {
+            tracing::info!("no depth is offered, since a stake among these rows would slow them");
             return Ok(false);
         }
 

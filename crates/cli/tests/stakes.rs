@@ -73,6 +73,21 @@ fn a_payout_stakes_before_its_rows_and_never_past_the_ceiling() {
 }
 
 #[test]
+fn a_payout_buys_no_stake_that_would_move_its_rows_from_their_homes() {
+    let net = start_with_wages("1");
+    fs::write(
+        net.path("one.csv"),
+        format!("{},0.10\n", net.address("bob")),
+    )
+    .unwrap();
+    net.run("payout one.csv --id january").ok();
+    let paid = net
+        .run("payout wages.csv --id january --stake-up-to 1000")
+        .ok();
+    assert_eq!((&paid["receipts"], staked(&net)), (&ROWS.into(), 0));
+}
+
+#[test]
 fn a_payout_stakes_only_what_its_rows_leave_over() {
     // Of Alice's 1000.00, the rows take 210.00 and she must keep 300.00. That leaves one reserve, not two.
     let net = start_with_wages("300");

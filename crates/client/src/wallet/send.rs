@@ -6,10 +6,14 @@
 //! The exception is a list that every copy pays [in the same order](Wallet::in_order). The first row of each run of it
 //! goes alone, and its slot gives each later row a *home*: the next slot for the next row. Every copy sees that. Rows
 //! go together only in their homes, where two copies sign the same bytes. Elsewhere they go one at a time, and never
-//! before their homes, where another copy's may still be on its way.
+//! before their homes, where another copy's may still be on its way. A run has no homes if one of its rows was paid
+//! before its first.
 
 use super::{
-    Fate, Payment, SHORT, Sent, Wallet, outbox::Transaction, review::Contents, sync::Synced,
+    Fate, Payment, SHORT, Sent, Wallet,
+    outbox::{Run, Transaction},
+    review::Contents,
+    sync::Synced,
 };
 use crate::{Error, Hint};
 use futures_util::future::{join_all, maybe_done};
@@ -262,7 +266,7 @@ impl Wallet {
     async fn sendable(&self, first: u64) -> Result<Vec<SignedTransfer>, Error> {
         let rows = self.transact(move |books| {
             let alone = match books.run_of(first)? {
-                Some(run) if run.is_home && run.lead.fate == Fate::Confirmed => run.end,
+                Some(run) if is_at_home(&books, &run)? => run.end,
                 _ => first + 1,
             };
             Ok(books.pending_before(books.next_named(alone)?.unwrap_or(u64::MAX))?)
@@ -503,13 +507,24 @@ impl Taken {
 
 /// Where another copy has paid the first row of the run that holds the slot `sequence`, if it did so within that run.
 fn restart(books: &Transaction<'_>, sequence: u64) -> Result<Option<u64>, Error> {
-    let run = books.run_of(sequence)?;
-    let Some(run) = run.filter(|run| run.lead.fate != Fate::Confirmed) else {
+    let leads = books.lost_leads(sequence)?;
+    let Some(oldest) = leads.first().map(|lead| lead.signed.transfer.sequence) else {
         return Ok(None);
     };
-    let lead = run.lead.signed.transfer;
-    let mut winners = books.winners(lead.sequence..sequence)?.into_iter();
-    Ok((winners.find(|it| contents(it) == contents(&lead))).map(|it| it.sequence))
+    let leads: HashSet<_> = (leads.iter().map(|lead| contents(&lead.signed.transfer))).collect();
+    let mut winners = books.winners(oldest..sequence)?.into_iter();
+    Ok((winners.find(|it| leads.contains(&contents(it)))).map(|it| it.sequence))
+}
+
+/// Whether the rows of `run` may go together.
+fn is_at_home(books: &Transaction<'_>, run: &Run) -> Result<bool, Error> {
+    if !run.is_home || run.lead.fate != Fate::Confirmed {
+        return Ok(false);
+    }
+    // Another copy may have paid one of its rows in a slot that was undecided when it was signed.
+    let (undecided, _) = books.doubts()?;
+    let before = undecided..run.lead.signed.transfer.sequence;
+    Ok(books.own(before.clone())? == before.end.saturating_sub(before.start))
 }
 
 fn contents(transfer: &Transfer) -> Contents {

@@ -213,14 +213,18 @@ fn place(books: &Transaction<'_>, run: &[Payment], next: u64) -> Result<u64, Err
                 "finish the list's first payment before you add to it".into(),
             ));
         }
+        // If a row was paid before the first, the copy that paid the first has the rest in earlier slots.
         Some(lead) => {
-            lead.fate == Fate::Confirmed && lead.signed.transfer.sequence + known as u64 == next
+            let slots = (rows.iter().flatten()).map(|row| row.signed.transfer.sequence);
+            lead.fate == Fate::Confirmed && slots.eq(lead.signed.transfer.sequence..next)
         }
         None => true,
     };
+    // Each copy pays a row with no key anew, which moves the rows after it.
+    let is_named = run.iter().all(|payment| payment.key.is_some());
     books.add_run(
         next..end,
-        is_home && rows[known..].iter().all(Option::is_none),
+        is_home && is_named && rows[known..].iter().all(Option::is_none),
     )?;
     Ok(end)
 }

@@ -178,6 +178,95 @@ async fn nor_does_one_that_has_grown_since_it_was_beaten() {
     assert_eq!(grown.unwrap_err().code(), "beaten");
 }
 
+#[tokio::test]
+async fn a_first_row_that_was_paid_late_gives_no_homes() {
+    // A first copy's first row was beaten, and its second was paid. The next copy's rows so lie early.
+    let scene = Scene::new();
+    let rows = wages(&scene, 6);
+    paid_elsewhere(&scene, &[&payment(1, "tea"), &rows[1]]);
+    let second = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    let mut held = sit_on(&scene, &second, &rows, 1).await;
+
+    let (third, _folder) = scene.restore().await;
+    third.client().pay(&scene.elsewhere(3, 1)).await.unwrap();
+    let third = with_indexer(&scene, &third).await;
+    held.extend(sit_on(&scene, &third, &rows, 1).await);
+    _ = second.finish().await;
+    assert_no_repeat_is_possible(&scene, &held, "among three copies");
+}
+
+#[tokio::test]
+async fn nor_does_one_that_was_signed_before_that_could_be_seen() {
+    let scene = Scene::new();
+    let rows = wages(&scene, 6);
+    let old = scene.open(&[Honest]).await;
+    let coffees = [payment(2, "coffee"), payment(2, "more coffee")];
+    old.sign(&coffees).await.unwrap();
+    old.in_order().sign(&rows).await.unwrap();
+
+    paid_elsewhere(&scene, &[&payment(1, "tea"), &rows[1]]);
+    let (copy, _folder) = scene.restore().await;
+    let copy = with_indexer(&scene, &copy).await;
+    let mut held = sit_on(&scene, &copy, &rows, 1).await;
+    copy.client().pay(&scene.elsewhere(3, 1)).await.unwrap();
+
+    // The old folder learns of those four slots, and a gateway sits on what it sends next.
+    old.review(&[order()]).await.unwrap();
+    held.extend(sit_on(&scene, &old, &rows, 0).await);
+    _ = copy.finish().await;
+    assert_no_repeat_is_possible(&scene, &held, "behind pending payments");
+}
+
+#[tokio::test]
+async fn nor_does_a_first_row_with_no_key() {
+    let scene = Scene::new();
+    let mut rows = wages(&scene, 6);
+    rows[0].key = None;
+    rows[0].amount = 1;
+    let mut held = sit_on(&scene, &scene.open(&[Honest]).await, &rows, 1).await;
+
+    let (copy, _folder) = scene.restore().await;
+    let copy = with_indexer(&scene, &copy).await;
+    held.extend(sit_on(&scene, &copy, &rows, 1).await);
+    assert_no_repeat_is_possible(&scene, &held, "after a row with no key");
+
+    copy.finish().await.unwrap();
+    assert!((rows[1..].iter()).all(|row| times_paid(&scene, row.amount) == 1));
+}
+
+#[tokio::test]
+async fn an_upgraded_outbox_sends_no_row_before_its_home() {
+    let scene = Scene::new();
+    let rows = wages(&scene, 6);
+    let old = scene.open(&[Honest]).await;
+    old.sign(&[payment(2, "coffee")]).await.unwrap();
+    old.in_order().sign(&rows).await.unwrap();
+    downgrade(&scene);
+
+    let (copy, _folder) = scene.restore().await;
+    for tea in ["tea", "more tea"] {
+        copy.pay(payment(1, tea)).await.unwrap();
+    }
+    let held = sit_on(&scene, &copy, &rows, 1).await;
+    let old = scene.open(&[Honest]).await;
+    let finished = old.finish().await;
+    assert_no_repeat_is_possible(&scene, &held, "in the upgraded folder");
+    assert_eq!(finished.unwrap_err().code(), "pending");
+
+    copy.finish().await.unwrap();
+    old.finish().await.unwrap();
+    assert!(rows.iter().all(|row| times_paid(&scene, row.amount) == 1));
+}
+
+/// Gives the scene's outbox the format of the first release.
+fn downgrade(scene: &Scene) {
+    let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
+    let outbox = rusqlite::Connection::open(scene.folder.path().join(outbox)).unwrap();
+    let downgrade = "DROP TABLE runs; DROP TABLE unlisted; DROP TABLE doubts; DROP INDEX winners;
+                     ALTER TABLE sent DROP winner_key; ALTER TABLE account DROP owner; PRAGMA user_version = 3";
+    outbox.execute_batch(downgrade).unwrap();
+}
+
 /// What another copy signs for `rows`, from the slot 0 on.
 fn transfers_of(scene: &Scene, rows: &[&Payment]) -> Vec<Transfer> {
     let transfer = |(row, sequence): (&&Payment, u64)| Transfer {
@@ -245,11 +334,7 @@ async fn an_outbox_of_the_first_release_pays_its_pending_rows_once() {
         let rows = wages(&scene, 6);
         let wallet = scene.open(&[Honest]).await.in_order();
         wallet.sign(&rows).await.unwrap();
-        let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
-        let outbox = rusqlite::Connection::open(wallet.folder().join(outbox)).unwrap();
-        let downgrade = "DROP TABLE runs; DROP TABLE doubts; DROP INDEX winners; ALTER TABLE sent DROP winner_key;
-                         ALTER TABLE account DROP owner; PRAGMA user_version = 3";
-        outbox.execute_batch(downgrade).unwrap();
+        downgrade(&scene);
 
         if is_paid_elsewhere {
             paid_elsewhere(&scene, &[&rows[5]]);
