@@ -821,6 +821,9 @@ No assertion, limit or timing changed.
 A blank log leaves the feed as the only way back, as no log did. The witnesses that are written by hand keep their marks and their seal.
 The moved log is read only after a stall, so the other instance must still take over without it. The outside check would otherwise have dropped the new answer unrecorded. It still fails on a lost invoice, and on that answer where nothing was lost.
 
+That reviewer then changed two helpers, and no assertion. `with_a_survivor` also waits for the log's note of the absence, which now comes second ([Z107](bugs/Z107-an-absence-across-a-pause.md)).
+The set-up of `a_signature_that_was_made_before_a_pause_waits_too` is shared with a new test. Verdict: awaited (Z107).
+
 ## A burst no longer takes a small store over its budget
 `a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).
 `layers.rs` lists the new module `room`, and the driver's test starts its pruner before its writer. No assertion changed.

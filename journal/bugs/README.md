@@ -172,7 +172,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z81](Z81-judge-and-a-wallet-that-asks.md) |  | The outside check no longer knows when a restored wallet asks | Fixed |
 | [Z82](Z82-a-late-receipt-is-given-up.md) |  | A wallet gives up on a receipt that was only late | Fixed |
 | [Z100](Z100-a-stale-merchant-witness.md) |  | A stale witness vouches for a merchant's old disk | Fixed |
-| [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Fixed |
+| [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Partly fixed |
 | [Z102](Z102-the-survivor-needs-the-operator.md) |  | With one instance down, a restart or a pause of the other stops payouts | Fixed |
 | [Z103](Z103-denying-what-may-be-forgotten.md) |  | After noticing an old disk, the service denies what it forgot | Fixed |
 | [Z104](Z104-no-gateway-no-check-in.md) |  | An instance that reaches no gateway holds up the one that does | Fixed |
+| [Z105](Z105-another-halt-hides-a-loss.md) |  | Another reason to halt hides a possible loss | Fixed |
+| [Z106](Z106-a-repeat-revives-a-payout.md) |  | A repeated request shows a cancelled payout as pending | Fixed |
+| [Z107](Z107-an-absence-across-a-pause.md) |  | An absence that is called across a pause spares a wait that is needed | Fixed |

@@ -20,4 +20,5 @@ Three more system calls for each write to the witness. A change of the witness's
 In `crates/merchant/tests/service/machines.rs`, `nor_is_a_witness_that_is_restored_in_place` and `a_witness_that_the_service_has_run_without_is_not_believed` each failed with its rule taken out.
 
 ## The independent attack
-None yet. It was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).
+Books of `41281c3`, on SQLite and with two instances on PostgreSQL, were upgraded in place and killed again, with no halt and every record kept. The witness's rule was only read, and nothing was found.
+The bug was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).

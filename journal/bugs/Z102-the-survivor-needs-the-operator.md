@@ -22,4 +22,7 @@ One more query for each write on PostgreSQL, and two every two seconds. An insta
 In `crates/merchant/tests/service/machines.rs`, `the_last_instance_to_run_needs_nobody…` failed with absences ignored. `an_absent_instance_that_returns…` failed with either half of the return taken out. `so_is_one_that_was_retired_meanwhile` brings a retired one back.
 
 ## The independent attack
-None yet. It was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).
+It found [Z107](Z107-an-absence-across-a-pause.md). Three real instances were then stopped one by one, and the last was killed and paused, and paid each time. A dump that held both absences was restored after a cancellation, which held.
+An instance that returns while a third is still down stops the survivor until that one is back or retired, as any start did before.
+The three tests passed eight times of eight while their process was stopped for two or three seconds, again and again.
+The bug was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).

@@ -9,7 +9,7 @@ The treasury had halted for an old send log. Yet an invoice that was opened sinc
 The halt stopped only signing.
 
 ## The fix
-The books note the loss (`books/losses.rs`). An unknown id then gets `may_be_forgotten`. An older open invoice gets `catching_up` until a quorum read proves that the books hold every payment. So does an older payout that could be cancelled, when it is asked for by id during that halt.
+The books note the loss (`books/losses.rs`). An unknown id then gets `may_be_forgotten`. An older open invoice gets `catching_up` until a quorum read proves that the books hold every payment. So does an older payout that could be cancelled, when it is asked for by id, or its request is repeated, during that halt.
 If the loss is only possible, as after a reboot, this ends when the operator resumes. If it is certain, the log notes it too, so it outlasts a further restore.
 
 This brings nothing back. [Z50](Z50-snapshot-of-the-whole-machine.md) says what is left, and why. A service without the key has no halt, so it does this only if a witness shows the loss.
@@ -21,4 +21,5 @@ One more query for each list, and for each look at a record that has not ended. 
 In `crates/merchant/tests/service/machines.rs`, `what_an_old_disk_may_have_forgotten_is_not_denied` failed with the loss ignored.
 
 ## The independent attack
-None yet. It was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).
+It found [Z105](Z105-another-halt-hides-a-loss.md) and [Z106](Z106-a-repeat-revives-a-payout.md). New invoices and payouts are still taken after a certain loss. No SDK speaks to this service, and its OpenAPI document lists no codes.
+The bug was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).

@@ -18,4 +18,5 @@ Three small queries every two seconds, on PostgreSQL.
 `an_instance_that_reaches_no_gateway_still_checks_in`, in `crates/merchant/tests/service/machines.rs`, was still waiting after 30 s with the fix taken out.
 
 ## The independent attack
-None yet. It was found by running the service's tests while their process was stopped again and again.
+It was only read, and nothing was found.
+The bug was found by running the service's tests while their process was stopped again and again.

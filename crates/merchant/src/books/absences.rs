@@ -130,7 +130,10 @@ impl Books {
                     .map(|(id, _)| id)
                     .collect();
                 if !absent.is_empty() {
-                    self.write().await?.call_absent(&absent).await?;
+                    // Once for the books, and once for the log.
+                    for _ in 0..2 {
+                        self.write().await?.call_absent(&absent).await?;
+                    }
                 }
                 were_silent = silent;
             }
@@ -256,6 +259,9 @@ impl Write<'_> {
     }
 
     /// Calls the `silent` instances absent. This instance has missed nothing of theirs, or it would be awaiting them.
+    ///
+    /// The log gets only an absence that the books had when this write began. A new one may yet be undone, while this
+    /// instance is paused, and then be brought back by a revert. One that is committed cannot end without a check-in.
     async fn call_absent(mut self, silent: &[&String]) -> Result<(), Error> {
         let at_hand = self.others_at_hand().await;
         let absences = self.absences().await?;
@@ -273,13 +279,15 @@ impl Write<'_> {
             if row.lineage != self.lineage || at_hand.iter().any(|log| log.instance() == row.id) {
                 continue;
             }
-            let absence = absences.get(&row.id).cloned().unwrap_or_else(|| {
-                let (id, cursor) = (absence_of(&row.id), rand::random::<u64>().to_string());
-                new.push_mut(HistoryCursor { id, cursor }).cursor.clone()
-            });
-            // Before the commit, since the absence may end at once. If that fails, no books ever have this id.
-            if noted.get(&row.id) != Some(&absence) {
-                own.note_absence(&row.id, Some(absence)).await?;
+            match absences.get(&row.id) {
+                None => {
+                    let (id, cursor) = (absence_of(&row.id), rand::random::<u64>().to_string());
+                    new.push(HistoryCursor { id, cursor });
+                }
+                Some(absence) if noted.get(&row.id) != Some(absence) => {
+                    own.note_absence(&row.id, Some(absence.clone())).await?;
+                }
+                Some(_) => {}
             }
         }
         if new.is_empty() {

@@ -4,7 +4,7 @@
 //! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot or a copied
 //! log only makes it possible, and that ends when the operator resumes.
 
-use super::{Books, Comparison, Write, recall::DOUBTS, sql};
+use super::{Books, Comparison, Write, sql};
 use crate::{
     Error, Invoice, Payout, Status,
     records::{HistoryCursor, Treasury},
@@ -25,8 +25,8 @@ pub struct Loss {
     is_certain: bool,
     /// Whether the books have since been proved to hold every payment.
     is_reconciled: bool,
-    /// Whether signing is still halted for it.
-    #[serde(skip)]
+    /// Whether signing has been halted ever since. The treasury's reason cannot tell, since a later one replaces it.
+    #[serde(default)]
     is_halted: bool,
 }
 
@@ -62,7 +62,7 @@ impl Books {
             return Ok(None);
         };
         let Treasury { halted, .. } = sql::only(&mut db).await?;
-        loss.is_halted = halted.is_some_and(|reason| DOUBTS.contains(&reason.as_str()));
+        loss.is_halted &= halted.is_some();
         Ok((loss.is_certain || loss.is_halted).then_some(loss))
     }
 
@@ -87,9 +87,8 @@ impl Books {
 impl Write<'_> {
     /// Notes a loss that `is_new`, or a certain one that the books have forgotten. The caller begins an era.
     pub(super) async fn note_loss(&mut self, is_new: bool, is_certain: bool) -> Result<(), Error> {
-        let was_certain = Loss::read(&mut self.db)
-            .await?
-            .is_some_and(|loss| loss.is_certain);
+        let earlier = Loss::read(&mut self.db).await?;
+        let was_certain = earlier.as_ref().is_some_and(|loss| loss.is_certain);
         if !is_new && (was_certain || !is_certain) {
             return Ok(());
         }
@@ -97,8 +96,17 @@ impl Write<'_> {
             noticed_at: self.now,
             is_certain: is_certain || was_certain,
             is_reconciled: false,
-            is_halted: false,
+            is_halted: is_new || earlier.is_some_and(|loss| loss.is_halted),
         };
+        loss.store(&mut self.db).await
+    }
+
+    /// Notes that the operator has resumed.
+    pub(super) async fn end_halt_for_loss(&mut self) -> Result<(), Error> {
+        let Some(mut loss) = Loss::read(&mut self.db).await? else {
+            return Ok(());
+        };
+        loss.is_halted = false;
         loss.store(&mut self.db).await
     }
 }

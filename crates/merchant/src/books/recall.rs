@@ -43,7 +43,7 @@ const COPIED: &str =
     "The send log is a copy. If it is from a backup, it has forgotten what came after.";
 
 /// Why signing halts when a send log may have gone back.
-pub(super) const DOUBTS: [&str; 3] = [REBOOTED, OLD_DISK, COPIED];
+const DOUBTS: [&str; 3] = [REBOOTED, OLD_DISK, COPIED];
 
 /// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
 /// The numbers stay exact in JSON until the year 2255.
@@ -234,6 +234,10 @@ impl Books {
             return Ok(());
         }
         write.restore(cancelled, &[]).await?;
+        // A further restore may have taken the loss, or another instance resumed since it was noted.
+        if doubt.is_some() || halt.as_deref().is_some_and(|halt| DOUBTS.contains(&halt)) {
+            write.inner.note_loss(true, false).await?;
+        }
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
         let halt = halt.or(write.treasury.halted.clone());
         let reason = doubt.filter(|&doubt| doubt != REBOOTED || halt.is_none());

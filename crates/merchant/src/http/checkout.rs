@@ -26,7 +26,9 @@ struct Page<'a> {
 
 #[derive(Template)]
 #[template(path = "missing.html")]
-struct Missing;
+struct Missing {
+    may_be_forgotten: bool,
+}
 
 #[derive(Template)]
 #[template(path = "card.html")]
@@ -154,9 +156,26 @@ pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Re
             .to_string(),
         )
         .into_response()),
-        Err(Error::NotFound(_)) => {
-            Ok((StatusCode::NOT_FOUND, Html(Missing.to_string())).into_response())
-        }
+        Err(Error::NotFound(_)) => Ok((
+            StatusCode::NOT_FOUND,
+            Html(
+                Missing {
+                    may_be_forgotten: false,
+                }
+                .to_string(),
+            ),
+        )
+            .into_response()),
+        Err(Error::MayBeForgotten(_)) => Ok((
+            StatusCode::CONFLICT,
+            Html(
+                Missing {
+                    may_be_forgotten: true,
+                }
+                .to_string(),
+            ),
+        )
+            .into_response()),
         Err(error) => Err(error),
     }
 }

@@ -6,6 +6,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use lantern_client::Client;
+use lantern_merchant::Merchant;
 use lantern_protocol::Transfer;
 use serde_json::json;
 use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
@@ -545,8 +546,10 @@ impl Shop {
                 let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
                 let query = "SELECT EXISTS (SELECT FROM instances WHERE lineage = 'awaited'), \
                     EXISTS (SELECT FROM history_cursors WHERE id LIKE 'absence a-%')";
+                let is_noted = shop.has_noted_absence("b", "a");
                 let found = sqlx::query_as(query).fetch_one(&mut db).await.unwrap();
-                let (is_awaited, is_absent): (bool, bool) = found;
+                let (is_awaited, is_in_books): (bool, bool) = found;
+                let is_absent = is_in_books && is_noted;
                 (is_awaited || is_absent).then_some(!is_awaited)
             };
             if eventually(outcome).await {
@@ -628,17 +631,26 @@ async fn so_is_one_that_was_retired_meanwhile() {
     shop.assert_nothing_waits().await;
 }
 
-/// Carries connections to `server`, and gives its own address. From when a signature is first stored, it carries no
-/// request until `is_frozen` is cleared.
-async fn freezing_link_to(server: String, is_frozen: watch::Sender<Option<bool>>) -> String {
+/// Carries connections to `server`, and gives its own address. From when a signature is first stored, and `then` is
+/// sent, it carries no request until `is_frozen` is cleared.
+async fn freezing_link_to(
+    server: String,
+    then: &'static str,
+    is_frozen: watch::Sender<Option<bool>>,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let carry = async |mut near: TcpStream, mut far: TcpStream, is_frozen: watch::Sender<_>| {
+    let carry = async move |mut near: TcpStream,
+                            mut far: TcpStream,
+                            is_frozen: watch::Sender<_>| {
         let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
         let forward = async {
             let mut bytes = vec![0; 1 << 16];
+            let mut is_stored = false;
             while let Ok(length @ 1..) = requests.read(&mut bytes).await {
-                if String::from_utf8_lossy(&bytes[..length]).contains("INSERT INTO outbox") {
+                let request = String::from_utf8_lossy(&bytes[..length]);
+                is_stored |= request.contains("INSERT INTO outbox");
+                if is_stored && request.contains(then) {
                     is_frozen.send_modify(|it: &mut Option<bool>| _ = it.get_or_insert(true));
                 }
                 drop(is_frozen.subscribe().wait_for(|it| *it != Some(true)).await);
@@ -654,7 +666,8 @@ async fn freezing_link_to(server: String, is_frozen: watch::Sender<Option<bool>>
         while let Ok((near, _)) = listener.accept().await {
             let far = TcpStream::connect(&server).await.unwrap();
             near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
-            tokio::spawn(carry(near, far, is_frozen.clone()));
+            let is_frozen = is_frozen.clone();
+            tokio::spawn(async move { carry(near, far, is_frozen).await });
         }
     });
     address
@@ -662,16 +675,15 @@ async fn freezing_link_to(server: String, is_frozen: watch::Sender<Option<bool>>
 
 /// To the paused instance, this is exactly as if the other had undone its write and cancelled the payout, and a
 /// snapshot of the database's memory had then brought the open transaction back.
-#[tokio::test]
-async fn a_signature_that_was_made_before_a_pause_waits_too() {
+async fn paused_while_signing(then: &'static str) -> Option<Shop> {
     let (mut shop, _) = Shop::with_a_waiting_payout().await;
     if !shop.is_on_postgres() {
-        return;
+        return None;
     }
     let url = shop.config.database.clone();
     let server = url.split(['@', '/']).nth(3).unwrap();
     let is_frozen = watch::Sender::new(None);
-    let link = freezing_link_to(server.into(), is_frozen.clone()).await;
+    let link = freezing_link_to(server.into(), then, is_frozen.clone()).await;
     shop.config.database = url.replace(server, &link);
     shop.restart().await;
 
@@ -685,6 +697,28 @@ async fn a_signature_that_was_made_before_a_pause_waits_too() {
     sleep(Duration::from_millis(2_500)).await;
     is_frozen.send_replace(Some(false));
 
+    Some(shop)
+}
+
+/// A known issue, and only on PostgreSQL: the last look has been taken, and the commit is on its way.
+#[tokio::test]
+async fn a_signature_whose_commit_spans_a_pause_is_expected_not_to_wait() {
+    let Some(mut shop) = paused_while_signing("COMMIT").await else {
+        return;
+    };
+    shop.treasury_once("awaiting_instances").await;
+    let signed = "DO $$ BEGIN ASSERT EXISTS (SELECT FROM payouts WHERE sequence IS NOT NULL), \
+        'Z101 is fixed: require that this payout stays unsigned'; END $$";
+    shop.execute(signed).await;
+    shop.start().await;
+    eventually(async || (shop.sent() == [2_000]).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_signature_that_was_made_before_a_pause_waits_too() {
+    let Some(mut shop) = paused_while_signing("").await else {
+        return;
+    };
     shop.treasury_once("awaiting_instances").await;
     sleep(Duration::from_millis(1_500)).await;
     assert_eq!(shop.sent(), [0; 0], "it may have been cancelled");
@@ -714,4 +748,96 @@ async fn an_instance_that_reaches_no_gateway_still_checks_in() {
     )
     .await;
     shop.treasury_once("signing").await;
+}
+
+/// To the paused instance, this is exactly as if the other had come back, undone its write and cancelled the payout,
+/// and a snapshot of the database's memory had then brought the open transaction back.
+#[tokio::test]
+async fn an_absence_that_was_called_across_a_pause_spares_no_wait() {
+    let (mut shop, _) = Shop::with_a_waiting_payout().await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+    let gate = "SELECT pg_advisory_lock(1); \
+        CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS \
+        'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END'; \
+        CREATE TRIGGER gate BEFORE INSERT ON history_cursors FOR EACH ROW \
+        WHEN (NEW.id LIKE 'absence%') EXECUTE FUNCTION gate()";
+    db.execute(gate).await.unwrap();
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    shop.stop_first().await;
+
+    // A stall of this machine can have it wait before it gets that far.
+    let is_held = "SELECT EXISTS (SELECT FROM instances WHERE lineage = 'awaited') OR EXISTS \
+        (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory')";
+    eventually(async || {
+        let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+        let is_held: bool = sqlx::query_scalar(is_held)
+            .fetch_one(&mut db)
+            .await
+            .unwrap();
+        is_held.then_some(())
+    })
+    .await;
+    std::thread::sleep(Duration::from_millis(2_100));
+    db.close().await.unwrap();
+
+    shop.post("/v1/deposit-links", "k", json!({"customer": "ada"}))
+        .await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("a").await;
+    eventually(async || (shop.sent() == [2_000]).then_some(())).await;
+}
+
+/// The treasury shows only one reason for its halt, and an operator may well halt it before or after a restore.
+#[tokio::test]
+async fn another_reason_to_halt_hides_no_loss() {
+    for is_halted_first in [true, false] {
+        let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+        if is_halted_first {
+            shop.act("/v1/treasury", "halt").await;
+        }
+        let snapshot = shop.snapshot().await;
+        let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
+        shop.cancel(&payout).await;
+        shop.roll_back(snapshot).await;
+        shop.lose_witnesses();
+        shop.start().await;
+        Merchant::halt_books(&shop.config, &shop.client, "By hand.")
+            .await
+            .unwrap();
+        shop.treasury_once("halted").await;
+        assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+        assert_eq!(shop.get(&payout).await["code"], "catching_up");
+
+        // A later halt has nothing to do with that loss.
+        shop.assert_halts_for(&payout).await;
+        shop.act("/v1/treasury", "halt").await;
+        assert_eq!(shop.get(&forgotten).await["code"], "not_found");
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_request_does_not_revive_a_cancelled_payout() {
+    let mut shop = Shop::funded(1_000).await;
+    let payout = shop.withdraw("large", 2_000).await;
+    let snapshot = shop.snapshot().await;
+    let forgotten = shop.invoice(900).await;
+    shop.cancel(&payout).await;
+    shop.roll_back(snapshot).await;
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    shop.assert_catching_up("large", 2_000).await;
+
+    // New requests are taken, and may be repeated.
+    assert_eq!(
+        shop.withdraw("new", 100).await,
+        shop.withdraw("new", 100).await
+    );
+    shop.cancel(&payout).await;
+    assert_eq!(shop.withdraw("large", 2_000).await, payout);
+    let page = shop.text(&format!("/pay/{forgotten}")).await;
+    assert!(page.contains("do not pay again"), "{page}");
 }

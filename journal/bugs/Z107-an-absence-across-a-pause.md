@@ -1,0 +1,21 @@
+# Z107: An absence that is called across a pause spares a wait that is needed
+
+> 2027-01-02, `HASH`. **Fixed.**
+
+## How it showed
+An instance was paused in the write that called the other absent. It then signed without waiting. Yet the other could have come back, undone that write and cancelled the payout, before a revert of the database's memory brought the write back.
+
+## The cause
+The absence went into the log before its commit, and so before the other could have seen it.
+
+## The fix
+The log gets only an absence that the books already had when a later write began (`books/absences.rs`). That write first awaits the other, if this instance has been away.
+
+## What it cost
+One more write for each absence.
+
+## Tests
+In `crates/merchant/tests/service/machines.rs`, `an_absence_that_was_called_across_a_pause_spares_no_wait` sent the payout before the fix. It reverts no real machine.
+
+## The independent attack
+None yet. It was found by the attack on [Z102](Z102-the-survivor-needs-the-operator.md).
