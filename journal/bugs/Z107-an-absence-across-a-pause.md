@@ -1,6 +1,6 @@
 # Z107: An absence that is called across a pause spares a wait that is needed
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `51f564e`. **Fixed.**
 
 ## How it showed
 An instance was paused in the write that called the other absent. It then signed without waiting. Yet the other could have come back, undone that write and cancelled the payout, before a revert of the database's memory brought the write back.
