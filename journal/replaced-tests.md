@@ -843,14 +843,16 @@ The single sliding run could no longer make a checkpoint due, because of the fix
 `a_payout_that_was_paused_does_not_pay_what_another_copy_paid_meanwhile`, in `cli/tests/restoring.rs`, and `a_payout_that_stops_midway_does_not_say_that_nothing_was_signed`, in `client/tests/sdk/copies.rs`, stand for `lantern payout`, which calls `Wallet::in_order`. They did not call it.
 Without it, their 4,096 rows now take a round trip each ([Z42](bugs/Z42-a-pending-row-pays-again.md)). The second still passed, in 43 s on a loaded machine. Both now call it, and nothing else changed.
 
-Verdict: awaited (Z42).
+Verdict: as strict, says an independent reviewer. `in_order` only narrows what a wallet reviews, so it makes neither easier to pass. Both fail if the review before each run is taken out.
 
 ## An audit after a cut that falls within a payout
 `an_audit_adds_a_checkpoint_up_to_the_supply`, in `cli/tests/books.rs`, paid 100 rows, and waited for a checkpoint that held exactly those. A cut may fall within the payout, and an idle network makes no further checkpoint.
 It waited in vain in 2 runs of 16 on a loaded machine, with a checkpoint that held the first row, which now goes alone ([Z42](bugs/Z42-a-pending-row-pays-again.md)).
 It now pays 100 more after each checkpoint that lacks some. It still demands one that holds exactly what was paid, within the same time.
 
-Verdict: awaited (Z42).
+Verdict: the old test was wrong, and the new one is as strict, says an independent reviewer. A validator counts its log's growth from when it begins to build a state, so rows that it had by then, but that the cut left out, make no checkpoint due.
+The wait recurred once in over 100 fresh networks, with three rows left out. Every validator had installed that checkpoint, and none proposed another. The case with one row in the checkpoint did not recur, and is explained only by reading the code.
+A network that had stopped making checkpoints still fails the new test, which pays again only after a new one.
 
 ## Two archives must now be made to lack a stretch
 `an_indexer_is_filled_by_two_archives_that_each_lack_a_stretch` kept each archive down for a while, so that it would skip those receipts. An archive [now fetches them](bugs/K3-every-indexer-is-down.md), so the test failed its own check that each lacks some.

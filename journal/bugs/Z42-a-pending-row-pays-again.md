@@ -59,5 +59,5 @@ A second reviewer attacked the homes, and found four ways to pay a row twice. Ea
 A payout that had grown also bought a stake, which is gone for good, and which itself made the added rows go one at a time. `a_payout_buys_no_stake_that_would_move_its_rows_from_their_homes`, in `cli/tests/stakes.rs`, failed before that was mended.
 
 After that, 1,051 random histories of three copies repeated no row. They mixed three lengths of list, other payments, restores and a gateway that sat on rows. A like search had missed the four above, so this is weak evidence.
-A payout by the real binary of `41281c3` was killed with 600 rows pending. The new one, killed twice more, paid each once.
+A payout by the real binary of `41281c3` was killed with 600 rows pending. The new one, killed twice more, paid each once. So did three copies that took turns at 5,000 rows, and were killed six times.
 The merchant service and the lab do not use `Wallet`, and the demo's faucet pays with no key, so none of them is slower.
