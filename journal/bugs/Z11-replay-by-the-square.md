@@ -26,4 +26,5 @@ Such a sender brings checkpoints as soon as it did before L6's fix. After a rest
 
 ## The independent attack
 
-Nobody has attacked it.
+The limit on the old log was read, and not run. It leaves out only where receipts are, and a lookup then gets `NotKept`, never `Unsettled`. The ledger and the feed do not rest on it.
+The log is read oldest first, so it is the newest long receipts before the checkpoint that are left out.

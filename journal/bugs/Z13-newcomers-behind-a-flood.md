@@ -30,4 +30,4 @@ With only the limit on the line, one copy passed and two failed.
 
 ## The independent attack
 
-Nobody has attacked it.
+500 honest strangers dialled at once from one address, and all were connected in 0.2 s. It took no longer while 64 others from that address sent without pause. That was on loopback. A stranger's rate of transfers was not measured.
