@@ -858,7 +858,14 @@ A network that had stopped making checkpoints still fails the new test, which pa
 `an_indexer_is_filled_by_two_archives_that_each_lack_a_stretch` kept each archive down for a while, so that it would skip those receipts. An archive [now fetches them](bugs/K3-every-indexer-is-down.md), so the test failed its own check that each lacks some.
 Each now comes back as an ordinary validator with a large budget, and is then made an archive again. The workload and every assertion are the same.
 
-Verdict: awaited (K3).
+**Checked by a reviewer who did not write the change.** As strict. The old set-up relied on the very gap that was mended. The runs and the last check are the same, and it still asserts that no one validator exports them all, so the indexer must combine both.
+An archive that comes back as itself is now in `an_archive_that_was_down_fetches…`, which only lost its `should_panic`.
+
+## The control for flagged reads needs no hidden receipt
+[The reasons](bugs/Z5-a-control-with-nothing-to-spoil.md). The outside check spoils each record to see that `P8/undecided` can fail, and could not do so if no hidden receipt had been read. It now makes one up in that case, in the spoilt copy only.
+The check itself, and the control for a record that has such a read, are unchanged.
+
+Verdict: awaited (Z5).
 
 ## A look at the disk that could never count every byte
 Two tests in `cli/tests/validator/budget.rs`, of which one is `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost`, pause their load until the metric `disk_used_bytes` reaches the size of the log's and the blobs' folders.

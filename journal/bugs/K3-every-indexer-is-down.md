@@ -18,7 +18,7 @@ An indexer that was away fills its holes unasked, from its peers and from every 
 So the validators must either forget some receipts, or refuse some payments. They cannot tell an indexer that is down from one that is gone for good. To wait for one would therefore halt the network for ever, after a fault of machines that are not in the committee. Anyone may run an indexer, so a stranger could cause that.
 
 **An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/core/src/validator/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
-It gives up once every peer in reach has sent what it has, or after ten minutes. If they have all pruned the start of that stretch, the rest cannot settle, and it keeps only as much as it may park, which is 128 MiB.
+It gives up once every peer in reach has sent what it has, or after ten minutes, and then installs the newest checkpoint. If they have all pruned the start of that stretch, the rest cannot settle, and it keeps only as much as it may park, which is 128 MiB.
 
 ## What the outside check finds
 
@@ -34,7 +34,7 @@ With one archive, all four hold. If the merchant service is down as well, it rep
 
 ## What it cost
 
-An archive that has been away takes longer to catch up, and signs no checkpoint meanwhile. Beside `f` silent validators, checkpoints wait for it. If the receipts are gone, a liar can make that last the whole ten minutes.
+An archive that has been away takes longer to catch up, and signs no checkpoint meanwhile. Beside `f` silent validators, checkpoints wait for it. If the receipts are gone, a liar can make that last the whole ten minutes, and so stop payments ([Z3](Z3-a-liar-keeps-an-archive-waiting.md)).
 In 1,200 simulated worlds in which every validator did this, no answer was wrong, but a few took up to 38 s to come right, where 30 s is the limit. Real processes ran only in fours, and not at the full load.
 
 ## Tests
@@ -45,4 +45,7 @@ So are `an_archive_that_was_down_fetches_the_receipts_that_its_peers_still_have`
 
 ## The independent attack
 
-The reviewer wrote the archive's export, and nobody else has attacked that. The merchant service's `/health` said ok until it had searched: [Z64](Z64-healthy-before-it-knows.md).
+The merchant service's `/health` said ok until it had searched: [Z64](Z64-healthy-before-it-knows.md).
+
+That reviewer wrote the archive's export. A second attacked it in the simulator, and found [Z2](Z2-an-archive-stays-behind.md), [Z3](Z3-a-liar-keeps-an-archive-waiting.md) and [Z4](Z4-an-export-with-no-room.md).
+Beside one silent validator of four, an archive was level within 30 s, with or without its receipts, and signed the next checkpoints: `an_archive_that_returns_as_another_falls_silent…`.

@@ -76,7 +76,11 @@ A third reviewer attacked that change, and the rules for a witness out of reach.
 - A resumed snapshot spent twice 11 s later, with every peer in reach, since a split slot waits for ever: `a_snapshot_of_memory_is_exposed_by_the_first_peer_that_follows_it`.
   That is in the simulator, where the new rule ends it. No real machine's memory was resumed. `a_liars_cursor_beyond_the_log_exposes_nobody` shows that a liar gains nothing.
 
-A witness that is no longer believed also forgot that its key had run, so a second `init` gave its word. It now remembers. Nobody has attacked these three changes.
+A witness that is no longer believed also forgot that its key had run, so a second `init` gave its word. It now remembers.
+
+A fourth reviewer attacked the first two of those changes, and found no harm. A liar that shows every position that it has kept, across restarts, reboots and lost disks, puts nobody out of voting: `nor_does_any_position_that_it_has_kept`.
+A preloaded clock does not spoil the witness: `a_restart_on_a_wrong_clock_still_believes_its_witness`. The machine's own clock was not stepped. By reading, a step or a pause within a write makes it write again,
+so only a kill between those two writes leaves an honest disk in doubt.
 
 Both arguments above were checked, and hold. One could count doubters only once over `f + 1` have been seen, so that two old disks alone could not vouch for each other. It was not built: two honest reboots beside `f - 1` dark would then need an operator,
 and four validators could not reboot two at a time.

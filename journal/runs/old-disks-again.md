@@ -15,7 +15,7 @@ An independent reviewer ran these after [V1](../bugs/V1-old-disk.md) lost its ex
 
 Each run of the first three rows broke only the two checks that are excused: [J21](../bugs/J21-split-vote-read.md), and [J22](../bugs/J22-second-signature.md) once.
 
-The failure was the check's test of itself: it listed `P8/undecided` in `cannot_fail`. That spoils a read of a hidden payment, and this run of 35 s had recorded none.
+The failure was the check's test of itself: it listed `P8/undecided` in `cannot_fail`. That spoils a read of a hidden payment, and this run of 35 s had recorded none ([Z5](../bugs/Z5-a-control-with-nothing-to-spoil.md)).
 
 Seeds 0 to 42,499 with `--reboots` had no violation, after. The aim was 100,000, and there was no time for the rest.
 

@@ -295,3 +295,95 @@ fn no_liar_keeps_an_archive_from_its_receipts_nor_for_ever_from_a_checkpoint() {
         try_out(0, drips, true);
     }
 }
+
+/// Validator 3 is an archive that has just come back, too late for its receipts. Validator 1 exports for ever.
+fn an_archive_returns_to_a_drip() -> Cluster {
+    let mut cluster = cluster(20);
+    cluster.conditions.archives = true;
+    cluster.conditions.pruning = Some(100);
+    cluster.crash(3);
+    make_checkpoints(&mut cluster, &OTHERS, 6);
+    cluster.run(TURN);
+    let (drips, index) = (true, 0);
+    cluster.wrap(1, |inner| {
+        Box::new(EmptyExports {
+            inner,
+            drips,
+            index,
+        })
+    });
+    cluster.start(3);
+    cluster
+}
+
+fn is_level(cluster: &Cluster) -> bool {
+    cluster.is_voting(3) && cluster.account(3, 0) == cluster.account(0, 0)
+}
+
+/// The checkpoint that it held back is old by then, and the next would be held back just as long (Z2).
+#[test]
+fn an_archive_that_waited_in_vain_catches_up_though_payments_go_on() {
+    let mut cluster = an_archive_returns_to_a_drip();
+    for _ in 0..12 {
+        make_checkpoints(&mut cluster, &OTHERS, 1);
+        cluster.run(40_000);
+    }
+    assert!(!is_level(&cluster));
+    assert!(cluster.run_until(200_000, is_level), "it stays behind");
+    pay(&mut cluster, &[0, 2, 3]);
+}
+
+/// Without the liar's votes, no payment from an account that the archive is behind on has a quorum (Z3).
+#[test]
+#[should_panic(expected = "the archive cannot vote for that account")]
+fn a_liar_that_drips_its_log_to_an_archive_stops_no_payment() {
+    let mut cluster = an_archive_returns_to_a_drip();
+    assert!(
+        cluster.run_until(30_000, is_level),
+        "the archive cannot vote for that account"
+    );
+    pay(&mut cluster, &[0, 2, 3]);
+}
+
+/// It would write until the file system refused (Z4).
+#[test]
+fn an_archive_exports_no_more_than_it_has_room_for_and_goes_on_once_it_has() {
+    for is_full in [false, true] {
+        let mut cluster = cluster(20);
+        cluster.conditions.archives = true;
+        cluster.crash(3);
+        make_checkpoints(&mut cluster, &OTHERS, 6);
+        cluster.run(TURN);
+        cluster.start(3);
+        match is_full {
+            true => cluster.cramp(3, DiskPressure::Full),
+            false => cluster.leave_room(3, 1),
+        }
+        cluster.run(60_000);
+        assert_eq!(cluster.count(3, Event::Installing), 1);
+        assert_eq!(cluster.account(3, 0).next, 0, "it wrote with no room");
+
+        cluster.cramp(3, DiskPressure::Normal);
+        cluster.leave_room(3, u64::MAX);
+        assert!(cluster.run_until(30_000, is_level));
+        assert_eq!(cluster.count(3, Event::Installed), 0);
+    }
+}
+
+/// Each payment and each checkpoint then needs it.
+#[test]
+fn an_archive_that_returns_as_another_falls_silent_keeps_payments_going() {
+    for pruning in [None, Some(100)] {
+        let mut cluster = cluster(20);
+        (cluster.conditions.archives, cluster.conditions.pruning) = (true, pruning);
+        cluster.crash(3);
+        make_checkpoints(&mut cluster, &OTHERS, 6);
+        cluster.run(TURN);
+        cluster.pause(1, 3_600_000);
+        cluster.conditions.latency = 100;
+        cluster.start(3);
+        assert!(cluster.run_until(30_000, is_level));
+        cluster.conditions.latency = 1;
+        make_checkpoints(&mut cluster, &[0, 2, 3], 2);
+    }
+}

@@ -7,9 +7,11 @@
 //! runs out of time makes the next twice as long, so a Byzantine peer cannot drip for ever, nor an honest one always be cut short.
 
 use crate::validator::{
+    disk::DiskPressure,
     follow::Follower,
     net::Net,
     replica::Replica,
+    room::Room,
     tuning::{
         checkpoint::{BACKFILL_ASKS, FIRST_TRY, LONGEST_BACKFILL},
         follow::FETCH_TIMEOUT,
@@ -30,6 +32,8 @@ pub(super) struct Backfill {
     turn: Option<Turn>,
     /// Whether the ledger has been compared, and the next turn is yet to begin.
     is_wanted: bool,
+    /// Whether a round has failed since the snapshot last moved. There is no second.
+    has_failed: bool,
 }
 
 /// The turns for one checkpoint.
@@ -55,6 +59,9 @@ struct Turn {
 impl Backfill {
     /// Takes the outcome of a comparison. Returns whether the checkpoint must wait for another turn.
     pub fn holds_back(&mut self, replica: &Replica, net: &Net, is_held: bool) -> bool {
+        if self.has_failed {
+            return false;
+        }
         let now = replica.now().steady;
         let round = self.round.get_or_insert_with(|| {
             let peers = replica.shuffle(replica.others()).into_iter();
@@ -67,8 +74,17 @@ impl Backfill {
         self.is_wanted = !is_held && !round.is_over(replica, net);
         if !self.is_wanted {
             self.round = None;
+            self.has_failed = !is_held;
         }
         self.is_wanted
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    pub fn on_checkpoint(&mut self) {
+        self.has_failed = false;
     }
 
     /// Begins or ends a turn. Returns whether the ledger is to be compared again.
@@ -102,6 +118,9 @@ impl Backfill {
             self.is_wanted = false;
             return true;
         }
+        if replica.disk_pressure() == DiskPressure::Full {
+            return false;
+        }
         let next = (round.peers.iter()).position(|&(peer, _)| net.reaches(peer, now));
         if let Some((peer, misses)) = next.and_then(|place| round.peers.remove(place)) {
             let from = self.exported.entry(peer).or_default();
@@ -122,6 +141,7 @@ impl Backfill {
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
+        room: &mut Room,
         peer: ValidatorId,
         id: u64,
         page: Export,
@@ -132,6 +152,13 @@ impl Backfill {
             return;
         };
         for entry in page.entries {
+            if replica.disk_pressure() == DiskPressure::Full || !room.admits(replica, &entry) {
+                // That is not the peer's fault, so it is asked for this page again.
+                let round = self.round.as_mut().expect("a turn is part of a round");
+                round.peers.push_back((peer, turn.misses));
+                turn.asked = None;
+                return;
+            }
             replica.learn(entry, Some(peer));
         }
         let from = self.exported.insert(peer, page.until);

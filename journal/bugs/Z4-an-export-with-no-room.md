@@ -1,0 +1,27 @@
+# Z4: An archive wrote its peers' logs to a disk that had no room
+
+> 2027-01-02, `HASH`. **Fixed.**
+
+## How it showed
+
+In the simulator, an archive that had been told that it had one byte of room logged all that it had missed.
+
+## The cause
+
+Entries that are fetched from a feed must fit ([K12](K12-burst-over-budget.md)), and none is fetched while the disk is full. Those that an archive exports from its peers ([K3](K3-every-indexer-is-down.md)) skipped both rules.
+
+## The fix
+
+They obey both ([`backfill.rs`](../../crates/core/src/validator/checkpoint/backfill.rs)). A page that does not fit is asked for again once there is room.
+
+## What it cost
+
+An archive whose disk is full waits for room, for up to ten minutes, before it installs a checkpoint.
+
+## Tests
+
+`an_archive_exports_no_more_than_it_has_room_for_and_goes_on_once_it_has`, in `sim/tests/installing.rs`, failed without the fix. No real disk was filled.
+
+## The independent attack
+
+Nobody has attacked it.
