@@ -132,6 +132,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | No fix is possible |
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
 | [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
+| [Z2](Z2-an-archive-stays-behind.md) |  | An archive that waited in vain for its receipts stayed behind | Fixed |
+| [Z3](Z3-a-liar-keeps-an-archive-waiting.md) |  | A liar can keep an archive behind for ten minutes, and payments with it | Open |
+| [Z4](Z4-an-export-with-no-room.md) |  | An archive wrote its peers' logs to a disk that had no room | Fixed |
+| [Z5](Z5-a-control-with-nothing-to-spoil.md) |  | The outside check failed a short run in which no promise was broken | Fixed |
 | [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Partly fixed |
 | [Z11](Z11-replay-by-the-square.md) |  | A short log could take a restart hundreds of times as long to replay | Fixed |
 | [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Open |

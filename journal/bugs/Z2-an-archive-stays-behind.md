@@ -1,6 +1,6 @@
 # Z2: An archive that waited in vain for its receipts stayed behind
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `4ccbc0b`. **Fixed.**
 
 ## How it showed
 

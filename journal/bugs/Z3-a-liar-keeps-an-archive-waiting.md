@@ -1,6 +1,6 @@
 # Z3: A liar can keep an archive behind for ten minutes, and payments with it
 
-> 2027-01-02, `HASH`. **Open.**
+> 2027-01-02, `4ccbc0b`. **Open.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Z4: An archive wrote its peers' logs to a disk that had no room
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `4ccbc0b`. **Fixed.**
 
 ## How it showed
 

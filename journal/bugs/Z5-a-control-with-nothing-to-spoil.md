@@ -1,6 +1,6 @@
 # Z5: The outside check failed a short run in which no promise was broken
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `4ccbc0b`. **Fixed.**
 
 ## How it showed
 
