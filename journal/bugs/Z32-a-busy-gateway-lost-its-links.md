@@ -21,11 +21,11 @@ After 8 s of requests for 128 padded receipts, a gateway served no receipt for o
 
 The links have threads of their own. A connection whose own write is stalled waits for room, and does not press for it. Other callers can still evict it, and it still has only 20 s to read.
 
-Long receipts and pages have [room of their own](../../crates/gateway/src/engine/bulk_room.rs), and are dropped when that is full. A validator is asked for no receipt while the gateway is behind with it.
+Long receipts and pages each have [room of their own](../../crates/gateway/src/engine/bulk_room.rs), and are dropped when that is full. A validator is asked for no receipt while the gateway is behind with it.
 
 ## What it cost
 
-Up to eight more threads, and 4 MiB for each link, or one longest answer. A dropped page is asked for again after 3 s. During a flood of requests for padded receipts, an honest request for a receipt may get 503, and must be made again.
+Up to eight more threads, and for each link two rooms, each of 4 MiB or one longest answer. A dropped page is asked for again after 3 s. During a flood of requests for padded receipts, an honest request for a receipt may get 503, and must be made again.
 
 A gateway that is starved of processor time is still slow: see [the runs](../runs/attacking-a-gateway.md#after-the-fix-for-z32).
 
@@ -36,4 +36,5 @@ A gateway that is starved of processor time is still slow: see [the runs](../run
 
 ## The independent attack
 
-None yet.
+Receipts and pages shared one room, so requests for receipts could have a feed's pages dropped: [Z35](Z35-receipts-crowded-out-pages.md). Lost pages were also tried at random, with reboots and restores: see [Z34](Z34-a-cursor-skipped-its-backlog.md).
+The links' threads and the change at the validator were only read.

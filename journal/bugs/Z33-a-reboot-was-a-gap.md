@@ -33,4 +33,10 @@ On real processes, the subscriber was now shown only the two payments that came 
 
 ## The independent attack
 
-None yet.
+The fix caused a silent miss: [Z34](Z34-a-cursor-skipped-its-backlog.md). Once that was mended, 400 random runs of restores, reboots, lost pages, pauses and changes of gateway missed nothing.
+
+On real processes, with `41281c3` as the validators or as the gateway, a subscriber was shown everything again after a reboot, and missed nothing.
+
+By reading: no client's cursor can make a validator suspect its disk ([V1](V1-old-disk.md)). Only a validator's `Follow` does that, and only the suspect's own signature counts as proof. A feed is served only while its validator votes, so no cursor names what a restored disk wrote under its old incarnation.
+
+The body of `between_gateways_that_fall_behind_a_payment_is_shown_or_followed_by_a_gap` moved into a shared function. Its seeds, steps and assertions are the same.

@@ -1,4 +1,4 @@
-//! The room for one link's receipts and pages of a feed, while they wait to be checked.
+//! The room for one link's receipts, or for its pages of a feed, while they wait to be checked.
 //!
 //! A payer can make those megabytes long, and any client can have us ask for them faster than they can be checked. In the
 //! link's own budget they would stop it being read, and the votes behind them would wait. So they have room of their own,

@@ -39,7 +39,7 @@ impl Holes {
     /// Opens a hole, or widens the subscriber's to include it.
     pub fn add(&mut self, ticket: Ticket, new: Hole) {
         let hole = self.open.entry(ticket).or_insert(new);
-        hole.from = hole.from.min(new.from);
+        hole.from = before_both(hole.from, new.from);
         hole.until = hole.until.max(new.until);
         hole.since = hole.since.max(new.since);
         hole.has_news |= new.has_news;
@@ -124,7 +124,16 @@ impl Holes {
     }
 }
 
-/// Indexes of different incarnations are unrelated.
+/// A position from which a reader passes over nothing that lies after either. The lesser of the two will not do: a log
+/// outlives a reboot, so a place in a former incarnation can lie further up it than a place in the current one.
+pub fn before_both(a: Position, b: Position) -> Position {
+    Position {
+        incarnation: a.incarnation.min(b.incarnation),
+        index: a.index.min(b.index),
+    }
+}
+
+/// Indexes of different incarnations may be unrelated.
 fn begins_within(hole: &Hole, from: Position) -> bool {
     hole.from.incarnation == from.incarnation && hole.from >= from
 }
