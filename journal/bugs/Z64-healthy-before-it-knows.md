@@ -12,7 +12,7 @@ A comparison with a quorum counted for a minute, even if it was from before the 
 
 ## The fix
 
-After its start, and after it begins a search, an instance waits for the next comparison. Until then `/health` is status 503, and says that it is not known yet whether the books hold every payment.
+After its start an instance waits for the next comparison, and after it begins a search, for its own. Until then `/health` is status 503, and says that it is not known yet whether the books hold every payment.
 
 ## What it cost
 
@@ -24,4 +24,4 @@ After its start, and after it begins a search, an instance waits for the next co
 
 ## The independent attack
 
-None yet.
+It found [Z84](Z84-a-late-read-ends-the-alarm.md): with two instances, one's late read made the other say ok. A read from before an instance's start did not, since a start voids it.

@@ -24,4 +24,4 @@ An operator's long mutation can cause a survey after each part.
 
 ## The independent attack
 
-None yet.
+It found [Z83](Z83-a-killed-mutation.md): a mutation that is killed left no trace in the stock.

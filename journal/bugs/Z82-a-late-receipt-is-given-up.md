@@ -23,4 +23,11 @@ While a wallet has a row with no receipt, each `finish` makes one more request. 
 The test that first showed it is unchanged, and passed 10 runs of 10 on that starved core.
 
 ## The independent attack
-None yet.
+Eleven mixes of gateways were run, with a timeout of 6 s. None gave a wrong fate.
+
+- Beside one that answers reads and hangs on receipts, an honest one ended the rows in one `finish`, with or without their receipts.
+- A lying "not found" lost to an honest gateway that took 1 s or 3 s. Where it had been believed, the next `finish` showed the rows beaten: `a_liar_that_denies_a_receipt_cannot_hide_that_a_row_was_beaten`.
+- Rows stay pending for as long as every gateway hangs on receipts, or takes over two thirds of the timeout. The next `finish` through a sound one ended them.
+- `finish` asks again for only a third of its time. So once a row was `Settled`, a receipt that took half the timeout was not fetched. That needs a longer timeout.
+
+TypeScript was run against a gateway that hangs, and one that denies. It says `receipt_expired`, whose words are true of a late receipt too, and a repeat beside a slow honest gateway got the receipt and paid nothing more.

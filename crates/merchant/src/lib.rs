@@ -77,8 +77,10 @@ pub struct Merchant {
     gateway: watch::Sender<usize>,
     /// Whether the feeds have been started before.
     has_followed: AtomicBool,
-    /// The books' `reconciled_at` when this instance started, or last began to search. Only a later comparison counts.
-    outdated_comparison: watch::Sender<Option<Millis>>,
+    /// The books' `reconciled_at` when this instance started. Only a later comparison counts.
+    outdated_comparison: Option<Millis>,
+    /// Whether this instance has found the books short, and is yet to record what came of that.
+    is_searching: AtomicBool,
     /// Notified when a read says that some payment may be undecided.
     may_be_undecided: Notify,
 }
@@ -123,7 +125,8 @@ impl Merchant {
         }
         let books = Books::open(&config, network, Some(log), salt).await?;
         Ok(Arc::new(Self {
-            outdated_comparison: watch::Sender::new(books.totals().await?.reconciled_at),
+            outdated_comparison: books.totals().await?.reconciled_at,
+            is_searching: AtomicBool::new(false),
             indexers: Indexer::all(&config, client.network())?,
             is_leader: watch::Sender::new(wallet.is_none()),
             config,

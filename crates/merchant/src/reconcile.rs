@@ -7,7 +7,10 @@
 //! invoices stay open even then.
 
 use crate::{Error, Merchant, books::Comparison, feed, now, undecided};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -53,8 +56,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         if !reaches(&merchant, expected, FEED_TIMEOUT).await? {
             // A search brings new payments before old ones, and they may cover the sum.
             books.doubt().await?;
-            let last = books.totals().await?.reconciled_at;
-            merchant.outdated_comparison.send_replace(last);
+            merchant.is_searching.store(true, SeqCst);
             search = Some(start_search());
             reaches(&merchant, expected, SEARCH_TIMEOUT).await?;
         }
@@ -65,10 +67,14 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             explained_before: before.explained(),
             counted_twice_before: before.counted_twice,
             doubted_before: before.doubted_at,
+            reconciled_before: before.reconciled_at,
             era: before.era,
             credited_at_most,
         };
         let missing = books.reconcile(&comparison).await?;
+        if books.totals().await?.era == comparison.era {
+            merchant.is_searching.store(false, SeqCst);
+        }
         if missing > known_missing {
             let missing = merchant.money(missing);
             tracing::error!(

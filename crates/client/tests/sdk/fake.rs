@@ -62,6 +62,10 @@ pub enum Manner {
     Holds {
         heartbeats: bool,
     },
+    /// Holds a stream, and answers a request for a receipt only after this many seconds.
+    Dawdles(u64),
+    /// Holds a stream, and says at once that it has no receipt.
+    Denies,
     /// Confirms a stream's transfers, but only one every 100 ms.
     Drips,
     /// Answers with too few signatures.
@@ -281,12 +285,15 @@ async fn receipt(
     if fake.ledger().receipts_hang {
         return std::future::pending().await;
     }
+    if let Manner::Dawdles(seconds) = fake.manner {
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+    }
     let settled = fake
         .ledger()
         .settled
         .get(&Slot { sender, sequence })
         .copied();
-    let kept = settled.filter(|_| !fake.ledger().pruned);
+    let kept = settled.filter(|_| !fake.ledger().pruned && fake.manner != Manner::Denies);
     respond(
         kept.map(|transfer| fake.bundle(transfer))
             .ok_or(Code::NotFound),
@@ -312,6 +319,9 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
         };
         if let Manner::Holds { heartbeats } = fake.manner {
             return hold(&fake, socket, heartbeats).await;
+        }
+        if let Manner::Dawdles(_) | Manner::Denies = fake.manner {
+            return hold(&fake, socket, true).await;
         }
 
         for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data())

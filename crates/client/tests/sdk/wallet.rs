@@ -512,6 +512,16 @@ async fn finishing_asks_again_for_receipts_that_nobody_showed() {
 }
 
 #[tokio::test]
+async fn a_liar_that_denies_a_receipt_cannot_hide_that_a_row_was_beaten() {
+    let scene = settled_unseen().await;
+    (scene.fake.ledger().settled.values_mut()).for_each(|rival| rival.amount += 7);
+    let fates = finish_within(&scene, &[Manner::Denies], 3).await;
+    assert!(!fates.contains(&Fate::Confirmed));
+    let fates = finish_within(&scene, &[Manner::Denies, Manner::Dawdles(1)], 15).await;
+    assert_eq!(fates, [Fate::Beaten; 2]);
+}
+
+#[tokio::test]
 async fn a_new_key_does_not_inherit_the_outbox_of_another() {
     // One outbox has a row, one only a tally, and one is from before outboxes named their owners.
     for (has_row, is_old) in [(true, false), (false, false), (true, true)] {

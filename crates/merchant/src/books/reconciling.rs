@@ -40,6 +40,8 @@ pub struct Comparison {
     pub counted_twice_before: u128,
     /// Their last sign of loss then.
     pub doubted_before: Option<Millis>,
+    /// When the read began that they had last been compared with then.
+    pub reconciled_before: Option<Millis>,
     /// Their era then. The read says nothing of books that have been restored since.
     pub era: u64,
     /// The most that the account can have been credited with the payments that the books held then. A read does not
@@ -91,7 +93,10 @@ impl Books {
     pub async fn reconcile(&self, comparison: &Comparison) -> Result<u128, Error> {
         let mut write = self.write().await?;
         let totals = &mut write.totals;
-        if totals.era != comparison.era {
+        // Another instance's read may be the newer one, so what it found missing stands until the next.
+        let is_overtaken = totals.reconciled_at != comparison.reconciled_before
+            && comparison.credited.saturating_sub(totals.explained()) < totals.missing;
+        if totals.era != comparison.era || is_overtaken {
             return Ok(totals.missing);
         }
 

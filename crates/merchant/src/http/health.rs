@@ -17,6 +17,7 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge, info::Info},
     registry::Registry,
 };
+use std::sync::atomic::Ordering::SeqCst;
 
 /// Reconciling runs every few seconds, and a payout takes about one. A minute for either is an outage.
 const STALE_MS: u64 = 60_000;
@@ -83,7 +84,8 @@ pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Er
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     let stale = now().saturating_sub(STALE_MS);
-    let outdated = *merchant.outdated_comparison.borrow();
+    // Before the totals, since a search that has ended has left its outcome there.
+    let is_searching = merchant.is_searching.load(SeqCst);
     let totals = books.totals().await?;
     let standing = books.standing().await?;
     let state = standing.state();
@@ -101,7 +103,7 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             "account",
         ),
         (
-            totals.reconciled_at == outdated,
+            is_searching || totals.reconciled_at == merchant.outdated_comparison,
             "It is not known yet whether the books hold every payment.",
             "account",
         ),

@@ -4,9 +4,10 @@ use crate::{
     gateway::{Gateway, key, now},
     shop::{NO_REFERENCE, Shop, eventually, serve},
 };
+use lantern_client::Client;
 use lantern_protocol::{Equivocation, Receipt, Transfer, Undecided};
 use serde_json::json;
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 /// Opens an invoice that lasts three seconds, has it paid in time, and stops the service. No feed keeps
 /// the receipt.
@@ -86,6 +87,55 @@ async fn health_is_not_ok_before_the_books_are_known_to_be_whole() {
     shop.committee.certify(shop.transfer(&id, 1000), now());
     let first = eventually(async || Some(shop.text("/health").await).filter(|it| it != "ok\n"));
     assert!(first.await.contains("not known yet"));
+}
+
+/// One instance's read is answered only after a payment has been lost, and after a second instance says `trouble`.
+async fn a_late_read_leaves_the_alarm_on(trouble: &str) {
+    let mut shop = Shop::keyless().await;
+    let is_ok = async |shop: &Shop| (shop.text("/health").await == "ok\n").then_some(());
+    shop.stop().await;
+    let slow = Gateway::new(shop.committee.clone());
+    let client = Client::new(
+        shop.committee.network.clone(),
+        &[serve(slow.router()).await],
+    );
+    let client = client.unwrap().with_timeout(Duration::from_secs(600));
+    let usual = std::mem::replace(&mut shop.client, client);
+    shop.start().await;
+    shop.client = usual;
+    shop.start().await;
+    eventually(async || is_ok(&shop).await).await;
+    // By then both have read since the last start, which voids earlier reads.
+    shop.reconciled_after(now() + 2500).await;
+    slow.holds_reads.send_replace(true);
+    // Long enough for the next comparison to begin. If it begins later, the test only shows less.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let lost = shop.transfer(NO_REFERENCE, 1000);
+    let receipt = shop.committee.certify(lost, now());
+    eventually(async || {
+        let health = shop.text("/health").await;
+        (health.contains(trouble) || health.contains("missing")).then_some(())
+    })
+    .await;
+
+    slow.holds_reads.send_replace(false);
+    for _ in 0..40 {
+        assert_eq!(is_ok(&shop).await, None, "it says ok");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    shop.post("/v1/receipts", "k", json!(receipt)).await;
+    eventually(async || is_ok(&shop).await).await;
+}
+
+#[tokio::test]
+async fn another_instances_late_read_does_not_end_a_search() {
+    a_late_read_leaves_the_alarm_on("not known yet").await;
+}
+
+#[tokio::test]
+async fn nor_does_it_call_a_missing_payment_found() {
+    a_late_read_leaves_the_alarm_on("missing").await;
 }
 
 #[tokio::test]

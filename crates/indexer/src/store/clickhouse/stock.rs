@@ -14,6 +14,9 @@ use std::collections::BTreeMap;
 /// The tables that an answer can leave something out for. A proof that is lost makes it fail instead.
 const TABLES: &str = "database = currentDatabase() AND table IN ('transfers', 'keys', 'spans')";
 
+/// The last mutation that a part has been through, or 0. It outlasts the server's record of a mutation that is killed.
+const MUTATED_BY: &str = "toUInt64OrZero(splitByChar('_', name)[5])";
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Stock {
     /// The rows of each table in each month.
@@ -21,7 +24,8 @@ pub struct Stock {
     /// The most that have been seen of those on each shard. So a month's copies do not make up for a loss, while it
     /// is being moved. A shard may only drop all of them.
     seen: BTreeMap<(String, u64, u32), u64>,
-    /// For each table, a number that rises whenever a mutation begins, changes a part, or ends.
+    /// For each table, a number that rises whenever a mutation begins, changes a part, or ends. One more, under
+    /// `unfinished`, rises when a mutation that was under way is no longer, even if it was killed.
     mutations: BTreeMap<String, u64>,
 }
 
@@ -35,7 +39,11 @@ impl Stock {
              GROUP BY table, month UNION ALL \
              SELECT table, toUInt64(0) AS month, \
              toUInt64((toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) * 16384 - sum(parts_to_do)) \
-             FROM system.mutations WHERE {TABLES} GROUP BY table"
+             FROM system.mutations WHERE {TABLES} GROUP BY table UNION ALL \
+             SELECT table, toUInt64(0) AS month, max({MUTATED_BY}) \
+             FROM system.parts WHERE active AND {TABLES} AND {MUTATED_BY} > 0 GROUP BY table UNION ALL \
+             SELECT 'unfinished' AS name, toUInt64(0) AS month, toUInt64(1048576 - countIf(NOT is_done)) \
+             FROM system.mutations WHERE {TABLES}"
         );
         let ask = |shard| {
             Shard::select(shard, &sql, |columns, row| {

@@ -1,0 +1,22 @@
+# Z83: A mutation that is killed on ClickHouse hides transfers from a statement
+
+> 2027-01-02, `HASH`. **Fixed.**
+
+## How it showed
+A stray `ALTER TABLE keys UPDATE` changed a part, and was killed. The next statement had status 200, and lacked its one transfer.
+
+## The cause
+[The stock](Z65-a-mutation-under-way.md) knew of mutations only from `system.mutations`. One that is killed leaves that table, but the parts that it has changed stay changed.
+
+## The fix
+The stock also holds the last mutation that any part has been through, which is in the part's name. And it changes when an unfinished mutation goes, since that may have changed more parts after the survey.
+
+## What it cost
+Each look reads both system tables twice, which was not timed. Killing a mutation causes a survey.
+
+## Tests
+`a_mutation_that_was_killed_hides_nothing_from_a_statement` and `a_mutation_that_is_killed_after_a_survey_calls_for_another`, in `indexer/tests/indexer/clickhouse.rs`. Each fails without its half of the fix.
+They remove the mutation's file, as operators of an old server do. On version 26, by hand, `KILL MUTATION` left the same: a changed part, and no row.
+
+## The independent attack
+None yet.
