@@ -1,6 +1,6 @@
 # Z83: A mutation that is killed on ClickHouse hides transfers from a statement
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `4372d4e`. **Fixed.**
 
 ## How it showed
 A stray `ALTER TABLE keys UPDATE` changed a part, and was killed. The next statement had status 200, and lacked its one transfer.

@@ -1,6 +1,6 @@
 # Z84: One instance's late read makes another say that it is healthy
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `4372d4e`. **Fixed.**
 
 ## How it showed
 Two instances of the merchant service shared their books. The answer to one's quorum read was held up, and a payment was lost meanwhile. When that answer came, the other's `/health` said ok: during its search, and also after it had reported the payment missing.
