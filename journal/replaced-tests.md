@@ -822,7 +822,11 @@ A blank log leaves the feed as the only way back, as no log did. The witnesses t
 The moved log is read only after a stall, so the other instance must still take over without it. The outside check would otherwise have dropped the new answer unrecorded. It still fails on a lost invoice, and on that answer where nothing was lost.
 
 That reviewer then changed two helpers, and no assertion. `with_a_survivor` also waits for the log's note of the absence, which now comes second ([Z107](bugs/Z107-an-absence-across-a-pause.md)).
-The set-up of `a_signature_that_was_made_before_a_pause_waits_too` is shared with a new test. Verdict: awaited (Z107).
+The set-up of `a_signature_that_was_made_before_a_pause_waits_too` is shared with a new test.
+
+Verdict: as strict, says an independent reviewer, by reading. The note used to come before the commit, so the old wait implied it, and the three tests start from the same state as before.
+The shared set-up freezes at the same request, since every request contains the empty string. Its sleeps and assertions are the same.
+The fix itself opens a moment between its two writes. A survivor that is paused or killed just then waits for the other instance, which costs only time. These tests do not cover that moment.
 
 ## A burst no longer takes a small store over its budget
 `a_burst_does_not_take_a_small_store_over_its_budget` was expected to fail ([K12](bugs/K12-burst-over-budget.md)), and now must pass, with the same body. So must `a_damaged_base_does_not_cost_a_validator_its_votes` ([V7](bugs/V7-damaged-blob.md)).
@@ -865,7 +869,8 @@ An archive that comes back as itself is now in `an_archive_that_was_down_fetches
 [The reasons](bugs/Z5-a-control-with-nothing-to-spoil.md). The outside check spoils each record to see that `P8/undecided` can fail, and could not do so if no hidden receipt had been read. It now makes one up in that case, in the spoilt copy only.
 The check itself, and the control for a record that has such a read, are unchanged.
 
-Verdict: awaited (Z5).
+Verdict: as strict, says an independent reviewer, who read it and ran its test. A real hidden read is still taken first. The made-up one goes only into a copy, since each list is capped before it is spoilt.
+The check must still count more breaks on that copy than on the record, and the test shows that it does not if nothing is spoilt. No limit, timing, workload or draw changed.
 
 ## A look at the disk that could never count every byte
 Two tests in `cli/tests/validator/budget.rs`, of which one is `with_no_checkpoint_due_it_warns_and_then_makes_one_with_nothing_lost`, pause their load until the metric `disk_used_bytes` reaches the size of the log's and the blobs' folders.
