@@ -4,6 +4,7 @@
 
 This is the attempt at [L2](../bugs/L2-spoiled-turns.md), in which attackers keep honest ledgers apart so that no checkpoint is made. It bounds each pause, and does not prevent them. No safety rule changes.
 The code is in the history and not in the tree: it is the five commits from `b755b77` to `8a1c359`. Paths here are in `crates/core/src/validator`.
+There has since been [a second attempt](#the-second-attempt). The sections before that one tell of the first.
 
 ## What is built
 
@@ -93,8 +94,29 @@ Closed: a restarted validator is held to credit, a forgotten id holds up nothing
 - **The room beyond the budget** is an eighth of the file system, which is less than 100 validators may need.
 - Quiet turns through relays ran only in the cramped seeds, and no hub has lied about what it set aside.
 
+## The second attempt
+
+The nine commits from `0f51283` to `da43baf` are built on `a802d73`. They too are in the history and not in the tree. Start from them, and not from the first five. Their own page on L2 has the design and every run:
+`git show da43baf:journal/bugs/L2-spoiled-turns.md`.
+
+Credit is no longer suspended, each address has an account of its own, older validators are not asked, and only a validator that is out of room calls for quiet.
+An independent reviewer found two ways in which quiet stopped payments that could have gone on. Both are mended. The reviewer judged the system better with it than without, since an endless halt becomes a pause.
+
+| Condition | Met? |
+|---|---|
+| Nothing gets worse when validators are only dark, slow, cut off or restarted | **No.** With over `f` down, a laggard takes 64 MiB of what few hold, and then 256 KB a second. One address's padded deliveries then stop at 2 MiB |
+| `f` dark validators cause no pause | Yes |
+| `absence`, `starved-laggard`, `split` and the one-machine `third-size` pass unchanged | **Not shown.** The first three passed only scaled down, on a busy machine. The last was not run |
+| `solo` holds 150,000 a second | Only for 12 s on a busy machine: 149,284, against 148,828 without it |
+| It has been attacked independently | Mostly. Peers that are made to seem older, and debts forgotten at a restart, were judged by reading |
+
+`spoiled-turns` passed twice at full length, and `spoiled-turns-far` once. In four other runs the attacker failed to lay in its stock, and in one its record was short, so that P1 was reported broken.
+
+It also makes small attacks stronger. One stranger slows a read from 1.2 s to 3.7 s, and sixteen padded batches spoil turns, where it took about 32. Thirteen older tests need a changed set-up, and three of those changes have had no independent verdict.
+One of the three, `lopsided`, had failed twice for a reason that was not traced.
+
 ## To go on
 
-1. Run `spoiled-turns` and `spoiled-turns-far` with this change. Their attacker has been mended since: see [what they do without it](../bugs/L2-spoiled-turns.md#with-real-processes).
-2. Run the scenarios and `solo` above.
-3. Close the rolling upgrade, and have someone else attack suspension and the strangers' account.
+1. Run the four scenarios and `solo` unchanged, on an idle machine.
+2. Lift the limit on following while over `f` are down, without opening the way in that suspension was.
+3. Trace `lopsided`, and have its new set-up judged, with those of `long_runs` and `extending`.

@@ -21,4 +21,18 @@ Every payment was confirmed, and no run broke a promise. The figures are in the 
 Each median of the new code lies within the range of the old. So these runs show no cost, but they are too short and too noisy to show one of a few percent, and they have a tenth of the target's wallets.
 On a disk with slower syncs, a vote also waits for [the second sync](../bugs/V3-watermark.md) of each commit.
 
+The same runs were made again of `7205c69`, which also has the fixes of rank 2. Again every payment was confirmed, and no run broke a promise.
+
+| | `8fbde3f` | `7205c69` |
+|---|---|---|
+| One validator at 150,000 a second: p99, ms | 109, 91, 108 | 106, 89, 106 |
+| Its processor time for a transfer, µs | 24.8, 26.1, 27.2 | 25.9, 25.3, 27.2 |
+| Of that, the rules' thread | 0.80, 0.80, 0.88 | 0.82, 0.81, 0.90 |
+| Ten validators, three dark, at 70,000 a second: p50, ms | 85, 87, 87 | 86, 87, 96 |
+| p99, ms | 279, 303, 303 | 274, 324, 389 |
+| p99 of a read, ms | 356, 422, 389 | 377, 418, 541 |
+| A validator's processor time for a transfer, µs | 27.8, 28.4, 28.5 | 28.4, 28.4, 30.0 |
+
+Among ten validators the median p99 is 7% higher, and above the old range. The other medians are within theirs. In the new code's third run the machine waited 27 s for its host's processors, and in no other run over 6 s.
+
 What the fixes cost in availability is larger, and is on [each bug's page](../bugs/README.md). Above all, a validator now needs about 13 s and a quorum of the others [after a reboot](../bugs/V1-old-disk.md).
