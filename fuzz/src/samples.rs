@@ -231,6 +231,7 @@ pub fn requests() -> Vec<Request> {
             fence: true,
             after: None,
         },
+        Request::Knows(vec![Digest::default()]),
         Request::ReportInDoubt {
             through: 7,
             after: None,
@@ -271,6 +272,14 @@ pub fn asks() -> Vec<Vec<u8>> {
         .into_iter()
         .map(|request| encode(&RequestFrame { id: 1, request }))
         .collect()
+}
+
+fn known() -> Known {
+    Known {
+        held: vec![Digest::default()],
+        aside: Vec::new(),
+        cursor: START,
+    }
 }
 
 pub fn answers() -> Vec<Vec<u8>> {
@@ -348,6 +357,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Blob(vec![1, 2, 3]),
         Reply::Timing(Default::default()),
         Reply::ReadWaiting(vec![0, 2]),
+        Reply::Known(known()),
         Reply::Relayed(signed(
             1,
             RelayedMessage {

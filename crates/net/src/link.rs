@@ -6,6 +6,10 @@ use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received
 use lantern_protocol::time::Backoff;
 use std::{
     convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 use tokio::task::JoinHandle;
@@ -57,6 +61,7 @@ pub enum LinkEvent {
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
     queue: SendQueue,
+    version: Arc<AtomicU32>,
     task: JoinHandle<()>,
 }
 
@@ -70,8 +75,24 @@ impl Link {
     ) -> Self {
         let queue = SendQueue::new(limits.send_bytes);
         let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
-        let task = tokio::spawn(keep_up(dialer, queue.clone(), budget, on_event));
-        Self { queue, task }
+        let version = Arc::<AtomicU32>::default();
+        let task = tokio::spawn(keep_up(
+            dialer,
+            queue.clone(),
+            version.clone(),
+            budget,
+            on_event,
+        ));
+        Self {
+            queue,
+            version,
+            task,
+        }
+    }
+
+    /// Whether the link is up, and the other side reads that `version` of the wire.
+    pub fn speaks(&self, version: u32) -> bool {
+        self.version.load(Relaxed) >= version
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
@@ -99,6 +120,7 @@ impl Drop for Link {
 async fn keep_up(
     dialer: Dialer,
     queue: SendQueue,
+    spoken: Arc<AtomicU32>,
     budget: Budget,
     mut on_event: impl FnMut(LinkEvent),
 ) {
@@ -108,10 +130,12 @@ async fn keep_up(
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
+                version,
                 reader,
                 writer,
             }) => {
                 let opened = Instant::now();
+                spoken.store(version, Relaxed);
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
@@ -126,6 +150,7 @@ async fn keep_up(
             Err(error) => error,
         };
 
+        spoken.store(0, Relaxed);
         on_event(LinkEvent::Down(error));
 
         let pause = RECONNECT.after(failures);

@@ -65,6 +65,12 @@ pub(crate) fn alpn_names(versions: Versions) -> Vec<Vec<u8>> {
         .collect()
 }
 
+/// The version that one of those names stands for.
+pub(crate) fn version_of(name: &[u8]) -> Option<u32> {
+    let digits = name.strip_prefix(b"lantern/")?;
+    str::from_utf8(digits).ok()?.parse().ok()
+}
+
 /// The key that the other side presented.
 pub(crate) fn key_of(presented: &CertificateDer<'_>) -> Result<Address, Error> {
     let key = presented

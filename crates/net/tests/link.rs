@@ -128,6 +128,19 @@ async fn a_link_gives_up_on_a_silent_connection_and_dials_again() {
 }
 
 #[tokio::test]
+async fn a_link_knows_which_version_its_server_reads() {
+    let (listener, dialer) = pair(1).await;
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+        drop(sender.send(event))
+    });
+    assert!(!link.speaks(1));
+    let server = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    assert!(link.speaks(4) && !link.speaks(server.version + 1));
+}
+
+#[tokio::test]
 async fn a_full_outbox_keeps_the_newest_frames() {
     let outbox = SendQueue::new(10_000);
     (0..100u8).for_each(|number| outbox.send(Frame::new(&[number; 3_000])));

@@ -96,6 +96,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
         // Only hoarders sign transfers so far beyond their depth that a liar's report of them is refused.
         let is_expected = |event: &&Event| match event {
             Event::ReportRefused => options.hoarders,
+            Event::WentQuiet => options.cramped,
             Event::DoubtLasts => options.reboots,
             _ => true,
         };

@@ -37,7 +37,7 @@ pub enum Event {
     Unfetched,
     /// A peer did not send the entries or blobs that it had listed.
     Stalled,
-    /// It dropped a certificate, to be fetched later, because too much is parked or its disk is full.
+    /// It dropped a certificate, to be fetched later, because too much is parked, its disk is full or the sender has no credit.
     Shed,
     /// It sent a relayed message through a gateway.
     Relayed,
@@ -65,6 +65,8 @@ pub enum Event {
     Endorsed,
     /// A state that it computed became a checkpoint.
     Checkpointed,
+    /// It stopped voting until the next checkpoint, since those have failed and a validator is out of room.
+    WentQuiet,
     /// It began to fetch a checkpoint.
     Installing,
     /// It installed one.

@@ -49,6 +49,8 @@ pub enum Input {
     /// Where the accounts are of the batch in the next input, as a copy of [`locator`](super::Validator::locator)
     /// found them. It only saves time, so a driver with one thread need never send this.
     Located(Located),
+    /// Take any amount of news without credit. Only the simulator sends this, to test the limits that lie behind credit's.
+    LendFreely,
     /// A job ended.
     Done(Done),
     /// Time passed.

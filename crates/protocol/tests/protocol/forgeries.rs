@@ -197,6 +197,7 @@ const REQUESTS: &[Sample<Request>] = &[
         recipients: vec![1],
         from: START,
     },
+    |_| Request::Knows(vec![Digest::default()]),
     |_| Request::ReportInDoubt {
         through: 7,
         after: None,
@@ -309,6 +310,13 @@ const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Status(status()),
     |_| Reply::Timing(Default::default()),
     |_| Reply::ReadWaiting(vec![1]),
+    |_| {
+        Reply::Known(Known {
+            held: Vec::new(),
+            aside: Vec::new(),
+            cursor: START,
+        })
+    },
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
     |_| Reply::Blob(vec![1]),
     |forger| {
@@ -373,6 +381,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::OfferToRelay(_)
         | Request::Follow { .. }
         | Request::Fetch(_)
+        | Request::Knows(_)
         | Request::Report { .. }
         | Request::ReportInDoubt { .. }
         | Request::Padding(_) => 0,
@@ -393,7 +402,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::AccountInfo(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::ReadBarrier(_) | Reply::ReadResult(..) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
-        Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) => 0,
+        Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) | Reply::Known(_) => 0,
         Reply::Payments(page) => page
             .bundles
             .iter()

@@ -31,6 +31,11 @@ impl Parked {
         self.transfers
     }
 
+    /// Whether a transfer is parked in `slot`.
+    pub fn holds(&self, slot: Slot) -> bool {
+        (self.slots.get(&slot.sender)).is_some_and(|parked| parked.contains_key(&slot.sequence))
+    }
+
     /// The accounts that have something parked.
     pub fn senders(&self) -> impl Iterator<Item = &Address> {
         self.slots.keys()

@@ -28,6 +28,7 @@ fn a_victim_and_entries_that_it_must_park() -> (Cluster, Vec<Entry>) {
         cluster.cut(2, peer);
         cluster.cut(LIAR, peer);
     }
+    cluster.lend_freely(cluster.validators());
 
     let padding: Vec<_> = (1..=PADDING)
         .map(|at| cluster.founding.transfer(RIVAL, at, RIVAL, 1))

@@ -319,6 +319,7 @@ fn a_batch_certified_by_degrees_is_logged_once_by_a_validator_that_did_not_vote(
     const PARTS: u16 = 100;
     let (mut cluster, _) = before_a_turn(5_000);
     scatter(&mut cluster);
+    cluster.lend_freely([2]);
 
     let batch = cluster.batch(
         &RICH

@@ -91,6 +91,7 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
         (FOLLOWER..=*feeds.end())
             .for_each(|peer| _ = (peer != FOLLOWER).then(|| cluster.cut(feed, peer)));
     }
+    cluster.lend_freely(feeds.clone());
 
     let padding = padding(&cluster);
     let everyone = FOLLOWER..=*feeds.end();
@@ -114,6 +115,7 @@ fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
     ));
     (2..100).for_each(|other| cluster.crash(other));
     cluster.cut(0, 1);
+    cluster.lend_freely([1]);
 
     let run = |wallet| (0..MAX_RUN as u64).map(move |at| (wallet, at));
     let slots = PADDERS.into_iter().flat_map(run);
@@ -153,6 +155,7 @@ fn a_cut_may_name_an_entry_from_a_proposer_that_is_made_to_waste() {
     let turn = (wall + 2_000).next_multiple_of(TURN);
     let proposer = cluster.founding.network.proposer(turn).unwrap().0;
     cluster.run(turn - 1_500 - wall);
+    cluster.lend_freely([proposer]);
 
     // The proposer settles each payment from a padded batch, and the signers from a plain one.
     let padding = padding(&cluster);

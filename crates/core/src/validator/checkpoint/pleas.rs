@@ -7,12 +7,20 @@
 //! A Byzantine validator can plead too, and checkpoints in every turn would overtake laggards' downloads. So a plea counts
 //! at once only if the validators that plead or are out of reach are more than `f`, if a roll call finds no quorum without
 //! them, or if our locks fail to settle. Payments may then be waiting for it. Otherwise it counts once our snapshot is a few turns old.
+//!
+//! If pleas have long been in vain, a validator that has run out of room *calls* for quiet: a plea that is dated one. Whoever
+//! hears a call, has also waited in vain, and finds that payments are held up, *seconds* it: a plea that is dated two. One that
+//! hears a quorum do either, itself included, goes quiet (`replica/quiet.rs`). Nobody seconds a second, so quiet ends when
+//! the callers have room again. And `f` calls alone never stop payments that could go on.
 
 use super::{roll_call::RollCall, schedule::Timing};
 use crate::validator::{
+    disk::DiskPressure,
     net::Net,
-    replica::Replica,
-    tuning::checkpoint::{PLEA_LASTS_TURNS, TURNS_BEFORE_JOINING_PLEA, TURNS_BETWEEN_PLEAS},
+    replica::{Replica, Term},
+    tuning::checkpoint::{
+        PLEA_LASTS_TURNS, TURNS_BEFORE_CALLING, TURNS_BEFORE_JOINING_PLEA, TURNS_BETWEEN_PLEAS,
+    },
 };
 use lantern_protocol::{Cut, Position, ValidatorId, wire::Request};
 use lantern_safety::{Duration, Instant, WallTime};
@@ -21,8 +29,14 @@ use std::collections::BTreeMap;
 /// The time of a cut that is a plea.
 const PLEA: u64 = 0;
 
+/// The time of a plea that is a call for quiet.
+const CALL: u64 = 1;
+
+/// The time of a plea that seconds a call.
+const SECOND: u64 = 2;
+
 pub(super) fn is_plea(cut: &Cut) -> bool {
-    cut.time == PLEA
+    matches!(cut.time, PLEA | CALL | SECOND)
 }
 
 /// What a plea has in place of a position.
@@ -40,14 +54,24 @@ fn is_stale(replica: &Replica, plea: &Cut) -> bool {
         < replica.now().wall - (Timing::of(replica).turn + on_its_way)
 }
 
+/// A peer's latest plea.
+#[derive(Debug)]
+struct Heard {
+    kind: u64,
+    signed_at: Position,
+    until: Instant,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Pleas {
-    /// The peers that have pleaded since the snapshot last moved, and until when each plea stands.
-    heard: BTreeMap<ValidatorId, Instant>,
+    /// The peers that have pleaded since the snapshot last moved.
+    heard: BTreeMap<ValidatorId, Heard>,
     /// Since when those have made a checkpoint due.
     granted_since: Option<Instant>,
     /// When the snapshot last moved.
     moved_at: Instant,
+    /// The kind of plea that we would make now.
+    kind: u64,
     /// When we may next plead.
     plead_at: Instant,
     pub roll_call: RollCall,
@@ -59,7 +83,20 @@ impl Pleas {
             return;
         }
         let until = replica.now().steady + Timing::of(replica).turn * PLEA_LASTS_TURNS;
-        self.heard.insert(peer, until);
+        let (kind, signed_at) = (plea.time, plea.position);
+        let heard = self.heard.entry(peer).or_insert(Heard {
+            kind,
+            signed_at,
+            until,
+        });
+        // An older plea that is sent again must not undo a newer.
+        if signed_at >= heard.signed_at {
+            *heard = Heard {
+                kind,
+                signed_at,
+                until,
+            };
+        }
     }
 
     /// The snapshot has moved. Whoever that did not help will plead again, and so will we, once the disk has been measured.
@@ -77,10 +114,28 @@ impl Pleas {
         self.granted_since.is_some()
     }
 
+    /// The hub's term, if we are to be quiet.
+    pub fn term(&self, replica: &Replica) -> Option<Term> {
+        let willing = self.heard.values().filter(|heard| heard.kind != PLEA);
+        if self.kind == PLEA || willing.count() + 1 < replica.network().quorum() {
+            return None;
+        }
+        let timing = Timing::of(replica);
+        let wall = replica.now().wall.0;
+        let turn = wall / timing.turn.0 + 1;
+        let (hub, _) = (replica.network().proposer(turn * timing.turn.0))
+            .expect("each turn begins with its proposer's moment");
+        Some(Term {
+            hub,
+            turn,
+            is_gathering: wall % timing.turn.0 < (timing.turn - timing.lag).0,
+        })
+    }
+
     /// How many peers plead, or are out of reach. Any of them may have stopped voting.
     pub fn peers_in_trouble(&self, replica: &Replica, net: &Net) -> usize {
         let now = replica.now().steady;
-        let pleads = |peer| self.heard.get(&peer).is_some_and(|until| now < *until);
+        let pleads = |peer| self.heard.get(&peer).is_some_and(|heard| now < heard.until);
         replica
             .others()
             .filter(|&peer| pleads(peer) || !net.reaches(peer, now))
@@ -92,7 +147,7 @@ impl Pleas {
         let now = replica.now().steady;
         let turn = Timing::of(replica).turn;
 
-        self.heard.retain(|_, until| now < *until);
+        self.heard.retain(|_, heard| now < heard.until);
         // Byzantine validators may answer polls, and withhold only their votes.
         let are_locks_failing = (replica.overdue().failed_at())
             .is_some_and(|at| at > self.moved_at && now < at + turn * PLEA_LASTS_TURNS);
@@ -106,10 +161,35 @@ impl Pleas {
 
         let is_in_vain = (self.granted_since)
             .is_some_and(|since| now >= since + turn * TURNS_BEFORE_JOINING_PLEA);
-        if (is_in_need || is_in_vain) && now >= self.plead_at {
+
+        let calls =
+            |peer: &ValidatorId| self.heard.get(peer).is_some_and(|heard| heard.kind == CALL);
+        let stopped = (replica.others()).filter(|peer| calls(peer) || !net.reaches(*peer, now));
+        let is_held_up = self.kind != PLEA
+            || are_locks_failing
+            || are_pleaders_needed
+            || stopped.count() > replica.network().faults();
+        // Quiet would stop the payments that leeway lets through, and a few turns can be lost by chance.
+        let is_cramped = is_in_need
+            && replica.disk_pressure() >= DiskPressure::High
+            && (replica.is_leeway_used_up()
+                || (self.granted_since)
+                    .is_some_and(|since| now >= since + turn * TURNS_BEFORE_CALLING));
+        let kind = if !is_in_vain {
+            PLEA
+        } else if is_cramped {
+            CALL
+        } else if is_held_up && self.heard.keys().any(calls) {
+            SECOND
+        } else {
+            PLEA
+        };
+
+        let has_changed = std::mem::replace(&mut self.kind, kind) != kind;
+        if has_changed || ((is_in_need || is_in_vain) && now >= self.plead_at) {
             self.plead_at = now + turn;
             let plea = replica.safety().sign_claim(Cut {
-                time: PLEA,
+                time: kind,
                 position: signed_now(replica),
                 entries: Vec::new(),
                 parked: Vec::new(),

@@ -29,11 +29,11 @@ impl RollCall {
     }
 
     /// Calls the roll if that is due. Returns whether those that vote, and are not `pleading`, are fewer than a quorum.
-    pub fn tick(
+    pub fn tick<T>(
         &mut self,
         replica: &Replica,
         net: &mut Net,
-        pleading: &BTreeMap<ValidatorId, Instant>,
+        pleading: &BTreeMap<ValidatorId, T>,
     ) -> bool {
         let now = replica.now().steady;
         if pleading.is_empty() {

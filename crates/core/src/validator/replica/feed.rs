@@ -90,6 +90,11 @@ impl Feed {
         *self.known.get(id)?
     }
 
+    /// The newest entry, and the index of its record.
+    pub(super) fn last(&self) -> Option<(LogIndex, EntryId)> {
+        self.items.back().map(|item| (item.index, item.id))
+    }
+
     pub fn push(&mut self, listed: Listed) {
         let Listed { index, id, .. } = listed;
         let oldest_record = listed.batch_record.unwrap_or(index);

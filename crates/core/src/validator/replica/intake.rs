@@ -97,7 +97,13 @@ impl Replica {
         self.has_long_been_short()
             && self.disk_pressure != DiskPressure::Full
             && self.intake.leeway <= least
+            && self.hub().is_none()
             && !self.is_swamped()
+    }
+
+    /// Whether our disk has no room left for anyone's payments.
+    pub fn is_leeway_used_up(&self) -> bool {
+        self.disk_pressure == DiskPressure::Full || self.intake.leeway != Leeway::ForAll
     }
 
     /// How much of a batch may get our vote.
