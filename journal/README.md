@@ -184,4 +184,4 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 |---|---|---|
 | [Replacing a validator](proposals/design-replacing-a-validator.md) | Changing the committee without consensus. A validator that loses its disk meanwhile allows a double spend. | Unsound |
 | [Spending past a contested slot](proposals/design-spending-past-a-contest.md) | Freeing most of a frozen account's money. It can overdraw the account. | Unsound |
-| [News on credit](proposals/news-on-credit.md) | Bounding the halt that attackers can cause by spoiling checkpoints. It is built, and says which conditions for merging it has met. | A record |
+| [News on credit](proposals/news-on-credit.md) | Bounding the halt that attackers can cause by spoiling checkpoints. This is the first attempt, from which the fix of L2 grew. | A record |

@@ -872,3 +872,18 @@ The liar now connects before its turn, sends the cut as that begins, and waits f
 
 Verdict: sound, and as strict. Only the liar's set-up changed. It still needs both signatures on its own cut, for each of five checkpoints, and both audits and their assertions are untouched.
 The test no longer shows by the way that a signature can come within a second, which nothing promises.
+
+## Set-ups that put more on a validator than credit allows
+
+A validator now takes only so much [news that few others hold](bugs/L2-spoiled-turns.md). Some tests of other limits begin by giving one far more. Each now first calls `lend_freely`, with which the simulator switches credit off at the validators that it loads. No limit or workload changed.
+
+- These failed in their set-up with `Busy`: the three of `crowding.rs` that park batches, and `a_batch_certified_by_degrees_is_logged_once…`.
+- These passed unchanged, but only since most of their attack was refused: the three of `waste.rs`. So did the first of `trickle.rs`.
+- In `overdrafts.rs`, two tests call it. The third, `nor_fill_two_validators…`, was expected to fail, and runs with credit. It no longer asserts that the stranger has filled validator 0, since to prevent that is the fix. It asserts that both took some.
+
+The four attacks of `stocks.rs` were expected to fail, and now pass with the same bodies.
+
+The lab's attacker `spoil` gave up on a part that was refused, and recorded only the last transfer of each part that was taken. That was right only while all were taken. With credit, `spoiled-turns-far` reported P1 broken, since 234 whole runs had settled.
+It now offers a refused part again until the cut, which is a harder attack, and records a whole run as one that must settle once any part of it is taken. It also asks again for a vote that does not come, which three times kept it from beginning.
+
+Verdict: awaited (L2).

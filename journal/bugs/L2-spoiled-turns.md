@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `c8c5713`. **Open.**
+> 2027-01-02, `c8c5713`. **Partly fixed.**
 
 ## How it showed
 
@@ -24,24 +24,52 @@ So attackers can keep honest ledgers apart for as long as their stock lasts. A r
 
 ## The fix
 
-None has landed. The design is to take news that few others hold only *on credit*, and for all to *go quiet* round one validator when checkpoints stay away. It bounds each pause, and does not prevent them.
-It limits how honest validators catch up, so it may land only once it is shown to make nothing worse without attackers.
-[The attempt](../proposals/news-on-credit.md) is built, and kept in the history. Its page says which conditions it has met, and how to go on.
+News that few others hold is taken only *on credit*. If disks fill all the same, all *go quiet*, and share out what there is through one validator. [The design](../../docs/design.md#when-attackers-keep-ledgers-apart) has the rules and the bounds.
+It differs from [the first attempt](../proposals/news-on-credit.md) in these ways:
+
+- **Credit is never suspended.** Whoever cut one link could bring that about. A validator that is cut off or recovering now gets a fixed amount more, and a trickle.
+- **Lean entries have their own, large accounts,** and each address has its own small one. So honest news spreads quickly, and a stranger's padded batches block no ordinary receipt. A lean certificate for a fresh vote needs no credit.
+- **Payments earn no credit,** with which a hostile gateway could have brought any amount.
+- **Older validators are not asked** what they know, and count as knowing it.
+- **Only a validator that is out of room calls for quiet,** and the rest only second it. So raising its budget brings votes back.
+
+## What is left
+
+- Attackers with many addresses can still spoil turns until a disk is full, and so pause payments and reads, again and again. Each pause ends, but it breaks P5. The bound is argued, and not proved.
+- A pause ends only if the file systems have room for all that must be shared ([Z10](Z10-no-room-to-catch-up.md)).
+- Four addresses can keep other strangers from delivering entries that are not lean. With a stock of some thousands of certified transfers, they can hold up lean ones too. A listed gateway has its own credit for those.
+- If no checkpoint can be made for another reason, a liar's call can keep up a quiet that has begun.
 
 ## What it cost
 
-Nothing so far.
+- Version 4 of the wire has a new request, `Knows`. It is sent only while credit is short.
+- News that `f` or fewer hold spreads more slowly: 21 MiB took under 4 s in the simulator, over round trips of 150 ms. If it is not lean, each feed gives about 512 KiB in two round trips.
+- With less than a quorum up, a laggard takes 64 MiB of what `f` or fewer hold, and then 256 KB a second.
+- A stranger that delivers faster than feeds follow gets `Busy`.
 
 ## Tests
 
-[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks. Each is expected to fail.
+[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks, which were expected to fail, and four stronger ones. Only that from forty addresses spoils a turn. `nor_can_they_make_payments_pause` shows what is left, and is expected to fail.
+[`credit.rs`](../../crates/sim/tests/credit.rs) has validators that are dark, cut off, restarted, recovering and older, hostile strangers beside honest ones, and the end of a quiet. [Some older set-ups changed](../replaced-tests.md#set-ups-that-put-more-on-a-validator-than-credit-allows).
+
+## The independent attack
+
+None yet.
 
 ## With real processes
 
-The lab's attacker had begun to fail now and then, with "the runs did not get their votes". [The limit on a stranger's open locks](L3-attackers-take-the-processor.md) refuses it, but only if it takes over 700 ms beside a backlog.
-It got its whole stock in two runs that took 0.6 s. In two where we paused it for a second, it was told `Busy`. So that limit is no fix, and the attacker now asks over a dark validator's links, which the limit does not bind.
-
-`spoiled-turns` then ran once on `fd7c3d1`, in a release build on four shared cores. The attacker had its twelve batches after 9 s, and spoiled all ten turns that it played.
+**Before the fix.** `spoiled-turns` ran once on `fd7c3d1`, in a release build on four shared cores. The attacker had its twelve batches after 9 s, and spoiled all ten turns that it played.
 The disks filled, and **no payment was confirmed from 122 s until 343 s**, the first turn after the attack. P5 was broken, with 1.6 million payments late. The checker found no other promise broken.
 
 `spoiled-turns-far` ran once on the same build, beside other tests. All eight turns that were played were spoiled. No payment was confirmed from 155 s to the end of the run, so 146,000 of 300,000 broke P5. Its 1,500 reads kept P8.
+
+**With the fix,** in release builds on six busy cores:
+
+| Run | Result |
+|---|---|
+| `spoiled-turns`, three times | Showed nothing: the attacker failed to lay in its stock. Its requests wait too long on a busy machine |
+| The same, cut to 190 s | Passed. It attacked six turns, and each made a checkpoint. No payment took over 0.2 s |
+| `spoiled-turns-far`, first | No payment took over 0.7 s, but P1 was reported broken, since [the attacker's record was short](../replaced-tests.md#set-ups-that-put-more-on-a-validator-than-credit-allows) |
+| Second | Showed nothing: the attacker failed to lay in its stock |
+| Third | Passed. It attacked five turns, and every cut made a checkpoint. No payment took over 0.7 s, and no read over 1.9 s |
+| `spoiled-turns` at 1,000 a second for 100 s, with two validators of `8fbde3f` | Passed, and the older two logged no invalid message. No checkpoint was due |

@@ -30,7 +30,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [N2](N2-sockets-pile-up.md) | 1 | A stranger with no money kills a validator with sockets | Fixed |
 | [V5](V5-overtaken-download.md) | 1 | A laggard downloads a deleted checkpoint for ever | Fixed |
 | [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Fixed |
-| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Open |
+| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Partly fixed |
 | [L3](L3-attackers-take-the-processor.md) | 2 | Attackers take two thirds of a validator, and the backlog grows without bound | Fixed |
 | [L4](L4-indebted-by-liars.md) | 2 | Liars cut an honest validator off with its own debts | Fixed |
 | [R1](R1-starved-laggard.md) | 2 | A laggard takes its peers for silent, and stays behind for minutes | Fixed |

@@ -16,11 +16,13 @@ A validator that went beyond its budget took deliveries again, so the stranger f
 
 Beyond its budget, a validator answers `Busy` to deliveries, but for a listed gateway's own batches (`DiskPressure::Overdrawn`). It still takes certificates for batches that it voted on, since those release locks.
 
+And a validator takes news that few others hold only [on credit](L2-spoiled-turns.md), even while it is cut off. So what it must fetch to catch up no longer grows with the others' budgets. The stranger above now gets 2 MiB into each.
+
 ## What is left
 
-If two validators are each filled to their budgets with different entries, each needs room for both, and a seventh more is not enough. Unlike [L2](L2-spoiled-turns.md), that does not end with the attack. No money is lost.
-File systems of three budgets survived it among four validators. A larger committee can be given more different entries, so that is no general bound.
-By reading, a liar's feed can also use up the room, since fetching is what the room is for. To close those, a validator must limit the news that few others hold, which is L2's design.
+The credit of all honest validators together must fit beyond the budget. [By argument](../../docs/design.md#when-attackers-keep-ledgers-apart) that is 130 MiB among 4 validators, 1.4 GiB among 31 and 8.3 GiB among 100.
+A seventh of the default budget is 2.3 GiB, of which votes may take a quarter, so it is enough for about 30. With less room the network can still halt until file systems are enlarged. No money is lost.
+Liars can also add about 1 GB an hour at a validator that they keep cut off from a quorum, since following must go on there.
 
 ## What it cost
 
@@ -28,9 +30,10 @@ A receipt that only its holder has cannot be delivered to such a validator until
 
 ## Tests
 
-`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `nor_fill_two_validators…` is expected to fail.
+`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. `nor_fill_two_validators…` was expected to fail, and now passes.
+`credit_fits_in_any_file_system…` in `sim/tests/credit.rs` shows what is left, and is expected to fail.
 
 ## The independent attack
 
 Since L6 was fixed, receipts no longer fill a log. Batches that each hold the run so far do, so the tests now deliver those, and the fix held against them.
-By reading, a liar could still have a largest batch of settled slots voted on beyond the budget, and logged for one new transfer. Such a validator now refuses batches of over 1,024. That narrows the route, and a liar's feed is still another.
+By reading, a liar could still have a largest batch of settled slots voted on beyond the budget, and logged for one new transfer. Such a validator now refuses batches of over 1,024. That narrows the route, and credit bounds a liar's feed. Credit itself has not been attacked yet.

@@ -1,9 +1,9 @@
 # News on credit
 
-> 2027-01-02, `18d5b55`. **A record.** Built on top of that commit, and not shipped. It has not met all the conditions for merging, which are listed below.
+> 2027-01-02, `18d5b55`. **A record.** This is the first attempt, as it stood. What shipped differs from it: see [L2](../bugs/L2-spoiled-turns.md#the-fix).
 
-This is the attempt at [L2](../bugs/L2-spoiled-turns.md), in which attackers keep honest ledgers apart so that no checkpoint is made. It bounds each pause, and does not prevent them. No safety rule changes.
-The code is in the history and not in the tree: it is the five commits from `b755b77` to `8a1c359`. Paths here are in `crates/core/src/validator`.
+This was the attempt at L2, in which attackers keep honest ledgers apart so that no checkpoint is made. It bounds each pause, and does not prevent them. No safety rule changes.
+Its code is the five commits from `b755b77` to `8a1c359`. Paths here are in `crates/core/src/validator`.
 
 ## What is built
 
