@@ -379,8 +379,27 @@ fn nor_do_f_calls_while_payments_can_go_on() {
         .into_iter()
         .for_each(|id| cluster.stall_jobs(id, 100 * TURN));
     pays_for(&mut cluster, &[0, 1, 2, 3], 2);
-    cluster.cramp(3, DiskPressure::High);
+    cluster.cramp(3, DiskPressure::Full);
     pays_for(&mut cluster, &[0, 1, 2], 50);
+    assert_eq!(cluster.count(0, Event::Checkpointed), 0);
+}
+
+/// The same, while transfers are abandoned, so that the roll is called. By then everyone pleads, but only one calls.
+#[test]
+fn nor_do_they_beside_a_wallet_that_abandons_its_transfers() {
+    let mut cluster = cluster(4, 1_000);
+    [2, 3]
+        .into_iter()
+        .for_each(|id| cluster.stall_jobs(id, 100 * TURN));
+    pays_for(&mut cluster, &[0, 1, 2, 3], 2);
+    cluster.cramp(3, DiskPressure::Full);
+    for _ in 0..30 {
+        let next = cluster.account(0, 1).next;
+        let abandoned = cluster.batch(&[cluster.founding.transfer(1, next, 1, 1)]);
+        cluster.collect(&abandoned, &[0], &[]);
+        pays_for(&mut cluster, &[0, 1, 2], 1);
+    }
+    assert!(cluster.account(0, 1).next > 0);
     assert_eq!(cluster.count(0, Event::Checkpointed), 0);
 }
 
@@ -396,12 +415,66 @@ fn raising_a_budget_ends_the_quiet() {
         (0..3).filter(votes).count()
     };
 
-    cluster.cramp(0, DiskPressure::High);
+    cluster.cramp(0, DiskPressure::Full);
     assert!(cluster.run_until(20 * TURN, |cluster| voters(cluster) == 0));
     cluster.cramp(0, DiskPressure::Normal);
     assert!(cluster.run_until(TURN, |cluster| voters(cluster) == 3));
     pays_for(&mut cluster, &[0, 1, 2], 10);
     assert_eq!(cluster.count(0, Event::Checkpointed), 0);
+}
+
+/// What is left of bug L2: the same, but validator 3 goes on calling, as a liar may.
+#[test]
+#[should_panic(expected = "the quiet goes on")]
+fn and_does_though_a_liar_goes_on_calling() {
+    let mut cluster = cluster(4, 1_000);
+    [2, 3]
+        .into_iter()
+        .for_each(|id| cluster.stall_jobs(id, 100 * TURN));
+    pays_for(&mut cluster, &[0, 1, 2, 3], 5);
+    let votes = |cluster: &Cluster| cluster.validator(1).rejects_batches().is_none();
+
+    cluster.cramp(0, DiskPressure::Full);
+    cluster.cramp(3, DiskPressure::Full);
+    assert!(cluster.run_until(20 * TURN, |cluster| !votes(cluster)));
+    cluster.cramp(0, DiskPressure::Normal);
+    assert!(cluster.run_until(20 * TURN, votes), "the quiet goes on");
+}
+
+/// One validator is dark, another is slow to compute states, and all are short of room. Their ledgers agree, so quiet
+/// would not bring a checkpoint.
+#[test]
+fn leeway_is_not_given_up_while_nobody_keeps_ledgers_apart() {
+    let mut cluster = cluster(4, 1_000);
+    cluster.crash(3);
+    cluster.stall_jobs(2, 100 * TURN);
+    pays_for(&mut cluster, &[0, 1, 2], 2);
+    let next = cluster.account(0, 1).next;
+    let abandoned = cluster.batch(&[cluster.founding.transfer(1, next, 1, 1)]);
+    cluster.collect(&abandoned, &[0], &[]);
+    (0..3).for_each(|id| cluster.cramp(id, DiskPressure::High));
+
+    cluster.run(30 * TURN);
+    assert_eq!(cluster.account(0, 1).next, next + 1, "it was not finished");
+    assert_eq!(cluster.count(0, Event::WentQuiet), 0);
+}
+
+/// What credit costs: a feed passes on padded entries one at a time. Without credit this read takes about a second.
+#[test]
+#[should_panic(expected = "the read took")]
+fn a_few_padded_batches_from_one_address_slow_no_read() {
+    let mut cluster = cluster(4, u64::MAX);
+    cluster.crash(3);
+    cluster.conditions.latency = 300;
+    for sequence in 0..6 {
+        let request = Request::Deliver(padded(&cluster, sequence));
+        cluster.tell(cluster.client(), [0], request);
+    }
+    cluster.run(300);
+    let start = cluster.now();
+    assert!(cluster.read(2, &[0, 1, 2]).is_some());
+    let took = cluster.now() - start;
+    assert!(took < 2_500, "the read took {took} ms");
 }
 
 /// Validator 3 is dark, and validator 0 missed a payment while its disk was full. The other two hold it under different

@@ -165,16 +165,19 @@ impl Pleas {
         let calls =
             |peer: &ValidatorId| self.heard.get(peer).is_some_and(|heard| heard.kind == CALL);
         let stopped = (replica.others()).filter(|peer| calls(peer) || !net.reaches(*peer, now));
+        // By now everyone pleads, so only those that call are left out of the roll.
         let is_held_up = self.kind != PLEA
             || are_locks_failing
-            || are_pleaders_needed
+            || self.roll_call.lacks_quorum(replica, calls)
             || stopped.count() > replica.network().faults();
-        // Quiet would stop the payments that leeway lets through, and a few turns can be lost by chance.
+        // Quiet would stop the payments that leeway lets through. A few turns can be lost by chance, and it helps only if
+        // ledgers are being kept apart.
+        let are_ledgers_apart = (replica.short_of_credit_at())
+            .is_some_and(|at| now < at + turn * TURNS_BEFORE_JOINING_PLEA)
+            && (self.granted_since).is_some_and(|since| now >= since + turn * TURNS_BEFORE_CALLING);
         let is_cramped = is_in_need
             && replica.disk_pressure() >= DiskPressure::High
-            && (replica.is_leeway_used_up()
-                || (self.granted_since)
-                    .is_some_and(|since| now >= since + turn * TURNS_BEFORE_CALLING));
+            && (self.kind == CALL || replica.is_leeway_used_up() || are_ledgers_apart);
         let kind = if !is_in_vain {
             PLEA
         } else if is_cramped {

@@ -17,7 +17,9 @@ pub(super) struct RollCall {
     /// The batch of the latest, and when it was sent.
     asked: Option<(Header, Instant)>,
     voters: BTreeSet<ValidatorId>,
-    /// What the last one showed, for as long as the latest may still be answered.
+    /// The peers that voted in the last one, for as long as the latest may still be answered.
+    found: Option<BTreeSet<ValidatorId>>,
+    /// Whether those were no quorum without the ones that pleaded.
     found_no_quorum: bool,
 }
 
@@ -26,6 +28,14 @@ impl RollCall {
         if self.asked.is_some_and(|(asked, _)| asked == *header) {
             self.voters.insert(voter);
         }
+    }
+
+    /// Whether the last one found no quorum of voters, leaving out the peers that are `excused`.
+    pub fn lacks_quorum(&self, replica: &Replica, excused: impl Fn(&ValidatorId) -> bool) -> bool {
+        self.found.as_ref().is_some_and(|voters| {
+            let is_able = |peer: &_| voters.contains(peer) && !excused(peer);
+            1 + replica.others().filter(is_able).count() < replica.network().quorum()
+        })
     }
 
     /// Calls the roll if that is due. Returns whether those that vote, and are not `pleading`, are fewer than a quorum.
@@ -43,9 +53,9 @@ impl RollCall {
 
         if let Some((_, at)) = self.asked {
             if now >= at + ROLL_CALL_TIMEOUT {
-                let is_able = |peer: &_| self.voters.contains(peer) && !pleading.contains_key(peer);
-                let able = 1 + replica.others().filter(is_able).count();
-                self.found_no_quorum = able < replica.network().quorum();
+                self.found = Some(self.voters.clone());
+                self.found_no_quorum =
+                    self.lacks_quorum(replica, |peer| pleading.contains_key(peer));
             }
             if now < at + Timing::of(replica).turn.max(ROLL_CALL_TIMEOUT) {
                 return self.found_no_quorum;
