@@ -28,7 +28,7 @@ fn a_victim_and_entries_that_it_must_park() -> (Cluster, Vec<Entry>) {
         cluster.cut(2, peer);
         cluster.cut(LIAR, peer);
     }
-    cluster.lend_freely(cluster.validators());
+    cluster.lend_freely([0, 1, LIAR]);
 
     let padding: Vec<_> = (1..=PADDING)
         .map(|at| cluster.founding.transfer(RIVAL, at, RIVAL, 1))
@@ -79,6 +79,8 @@ fn a_stranger_cannot_fill_the_room_for_parked_batches() {
 #[test]
 fn nor_can_a_byzantine_validators_feed() {
     let (mut cluster, entries) = a_victim_and_entries_that_it_must_park();
+    // Credit would keep one feed from filling so small a room.
+    cluster.lend_freely([2]);
     // The liar lists them all, but not the first transfer.
     entries
         .into_iter()
