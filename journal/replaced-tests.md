@@ -886,4 +886,6 @@ The four attacks of `stocks.rs` were expected to fail, and now pass with the sam
 The lab's attacker `spoil` gave up on a part that was refused, and recorded only the last transfer of each part that was taken. That was right only while all were taken. With credit, `spoiled-turns-far` reported P1 broken, since 234 whole runs had settled.
 It now offers a refused part again until the cut, which is a harder attack, and records a whole run as one that must settle once any part of it is taken. It also asks again for a vote that does not come, which three times kept it from beginning.
 
-Verdict: awaited (L2).
+Verdict: accepted, with one change. `crowding.rs` switched credit off at the victim too, which only its test of a liar's feed needs. The other two now run the victim as it ships, and so does the follower in `waste.rs`.
+The rest test how entries are logged, or what a full disk refuses. Credit has no part in that, and backed entries still get there in any amount. Z10's test could not keep an assertion that the attack succeeds, and the two beside it keep it.
+The attacker is harder than before, and a whole run that must settle is a stricter record than one transfer of it.

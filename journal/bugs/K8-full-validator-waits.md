@@ -31,7 +31,7 @@ A validator whose budget is too small exceeds it sooner. **After 15 s with no ch
 On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%. Until the checkpoint, payments go at the pace above, so a heavier load backs up.
 
 By arithmetic, the leeway lasts for over ten turns at the default budget. No finite room lasts for ever, so payments still stop if no checkpoint comes in that time ([L2](L2-spoiled-turns.md)),
-or if a liar's feed uses the room up ([Z10](Z10-no-room-to-catch-up.md)). After four turns of pleas in vain, all go quiet to make one, and the leeway is not used meanwhile.
+or if a liar's feed uses the room up ([Z10](Z10-no-room-to-catch-up.md)). If attackers keep ledgers apart for four turns of pleas, all go quiet to make one, and the leeway is not used meanwhile.
 
 ## Tests
 

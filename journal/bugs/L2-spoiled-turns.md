@@ -38,7 +38,8 @@ It differs from [the first attempt](../proposals/news-on-credit.md) in these way
 - Attackers with many addresses can still spoil turns until a disk is full, and so pause payments and reads, again and again. Each pause ends, but it breaks P5. The bound is argued, and not proved.
 - A pause ends only if the file systems have room for all that must be shared ([Z10](Z10-no-room-to-catch-up.md)).
 - Four addresses can keep other strangers from delivering entries that are not lean. With a stock of some thousands of certified transfers, they can hold up lean ones too. A listed gateway has its own credit for those.
-- If no checkpoint can be made for another reason, a liar's call can keep up a quiet that has begun.
+- If no checkpoint can be made for another reason, a liar's call can keep up a quiet that has begun (`and_does_though_a_liar…`, expected to fail).
+- A stranger's padded batches slow reads by seconds (`a_few_padded_batches…`, expected to fail). The figures are below.
 
 ## What it cost
 
@@ -54,7 +55,25 @@ It differs from [the first attempt](../proposals/news-on-credit.md) in these way
 
 ## The independent attack
 
-None yet.
+An independent reviewer found two ways in which quiet stopped payments that could have gone on. Both are mended.
+
+- **One liar's call and one abandoned transfer stopped all votes after two lost turns, though every honest disk had room.** By then everyone pleads, and the roll call left out all who plead. For seconding it now leaves out only those who call (`nor_do_they_beside_a_wallet…`).
+- **With one validator dark and one slow, quiet ended the leeway after four turns, and could bring no checkpoint.** A validator with leeway left now calls only if it has lately run short of credit (`leeway_is_not_given_up…`).
+
+**Credit makes a small attack stronger, and caps a large one.** A validator takes 8 MiB from strangers at once, and its feed passes that on at 512 KiB a time. In the simulator, with one of four validators dark and round trips of 300 ms:
+
+| Batches of 512 KiB given to one validator | A read, without credit | With it | Turns lost of four, without | With |
+|---|---|---|---|---|
+| None | 1.0 s | 1.0 s | | |
+| 4, from one address | 1.2 s | 3.7 s | | 0 |
+| 8, from two | 1.8 s | 5.4 s | 0 | 1 |
+| 16, from four | 3.1 s | 8.4 s | 0 | 4 |
+| 32 | | | 4 | |
+| 64, from sixteen | 8.3 s | 8.9 s | | |
+
+About 6,000 lean entries from eight addresses spread in 10 s either way, and an ordinary delivery beside them was answered at once.
+
+By reading: a cursor passes only what the feed knows, and what is set aside or refused never gets there, so reads and recovery are as safe as before. To make honest peers seem older, or to restart them, only loosens credit.
 
 ## With real processes
 

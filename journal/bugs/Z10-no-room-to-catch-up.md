@@ -36,4 +36,4 @@ A receipt that only its holder has cannot be delivered to such a validator until
 ## The independent attack
 
 Since L6 was fixed, receipts no longer fill a log. Batches that each hold the run so far do, so the tests now deliver those, and the fix held against them.
-By reading, a liar could still have a largest batch of settled slots voted on beyond the budget, and logged for one new transfer. Such a validator now refuses batches of over 1,024. That narrows the route, and credit bounds a liar's feed. Credit itself has not been attacked yet.
+By reading, a liar could still have a largest batch of settled slots voted on beyond the budget, and logged for one new transfer. Such a validator now refuses batches of over 1,024. That narrows the route, and credit bounds a liar's feed. The attack on credit itself is on [L2's page](L2-spoiled-turns.md#the-independent-attack).
