@@ -888,4 +888,5 @@ It now offers a refused part again until the cut, which is a harder attack, and 
 
 Verdict: accepted, with one change. `crowding.rs` switched credit off at the victim too, which only its test of a liar's feed needs. The other two now run the victim as it ships, and so does the follower in `waste.rs`.
 The rest test how entries are logged, or what a full disk refuses. Credit has no part in that, and backed entries still get there in any amount. Z10's test could not keep an assertion that the attack succeeds, and the two beside it keep it.
+The reviewer added the same call to `a_checkpoint_falls_due_by_what_a_replay…` in `extending.rs`, whose set-up offered a validator that is cut off more than its credit, for ever. Nobody else has checked that line.
 The attacker is harder than before, and a whole run that must settle is a stricter record than one transfer of it.

@@ -87,6 +87,7 @@ The disks filled, and **no payment was confirmed from 122 s until 343 s**, the f
 | Run | Result |
 |---|---|
 | `spoiled-turns`, three times | Showed nothing: the attacker failed to lay in its stock. Its requests wait too long on a busy machine |
+| `spoiled-turns`, twice more, by the reviewer, on ten busy cores | Both passed at full length. Eleven and ten turns were attacked, and no payment took over 0.7 s |
 | The same, cut to 190 s | Passed. It attacked six turns, and each made a checkpoint. No payment took over 0.2 s |
 | `spoiled-turns-far`, first | No payment took over 0.7 s, but P1 was reported broken, since [the attacker's record was short](../replaced-tests.md#set-ups-that-put-more-on-a-validator-than-credit-allows) |
 | Second | Showed nothing: the attacker failed to lay in its stock |

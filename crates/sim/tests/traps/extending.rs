@@ -44,6 +44,7 @@ fn a_checkpoint_falls_due_by_what_a_replay_would_take_even_across_a_restart() {
         // Its records take far less than this, and its receipts far more.
         let mut cluster = founded(2 << 20);
         scatter(&mut cluster);
+        cluster.lend_freely([2]);
         trickle(&mut cluster, 400);
         assert!(cluster.needed_bytes(2) < 1 << 19);
         if restarts {
