@@ -890,3 +890,10 @@ Verdict: accepted, with one change. `crowding.rs` switched credit off at the vic
 The rest test how entries are logged, or what a full disk refuses. Credit has no part in that, and backed entries still get there in any amount. Z10's test could not keep an assertion that the attack succeeds, and the two beside it keep it.
 The reviewer added the same call to `a_checkpoint_falls_due_by_what_a_replay…` in `extending.rs`, whose set-up offered a validator that is cut off more than its credit, for ever. Nobody else has checked that line.
 The attacker is harder than before, and a whole run that must settle is a stricter record than one transfer of it.
+
+## Two strangers that outran their credit, with real processes
+
+`each_is_exported_whole_after_a_kill…`, in `validator/long_runs.rs`, gives the only running validator about 3 MB of receipts, which is over one address's credit. Three peers now bring the first of the same 200.
+`a_stranger_that_fills_two_logs_of_four…`, in `validator/lopsided.rs`, offered each long entry once. If credit refuses those, no log fills, and the checkpoint that it awaits never falls due. It now offers each for two seconds, and the short one after it.
+
+Verdict: awaited (L2).

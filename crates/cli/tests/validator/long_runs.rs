@@ -2,11 +2,12 @@
 
 use crate::{
     budget::certified,
-    cluster::{ALL, Cluster, eventually},
+    cluster::{ALL, Cluster, eventually, key_file},
 };
+use lantern_net::Frame;
 use lantern_protocol::{
-    Entry, InclusionBuilder, Position, Receipt,
-    wire::{Reply, Request},
+    Entry, InclusionBuilder, Position, Receipt, decode,
+    wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 
 #[tokio::test]
@@ -23,7 +24,25 @@ async fn each_is_exported_whole_after_a_kill_and_peers_catch_up_from_them() {
         certificate: certificate.clone(),
     };
     let receipts: Vec<_> = (0..RUN).map(receipt).collect();
-    for receipt in &receipts {
+
+    // They are more than one caller's credit, which nobody is up to repay. So each peer brings as many as it may.
+    let mut rest = receipts.iter().peekable();
+    for peer in 1..=3 {
+        let key = key_file(peer).key();
+        let dialer = cluster.folder.dialer(0, Some(&key));
+        let mut link = eventually("a link", async || dialer.connect().await.ok()).await;
+        while let Some(&receipt) = rest.peek() {
+            let request = Request::Deliver(receipt.clone().into());
+            let frame = Frame::new(&RequestFrame { id: 1, request });
+            link.writer.write(&[frame]).await.unwrap();
+            let answer: ReplyFrame = decode(&link.reader.next().await.unwrap()).unwrap();
+            if !matches!(answer.reply, Reply::Delivered(_)) {
+                break;
+            }
+            rest.next();
+        }
+    }
+    for receipt in rest {
         cluster.deliver(0, &receipt.clone().into()).await;
     }
     cluster.restart(&ALL).await;
