@@ -46,7 +46,7 @@ It differs from [the first attempt](../proposals/news-on-credit.md) in these way
 - Version 4 of the wire has a new request, `Knows`. It is sent only while credit is short.
 - News that `f` or fewer hold spreads more slowly: 21 MiB took under 4 s in the simulator, over round trips of 150 ms. If it is not lean, each feed gives about 512 KiB in two round trips.
 - With less than a quorum up, a laggard takes 64 MiB of what `f` or fewer hold, and then 256 KB a second.
-- A stranger that delivers faster than feeds follow gets `Busy`.
+- A stranger that delivers faster than feeds follow gets `Busy`. With less than a quorum up, that lasts until one is back, once it has delivered 2 MiB that is not lean.
 
 ## Tests
 
