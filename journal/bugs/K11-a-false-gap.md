@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In runs with many faults, subscribers that had been shown every payment were told of a gap. The outside check still saw that on `41281c3`, with seed 8.
+In runs with many faults, subscribers that had been shown every payment were told of a gap. The outside check still saw that on `41281c3`, with seed 8. It [saw one more](../runs/checking-every-promise-again.md#on-f223461) on `f223461`, with seed 32, just after every honest validator had run short of room.
 
 ## The cause
 

@@ -5,6 +5,7 @@
 ## How it showed
 
 [K8's fix](K8-full-validator-waits.md) does this on purpose, and so breaks promise D27. In the simulator, with one validator down and no checkpoint, twelve small batches took a log to 123% of its budget.
+The outside check [found a store 0.1% over](../runs/checking-every-promise-again.md#on-f223461), while that validator settled beyond its budget to sign a checkpoint.
 
 ## The cause
 

@@ -43,7 +43,7 @@ A run that stops has no last reads, so most checks are not made on it.
 
 ## On later code
 
-These are the builds that the tests use, and not release builds. **Nothing after `4954cd9` was run.**
+These are the builds that the tests use, and not release builds. [The last runs](#on-f223461) are below.
 
 | Commit | Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
 |---|---|---|---|---|---|---|---|
@@ -68,6 +68,23 @@ These are the builds that the tests use, and not release builds. **Nothing after
 - **One payment with the TypeScript SDK took 30.03 s,** behind the replaying gateway, where 30 are allowed. That run failed, and stands. The machine is the likely cause. Each payment there starts Node anew, and the twenty before the attack took up to 24 s.
   Meanwhile no plain payment of the check's own took over 2.3 s. We began the act again on `d39e2d0`, only to watch Node, and ended it unjudged. In one payment of 12 s, its main thread ran for 0.6 s, and waited 7.4 s for a core.
   The act should be played again on a quiet machine.
+
+## On `f223461`
+
+This is a release build, made after the day's last fix. Another independent reviewer ran three at a time, each on four cores, with the same two excuses. The machine was shared, and its load average passed 700.
+These are all of those runs, and none was repeated.
+
+| Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
+|---|---|---|---|---|---|---|
+| `-seed 31` | 273 | 112,647 | None | 302 and 10 | Passed |  |
+| `-seed 32` | 286 | 116,004 | None | 343 and 10 | `D40/false-gap` 1 | K11, most likely: see below |
+| `-seed 33` | 310 | 111,162 | processor 1, at most 0.5 s | 435 and 10 | `D27/over-budget` 1 | Z12: see below |
+
+- **Seed 32 told a subscriber of a gap, though it was shown all 9,173 payments.** That is what [K11](../bugs/K11-a-false-gap.md) leaves open. As `fill` began, a gateway was cut off, and the subscriber was shown nothing from 235.7 s to 240.4 s.
+  By 240.7 s all five honest validators had nearly spent their budgets. Each made a checkpoint at about 241.4 s, which let it prune, and the gap came at 242.5 s.
+  The check allows a gap if 10,486 transfers were signed in the ten seconds before, and about 7,800 were. No cursors were logged, so that the pruning caused it is inferred from those times.
+- **Seed 33 found a store 5,507 bytes over its 4 MiB,** in one sample. After `storm`, that validator was full, and logged that it was "settling beyond the budget" to help make a checkpoint.
+  One came nine seconds later, and the next sample was 3.1 MB. That is the second half of [Z12](../bugs/Z12-leeway-beyond-the-budget.md)'s known issue.
 
 ## The list and its check, against the originals
 
