@@ -886,3 +886,9 @@ The liar now connects before its turn, sends the cut as that begins, and waits f
 
 Verdict: sound, and as strict. Only the liar's set-up changed. It still needs both signatures on its own cut, for each of five checkpoints, and both audits and their assertions are untouched.
 The test no longer shows by the way that a signature can come within a second, which nothing promises.
+
+## Invented cursors now carry the mark
+[The reasons](bugs/Z34-a-cursor-skipped-its-backlog.md). `return_after_reboots`, in `core/tests/gateway/feed.rs`, floods a gateway with invented cursors. Unmarked ones are now soon read from the start together, so `nor_if_hundreds_of_invented_cursors_came_first` no longer showed Z33's remainder.
+An attacker would add the mark, so the test now does. The places, their number, the timing and the assertions are unchanged, and it fails again for the stated reason.
+
+Verdict: awaited (Z34).

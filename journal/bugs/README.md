@@ -144,7 +144,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z31](Z31-a-wallet-that-rests.md) |  | A wallet that rested between its tries stayed at a sick sibling | Fixed |
 | [Z32](Z32-a-busy-gateway-lost-its-links.md) |  | A gateway under many attacks lost its links, again and again | Fixed |
 | [Z33](Z33-a-reboot-was-a-gap.md) |  | A reboot of a quorum was reported as a gap | Partly fixed |
-| [Z34](Z34-a-cursor-skipped-its-backlog.md) |  | Just after a reboot, a subscriber's backlog could be skipped in silence | Partly fixed |
+| [Z34](Z34-a-cursor-skipped-its-backlog.md) |  | Just after a reboot, a subscriber's backlog could be skipped in silence | Fixed |
 | [Z35](Z35-receipts-crowded-out-pages.md) |  | Requests for receipts could have a feed's pages dropped | Fixed |
 | [Z40](Z40-a-paused-payout-pays-again.md) |  | A payout that was paused pays rows again | Fixed |
 | [Z41](Z41-a-list-in-another-order.md) |  | The Rust SDK pays an id twice if a list has another order | Fixed |

@@ -18,7 +18,7 @@ A gateway must ask for this, by setting the top bit of the cursor's incarnation.
 
 ## What it cost
 
-One more poll after each new incarnation.
+One more poll after each new incarnation. A cursor that an older gateway wrote gains nothing, since it [cannot be trusted](Z34-a-cursor-skipped-its-backlog.md) after a reboot.
 
 **What is left.** Anyone can invent cursors of former incarnations, and each may need a poll of its own. So after 32 such polls in a row, the rest are read from the start, and may be told of a gap as before. With no such limit, they could keep a subscriber waiting instead.
 So may a cursor that is older than a restart which the validator no longer finds. It looks in the last 512 MB before its checkpoint, and in all that follows.

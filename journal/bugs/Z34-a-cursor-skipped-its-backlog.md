@@ -1,6 +1,6 @@
 # Z34: Just after a reboot, a subscriber's backlog could be skipped in silence
 
-> 2027-01-02, `237b330`. **Partly fixed.**
+> 2027-01-02, `971d717`. **Fixed.**
 
 ## How it showed
 
@@ -16,19 +16,26 @@ Since Z33 it means "from this index". So index 300 of the former incarnation won
 
 Places are merged by taking the lesser incarnation and the lesser index: in a cursor, in a hole and in a loss.
 
+An older gateway still merges in the old way. So a new one marks each place that it writes, with a zero before the index: `3.0.0300`. An older gateway reads that as the same number.
+An unmarked place holds only if the validator, asked after the subscriber came, is still in that incarnation. Otherwise its feed is read from the start.
+Until that answer, the cursor stays at that place, unmarked. So a gateway that has yet to hear of a reboot cannot pass a bad place on as a good one.
+
 ## What it cost
 
-Nothing.
-
-**What is left.** An older gateway still writes such a cursor, and a new one cannot tell it from its own. By reading, it takes upgraded validators that reboot together, and a subscriber that moves from an older gateway to a new one at that moment.
-New cursors could carry a mark, with unmarked ones read from the start. That was considered, and not built: it would bring Z33's false gap back for every cursor that is stored before the upgrade.
+One byte of cursor for each validator. After a reboot, a cursor that an older gateway wrote is treated as it was before Z33: payments are shown again, or there is a gap if a quorum has pruned its logs, although nothing was missed.
+That includes cursors stored before the upgrade. A few seconds at a new gateway, before the reboot, exchange one for a marked one.
 
 ## Tests
 
-In `core/tests/gateway/feed.rs`, `a_cursor_from_just_after_a_reboot_skips_none_of_the_backlog` and `nor_does_a_subscriber_that_pauses_then` both failed before the fix.
-`no_payment_is_missed_through_restores_reboots_and_lost_pages` looks at random for others. It passed 400 seeds, and runs 12.
-`nor_does_a_cursor_that_an_older_gateway_wrote_then` shows what is left, with a cursor written by hand, and is expected to fail.
+In `core/tests/gateway/feed.rs`, `a_cursor_from_just_after_a_reboot_skips_none_of_the_backlog` and `nor_does_a_subscriber_that_pauses_then` both failed before the new merge.
+`no_payment_is_missed_through_restores_reboots_and_lost_pages` looks at random for others. It passed 400 seeds before cursors were marked, and runs 12.
+
+`nor_does_a_cursor_that_an_older_gateway_wrote_then` failed before the mark. It, `nor_at_a_gateway_that_is_behind_nor_by_way_of_one` and `an_older_gateways_cursor_holds_until_a_reboot` all fail if every cursor is taken as marked. The last shows the good path and the price.
+Their older cursors are written by hand. A real gateway of `41281c3` was given a cursor with marks, and resumed from the same places.
 
 ## The independent attack
 
-None yet.
+A reviewer read the merge (`971d717`) against the validator's side, for cursors, holes, losses and polls under way, and found no miss after reboots or restores. The same reviewer then added the mark, which nobody else has attacked.
+
+One doubt is left. If a validator is restored, and then given its newer disk back, a merged place can have the first disk's incarnation and an index that was reached on the second. It could then pass over a stretch of that one feed.
+A payment would be missed only if that happened at every honest validator, to the same payment. With all four scripted validators treated so, 74 choices of depth and timing missed nothing. That is no proof.

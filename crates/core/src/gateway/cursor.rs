@@ -6,19 +6,28 @@ use std::{fmt, str::FromStr};
 /// For each validator, a position before which the subscriber has every payment in that validator's feed.
 /// One that is not named is read from its start. A cursor that names none is written `oldest`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Cursor(pub(super) Vec<(ValidatorId, Position)>);
+pub struct Cursor(pub(super) Vec<(ValidatorId, Place)>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Place {
+    pub at: Position,
+    /// Whether the index still holds once its incarnation has ended. An older gateway's may not: it writes any place in a
+    /// former incarnation to mean "from the start". The mark is a zero before the index, which such a gateway reads past.
+    pub is_marked: bool,
+}
 
 impl Cursor {
-    pub(super) fn position(&self, validator: ValidatorId) -> Position {
+    pub(super) fn place(&self, validator: ValidatorId) -> Place {
         let found = self.0.binary_search_by_key(&validator, |(named, _)| *named);
-        found.map_or_else(|_| Position::default(), |at| self.0[at].1)
+        found.map_or_else(|_| Place::default(), |at| self.0[at].1)
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |(validator, at): &(_, Position)| {
-            format!("{validator}.{}.{}", at.incarnation, at.index)
+        let part = |(validator, Place { at, is_marked }): &(_, Place)| {
+            let mark = if *is_marked { "0" } else { "" };
+            format!("{validator}.{}.{mark}{}", at.incarnation, at.index)
         };
         let parts: Vec<_> = self.0.iter().map(part).collect();
         if parts.is_empty() {
@@ -39,11 +48,12 @@ impl FromStr for Cursor {
         let part = |part: &str| {
             let (validator, rest) = part.split_once('.')?;
             let (incarnation, index) = rest.split_once('.')?;
-            let position = Position {
+            let at = Position {
                 incarnation: incarnation.parse().ok()?,
                 index: index.parse().ok()?,
             };
-            Some((validator.parse().ok()?, position))
+            let is_marked = index.len() > 1 && index.starts_with('0');
+            Some((validator.parse().ok()?, Place { at, is_marked }))
         };
         let sources: Vec<(ValidatorId, _)> = text
             .split('-')
