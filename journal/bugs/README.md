@@ -179,6 +179,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z82](Z82-a-late-receipt-is-given-up.md) |  | A wallet gives up on a receipt that was only late | Fixed |
 | [Z83](Z83-a-killed-mutation.md) |  | A mutation that is killed on ClickHouse hides transfers from a statement | Fixed |
 | [Z84](Z84-a-late-read-ends-the-alarm.md) |  | One instance's late read makes another say that it is healthy | Fixed |
+| [Z85](Z85-slow-wallets-on-a-starved-machine.md) |  | Two wallet commands took over 30 s, beside two liars on an overloaded machine | Open |
 | [Z100](Z100-a-stale-merchant-witness.md) |  | A stale witness vouches for a merchant's old disk | Fixed |
 | [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Partly fixed |
 | [Z102](Z102-the-survivor-needs-the-operator.md) |  | With one instance down, a restart or a pause of the other stops payouts | Fixed |

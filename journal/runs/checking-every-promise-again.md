@@ -71,7 +71,7 @@ These are the builds that the tests use, and not release builds. [The last runs]
 
 ## On `f223461`
 
-This is a release build, made after the day's last fix. Another independent reviewer ran three at a time, each on four cores, with the same two excuses. The machine was shared, and its load average passed 700.
+This is a release build, which lacks the later change to cursors in `73fd697`. Another independent reviewer ran three at a time, each on four cores, with the same two excuses. The machine was shared, and its load average passed 700.
 These are all of those runs, and none was repeated.
 
 | Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
@@ -79,6 +79,9 @@ These are all of those runs, and none was repeated.
 | `-seed 31` | 273 | 112,647 | None | 302 and 10 | Passed |  |
 | `-seed 32` | 286 | 116,004 | None | 343 and 10 | `D40/false-gap` 1 | K11, most likely: see below |
 | `-seed 33` | 310 | 111,162 | processor 1, at most 0.5 s | 435 and 10 | `D27/over-budget` 1 | Z12: see below |
+| `-seed 34 -faulty dark` | 423 | 142,745 | disk 31, at most 1.0 s | 610 and 0 | Passed |  |
+| `-seed 35 -faulty worst` | 430 | 131,882 | disk 33, at most 1.3 s | 539 and 0 | `D48/after-restore` 1, `D51/direct` 1 | Both were late, and not wrong. New, and not traced: [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md) |
+| `-seed 36 -faulty fickle` | 453 | 157,395 | disk 35, at most 1.1 s | 499 and 0 | Passed |  |
 
 - **Seed 32 told a subscriber of a gap, though it was shown all 9,173 payments.** That is what [K11](../bugs/K11-a-false-gap.md) leaves open. As `fill` began, a gateway was cut off, and the subscriber was shown nothing from 235.7 s to 240.4 s.
   By 240.7 s all five honest validators had nearly spent their budgets. Each made a checkpoint at about 241.4 s, which let it prune, and the gap came at 242.5 s.
