@@ -891,4 +891,5 @@ The test no longer shows by the way that a signature can come within a second, w
 [The reasons](bugs/Z34-a-cursor-skipped-its-backlog.md). `return_after_reboots`, in `core/tests/gateway/feed.rs`, floods a gateway with invented cursors. Unmarked ones are now soon read from the start together, so `nor_if_hundreds_of_invented_cursors_came_first` no longer showed Z33's remainder.
 An attacker would add the mark, so the test now does. The places, their number, the timing and the assertions are unchanged, and it fails again for the stated reason.
 
-Verdict: awaited (Z34).
+Verdict: as strict, says an independent reviewer, who read the change and did not run it. The invented places parse to the same numbers, and a marked place takes the path that every place took before.
+So all three cases with invented cursors put the same load on the gateway, against the same assertions. A flood of unmarked cursors takes a new path, which this test does not cover.
