@@ -82,6 +82,8 @@ These are all of those runs, and none was repeated.
 | `-seed 34 -faulty dark` | 423 | 142,745 | disk 31, at most 1.0 s | 610 and 0 | Passed |  |
 | `-seed 35 -faulty worst` | 430 | 131,882 | disk 33, at most 1.3 s | 539 and 0 | `D48/after-restore` 1, `D51/direct` 1 | Both were late, and not wrong. New, and not traced: [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md) |
 | `-seed 36 -faulty fickle` | 453 | 157,395 | disk 35, at most 1.1 s | 499 and 0 | Passed |  |
+| `-acts reboot-old-disk -faulty dark` | 71 | 1,757 | None | 60 and 1 | Passed | The act kept the Byzantine validators' processes honest at its start, despite the flag |
+| `-acts replaying-gateway -faulty dark -typescript sdk/typescript` | 74 | 21,753 | None | 142 and 0 | Passed |  |
 
 - **Seed 32 told a subscriber of a gap, though it was shown all 9,173 payments.** That is what [K11](../bugs/K11-a-false-gap.md) leaves open. As `fill` began, a gateway was cut off, and the subscriber was shown nothing from 235.7 s to 240.4 s.
   By 240.7 s all five honest validators had nearly spent their budgets. Each made a checkpoint at about 241.4 s, which let it prune, and the gap came at 242.5 s.
