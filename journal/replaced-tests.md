@@ -893,3 +893,21 @@ An attacker would add the mark, so the test now does. The places, their number, 
 
 Verdict: as strict, says an independent reviewer, who read the change and did not run it. The invented places parse to the same numbers, and a marked place takes the path that every place took before.
 So all three cases with invented cursors put the same load on the gateway, against the same assertions. A flood of unmarked cursors takes a new path, which this test does not cover.
+
+## An audit of every older test, at `8379158`
+By an independent reviewer, who wrote none of the code, and by reading. It covers each line that a test, a test module or a harness of `8fbde3f` has lost, each line that was added inside such a test, and the changes to the liars and the simulator's judge.
+It also covers the bodies of the newer tests, from `41281c3` on.
+
+**No test was found weakened without an entry, so none was restored.** Three older tests are gone by name, and each has its entry above: two of the indexer's audit, and the one of shedding. No older scenario changed, and no planted bug lost a line.
+The newly ignored tests are eleven that need ClickHouse, and the two long originals in `exhaustion.rs`. These changes had no entry:
+
+| Change | Verdict |
+|---|---|
+| Helpers became public, moved to a shared file, or were split: in `validator/{budget,cluster,disks,operating}.rs`, `client/tests/sdk/wallet.rs`, `http/tests/serving.rs`, the indexer's and the merchant's harnesses, and TypeScript's `wallet.test.ts` | Mechanical. |
+| A signature or a struct gained a part: `replay`, `lock_without_voting`, `Invoice::receive`, a socket's `records`, a record's `extension`, and the module `witness` in `layers.rs` | Mechanical. |
+| The model of locks expects which leaf changed first, and not only that one did | Stricter. |
+| `golden.rs`, `genesis.rs` and the demo's browser test list more messages, records, forgeries and headers | Stricter. |
+| `a_row_that_the_database_loses…` deletes every row of amount 3, where it spared payments to oneself | As strict. The same row is lost, and the assertions are the same. |
+| A scripted validator resumes a cursor of its former incarnation | As strict. Only a reboot gives it one, and no older test reboots it. |
+| The demo's tests draw ports above the ephemeral range, and give their nodes a `RUNTIME_DIRECTORY` | Mechanical. |
+| The lab has the abuse `direct-apart`, which waits a twelfth as long for what it leaves | It is new. `direct` waits as long as before. |
