@@ -911,3 +911,10 @@ The newly ignored tests are eleven that need ClickHouse, and the two long origin
 | A scripted validator resumes a cursor of its former incarnation | As strict. Only a reboot gives it one, and no older test reboots it. |
 | The demo's tests draw ports above the ephemeral range, and give their nodes a `RUNTIME_DIRECTORY` | Mechanical. |
 | The lab has the abuse `direct-apart`, which waits a twelfth as long for what it leaves | It is new. `direct` waits as long as before. |
+
+## A full validator has caught up
+The lab's examiner (`examine/voter.rs`) demands silence of a validator that has not caught up (P10), and took that to be any phase but `Voting`. [N8](bugs/N8-shown-as-voting.md)'s fix added `Full`, so a validator with no room was blamed for answering, as it must.
+`Full` replaces only `Voting`: `a_validator_is_shown_as_full_only_once_it_has_caught_up`, in `sim/tests/traps/reboots.rs`, shows that one with no room still says that it is joining, doubting or recovering, and refuses to answer.
+The examiner now treats `Full` as it treated the same validator before that phase existed. It demands silence in every other phase, and still holds a full validator to its locks, its positions and what it had lost.
+
+Verdict: awaited (N8).

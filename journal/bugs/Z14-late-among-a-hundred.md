@@ -19,7 +19,7 @@ The checker found P1 to P4 and P6 to P10 kept, and compared 84 ledgers. The exam
 It is not traced. The scenario needs its cores to itself, and did not have them: three runs of [the outside check](../runs/checking-every-promise-again.md#on-f223461) and a build shared the machine, one core of the 21 and the disk.
 But that may not explain so large a change, and many fixes since `8fbde3f` make a validator do or wait for more. This was the first such run of any of them.
 
-The report of P10 is probably the examiner's fault, by reading. It takes any phase but `Voting` to mean that a validator has not caught up. `Full` came with [N8](N8-shown-as-voting.md)'s fix, for a validator that has no room.
+The report of P10 was the examiner's fault, and [is mended](../replaced-tests.md#a-full-validator-has-caught-up). It took any phase but `Voting` to mean that a validator has not caught up. `Full` came with [N8](N8-shown-as-voting.md)'s fix, for one that has caught up and has no room.
 
 ## The fix
 

@@ -43,8 +43,7 @@ pub async fn press(exam: &Exam, id: ValidatorId) {
             exam.ask(id, Request::Read(read)),
             exam.ask(id, Request::AccountInfo(account)),
         );
-        if before.is_some_and(|earlier| earlier != Phase::Voting) && phase(exam, id).await == before
-        {
+        if before.is_some_and(is_catching_up) && phase(exam, id).await == before {
             let silent = [&vote, &barrier, &look]
                 .iter()
                 .all(|reply| matches!(reply, None | Some(Reply::Rejected(_))));
@@ -141,4 +140,16 @@ fn rivals(exam: &Exam, id: ValidatorId) -> Option<SignedBatch> {
 
 async fn phase(exam: &Exam, id: ValidatorId) -> Option<Phase> {
     Some(exam.lines[usize::from(id)].status().await?.phase)
+}
+
+/// A validator is shown as full only once it has caught up. It then answers, and may vote from its leeway.
+fn is_catching_up(phase: Phase) -> bool {
+    !matches!(phase, Phase::Voting | Phase::Full)
+}
+
+#[test]
+fn silence_is_demanded_of_every_validator_that_is_catching_up_and_of_no_other() {
+    let behind = [Phase::Joining, Phase::Recovering, Phase::Doubting];
+    assert_eq!(behind.map(is_catching_up), [true; 3]);
+    assert_eq!([Phase::Voting, Phase::Full].map(is_catching_up), [false; 2]);
 }
