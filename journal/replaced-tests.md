@@ -918,3 +918,9 @@ The lab's examiner (`examine/voter.rs`) demands silence of a validator that has 
 The examiner now treats `Full` as it treated the same validator before that phase existed. It demands silence in every other phase, and still holds a full validator to its locks, its positions and what it had lost.
 
 Verdict: awaited (N8).
+
+## A query that never had its turn
+The tests in `indexer/tests/indexer/omissions.rs` ask by nine routes at once, and took any answer but status 503 or a right one for a wrong one. With five copies of `no_answer_leaves_out…` at once on starved ClickHouse servers,
+some queries waited 5 s for their turn, and got the documented status 429. Such a query is now sent again, for up to the usual 90 s. It counts as neither an answer nor a refusal. The harms, the routes and the assertions are unchanged.
+
+Verdict: awaited (Z61).

@@ -37,6 +37,8 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 /// How long the scrub waits before it starts again from the oldest row.
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
 
+const BETWEEN_LOOKS: Duration = Duration::from_secs(5);
+
 /// The pause before a survey doubles with each that has not ended the damage, up to a quarter of an hour.
 const MAX_DOUBLINGS: u8 = 10;
 
@@ -184,6 +186,18 @@ impl Survey {
     }
 }
 
+/// Looks for losses that show without reading any row. A round of the scrub can take months, and there may be no search.
+pub async fn look_out(intake: &Intake) -> Result<Infallible, StoreError> {
+    let shared = intake.shared();
+    loop {
+        let store = intake.view().await.store;
+        if !shared.insist(|| store.is_intact(Scope::Nothing)).await? {
+            shared.alarm.raise(SOME_ARE_LOST);
+        }
+        sleep(BETWEEN_LOOKS).await;
+    }
+}
+
 /// Checks the whole history, slowly and for ever. `through` is how far this round has got.
 pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallible, StoreError> {
     let shared = intake.shared();
@@ -194,12 +208,6 @@ pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallib
             shared
                 .alarm
                 .raise("the database lacks commits that it once held");
-        }
-        if !shared
-            .insist(|| view.store.is_intact(Scope::Nothing))
-            .await?
-        {
-            shared.alarm.raise(SOME_ARE_LOST);
         }
         rest_after(began).await;
 

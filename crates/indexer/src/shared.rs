@@ -202,22 +202,26 @@ impl Shared {
     where
         F: Future<Output = Result<T, StoreError>>,
     {
-        let mut has_waited = false;
+        let mut wait = None;
         loop {
             match attempt().await {
                 Err(StoreError::Unavailable(reason)) => {
-                    has_waited = true;
+                    wait.get_or_insert_with(|| Wait(self));
                     self.set_waiting(Some(reason));
                     tokio::time::sleep(RETRY_AFTER).await;
                 }
-                ended => {
-                    if has_waited {
-                        self.set_waiting(None);
-                    }
-                    return ended;
-                }
+                ended => return ended,
             }
         }
+    }
+}
+
+/// Says that a wait is over, also if the task that waited is ended, as by a repair.
+struct Wait<'a>(&'a Shared);
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.0.set_waiting(None);
     }
 }
 

@@ -517,21 +517,21 @@ impl ClickHouse {
         self.lease.check().await?;
         let old = begins_within(piece);
         let left = format!("SELECT count() FROM spans WHERE {old}");
-        for shard in &self.shards {
-            if shard.number_after_inserts("spans", &left).await? > 0 {
-                shard
-                    .execute(&format!("ALTER TABLE spans DELETE WHERE {old}"))
-                    .await?;
-            }
-            while shard.number(&left).await? > 0 {
-                tokio::time::sleep(DELETION_POLL).await;
-            }
-        }
-
         // A deletion counts as ended a little after its rows have gone.
         let pending = "SELECT count() FROM system.mutations WHERE database = currentDatabase() AND table = 'spans' AND NOT is_done";
         for shard in &self.shards {
-            while shard.number(pending).await? > 0 {
+            // A deletion may be killed, and it spares an insert that arrives late. So it is repeated until none is left.
+            loop {
+                while shard.number(pending).await? > 0 {
+                    tokio::time::sleep(DELETION_POLL).await;
+                }
+                if shard.number_after_inserts("spans", &left).await? == 0 {
+                    break;
+                }
+                self.lease.check().await?;
+                shard
+                    .execute(&format!("ALTER TABLE spans DELETE WHERE {old}"))
+                    .await?;
                 tokio::time::sleep(DELETION_POLL).await;
             }
         }

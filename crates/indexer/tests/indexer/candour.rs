@@ -6,7 +6,10 @@ use crate::{
 };
 use lantern_client::Error;
 use lantern_indexer::Database;
-use lantern_protocol::history::{Order, Search};
+use lantern_protocol::{
+    history::{Order, Search},
+    wire::Phase,
+};
 use std::fs;
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
@@ -59,6 +62,28 @@ async fn with_holes_it_serves_what_it_has_and_denies_nothing() {
     assert!(matches!(answer, Err(Error::NoHistory(_))), "{answer:?}");
 
     world.script.lock().feeds[2].exports_nothing = false;
+    indexer.is_whole(&world).await;
+    assert_eq!(answers(&indexer).await, WHOLE);
+}
+
+/// One that has no room to vote still has all that it ever settled. One that doubts its disk may not.
+#[tokio::test]
+async fn a_validator_that_is_full_counts_towards_its_quorum_and_one_that_doubts_does_not() {
+    use Conduct::{Honest, Silent};
+    let world = World::new().await;
+    world.pay(10);
+    set_conduct(&world, [Silent, Honest, Honest, Honest]);
+    world.script.lock().feeds[1].phase = Some(Phase::Doubting);
+
+    let indexer = Indexer::start(&world);
+    for _ in 0..2 {
+        indexer.caught_up(&world).await;
+        world.pay(1);
+    }
+    indexer.caught_up(&world).await;
+    assert_eq!(answers(&indexer).await, NOT_YET);
+
+    world.script.lock().feeds[1].phase = Some(Phase::Full);
     indexer.is_whole(&world).await;
     assert_eq!(answers(&indexer).await, WHOLE);
 }

@@ -47,7 +47,9 @@ fn routes(paid: Transfer) -> Vec<(String, String)> {
 
 /// Whether it answers. If it does, the answer must be right.
 async fn answers(indexer: &Indexer, (path, wanted): &(String, String), what: &str) -> bool {
-    let answer = indexer.fetch(path).await;
+    // A query that waited too long for its turn was never run.
+    let in_turn = async || Some(indexer.fetch(path).await).filter(|it| it.status() != 429);
+    let answer = eventually("a turn", in_turn).await;
     let status = answer.status();
     let text = answer.text().await.unwrap();
     let is_unsure = status == 503 || text.contains(r#""incomplete":true"#);

@@ -17,6 +17,11 @@ const TABLES: &str = "database = currentDatabase() AND table IN ('transfers', 'k
 /// The last mutation that a part has been through, or 0. It outlasts the server's record of a mutation that is killed.
 const MUTATED_BY: &str = "toUInt64OrZero(splitByChar('_', name)[5])";
 
+/// What a server's answer has in place of a month, beside a number that is no count of rows.
+const BY_THE_LIST: u64 = 0;
+const BY_THE_PARTS: u64 = 1;
+const UNFINISHED: u64 = 2;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Stock {
     /// The rows of each table in each month.
@@ -24,9 +29,11 @@ pub struct Stock {
     /// The most that have been seen of those on each shard. So a month's copies do not make up for a loss, while it
     /// is being moved. A shard may only drop all of them.
     seen: BTreeMap<(String, u64, u32), u64>,
-    /// For each table, a number that rises whenever a mutation begins, changes a part, or ends. One more, under
-    /// `unfinished`, rises when a mutation that was under way is no longer, even if it was killed.
-    mutations: BTreeMap<String, u64>,
+    /// Two numbers for each table on each shard. One rises whenever a listed mutation begins, changes a part, or ends.
+    /// The other is the last that any part has been through. Either may fall, so a sum of them could hide a rise.
+    mutations: BTreeMap<(String, u64, u32), u64>,
+    /// How many mutations are under way. One that goes may have changed more parts, even if it was killed.
+    unfinished: u64,
 }
 
 impl Stock {
@@ -37,12 +44,12 @@ impl Stock {
         let sql = format!(
             "SELECT table, toUInt64(partition) AS month, sum(rows) FROM system.parts WHERE active AND {TABLES} \
              GROUP BY table, month UNION ALL \
-             SELECT table, toUInt64(0) AS month, \
+             SELECT table, toUInt64({BY_THE_LIST}) AS month, \
              toUInt64((toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) * 16384 - sum(parts_to_do)) \
              FROM system.mutations WHERE {TABLES} GROUP BY table UNION ALL \
-             SELECT table, toUInt64(0) AS month, max({MUTATED_BY}) \
+             SELECT table, toUInt64({BY_THE_PARTS}) AS month, max({MUTATED_BY}) \
              FROM system.parts WHERE active AND {TABLES} AND {MUTATED_BY} > 0 GROUP BY table UNION ALL \
-             SELECT 'unfinished' AS name, toUInt64(0) AS month, toUInt64(1048576 - countIf(NOT is_done)) \
+             SELECT '' AS name, toUInt64({UNFINISHED}) AS month, toUInt64(countIf(NOT is_done)) \
              FROM system.mutations WHERE {TABLES}"
         );
         let ask = |shard| {
@@ -56,8 +63,10 @@ impl Stock {
         let mut stock = Self::default();
         for (answer, shard) in answers.into_iter().zip(0..) {
             for (table, month, number) in answer {
-                if month == 0 {
-                    *stock.mutations.entry(table).or_default() += number;
+                if month == UNFINISHED {
+                    stock.unfinished += number;
+                } else if matches!(month, BY_THE_LIST | BY_THE_PARTS) {
+                    stock.mutations.insert((table, month, shard), number);
                 } else {
                     stock.seen.insert((table.clone(), month, shard), number);
                     *stock.rows.entry((table, month)).or_default() += number;
@@ -79,6 +88,7 @@ impl Stock {
         earlier.rows.iter().all(has_rows)
             && self.seen.iter().all(is_no_less)
             && self.mutations.iter().all(is_unchanged)
+            && self.unfinished >= earlier.unfinished
     }
 
     /// Notes what each shard holds `now`, when nothing is lost.
@@ -106,6 +116,7 @@ impl Stock {
         self.seen.retain(|(name, ..), _| name != table);
         self.rows.retain(|(name, _), _| name != table);
         (self.rows).extend(now.rows.into_iter().filter(|((name, _), _)| name == table));
-        (self.mutations).extend(now.mutations.into_iter().filter(|(name, _)| name == table));
+        let is_its = |((name, ..), _): &((String, u64, u32), u64)| name == table;
+        (self.mutations).extend(now.mutations.into_iter().filter(is_its));
     }
 }
