@@ -24,4 +24,6 @@ A sync for each commit and each note: about ten a second at most.
 
 ## The independent attack
 
-By reading only: commits and notes all go through the one connection that syncs. Nothing was found. The test was run again.
+Twice, by reading and by running the test again. Nothing was found. Commits and notes all go through the one connection that syncs.
+A process that is killed between a commit's write and its sync leaves that commit readable. But the next start writes a note, which syncs the whole log, before it shows anything. `8fbde3f` synced the main file at each of SQLite's checkpoints, so an upgrade inherits nothing else that is unsynced.
+On ClickHouse every table but `lease` syncs its inserts and merges. No power was cut under ClickHouse. [Real indexers were killed 18 times each](../runs/the-history.md#on-8379158), on both databases, and lost nothing.

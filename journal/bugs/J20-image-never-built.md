@@ -24,4 +24,11 @@ Nothing.
 CI runs `crates/cli/tests/container.rs`, which needs no engine, and passes. It compares the user, paths, tag and ports in the container's files with the scripts that make the package. It also runs the founding script twice, starts
 each service's command as a plain process on a free port, and makes the guide's payment. `scripts/check-package`, which needs root, does that with the package installed, as the image's user.
 
-Neither tries `docker build`, the volumes and their owners, the services' names as hosts, or published ports. **No test is expected to fail,** since nothing is known to be wrong with the image. One that failed for lack of an engine would show only that lack.
+Neither tries `docker build`, the volumes and their owners, the services' names as hosts, or published ports.
+
+`some_suite_builds_the_image`, in the same file, is expected to fail. It shows just what is open: every suite that makes the package passes `--no-image`. It reads the scripts, and says nothing of the image. No test without an engine can.
+
+## The independent attack
+
+By reading only, against `8379158`: the witness's folder, its owner and its volume, the settings that the founding writes, the indexer's options, the tags, and stopping by a signal. Nothing was found.
+The witnesses' volume is on disk and outlives a reboot, which is safe, since a witness is believed only within the boot that wrote it.

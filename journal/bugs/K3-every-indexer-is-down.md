@@ -17,6 +17,18 @@ An indexer that was away fills its holes unasked, from its peers and from every 
 **While every indexer and archive is down, no fix is possible.** Take a time in which they all are, and in which more is paid than all running machines can store. Receipts cannot be worked out from the ledger, which holds only sums: two orders of payment give one state.
 So the validators must either forget some receipts, or refuse some payments. They cannot tell an indexer that is down from one that is gone for good. To wait for one would therefore halt the network for ever, after a fault of machines that are not in the committee. Anyone may run an indexer, so a stranger could cause that.
 
+These ways round were weighed, and none was built, since none escapes that count:
+
+| Way | Why it is no fix |
+|---|---|
+| Each validator keeps a coded share of old receipts, in place of a copy | Any `n - 2f` shares must be enough, so 100 validators would last at most 34 times as long: hours at the full load. A longer outage loses receipts as before. |
+| Prune only what an indexer named in the settings has stored | A stranger could not abuse that. But payments would stop when those indexers do, with no faulty validator. |
+| Keep only a hash of what is pruned | That can check a receipt which someone still has, but cannot give one back. |
+| Ask gateways, payers and payees | Their disks are bounded too, and none need be running. One that keeps everything is an indexer. |
+| Make every validator an archive | This does keep every receipt, on disks without a bound. It is a setting already. |
+
+What is lost is the record, and not the money: the checkpoint still proves each balance, and a receipt that a wallet holds still verifies.
+
 **An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/core/src/validator/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
 It gives up once every peer in reach has sent what it has, or after ten minutes, and then installs the newest checkpoint. If they have all pruned the start of that stretch, the rest cannot settle, and it keeps only as much as it may park, which is 128 MiB.
 

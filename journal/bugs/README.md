@@ -181,6 +181,12 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z83](Z83-a-killed-mutation.md) |  | A mutation that is killed on ClickHouse hides transfers from a statement | Fixed |
 | [Z84](Z84-a-late-read-ends-the-alarm.md) |  | One instance's late read makes another say that it is healthy | Fixed |
 | [Z85](Z85-slow-wallets-on-a-starved-machine.md) |  | Two wallet commands took over 30 s, beside two liars on an overloaded machine | Open |
+| [Z86](Z86-an-older-mutation-masks.md) |  | An older mutation on ClickHouse masks one that is killed | Fixed |
+| [Z87](Z87-a-new-shard-is-called-damage.md) |  | Adding a ClickHouse shard is taken for damage | Fixed |
+| [Z88](Z88-a-repair-waits-for-ever.md) |  | A repair on ClickHouse waits for ever if its own deletion is killed | Fixed |
+| [Z89](Z89-a-full-validator-is-not-counted.md) |  | An indexer refuses statements while validators are full | Fixed |
+| [Z90](Z90-complete-until-the-round-ends.md) |  | With no searches, an indexer says `complete` of a lost part until its scrub comes round | Fixed |
+| [Z91](Z91-waiting-for-good.md) |  | After an outage and a repair, an indexer is never ready again | Fixed |
 | [Z100](Z100-a-stale-merchant-witness.md) |  | A stale witness vouches for a merchant's old disk | Fixed |
 | [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Partly fixed |
 | [Z102](Z102-the-survivor-needs-the-operator.md) |  | With one instance down, a restart or a pause of the other stops payouts | Fixed |

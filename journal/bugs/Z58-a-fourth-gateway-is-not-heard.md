@@ -12,7 +12,10 @@ Only three feeds were followed, and the other gateways were searched only when a
 Every listed gateway is followed. If all of them lie, and the first indexer too, such a shop can still be misled, as the guide says.
 
 ## What it cost
-Each receipt is verified once for each gateway, where it was at most three times. Any listed gateway can have a busy shop hold its unpaid invoices, by hanging up. Nothing changes with three gateways or fewer, and the cost with more was not measured.
+Each receipt is verified once for each gateway, where it was at most three times. Any listed gateway can have a busy shop hold its unpaid invoices, by hanging up. Nothing changes with three gateways or fewer.
+
+Two services followed one account side by side, on a busy machine with four validators (`8379158`). One listed three gateways, and the other eight. For 10,000 payments in bulk they used 1.4 s and 2.6 s of processor time (the mean of two runs),
+and for 100 single payments 0.6 s and 1.0 s. Their memory peaked at 201 and 259 MiB.
 
 ## Tests
 `one_honest_gateway_of_four_shows_a_busy_shop_its_payment`, in `crates/merchant/tests/service/missing.rs`, failed with only three followed.

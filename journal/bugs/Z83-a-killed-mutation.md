@@ -12,11 +12,14 @@ A stray `ALTER TABLE keys UPDATE` changed a part, and was killed. The next state
 The stock also holds the last mutation that any part has been through, which is in the part's name. And it changes when an unfinished mutation goes, since that may have changed more parts after the survey.
 
 ## What it cost
-Each look reads both system tables twice, which was not timed. Killing a mutation causes a survey.
+Each look reads both system tables twice. On a busy machine, with 158 databases on a server of version 18.16, the median look took 28 ms in place of 20. Killing a mutation causes a survey.
 
 ## Tests
 `a_mutation_that_was_killed_hides_nothing_from_a_statement` and `a_mutation_that_is_killed_after_a_survey_calls_for_another`, in `indexer/tests/indexer/clickhouse.rs`. Each fails without its half of the fix.
 They remove the mutation's file, as operators of an old server do. On version 26, by hand, `KILL MUTATION` left the same: a changed part, and no row.
 
 ## The independent attack
-None yet.
+It found that [an older mutation masks a killed one](Z86-an-older-mutation-masks.md), and that this fix took [a new shard for damage](Z87-a-new-shard-is-called-damage.md).
+
+By reading, a changed month that is copied to another shard, and dropped from its own, leaves no trace either. The indexer now [looks every five seconds](Z90-complete-until-the-round-ends.md).
+So the mutation, its killing, the copy and the drop must all fall between two looks, or while it is down. That is a stray insert and a loss that cancel, which [no count can show](Z61-damage-that-is-not-yet-found.md), and is left to the scrub.

@@ -18,4 +18,6 @@ Such a comparison is not recorded. The next follows in two seconds.
 `another_instances_late_read_does_not_end_a_search` and `nor_does_it_call_a_missing_payment_found`, in `merchant/tests/service/missing.rs`. Both fail without the fix.
 
 ## The independent attack
-None yet.
+Three instances shared their books, and two had their reads held up: one from before a first loss, and one from between that and a second. Both were let go after the first payment had been found.
+The third never said ok, and reported just the second sum. Once that was found too it said ok within a second, while the others' reads kept stalling. Nothing was found.
+By reading, an instance whose own read is held up still says ok until another's search has ended, or its last comparison is a minute old.

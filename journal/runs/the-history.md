@@ -53,3 +53,35 @@ Each run had four validators, and killed the indexer once. "Before" is `41281c3`
 Shortly before Z61's fix was committed, `no_answer_leaves_out_what_is_lost_while_it_runs_or_while_it_is_down` waited 90 s in vain on ClickHouse, once. The cause was not found.
 The committed code then passed it over 30 times, with up to six at once, and three times with both servers starved on one core, where the longest wait that was read was 29 s. The runs that were traced showed no second alarm.
 A test that waits for an indexer now prints why that is incomplete, or what it waits for.
+
+A second search did not find the cause either. The test of `8379158` ran 12 times, with up to five at once on starved servers. No wait ran out, and no mutation was seen unfinished for over 2 s.
+The last five runs failed on status 429, [which the test took for a wrong answer](../replaced-tests.md#a-query-that-never-had-its-turn).
+Reading found one wait in a repair that had no end, [Z88](../bugs/Z88-a-repair-waits-for-ever.md). It needs a late insert or a killed deletion, and nothing shows that this was it.
+
+## On `8379158`
+
+Release builds, once each, on a machine with a load of several hundred. So the times say little.
+
+Outside testing's cases ran from copies with other ports and the present default budget. Two were brought up to date, for the reasons above: the statement's catches the client's error, and the explorer's does its damage after the pruning, and looks for "damaged".
+
+| Case | Outcome |
+|---|---|
+| A clock that was a day fast | The follower is told `restarted`, and gets all three payments. |
+| A statement through nginx, broken off | The client gets an error. |
+| An indexer that is cut off | `following` is 0. `promtool` passes the tests of the alerts. |
+| An archive without its settings | It is refused, and its log is whole. |
+| The explorer, in Chromium | The overview says that the database is damaged. With holes, an account has a warning and no balance. |
+| The write-ahead log, beside searches | At most 127 MB was seen. |
+
+`lantern-lab history` had four validators, and killed the indexer once. ClickHouse was 18.16, with two shards. No run broke a promise.
+
+| Database | Faults | Payments | Missing | Repeated | First page, p50 |
+|---|---|---|---|---|---|
+| SQLite | One liar | 45,000 | 0 | 0 | 41 ms |
+| ClickHouse | One liar | 45,000 | 0 | 0 | 248 ms |
+| SQLite | `--chaos 3` | 30,000 | 0 | 0 | 41 ms |
+| ClickHouse | `--chaos 4` | 30,000 | 0 | 0 | 150 ms |
+
+**An upgrade among kills.** Under a steady load, an indexer of `8fbde3f` was killed ten times, and then one of `8379158` eight times on the same database. That was done on SQLite, and on two ClickHouse shards.
+Neither reported damage. A follower of each got all 23,400 payments once, and was never restarted. Each statement had them all, and each indexer proved itself complete.
+By reading, a kill of the old build between a commit's proofs and its transfers leaves proofs that the new one takes for damage, which costs one survey. These kills did not meet that moment.

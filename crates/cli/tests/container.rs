@@ -58,6 +58,25 @@ fn the_files_name_only_what_the_package_provides() {
     assert!(PACKAGE.contains(&format!("install -t \"{folder}\" deploy/container/{name}")));
 }
 
+/// J20. It shows only that no suite asks for the image. It says nothing of the image itself.
+#[test]
+#[should_panic(expected = "no suite builds the image")]
+fn some_suite_builds_the_image() {
+    let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts");
+    let mut calls = Vec::new();
+    for script in fs::read_dir(scripts).unwrap().map(Result::unwrap) {
+        if script.file_name().to_string_lossy().starts_with("test") {
+            let text = fs::read_to_string(script.path()).unwrap();
+            calls.extend(all(&text, "scripts/package").into_iter().map(String::from));
+        }
+    }
+    assert!(!calls.is_empty(), "no suite even builds the package");
+    assert!(
+        calls.iter().any(|options| !options.contains("--no-image")),
+        "no suite builds the image"
+    );
+}
+
 /// Plain processes play the services. Each service's name and port becomes a free port of this machine.
 #[test]
 fn the_services_found_a_network_on_which_the_guides_payment_is_made() {
