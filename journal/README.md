@@ -167,6 +167,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [Checks while the bugs were mended](runs/checks-while-mending.md) | The runs of the outside check, from `8fbde3f` to `41281c3`. |
 | [Checking every promise again](runs/checking-every-promise-again.md) | The outside check from `41281c3` on, and what became of W1 to W22. |
 | [The merchant service, checked again](runs/the-merchant-service-again.md) | Its reproductions, an upgrade, its witness, and what Z54 costs. |
+| [The merchant service, in ordinary use](runs/the-merchant-service-in-ordinary-use.md) | Upgrades, restarts and restores as the guide says, and what Z100 to Z104 cost. |
 | [Old disks and wrong clocks, checked again](runs/old-disks-again.md) | The outside check's attacks on V1 and V2, and 42,500 seeds with reboots. |
 | [What the fixes cost a payment](runs/what-the-fixes-cost.md) | `8fbde3f` against the mended code, on one machine. |
 | [The baseline](runs/baseline.md) | The first version that made a payment. |

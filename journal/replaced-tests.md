@@ -924,3 +924,13 @@ The tests in `indexer/tests/indexer/omissions.rs` ask by nine routes at once, an
 some queries waited 5 s for their turn, and got the documented status 429. Such a query is now sent again, for up to the usual 90 s. It counts as neither an answer nor a refusal. The harms, the routes and the assertions are unchanged.
 
 Verdict: awaited (Z61).
+
+## A commit that spans a pause is now put back, and three tests lose the log's tail
+All are in `merchant/tests/service/machines.rs`.
+`a_signature_whose_commit_spans_a_pause_is_expected_not_to_wait` only showed that a signature is committed across a pause. That is still so, and is now harmless ([Z101](bugs/Z101-a-pause-inside-a-write.md)).
+Two tests replace it. They freeze the same commit, and the one before it, and have the other instance really cancel the payout meanwhile.
+
+`what_an_old_disk_may_have_forgotten_is_not_denied`, `a_repeated_request_does_not_revive_a_cancelled_payout` and `books_that_need_what_a_send_log_once_lost_halt` need records to be lost, which [the tail](bugs/Z50-snapshot-of-the-whole-machine.md) now brings back. So each deletes the tail, as a reboot in these tests does too. Their assertions are unchanged.
+Two set-ups look for a lineage that begins with `awaited` ([Z111](bugs/Z111-two-reboots-halt.md)), and that of Z102's tests gives up after ten tries, where it had no limit.
+
+Verdict: awaited (Z101).

@@ -188,10 +188,15 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z90](Z90-complete-until-the-round-ends.md) |  | With no searches, an indexer says `complete` of a lost part until its scrub comes round | Fixed |
 | [Z91](Z91-waiting-for-good.md) |  | After an outage and a repair, an indexer is never ready again | Fixed |
 | [Z100](Z100-a-stale-merchant-witness.md) |  | A stale witness vouches for a merchant's old disk | Fixed |
-| [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Partly fixed |
+| [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Fixed |
 | [Z102](Z102-the-survivor-needs-the-operator.md) |  | With one instance down, a restart or a pause of the other stops payouts | Fixed |
 | [Z103](Z103-denying-what-may-be-forgotten.md) |  | After noticing an old disk, the service denies what it forgot | Fixed |
 | [Z104](Z104-no-gateway-no-check-in.md) |  | An instance that reaches no gateway holds up the one that does | Fixed |
 | [Z105](Z105-another-halt-hides-a-loss.md) |  | Another reason to halt hides a possible loss | Fixed |
 | [Z106](Z106-a-repeat-revives-a-payout.md) |  | A repeated request shows a cancelled payout as pending | Fixed |
 | [Z107](Z107-an-absence-across-a-pause.md) |  | An absence that is called across a pause spares a wait that is needed | Fixed |
+| [Z108](Z108-a-wrong-clock-hides-a-loss.md) |  | A clock that is behind hides a loss | Fixed |
+| [Z109](Z109-a-deleted-file-is-no-loss.md) |  | What only a deleted file of the send log held is denied | Fixed |
+| [Z110](Z110-a-links-metadata-goes-back.md) |  | A restore with two instances takes a deposit link's metadata back | Fixed |
+| [Z111](Z111-two-reboots-halt.md) |  | Rebooting both instances halts the treasury, although PostgreSQL ran on | Fixed |
+| [Z112](Z112-a-dump-from-before-the-upgrade.md) |  | After a dump from before the upgrade is restored, the service cannot start | Fixed |

@@ -14,7 +14,7 @@ Each write to a witness holds the file system's time, and it is believed only if
 A backup that is both taken and restored within two seconds still passes. So does an old witness that the service cannot see when it moves, as in another container.
 
 ## What it cost
-Three more system calls for each write to the witness. A change of the witness's owner or mode counts as a reboot.
+Three more system calls for each write to the witness, or about 0.05 ms for a payout ([measured](../runs/the-merchant-service-in-ordinary-use.md#what-z100-to-z104-cost)). A change of the witness's owner or mode counts as a reboot.
 
 ## Tests
 In `crates/merchant/tests/service/machines.rs`, `nor_is_a_witness_that_is_restored_in_place` and `a_witness_that_the_service_has_run_without_is_not_believed` each failed with its rule taken out.

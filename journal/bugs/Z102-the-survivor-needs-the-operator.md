@@ -16,7 +16,7 @@ The operator is still needed if both stop within about four seconds and one stay
 An instance whose log's disk fails goes on watching, so it is not called absent. Retire it.
 
 ## What it cost
-One more query for each write on PostgreSQL, and two every two seconds. An instance that returns records no deposits until the others have checked in. It does take a halt, which a revert of the database's memory could then lose.
+One more query for each write on PostgreSQL, and two every two seconds. That is about 4 of the 97 statements of a lone payout, and 0.5 ms of the server's time ([measured](../runs/the-merchant-service-in-ordinary-use.md#what-z100-to-z104-cost)). An instance that returns records no deposits until the others have checked in. It does take a halt, which a revert of the database's memory could then lose.
 
 ## Tests
 In `crates/merchant/tests/service/machines.rs`, `the_last_instance_to_run_needs_nobody…` failed with absences ignored. `an_absent_instance_that_returns…` failed with either half of the return taken out. `so_is_one_that_was_retired_meanwhile` brings a retired one back.
@@ -24,5 +24,5 @@ In `crates/merchant/tests/service/machines.rs`, `the_last_instance_to_run_needs_
 ## The independent attack
 It found [Z107](Z107-an-absence-across-a-pause.md). Three real instances were then stopped one by one, and the last was killed and paused, and paid each time. A dump that held both absences was restored after a cancellation, which held.
 An instance that returns while a third is still down stops the survivor until that one is back or retired, as any start did before.
-The three tests passed eight times of eight while their process was stopped for two or three seconds, again and again.
+Their set-up starts again if the machine stalls, ten times at most. The three tests passed eight times of eight while their process was stopped for two or three seconds, again and again.
 The bug was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).

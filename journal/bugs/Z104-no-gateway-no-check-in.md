@@ -12,7 +12,7 @@ An instance found that it was awaited only when it next wrote, and one without a
 Its watch looks every two seconds whether it is awaited (`books/absences.rs`).
 
 ## What it cost
-Three small queries every two seconds, on PostgreSQL.
+Three small queries every two seconds, on PostgreSQL. A payout waits for none of them.
 
 ## Tests
 `an_instance_that_reaches_no_gateway_still_checks_in`, in `crates/merchant/tests/service/machines.rs`, was still waiting after 30 s with the fix taken out.

@@ -1,6 +1,6 @@
 # Z105: Another reason to halt hides a possible loss
 
-> 2027-01-02, `51f564e`. **Fixed.**
+> 2027-01-02, `HASH`. **Fixed.**
 
 ## How it showed
 A machine was restored from a snapshot, and rebooted. The treasury had been halted by hand, so a forgotten invoice got 404.
@@ -10,13 +10,13 @@ The service told that a loss was still in doubt from the halt's reason. There is
 
 ## The fix
 The loss itself says that signing has been halted ever since, and only resuming ends that (`books/losses.rs`). So it also covers the halt for an awaited instance that was retired.
-If the database is restored again during the halt, the log brings a possible loss back, but only if the halt's last reason is that loss.
+The log notes the loss too, apart from the reason. So it comes back if the database is restored again during the halt, and not once that was resumed.
 
 ## What it cost
 Nothing.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `another_reason_to_halt_hides_no_loss` failed before the fix. No test covers the second restore.
+In `crates/merchant/tests/service/machines.rs`, `another_reason_to_halt_hides_no_loss` failed before the fix. `nor_does_it_after_a_second_restore` failed before the log had its note.
 
 ## The independent attack
-None yet. It was found by the attack on [Z103](Z103-denying-what-may-be-forgotten.md).
+It restored the database again, after a halt by hand, and got 404 on SQLite and on PostgreSQL. Nobody has attacked the note in the log, which mends that. The bug was found by the attack on [Z103](Z103-denying-what-may-be-forgotten.md).

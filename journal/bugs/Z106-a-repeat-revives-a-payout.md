@@ -1,6 +1,6 @@
 # Z106: A repeated request shows a cancelled payout as pending
 
-> 2027-01-02, `51f564e`. **Fixed.**
+> 2027-01-02, `HASH`. **Fixed.**
 
 ## How it showed
 After an old disk, a payout whose cancellation was lost got `catching_up` when it was asked for by id. Its request, sent again with the same key, got `unsigned`.
@@ -9,13 +9,13 @@ After an old disk, a payout whose cancellation was lost got `catching_up` when i
 Only the look by id allowed for the loss.
 
 ## The fix
-A repeated withdrawal, sweep or refund gets `catching_up` too (`books/payouts.rs`). The checkout page of an unknown invoice, which had become raw JSON, again tells the payer not to pay twice.
+A repeated withdrawal, sweep or refund gets `catching_up` too, and so does an approval (`books/payouts.rs`). Resolving is still allowed, since such a payout cannot be cancelled before that. The checkout page of an unknown invoice, which had become raw JSON, again tells the payer not to pay twice.
 
 ## What it cost
-One more query for a repeated request.
+One more query for a repeated request or an approval. After a reboot, an older payout can be approved only once the operator has resumed.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `a_repeated_request_does_not_revive_a_cancelled_payout` failed before the fix. It repeats a withdrawal, and no refund.
+In `crates/merchant/tests/service/machines.rs`, `a_repeated_request_does_not_revive_a_cancelled_payout` failed before the fix. `neither_a_repeated_refund_nor_an_approval_revives_a_cancelled_one` failed on the approval.
 
 ## The independent attack
-None yet. It was found by the attack on [Z103](Z103-denying-what-may-be-forgotten.md).
+On SQLite and on PostgreSQL, a repeated refund held. But an approval of the cancelled refund was taken, and answered `unsigned`. Nobody has attacked the mend for that. The bug was found by the attack on [Z103](Z103-denying-what-may-be-forgotten.md).

@@ -18,4 +18,5 @@ One more write for each absence.
 In `crates/merchant/tests/service/machines.rs`, `an_absence_that_was_called_across_a_pause_spares_no_wait` sent the payout before the fix. It reverts no real machine.
 
 ## The independent attack
-None yet. It was found by the attack on [Z102](Z102-the-survivor-needs-the-operator.md).
+It was read for a pause at each step of the two writes, and for a revert to before, between and after them. Nothing was found. With real processes, two instances were restarted in turn, rebooted, restored and failed over, and lost nothing. That found [Z111](Z111-two-reboots-halt.md). No real memory was reverted.
+The bug was found by the attack on [Z102](Z102-the-survivor-needs-the-operator.md).

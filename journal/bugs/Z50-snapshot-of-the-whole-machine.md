@@ -1,6 +1,6 @@
 # Z50: A snapshot that takes the database and the send log back together goes unnoticed
 
-> 2027-01-02, `5f70f71`. **Partly fixed.**
+> 2027-01-02, `HASH`. **Partly fixed.**
 
 ## How it showed
 A payout is cancelled, and the machine's disk is put back as it was before. The payout is sent. A slot whose transfer only a gateway holds is signed again.
@@ -21,22 +21,32 @@ The loss is now noticed before anything is signed. Each send log has a witness i
 
 The halt is logged, so it outlasts a further restore. A log that went back alone notes its gap, and books that later need those entries halt.
 
-**What is left, and why no fix is possible.** What both records forgot is gone. The service [says that it may have forgotten](Z103-denying-what-may-be-forgotten.md), but two things can still go back.
+Beside the witness is the log's *tail*: a second copy of its last 4 to 8 MiB, and of its runs (`tail.rs`). A start that finds the log shorter copies that back. So if the machine kept running, as when a folder or a volume is restored, the invoices, cancellations and signatures in it are not lost.
+The treasury halts all the same, since the snapshot may be older than the tail.
+
+**What is left, and why no fix is possible.** After a reboot, or beyond the tail, what both records forgot is gone. The service [says that it may have forgotten](Z103-denying-what-may-be-forgotten.md), but two things can still go back.
 A payout that was asked for and cancelled since the snapshot is opened anew if its request is sent again. And an invoice that was cancelled since is open again, once the books have every payment.
-Neither reached the network, so the machine is exactly as if the payout had never been asked for, or the invoice never cancelled. To refuse in that state is to refuse every new payout for ever. To refuse only during the halt would be worse, since the request would then be paid as soon as it was taken. The halt is there so that the operator can repeat it and cancel it first.
-Keeping the entries in memory too would help no machine that boots from a snapshot.
+The machine is then exactly as if the payout had never been asked for, or the invoice never cancelled. So it must answer both histories alike, or ask something outside itself:
+- **Refusing** in that state refuses every new payout for ever. To refuse only during the halt would be worse, since the request would then be paid as soon as it was taken. The halt is there so that the operator can repeat it and cancel it first.
+- **Another machine** is the remedy that exists: PostgreSQL elsewhere, or a second instance. What is left is the case in which every machine goes back.
+- **The caller** has the only other record, and gives it by repeating its requests during the halt.
+- **The network** stores only transfers. One could stand for a cancellation, but it needs the key, funds and a slot. A shop may have no key, a payout is often cancelled for lack of funds, and cancelling must work during a halt, when no slot is safe to sign.
+  No transfer can hold an invoice's terms, and validators prune receipts. This was not built.
 
 Nothing is noticed if the machine's memory goes back with its disk, or if it boots from a snapshot that is older than its first witness. Every bit of such a machine is as it once rightly was, so no program on it can tell. Only a record elsewhere closes these, and PostgreSQL on another machine is one.
 
 ## What it cost
-With SQLite, or PostgreSQL on the same machine, **each reboot stops payouts and refunds until an operator resumes,** unless that setting is made. Invoices and deposits go on. Each entry and each run costs two small writes to memory.
+With SQLite, or PostgreSQL on the same machine, **each reboot stops payouts and refunds until an operator resumes,** unless that setting is made. Invoices and deposits go on. Each entry and each run costs two small writes to memory, and a copy of itself there. A log's tail takes about 8 MiB of memory, which stays until the reboot.
 
 ## Tests
 In `crates/merchant/tests/service/restores.rs`, `a_cancellation_holds_through_a_snapshot_of_the_whole_machine` was expected to fail, and now passes unchanged. `machines.rs` has the reboot, the slot, the setting, a copied witness, a vanished log, the further restore and the gap. Those failed with their rules taken out.
-`a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too` and `a_request_that_a_snapshot_forgot_is_still_cancelled` are expected to fail.
+With the tail, `a_request_that_a_snapshot_forgot_is_still_cancelled` passes unchanged too. `the_tail_brings_back_what_a_disk_lost_while_its_machine_ran` failed without it.
+`a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too` and `a_request_that_a_snapshot_forgot_is_still_cancelled_after_a_reboot` are expected to fail.
 
 ## The independent attack
 It found [Z100](Z100-a-stale-merchant-witness.md) and [Z103](Z103-denying-what-may-be-forgotten.md). The unit and the image were only read: the unit keeps its folder over a restart, and the image's volume lasts as long as its container. A container that is made anew counts as rebooted, unless that volume is named.
 
-The outside check's `merchant-old-machine` still fails, and pays nothing twice. No invoice went back, and none got 404. But ten times a cancelled payout was opened anew by its repeated request (`D2/merchant-goes-back`), and the invoices since the snapshot are lost (`D3/invoice-forgotten`).
+A later review of what was left led to the tail, which nobody has attacked yet.
+
+Before the tail, the outside check's `merchant-old-machine` failed, and paid nothing twice. No invoice went back, and none got 404. But ten times a cancelled payout was opened anew by its repeated request (`D2/merchant-goes-back`), and the invoices since the snapshot were lost (`D3/invoice-forgotten`).
 The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.

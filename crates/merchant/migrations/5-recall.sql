@@ -8,6 +8,10 @@ ALTER TABLE payouts ADD COLUMN resolved_below BIGINT;
 -- Books of an earlier version are not new, whether or not anything was written to them.
 UPDATE totals SET writes = 1;
 
+-- `pg_restore --clean` leaves these behind if its dump is from before this version.
+DROP TABLE IF EXISTS last_entries;
+DROP TABLE IF EXISTS birthmark;
+
 -- Each instance's latest entry for its send log, in case it crashed between the commit and the log.
 CREATE TABLE last_entries (
     id TEXT PRIMARY KEY,

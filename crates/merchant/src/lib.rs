@@ -26,6 +26,7 @@ mod payout;
 mod reconcile;
 pub mod records;
 mod send_log;
+mod tail;
 mod treasury;
 mod undecided;
 mod watchers;

@@ -7,17 +7,19 @@
 //! each at a *position* that is never used again. A line goes in the file for the stretch in which it starts, so
 //! that files which are older than every backup can be deleted.
 //!
-//! A snapshot of the disk takes the log back too. Its witness (`witness.rs`) shows that.
+//! A snapshot of the disk takes the log back too. Its witness (`witness.rs`) shows that, and its tail (`tail.rs`) may
+//! bring back what was lost.
 
 use crate::{
     Error, Invoice, Payout,
     records::{DepositLink, Instance, PayoutBundle, Treasury},
+    tail::Echo,
     witness::{Verdict, Witness, Witnesses},
 };
 use lantern_protocol::{Millis, SignedTransfer, Transfer, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind, Write as _},
@@ -45,6 +47,8 @@ const RETURNED: &str = "returned";
 const ABSENCES: &str = "absent-";
 /// Is there once the log has been seen to go back (`books/losses.rs`).
 const WENT_BACK: &str = "went-back";
+/// Is there from before the tail is copied back, which hides that the log was old, until the books have noted that.
+const MENDED: &str = "mended";
 /// An empty file for each instance that has been seen. Another process may add its own.
 const NOTES: &str = "knows-";
 /// The position below which entries may be missing, since the log once went back and the books did not.
@@ -65,7 +69,7 @@ pub struct Entry {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub invoices: Vec<Invoice>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub links: Vec<DepositLink>,
+    pub links: Vec<LoggedLink>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub received: Vec<Received>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -75,9 +79,24 @@ pub struct Entry {
     /// Whether signing is halted, if that is news to the log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub switch: Option<Switch>,
+    /// Whether a send log was found to be lost, or in doubt (`books/losses.rs`). Only resuming ends that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_loss: bool,
     /// Every instance, if that is news to the log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub instances: Option<Vec<String>>,
+    /// Whether signing was resumed anywhere in a stretch.
+    #[serde(skip)]
+    pub has_resumed: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LoggedLink {
+    #[serde(flatten)]
+    pub link: DepositLink,
+    /// Grows whenever its metadata is replaced, so that two logs can be copied back in either order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 /// The payments that one bundle brought.
@@ -105,7 +124,12 @@ impl Switch {
 
 impl Entry {
     pub fn is_empty(&self) -> bool {
-        !self.has_records() && self.switch.is_none() && self.instances.is_none()
+        !self.has_records() && self.switch.is_none() && !self.is_loss && self.instances.is_none()
+    }
+
+    /// Whether signing is halted for a loss afterwards, given whether it `was` before.
+    pub fn leaves_loss(&self, was: bool) -> bool {
+        self.is_loss || (was && !self.has_resumed && self.switch != Some(Switch::Resumed))
     }
 
     pub fn has_records(&self) -> bool {
@@ -123,6 +147,8 @@ impl Entry {
     }
 
     fn followed_by(mut self, next: Self) -> Self {
+        self.is_loss = next.leaves_loss(self.is_loss);
+        self.has_resumed |= next.switch == Some(Switch::Resumed);
         self.number = self.number.max(next.number);
         self.invoices.extend(next.invoices);
         self.links.extend(next.links);
@@ -180,8 +206,11 @@ impl SendLog {
                 }
             }
             let mut log = Self::load(&folder, witnesses)?;
-            if log.verdict == Verdict::Whole {
-                log.witness = log.new_witness();
+            match log.verdict {
+                Verdict::Whole => log.witness = log.new_witness(),
+                Verdict::Old => log.mend()?,
+                // Its positions may be used again.
+                Verdict::Unknown => log.witnesses.tail(&log.instance).clear(),
             }
             Ok(log)
         };
@@ -227,7 +256,44 @@ impl SendLog {
             instances: Vec::new(),
         };
         log.verdict = Verdict::of(before, log.mark(), after);
+        if folder.join(MENDED).try_exists()? {
+            log.verdict = Verdict::Old;
+        }
         Ok(log)
+    }
+
+    /// Copies back from the tail what this log has lost. It still counts as old.
+    fn mend(&mut self) -> io::Result<()> {
+        let folder = &self.folder.clone();
+        replace(folder, MENDED, &[])?;
+        let mut written = BTreeSet::new();
+        let mut last_run = None;
+        for echo in lines(&self.witnesses.tail(&self.instance).read()) {
+            match echo {
+                Echo::Entry(position, line) if self.end < position + line.len() as u64 => {
+                    if self.end < position {
+                        replace(folder, GAP, &position.to_le_bytes())?;
+                    }
+                    let file = open_entries(folder, position)?;
+                    file.write_all_at(line.as_bytes(), position % STRETCH)?;
+                    written.insert(position / STRETCH);
+                    self.end = position + line.len() as u64;
+                }
+                Echo::Entry(..) => {}
+                Echo::Run(run) => last_run = hex::decode(run).ok(),
+            }
+        }
+        for stretch in written {
+            open_entries(folder, stretch * STRETCH)?.sync_data()?;
+        }
+        self.first_end = self.end;
+
+        let run: Option<Vec<SignedTransfer>> = last_run.and_then(|run| decode(&run).ok());
+        if let Some(run) = run.filter(|run| self.is_news(run)) {
+            replace(folder, RUN, &encode(&run))?;
+            self.run = run;
+        }
+        Ok(())
     }
 
     /// Grows with each entry and each run.
@@ -289,6 +355,9 @@ impl SendLog {
                 let earlier = OsString::from_vec(earlier.unwrap_or_default());
                 witnesses.supersede(&instance, earlier.as_ref())?;
                 replace(folder, WITNESSED, &place)?;
+            }
+            if folder.join(MENDED).try_exists()? {
+                remove(folder, MENDED)?;
             }
             replace(folder, ORIGINAL, &identity(folder)?)
         })
@@ -443,19 +512,22 @@ impl SendLog {
         })
     }
 
+    /// Whether `run` goes beyond the last run.
+    fn is_news(&self, run: &[SignedTransfer]) -> bool {
+        (run.iter()).any(|signed| signed.transfer.sequence >= self.sent_below())
+    }
+
     /// Makes `run` durable, unless it is no later than the last. Call this before sending it.
     pub async fn record_run(&mut self, run: &[SignedTransfer]) -> Result<(), Error> {
-        if run
-            .iter()
-            .all(|signed| signed.transfer.sequence < self.sent_below())
-        {
+        if !self.is_news(run) {
             return Ok(());
         }
         self.flush().await?;
         let bytes = encode(&run.to_vec());
         self.refused = Some(bytes.len());
         let mark = self.end + run.last().map_or(0, |last| last.transfer.sequence + 1);
-        self.witnessed(mark, move |folder| replace(folder, RUN, &bytes))
+        let echo = Echo::Run(hex::encode(&bytes));
+        self.witnessed(mark, echo, move |folder| replace(folder, RUN, &bytes))
             .await?;
         self.refused = None;
         self.run = run.to_vec();
@@ -473,7 +545,8 @@ impl SendLog {
     /// Fails for as long as the disk refuses what it last refused.
     pub async fn flush(&mut self) -> Result<(), Error> {
         if let Some((position, line)) = self.unwritten.clone() {
-            self.witnessed(self.mark(), move |folder| {
+            let echo = Echo::Entry(position, line.clone());
+            self.witnessed(self.mark(), echo, move |folder| {
                 write_at(folder, position, line.as_bytes())
             })
             .await?;
@@ -512,16 +585,19 @@ impl SendLog {
         Ok(lines(&self.on_disk(read).await?.unwrap_or_default()).collect())
     }
 
-    /// Does `work`, which takes the log to `mark`, and tells the witness.
+    /// Does `work`, which takes the log to `mark`, and tells the witness. The tail gets its `echo`.
     async fn witnessed(
         &self,
         mark: u64,
+        echo: Echo,
         work: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
     ) -> Result<(), Error> {
         let witness = self.witness.clone();
+        let tail = self.witnesses.tail(&self.instance);
         self.on_disk(move |folder| {
             witness.iter().try_for_each(|it| it.expect(mark))?;
             work(folder)?;
+            tail.add(&echo).ok();
             witness.iter().try_for_each(|it| it.confirm(mark))
         })
         .await
@@ -566,13 +642,18 @@ fn entries_file(folder: &Path, position: u64) -> PathBuf {
     folder.join(format!("{ENTRIES}{:010}", position / STRETCH))
 }
 
-fn write_at(folder: &Path, position: u64, line: &[u8]) -> io::Result<()> {
+fn open_entries(folder: &Path, position: u64) -> io::Result<File> {
     let mut options = File::options();
     options.write(true).create(true).mode(0o600);
     let file = options.open(entries_file(folder, position))?;
     if file.metadata()?.len() == 0 {
         File::open(folder)?.sync_all()?;
     }
+    Ok(file)
+}
+
+fn write_at(folder: &Path, position: u64, line: &[u8]) -> io::Result<()> {
+    let file = open_entries(folder, position)?;
     file.write_all_at(line, position % STRETCH)?;
     file.sync_data()
 }

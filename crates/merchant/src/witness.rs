@@ -8,7 +8,7 @@
 //! one that another user could have written. A backup may be written back into the very same file, so each write also
 //! holds its own time, which must be the file's. Validators keep one for the same reason (`docs/design.md#old-disks`).
 
-use crate::Config;
+use crate::{Config, tail::Tail};
 use lantern_protocol::Digest;
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
@@ -103,6 +103,18 @@ impl Witnesses {
         std::path::absolute(&path).unwrap_or(path)
     }
 
+    /// Where the tail of the log of `instance` is.
+    pub fn tail(&self, instance: &str) -> Tail {
+        let path = |age| {
+            self.folder
+                .join(format!("tail-{age}-{}{instance}", self.prefix))
+        };
+        Tail {
+            older: path("older"),
+            newer: path("newer"),
+        }
+    }
+
     /// What the witness of `instance` says, if it can be believed.
     pub fn testimony(&self, instance: &str) -> Option<Testimony> {
         let (file, seal) = self.open(instance, false).ok()?;
@@ -162,19 +174,8 @@ impl Witnesses {
 
     /// The file, and its seal, which stands for this boot and this very file.
     fn open(&self, instance: &str, may_create: bool) -> io::Result<(File, String)> {
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .create(may_create)
-            .truncate(false)
-            .mode(0o600)
-            .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed())
-            .open(self.path(instance))?;
+        let file = open_private(&self.path(instance), may_create)?;
         let about = file.metadata()?;
-        let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
-        if !is_private || !about.is_file() || about.nlink() != 1 {
-            return Err(io::Error::other("it is not this user's alone"));
-        }
         let born = (about.created().ok()).and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         let seal = Digest::of(&[
             &about.ino().to_le_bytes(),
@@ -183,6 +184,24 @@ impl Witnesses {
         ]);
         Ok((file, seal.to_string()))
     }
+}
+
+/// Opens a file that no other user can have written, or can read.
+pub fn open_private(path: &Path, may_create: bool) -> io::Result<File> {
+    let file = File::options()
+        .read(true)
+        .write(true)
+        .create(may_create)
+        .truncate(false)
+        .mode(0o600)
+        .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed())
+        .open(path)?;
+    let about = file.metadata()?;
+    let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
+    if !is_private || !about.is_file() || about.nlink() != 1 {
+        return Err(io::Error::other("it is not this user's alone"));
+    }
+    Ok(file)
 }
 
 /// The witness of a log that is being written.

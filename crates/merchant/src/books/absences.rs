@@ -13,7 +13,7 @@
 //! checked in, and so has taken the absence out of its log. **While a log and the books have the same absence, that
 //! instance has acknowledged nothing since,** whatever has been reverted.
 
-use super::{Books, Write, recall::AWAITED, sql};
+use super::{Books, Write, recall::awaited_under, sql};
 use crate::{
     Error, now,
     records::{HistoryCursor, Instance, LastEntry},
@@ -217,7 +217,11 @@ impl Write<'_> {
     }
 
     async fn await_all(&mut self, mut rows: Vec<Instance>) -> Result<(), Error> {
-        rows.iter_mut().for_each(|row| row.lineage = AWAITED.into());
+        // Any other is awaited already.
+        rows.retain(|row| row.lineage == self.lineage);
+        for row in &mut rows {
+            row.lineage = awaited_under(&self.lineage);
+        }
         Ok(sql::put(&mut self.db, &rows).await?)
     }
 

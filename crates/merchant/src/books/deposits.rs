@@ -8,8 +8,21 @@ use super::{Books, Write, sql};
 use crate::{
     Error,
     payout::hashed_reference,
-    records::{DepositLink, Kind, Metadata, Payment, Treasury},
+    records::{DepositLink, HistoryCursor, Kind, Metadata, Payment, Treasury},
+    send_log::LoggedLink,
 };
+use lantern_protocol::Reference;
+use std::collections::HashMap;
+
+/// What the names begin with under which the books keep links' revisions, among the cursors.
+const REVISION: &str = "link ";
+
+pub(super) fn revision_row(link: Reference, revision: u64) -> HistoryCursor {
+    HistoryCursor {
+        id: format!("{REVISION}{link}"),
+        cursor: revision.to_string(),
+    }
+}
 
 /// A request for a customer's link.
 pub struct LinkOrder {
@@ -28,6 +41,17 @@ impl Books {
         let known = sql::find::<DepositLink>(&mut write.db, "customer", &[&order.customer])
             .await?
             .pop();
+        let mut revision = write
+            .link_revisions(known.as_slice())
+            .await?
+            .into_values()
+            .next();
+        // A link that seems new may be in the log of an instance that is awaited.
+        let is_replaced = |metadata: &Metadata| match &known {
+            Some(known) => known.metadata != *metadata || write.awaits_instances(),
+            None => write.awaits_instances(),
+        };
+        let is_revised = order.metadata.as_ref().is_some_and(is_replaced);
         let mut link = known.unwrap_or(DepositLink {
             id,
             customer: order.customer,
@@ -36,6 +60,12 @@ impl Books {
             created_at: write.now,
         });
         link.metadata = order.metadata.unwrap_or(link.metadata);
+        if is_revised {
+            // The time matters only against a revision that the books lack for now.
+            let next = write.now.max(revision.map_or(0, |last| last + 1));
+            sql::put(&mut write.db, &[revision_row(link.id, next)]).await?;
+            revision = Some(next);
+        }
 
         // Payments that came while restored books lacked the link. One that was refunded meanwhile stays
         // unmatched, or its customer would be credited with money that has gone back.
@@ -50,13 +80,35 @@ impl Books {
 
         sql::put(&mut write.db, &payments).await?;
         sql::put(&mut write.db, std::slice::from_ref(&link)).await?;
-        write.entry.links.push(link.clone());
+        write.entry.links.push(LoggedLink {
+            link: link.clone(),
+            revision,
+        });
         write.commit().await?;
         Ok(link)
     }
 }
 
 impl Write<'_> {
+    /// The revision of each of `links` whose metadata has been replaced.
+    pub(super) async fn link_revisions(
+        &mut self,
+        links: &[DepositLink],
+    ) -> Result<HashMap<Reference, u64>, Error> {
+        let names: Vec<_> = links
+            .iter()
+            .map(|link| revision_row(link.id, 0).id)
+            .collect();
+        let rows = sql::find::<HistoryCursor>(&mut self.db, "id", &names).await?;
+        let parse = |row: HistoryCursor| {
+            Some((
+                row.id.strip_prefix(REVISION)?.parse().ok()?,
+                row.cursor.parse().ok()?,
+            ))
+        };
+        Ok(rows.into_iter().filter_map(parse).collect())
+    }
+
     pub(super) fn deposit(&mut self, payment: &mut Payment, link: &mut DepositLink) {
         payment.customer = Some(link.customer.clone());
         link.received += u128::from(payment.amount);

@@ -16,10 +16,16 @@ use sqlx::AnyConnection;
 /// The name under which the books keep it, among the cursors.
 const NAME: &str = "loss";
 
+/// When the newest invoice was made, and the newest payout.
+const NEWEST: [&str; 2] = [
+    "SELECT coalesce(max(created_at), 0) FROM invoices",
+    "SELECT coalesce(max(created_at), 0) FROM payouts",
+];
+
 /// The latest loss.
 #[derive(Serialize, Deserialize)]
 pub struct Loss {
-    /// When it was noticed. Only older records can have gone back.
+    /// When it was noticed, and no earlier than any record then. Only older records can have gone back.
     noticed_at: Millis,
     /// Whether it, or any before it, was certain.
     is_certain: bool,
@@ -92,8 +98,14 @@ impl Write<'_> {
         if !is_new && (was_certain || !is_certain) {
             return Ok(());
         }
+        // The clock may have gone back with the disk, or another instance's may be ahead.
+        let mut noticed_at = self.now;
+        for newest in NEWEST {
+            noticed_at = noticed_at.max(sql::count(&mut self.db, newest).await? as Millis);
+        }
+        self.entry.is_loss |= is_new;
         let loss = Loss {
-            noticed_at: self.now,
+            noticed_at,
             is_certain: is_certain || was_certain,
             is_reconciled: false,
             is_halted: is_new || earlier.is_some_and(|loss| loss.is_halted),

@@ -13,6 +13,7 @@
 use super::{
     Books, Write,
     absences::Watch,
+    deposits::revision_row,
     payouts::{PayoutWrite, Refunded},
     slots::outbox_row,
     sql,
@@ -21,7 +22,7 @@ use super::{
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
     records::{DepositLink, Instance, LastEntry, OutboxRow, Totals},
-    send_log::{Entry, SendLog, Switch},
+    send_log::{Entry, LoggedLink, SendLog, Switch},
     witness::Verdict,
 };
 use lantern_protocol::{Reference, SignedTransfer};
@@ -33,6 +34,11 @@ use std::{
 /// No database has this lineage, so an instance that is given it is awaited.
 pub(super) const AWAITED: &str = "awaited";
 
+/// As [`AWAITED`], for an instance that had checked in under `lineage`, and whose writes nobody has seen to be lost.
+pub(super) fn awaited_under(lineage: &str) -> String {
+    format!("{AWAITED} {lineage}")
+}
+
 /// Why signing halts when a send log has no witness.
 pub const REBOOTED: &str = "The machine has rebooted, so nothing shows whether its disk has gone back. Resume if no \
     snapshot was restored. If none ever is, set `disk_never_goes_back`.";
@@ -42,12 +48,23 @@ const OLD_DISK: &str = "The send log has gone back in time, and has forgotten wh
 const COPIED: &str =
     "The send log is a copy. If it is from a backup, it has forgotten what came after.";
 
+const LACKING: &str = "The books lack entries that a send log has lost too.";
+
 /// Why signing halts when a send log may have gone back.
 const DOUBTS: [&str; 3] = [REBOOTED, OLD_DISK, COPIED];
 
 /// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
 /// The numbers stay exact in JSON until the year 2255.
 const NUMBERS_PER_MS: u64 = 1000;
+
+/// What came to light as a log was copied back.
+struct Copied {
+    /// Why signing was halted at its end, if it was.
+    halt: Option<String>,
+    /// Whether a loss was among the reasons for that.
+    has_loss: bool,
+    lacks_entries: bool,
+}
 
 /// What this process has seen of the books.
 #[derive(Clone, Default)]
@@ -222,10 +239,14 @@ impl Books {
         write.begin_era().await?;
         write.commit().await?;
 
-        let mut halt = None;
+        let (mut halt, mut is_for_loss, mut lacks_entries) = (None, false, false);
         let mut cancelled = Vec::new();
         for (log, held) in &logs {
-            halt = self.copy_back(log, *held).await?.or(halt);
+            let copied = self.copy_back(log, *held).await?;
+            let lack = copied.lacks_entries.then(|| LACKING.into());
+            halt = copied.halt.or(lack).or(halt);
+            is_for_loss |= copied.has_loss;
+            lacks_entries |= copied.lacks_entries;
             cancelled.extend(log.old_cancellations().await?);
         }
 
@@ -235,8 +256,9 @@ impl Books {
         }
         write.restore(cancelled, &[]).await?;
         // A further restore may have taken the loss, or another instance resumed since it was noted.
-        if doubt.is_some() || halt.as_deref().is_some_and(|halt| DOUBTS.contains(&halt)) {
-            write.inner.note_loss(true, false).await?;
+        is_for_loss |= halt.as_deref().is_some_and(|halt| DOUBTS.contains(&halt));
+        if doubt.is_some() || is_for_loss || lacks_entries {
+            write.inner.note_loss(true, lacks_entries).await?;
         }
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
         let halt = halt.or(write.treasury.halted.clone());
@@ -262,9 +284,9 @@ impl Books {
         Ok(())
     }
 
-    /// Copies the entries of `log` from `position` on. Says why signing must be halted, if it must.
-    async fn copy_back(&self, log: &SendLog, mut position: u64) -> Result<Option<String>, Error> {
-        let mut halt = None;
+    /// Copies the entries of `log` from `position` on.
+    async fn copy_back(&self, log: &SendLog, mut position: u64) -> Result<Copied, Error> {
+        let (mut halt, mut has_loss) = (None, false);
         let mut lacks_entries = log.has_gap_after(position).await?;
         while position < log.end() {
             let (stretch, next) = log.read(position).await?;
@@ -273,6 +295,7 @@ impl Books {
                 lacks_entries = true;
                 continue;
             };
+            has_loss = stretch.leaves_loss(has_loss);
             match stretch.switch.take() {
                 Some(Switch::Halted(reason)) => halt = Some(reason),
                 Some(Switch::Resumed) => halt = None,
@@ -280,8 +303,11 @@ impl Books {
             }
             self.restore(stretch, log.run()).await?;
         }
-        let lack = "The books lack entries that a send log has lost too.";
-        Ok(halt.or(lacks_entries.then(|| lack.into())))
+        Ok(Copied {
+            halt,
+            has_loss,
+            lacks_entries,
+        })
     }
 
     /// Three writes, since each needs the records of the one before.
@@ -319,8 +345,9 @@ impl Write<'_> {
     /// Why `log`, as a start found it, may have forgotten something that the books have forgotten too.
     fn doubt_about(&self, log: &SendLog) -> Option<&'static str> {
         // A server that has run since before the reboot is on another disk, and has its own count of the log.
+        let lineages = [self.lineage.clone(), awaited_under(&self.lineage)];
         let is_confirmed =
-            |row: &Instance| row.lineage == self.lineage && row.logged == log.first_end;
+            |row: &Instance| lineages.contains(&row.lineage) && row.logged == log.first_end;
         let is_vouched_for = self.books.config.disk_never_goes_back
             || (!sql::is_sqlite(&self.db) && self.row_of(log).is_some_and(is_confirmed));
         match log.verdict {
@@ -463,16 +490,32 @@ impl Write<'_> {
         Ok(())
     }
 
-    async fn restore_links(&mut self, logged: Vec<DepositLink>) -> Result<(), Error> {
-        let mut links = latest(logged, |link| link.customer.clone());
-        let customers: Vec<_> = links.iter().map(|link| &link.customer).collect();
+    /// Brings back each link, with its latest metadata. Another log may have brought later metadata already.
+    async fn restore_links(&mut self, mut logged: Vec<LoggedLink>) -> Result<(), Error> {
+        // A link that the books had forgotten may have been asked for again, with none.
+        let rank = |link: &DepositLink, revision| (revision, !link.metadata.0.is_empty());
+        logged.sort_by_key(|it| rank(&it.link, it.revision));
+        let logged = latest(logged, |it| it.link.customer.clone());
+        let customers: Vec<_> = logged.iter().map(|it| &it.link.customer).collect();
         let found = sql::find::<DepositLink>(&mut self.db, "customer", &customers).await?;
         let known: HashMap<_, _> = found.iter().map(|link| (&link.customer, link)).collect();
-        for link in &mut links {
+        let revisions = self.link_revisions(&found).await?;
+
+        let (mut links, mut revised) = (Vec::new(), Vec::new());
+        for LoggedLink { mut link, revision } in logged {
             let stored = known.get(&link.customer);
+            let is_later = |stored: &&DepositLink| {
+                rank(stored, revisions.get(&stored.id).copied()) > rank(&link, revision)
+            };
+            if stored.is_some_and(is_later) {
+                continue;
+            }
             link.id = stored.map_or(link.id, |stored| stored.id);
             link.received = stored.map_or(0, |stored| stored.received);
+            revised.extend(revision.map(|revision| revision_row(link.id, revision)));
+            links.push(link);
         }
+        sql::put(&mut self.db, &revised).await?;
         Ok(sql::put(&mut self.db, &links).await?)
     }
 }

@@ -127,6 +127,7 @@ impl LastEntry {
     pub(super) fn witnessed_line(&self) -> Option<String> {
         let entry = Entry {
             switch: None,
+            is_loss: false,
             instances: None,
             ..serde_json::from_str(&self.line).ok()?
         };

@@ -2,13 +2,14 @@
 
 use crate::{
     gateway::{key, now},
-    shop::{NO_REFERENCE, Shop, TABLES, eventually},
+    shop::{NO_REFERENCE, Shop, TABLES, eventually, path_of},
 };
 use futures_util::future::join_all;
 use lantern_client::Client;
-use lantern_merchant::Merchant;
+use lantern_merchant::{Merchant, Scope, records::Amount};
 use lantern_protocol::Transfer;
-use serde_json::json;
+
+use serde_json::{Value, json};
 use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
 use std::{fs, path::PathBuf, time::Duration};
 use tokio::{
@@ -78,6 +79,11 @@ impl Shop {
         self.assert_nothing_waits().await;
     }
 
+    async fn assert_resumes(&self) {
+        self.insist("/v1/treasury/resume", "k", json!({})).await;
+        self.paid("after the halt", 100).await;
+    }
+
     async fn cancel(&self, path: &str) {
         let answer = self.insist(&format!("{path}/cancel"), "k", json!({})).await;
         assert_eq!(answer["status"], "cancelled");
@@ -144,6 +150,38 @@ async fn a_reboot_needs_nobody_if_the_database_ran_on_elsewhere() {
     shop.paid("new", 100).await;
 }
 
+/// The first to come back awaits the other. If the database was restarted too, that still proves nothing.
+#[tokio::test]
+async fn nor_does_a_reboot_of_both_machines() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    for state in ["signing", "halted"] {
+        // Each has then logged all that it has written.
+        shop.linger().await;
+        shop.stop().await;
+        if state == "halted" {
+            shop.execute("DELETE FROM birthmark; INSERT INTO birthmark VALUES (1)")
+                .await;
+            shop.witnesses("b-")
+                .iter()
+                .for_each(|it| fs::remove_file(it).unwrap());
+        } else {
+            shop.lose_witnesses();
+        }
+        shop.start_apart("a").await;
+        shop.start_apart("b").await;
+        let settled = async || {
+            let state = shop.get("/v1/treasury").await["state"].clone();
+            (state == "signing" || state == "halted").then_some(state)
+        };
+        assert_eq!(eventually(settled).await, state);
+    }
+}
+
 /// As when the witnesses' folder is on the disk after all, and a backup has it.
 #[tokio::test]
 async fn a_copy_of_a_witness_is_not_believed() {
@@ -185,9 +223,7 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
     assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
 }
 
-/// A known issue: the machine is exactly as if that payout had never been asked for.
 #[tokio::test]
-#[should_panic(expected = "it was opened anew")]
 async fn a_request_that_a_snapshot_forgot_is_still_cancelled() {
     let mut shop = Shop::funded(1_000).await;
     let snapshot = shop.snapshot().await;
@@ -198,6 +234,51 @@ async fn a_request_that_a_snapshot_forgot_is_still_cancelled() {
     let payout = shop.insist("/v1/payouts", "large", request).await;
     assert_ne!(payout["status"], "unsigned", "it was opened anew");
     assert_eq!(payout["status"], "cancelled");
+}
+
+/// A known issue: the machine is exactly as if that payout had never been asked for.
+#[tokio::test]
+#[should_panic(expected = "it was opened anew")]
+async fn a_request_that_a_snapshot_forgot_is_still_cancelled_after_a_reboot() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&shop.withdraw("large", 2_000).await).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    let request = json!({"recipient": key(8).address(), "amount": "2000"});
+    let payout = shop.insist("/v1/payouts", "large", request).await;
+    assert_ne!(payout["status"], "unsigned", "it was opened anew");
+    assert_eq!(payout["status"], "cancelled");
+}
+
+/// The same snapshot is restored twice, and the first start after each ends before it has opened the books.
+#[tokio::test]
+async fn the_tail_brings_back_what_a_disk_lost_while_its_machine_ran() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let cancelled = format!("/v1/invoices/{}", shop.invoice(900).await);
+    let snapshots = [shop.snapshot().await, shop.snapshot().await];
+    shop.cancel(&payout).await;
+    shop.act(&cancelled, "cancel").await;
+    let new = shop.invoice(900).await;
+    shop.pocket("pocketed", 200).await;
+
+    for snapshot in snapshots {
+        shop.roll_back(snapshot).await;
+        let nowhere = "/nowhere/books.db".into();
+        let database = std::mem::replace(&mut shop.config.database, nowhere);
+        assert!(shop.merchant().await.is_err());
+        shop.config.database = database;
+        shop.start().await;
+        assert_eq!(shop.get(&cancelled).await["status"], "expired");
+        assert_eq!(shop.get(&payout).await["status"], "cancelled");
+        shop.invoice_once(&new, "status", "open").await;
+        shop.treasury_once("halted").await;
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    }
+    shop.committee.holds_transfers.send_replace(false);
+    shop.restart().await;
+    shop.paid("second", 300).await;
+    assert_eq!(shop.sent(), [200, 300]);
 }
 
 /// The service has come back under another name, so the snapshot lacks that log altogether.
@@ -241,6 +322,7 @@ async fn books_that_need_what_a_send_log_once_lost_halt() {
     shop.cancel(&path).await;
     shop.invoice(900).await;
     shop.roll_back((shop.config.database.clone(), files)).await;
+    shop.lose_tails();
     shop.start().await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
 
@@ -498,6 +580,7 @@ async fn what_an_old_disk_may_have_forgotten_is_not_denied() {
         assert_eq!(shop.get(&path(&"ab".repeat(16))).await["code"], "not_found");
 
         shop.roll_back(snapshot).await;
+        shop.lose_tails();
         if is_rebooted {
             shop.lose_witnesses();
         }
@@ -530,6 +613,9 @@ async fn what_an_old_disk_may_have_forgotten_is_not_denied() {
     }
 }
 
+/// Each try needs about five seconds in which this machine does not stall for two.
+const SET_UPS: usize = 10;
+
 impl Shop {
     /// Two instances on two machines. The first has stopped, and the second has called it absent.
     async fn with_a_survivor() -> Option<(Self, String)> {
@@ -539,12 +625,12 @@ impl Shop {
         }
         // Until then, a stall of this machine would have the second wait for the first, which must then run again.
         shop.start_apart("b").await;
-        loop {
+        for _ in 0..SET_UPS {
             shop.treasury_once("signing").await;
             shop.stop_first().await;
             let outcome = async || {
                 let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
-                let query = "SELECT EXISTS (SELECT FROM instances WHERE lineage = 'awaited'), \
+                let query = "SELECT EXISTS (SELECT FROM instances WHERE lineage LIKE 'awaited%'), \
                     EXISTS (SELECT FROM history_cursors WHERE id LIKE 'absence a-%')";
                 let is_noted = shop.has_noted_absence("b", "a");
                 let found = sqlx::query_as(query).fetch_one(&mut db).await.unwrap();
@@ -559,6 +645,7 @@ impl Shop {
             shop.start_apart("a").await;
             shop.start_apart("b").await;
         }
+        panic!("in {SET_UPS} tries, the second instance always came to await the first");
     }
 }
 
@@ -631,13 +718,9 @@ async fn so_is_one_that_was_retired_meanwhile() {
     shop.assert_nothing_waits().await;
 }
 
-/// Carries connections to `server`, and gives its own address. From when a signature is first stored, and `then` is
-/// sent, it carries no request until `is_frozen` is cleared.
-async fn freezing_link_to(
-    server: String,
-    then: &'static str,
-    is_frozen: watch::Sender<Option<bool>>,
-) -> String {
+/// Carries connections to `server`, and gives its own address. From when a signature is first stored, it carries
+/// no request until `is_frozen` is cleared.
+async fn freezing_link_to(server: String, is_frozen: watch::Sender<Option<bool>>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let carry = async move |mut near: TcpStream,
@@ -650,7 +733,7 @@ async fn freezing_link_to(
             while let Ok(length @ 1..) = requests.read(&mut bytes).await {
                 let request = String::from_utf8_lossy(&bytes[..length]);
                 is_stored |= request.contains("INSERT INTO outbox");
-                if is_stored && request.contains(then) {
+                if is_stored {
                     is_frozen.send_modify(|it: &mut Option<bool>| _ = it.get_or_insert(true));
                 }
                 drop(is_frozen.subscribe().wait_for(|it| *it != Some(true)).await);
@@ -675,7 +758,7 @@ async fn freezing_link_to(
 
 /// To the paused instance, this is exactly as if the other had undone its write and cancelled the payout, and a
 /// snapshot of the database's memory had then brought the open transaction back.
-async fn paused_while_signing(then: &'static str) -> Option<Shop> {
+async fn paused_while_signing() -> Option<Shop> {
     let (mut shop, _) = Shop::with_a_waiting_payout().await;
     if !shop.is_on_postgres() {
         return None;
@@ -683,7 +766,7 @@ async fn paused_while_signing(then: &'static str) -> Option<Shop> {
     let url = shop.config.database.clone();
     let server = url.split(['@', '/']).nth(3).unwrap();
     let is_frozen = watch::Sender::new(None);
-    let link = freezing_link_to(server.into(), then, is_frozen.clone()).await;
+    let link = freezing_link_to(server.into(), is_frozen.clone()).await;
     shop.config.database = url.replace(server, &link);
     shop.restart().await;
 
@@ -700,23 +783,9 @@ async fn paused_while_signing(then: &'static str) -> Option<Shop> {
     Some(shop)
 }
 
-/// A known issue, and only on PostgreSQL: the last look has been taken, and the commit is on its way.
-#[tokio::test]
-async fn a_signature_whose_commit_spans_a_pause_is_expected_not_to_wait() {
-    let Some(mut shop) = paused_while_signing("COMMIT").await else {
-        return;
-    };
-    shop.treasury_once("awaiting_instances").await;
-    let signed = "DO $$ BEGIN ASSERT EXISTS (SELECT FROM payouts WHERE sequence IS NOT NULL), \
-        'Z101 is fixed: require that this payout stays unsigned'; END $$";
-    shop.execute(signed).await;
-    shop.start().await;
-    eventually(async || (shop.sent() == [2_000]).then_some(())).await;
-}
-
 #[tokio::test]
 async fn a_signature_that_was_made_before_a_pause_waits_too() {
-    let Some(mut shop) = paused_while_signing("").await else {
+    let Some(mut shop) = paused_while_signing().await else {
         return;
     };
     shop.treasury_once("awaiting_instances").await;
@@ -770,7 +839,7 @@ async fn an_absence_that_was_called_across_a_pause_spares_no_wait() {
     shop.stop_first().await;
 
     // A stall of this machine can have it wait before it gets that far.
-    let is_held = "SELECT EXISTS (SELECT FROM instances WHERE lineage = 'awaited') OR EXISTS \
+    let is_held = "SELECT EXISTS (SELECT FROM instances WHERE lineage LIKE 'awaited%') OR EXISTS \
         (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory')";
     eventually(async || {
         let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
@@ -827,6 +896,7 @@ async fn a_repeated_request_does_not_revive_a_cancelled_payout() {
     let forgotten = shop.invoice(900).await;
     shop.cancel(&payout).await;
     shop.roll_back(snapshot).await;
+    shop.lose_tails();
     shop.start().await;
     shop.treasury_once("halted").await;
     shop.assert_catching_up("large", 2_000).await;
@@ -840,4 +910,269 @@ async fn a_repeated_request_does_not_revive_a_cancelled_payout() {
     assert_eq!(shop.withdraw("large", 2_000).await, payout);
     let page = shop.text(&format!("/pay/{forgotten}")).await;
     assert!(page.contains("do not pay again"), "{page}");
+}
+
+/// The halt's last reason is not the loss, and then the database alone goes back to before the loss was noted.
+#[tokio::test]
+async fn nor_does_it_after_a_second_restore() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let backups = [shop.back_up().await, shop.back_up().await];
+    let snapshot = shop.snapshot().await;
+    let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.cancel(&payout).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    shop.act("/v1/treasury", "halt").await;
+
+    let [first, second] = backups;
+    shop.go_back_to(first).await;
+    shop.start().await;
+    assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+    assert_eq!(shop.get(&payout).await["code"], "catching_up");
+    shop.assert_halts_for(&payout).await;
+
+    // Resuming has ended that for good.
+    shop.act("/v1/treasury", "halt").await;
+    shop.go_back_to(second).await;
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&forgotten).await["code"], "not_found");
+}
+
+/// The records were made by a clock that was an hour ahead of the one that notices the loss.
+#[tokio::test]
+async fn a_clock_that_went_back_with_the_disk_hides_no_loss() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    shop.stop().await;
+    shop.execute("UPDATE payouts SET created_at = created_at + 3600000")
+        .await;
+    shop.start().await;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&payout).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&payout).await["code"], "catching_up");
+    shop.assert_halts_for(&payout).await;
+}
+
+#[tokio::test]
+async fn neither_a_repeated_refund_nor_an_approval_revives_a_cancelled_one() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.limits.per_payout = Some(Amount(100));
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let request = json!({"payment": shop.get("/v1/payments").await[0]["id"], "amount": "500"});
+    let refund = path_of(&shop.insist("/v1/refunds", "refund", request.clone()).await);
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&refund).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    shop.treasury_once("halted").await;
+
+    let approve = format!("{refund}/approve");
+    let approval = shop.post_as(&finance, &approve, "k", json!({})).await;
+    assert_eq!(approval["code"], "catching_up");
+    let repeat = shop.post("/v1/refunds", "refund", request).await;
+    assert_eq!(repeat["code"], "catching_up");
+
+    // By resuming, the operator says that it was not cancelled.
+    shop.act("/v1/treasury", "resume").await;
+    shop.post_as(&finance, &approve, "k", json!({})).await;
+    shop.once(&refund, "status", "confirmed").await;
+}
+
+/// The guide lets old files of the log be deleted. Here a backup needs one after all.
+#[tokio::test]
+async fn what_only_a_deleted_file_of_the_log_held_is_not_denied() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
+
+    // The log goes on in its second file.
+    shop.stop().await;
+    shop.execute("UPDATE instances SET logged = 4194304").await;
+    shop.start().await;
+    let kept = shop.invoice(900).await;
+    shop.go_back_to(backup).await;
+    fs::remove_file(shop.send_log("a").join("entries-0000000000")).unwrap();
+
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+    shop.invoice_once(&kept, "status", "open").await;
+    shop.assert_resumes().await;
+    assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+}
+
+/// A field of a plan, as it is sent to the database.
+const PLAN: &str = r#"\"first\":"#;
+
+/// How far [`stepping_link_to`] has got.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Open,
+    /// It holds a commit, and all else.
+    Frozen,
+    /// That commit may go, but not its answer.
+    Committing,
+    Committed,
+    Thawed,
+}
+
+/// Carries connections to `server`, and freezes at the first commit of a write that has sent one of `signs`.
+async fn stepping_link_to(
+    server: String,
+    signs: &'static [&str],
+    step: watch::Sender<Step>,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let carry = async move |mut near: TcpStream, mut far: TcpStream, step: watch::Sender<Step>| {
+        let until =
+            async |is_reached: fn(&Step) -> bool| drop(step.subscribe().wait_for(is_reached).await);
+        let (mut request, mut answer) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+        let mut is_marked = false;
+        loop {
+            tokio::select! {
+                read = near.read(&mut request) => {
+                    let Ok(length @ 1..) = read else { return };
+                    let text = String::from_utf8_lossy(&request[..length]);
+                    is_marked |= signs.iter().any(|sign| text.contains(sign));
+                    if is_marked && text.contains("COMMIT") && *step.borrow() == Step::Open {
+                        step.send_replace(Step::Frozen);
+                        until(|step| *step == Step::Committing).await;
+                        far.write_all(&request[..length]).await.ok();
+                        let length = far.read(&mut answer).await.unwrap_or(0);
+                        step.send_replace(Step::Committed);
+                        until(|step| *step == Step::Thawed).await;
+                        near.write_all(&answer[..length]).await.ok();
+                    } else {
+                        until(|step| matches!(step, Step::Open | Step::Thawed)).await;
+                        far.write_all(&request[..length]).await.ok();
+                    }
+                }
+                read = far.read(&mut answer) => {
+                    let Ok(length @ 1..) = read else { return };
+                    near.write_all(&answer[..length]).await.ok();
+                }
+            }
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(&server).await.unwrap();
+            near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
+            let step = step.clone();
+            tokio::spawn(async move { carry(near, far, step).await });
+        }
+    });
+    address
+}
+
+/// The first instance is paused as it commits a write with one of `signs`. The second goes on without that write, and
+/// is asked to cancel the payout. Then the write is back, as from a snapshot of the database's memory, and commits.
+/// Gives the answer to the cancellation, and what is sent in the end.
+async fn cancelled_across_a_commit(signs: &'static [&str]) -> Option<(Value, Vec<u64>)> {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    if !shop.is_on_postgres() {
+        return None;
+    }
+    let url = shop.config.database.clone();
+    let server = url.split(['@', '/']).nth(3).unwrap();
+    let step = watch::Sender::new(Step::Open);
+    let link = stepping_link_to(server.into(), signs, step.clone()).await;
+    shop.config.database = url.replace(server, &link);
+    shop.restart().await;
+
+    // At first the second reaches no gateway, so it is not the one that signs.
+    shop.config.database = url;
+    let cut_off = Client::new(shop.client.network().clone(), &["http://127.0.0.1:1"]).unwrap();
+    let connected = std::mem::replace(&mut shop.client, cut_off);
+    shop.start_apart("b").await;
+    shop.client = connected;
+    shop.share_log("a", "b");
+    shop.pay(NO_REFERENCE, 10_000);
+    drop(step.subscribe().wait_for(|it| *it == Step::Frozen).await);
+    shop.stop_last().await;
+    let pause = sleep(Duration::from_millis(2_500));
+
+    let tables = TABLES.replace("birthmark", "");
+    let for_each = |statement: &str| -> String {
+        let tables = tables.split_whitespace();
+        tables.map(|table| statement.replace('#', table)).collect()
+    };
+    shop.execute(&for_each("CREATE TABLE old_# AS SELECT * FROM #;"))
+        .await;
+    step.send_replace(Step::Committing);
+    drop(step.subscribe().wait_for(|it| *it == Step::Committed).await);
+    shop.execute(&for_each("CREATE TABLE new_# AS SELECT * FROM #;"))
+        .await;
+    shop.revert().await;
+
+    // The halt keeps the second from signing first.
+    Merchant::halt_books(&shop.config, &shop.client, "By hand.")
+        .await
+        .unwrap();
+    shop.start_apart("b").await;
+    shop.treasury_once("halted").await;
+    let answer = shop.act(&path, "cancel").await;
+    shop.stop_last().await;
+
+    shop.execute(&for_each(
+        "DELETE FROM #; INSERT INTO # SELECT * FROM new_#;",
+    ))
+    .await;
+    pause.await;
+    step.send_replace(Step::Thawed);
+    shop.treasury_once("awaiting_instances").await;
+    shop.start_apart("b").await;
+    shop.assert_resumes().await;
+    Some((answer, shop.sent()))
+}
+
+#[tokio::test]
+async fn a_cancellation_holds_against_a_commit_that_a_snapshot_brings_back() {
+    if let Some((answer, sent)) = cancelled_across_a_commit(&[PLAN, "INSERT INTO outbox"]).await {
+        assert_eq!(answer["status"], "cancelled");
+        assert_eq!(sent, [100], "a cancelled payout was sent");
+    }
+}
+
+#[tokio::test]
+async fn a_payout_that_another_instance_may_be_signing_is_not_cancelled() {
+    if let Some((answer, sent)) = cancelled_across_a_commit(&["INSERT INTO outbox"]).await {
+        assert_eq!(answer["code"], "catching_up");
+        assert_eq!(sent, [2_000, 100]);
+    }
+}
+
+/// The first instance has died between its plan and its signature.
+#[tokio::test]
+async fn a_plan_is_carried_out_by_the_next_instance_or_given_up_in_a_halt() {
+    for is_halted in [false, true] {
+        let (mut shop, path) = Shop::with_a_waiting_payout().await;
+        if !shop.is_on_postgres() {
+            return;
+        }
+        let gate = "ALTER TABLE outbox ADD CONSTRAINT gate CHECK (id < 0)";
+        shop.execute(gate).await;
+        shop.start_as("b").await;
+        shop.pay(NO_REFERENCE, 10_000);
+        let has_plan = async || {
+            let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+            let plan = sqlx::query("SELECT FROM history_cursors WHERE id LIKE 'plan %'");
+            plan.fetch_optional(&mut db).await.unwrap().map(drop)
+        };
+        eventually(has_plan).await;
+        if is_halted {
+            shop.act("/v1/treasury", "halt").await;
+            shop.cancel(&path).await;
+        }
+        shop.stop_first().await;
+        shop.execute("ALTER TABLE outbox DROP CONSTRAINT gate")
+            .await;
+        shop.assert_resumes().await;
+        let sent: &[u64] = if is_halted { &[100] } else { &[2_000, 100] };
+        assert_eq!(shop.sent(), sent);
+    }
 }

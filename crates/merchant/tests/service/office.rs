@@ -318,3 +318,25 @@ async fn a_statement_is_not_sent_where_a_part_would_look_whole() {
         assert!(answer.contains(words), "{answer}");
     }
 }
+
+/// `pg_restore --clean` drops only the tables that its dump has.
+#[tokio::test]
+async fn a_dump_from_before_the_upgrade_can_be_restored_over_the_upgraded_books() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let invoice = shop.invoice(900).await;
+    shop.paid("first", 100).await;
+    shop.go_back_to(backup).await;
+    shop.execute(
+        "ALTER TABLE totals DROP COLUMN writes; ALTER TABLE totals DROP COLUMN era;
+         ALTER TABLE instances DROP COLUMN logged; ALTER TABLE payouts DROP COLUMN resolved_below;
+         UPDATE totals SET version = 4",
+    )
+    .await;
+
+    shop.start().await;
+    shop.invoice_once(&invoice, "status", "open").await;
+    shop.paid("first", 100).await;
+    shop.paid("second", 200).await;
+    assert_eq!(shop.sent(), [100, 200]);
+}

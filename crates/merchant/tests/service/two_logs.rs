@@ -412,3 +412,30 @@ async fn an_old_entry_that_is_logged_again_does_not_reopen_an_invoice() {
     shop.replay(backup, ["a", "b"]).await;
     assert_eq!(shop.get(&path).await["status"], "expired");
 }
+
+#[tokio::test]
+async fn a_links_latest_metadata_comes_back_in_either_order() {
+    for order in EITHER_ORDER {
+        let mut shop = Shop::funded(1_000).await;
+        shop.hand_over_to("b").await;
+        let backup = shop.back_up().await;
+        let mut link = json!({});
+        for (instance, tier) in [("a", "bronze"), ("b", "gold")] {
+            shop.hand_over_to(instance).await;
+            let request = json!({"customer": "ada", "metadata": {"tier": tier}});
+            link = shop.insist("/v1/deposit-links", "k", request).await;
+            shop.pay(link["id"].as_str().unwrap(), 100);
+            shop.assert_balanced().await;
+            // Only an instance's last entry is copied by the other.
+            shop.invoice(900).await;
+        }
+        assert_eq!(link["metadata"]["tier"], "gold");
+
+        shop.replay(backup, order).await;
+        let link = shop
+            .insist("/v1/deposit-links", "k", json!({"customer": "ada"}))
+            .await;
+        assert_eq!(link["metadata"]["tier"], "gold", "{order:?}");
+        assert_eq!(link["received"], "200");
+    }
+}

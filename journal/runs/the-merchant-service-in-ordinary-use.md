@@ -1,0 +1,39 @@
+# The merchant service, in ordinary use
+
+> 2027-01-02, `8379158`. **A record.**
+
+These runs used real processes and a release build, on a machine with a load of 100 to 700.
+
+## Following the guide
+Each step was followed by an invoice that was paid and refunded, one that was cancelled, one left open, a deposit, a payout and a cancelled payout.
+Then every earlier record was read, and the balances and the webhooks were compared. SQLite had one instance, and PostgreSQL two, each with its own wallet's folder.
+
+| Step | SQLite | PostgreSQL |
+|---|---|---|
+| An upgrade in place from a running `8fbde3f` | Right | Right |
+| A restart of each instance in turn | Right | Right |
+| A reboot, played by deleting the witnesses | Halted until resumed, as it should | **Halted, and should not have** ([Z111](../bugs/Z111-two-reboots-halt.md)) |
+| `pg_restore` under the running service | | Right |
+| A failover to a stale replica | | Right |
+| `VACUUM (FULL, FREEZE)` | | Right |
+| A restore with the service stopped | Right | Right |
+| Ten idle seconds | The log did not grow | The logs did not grow |
+| A restore of a backup from before the upgrade | Right | **It could not start** ([Z112](../bugs/Z112-a-dump-from-before-the-upgrade.md)) |
+
+No real machine was rebooted, and nothing ran under systemd or in a container.
+
+## The reproductions of outside testing
+None showed its bug: `clock-ahead`, `keyless`, `lost-machine`, `outage`, `restore-under-service` with a failover and without, `database-vanishes`, `flood` of `/openapi.json`, `database-moves`, `paused`, `wrong-clock`, and `power-cuts` with six cuts.
+`slow-indexer` again stopped in its set-up, and did not show its bug with `--unsynced-clickhouse` added. `small-chunks` does not concern this service, and was not run.
+
+## What Z100 to Z104 cost
+Two instances on PostgreSQL made 100 payouts, one at a time, while the server logged each statement with its time. The median payout took 130 ms from request to confirmation. Payouts that come together share most of these statements.
+
+| | Statements for a payout | The server's time, ms | Statements in an idle second |
+|---|---|---|---|
+| Absences (Z102) | 3.6 | 0.45 | 5.7 |
+| The loss (Z103), mostly for the caller's polls | 3.1 | 0.57 | 1.0 |
+| All, commits included | 97 | 23 | 148 |
+
+Z101's second look makes no statement unless the instance has been away. Z104's three statements every two seconds were not told apart from the rest.
+Z100's three system calls took 5.5 µs when timed alone, and a payout writes the witness about eight times. So together these fixes cost a lone payout about 1 ms.
