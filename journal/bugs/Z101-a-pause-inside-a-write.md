@@ -1,6 +1,6 @@
 # Z101: An instance that is paused inside a write commits it unchecked
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 An instance lost sight of PostgreSQL in the middle of signing. When it went on, it committed and sent the payout, and only then awaited the other instance. A snapshot of the database's memory holds open transactions too, so the other could have cancelled that payout in between, before a revert.

@@ -1,6 +1,6 @@
 # Z105: Another reason to halt hides a possible loss
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 A machine was restored from a snapshot, and rebooted. The treasury had been halted by hand, so a forgotten invoice got 404.

@@ -1,6 +1,6 @@
 # Z106: A repeated request shows a cancelled payout as pending
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 After an old disk, a payout whose cancellation was lost got `catching_up` when it was asked for by id. Its request, sent again with the same key, got `unsigned`.

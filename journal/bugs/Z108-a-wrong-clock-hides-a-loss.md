@@ -1,6 +1,6 @@
 # Z108: A clock that is behind hides a loss
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 A machine booted from a snapshot, with a clock that was behind its newest records. A payout that had been cancelled since the snapshot was shown as pending.

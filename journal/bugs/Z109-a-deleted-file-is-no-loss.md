@@ -1,6 +1,6 @@
 # Z109: What only a deleted file of the send log held is denied
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 Old files of the log had been deleted, as the guide allows, and then an older backup was restored. The treasury halted, but the invoices in those files got 404.

@@ -1,6 +1,6 @@
 # Z110: A restore with two instances takes a deposit link's metadata back
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 One instance made a link, and the other replaced its metadata. After a restore, with both logs whole, it had the old metadata again.

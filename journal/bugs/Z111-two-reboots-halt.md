@@ -1,6 +1,6 @@
 # Z111: Rebooting both instances halts the treasury, although PostgreSQL ran on
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 Two real instances were stopped, lost their witnesses, and were started. The treasury halted for a reboot, which the guide says it does not when PostgreSQL ran on elsewhere.

@@ -1,6 +1,6 @@
 # Z112: After a dump from before the upgrade is restored, the service cannot start
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed.**
 
 ## How it showed
 Books of `8fbde3f` on PostgreSQL were dumped and upgraded. That dump was then restored with `pg_restore --clean`. Each start failed: `relation "last_entries" already exists`.
