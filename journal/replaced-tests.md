@@ -934,3 +934,9 @@ Two tests replace it. They freeze the same commit, and the one before it, and ha
 Two set-ups look for a lineage that begins with `awaited` ([Z111](bugs/Z111-two-reboots-halt.md)), and that of Z102's tests gives up after ten tries, where it had no limit.
 
 Verdict: awaited (Z101).
+
+## A lock's earliest time is 1
+[The reasons](bugs/Z6-a-third-rival-after-a-reboot.md). The plain model of locks, in `safety/src/state/locks/tests.rs`, expected a vote in an older batch to set a lock's time to 0. Zero now means that the lock was adopted, so it expects 1.
+No batch at or below a fence gets a vote, so none is earlier, and each report still holds such a lock. The draws, and the exact comparison of every lock, are unchanged.
+
+Verdict: awaited (Z6).

@@ -52,6 +52,7 @@ A second attack found that tries were counted even when they succeeded. After on
 In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `nor_by_abandoning…` in `traps/pleas.rs` failed without that.
 Liars that answer roll calls, and let each lock settle just before its eighth try, can still make a plea wait four turns. Payments then go at the leeway's pace.
 
-A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. The roll call was attacked only by reading.
+A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. A later one ran the roll call in the simulator, and found no harm. Three liars of ten pleaded, raised every fence as far as they may, and had the roll called on rivals, on a far sequence and on an unfunded transfer.
+Checkpoints still came at most every fourth turn: `nor_by_spoiling_the_roll_call`.
 
 At first the leeway opened at once. The outside check then found stores 1.4% over their budgets under an ordinary load with `f` dark, though a checkpoint was seconds away. That is why it waits 15 s, which `nor_do_they_wait_for_that_checkpoint…` checks.

@@ -85,6 +85,10 @@ so only a kill between those two writes leaves an honest disk in doubt.
 Both arguments above were checked, and hold. One could count doubters only once over `f + 1` have been seen, so that two old disks alone could not vouch for each other. It was not built: two honest reboots beside `f - 1` dark would then need an operator,
 and four validators could not reboot two at a time.
 
+A fifth reviewer showed a double spend and two stale reads, which are mended: [Z8](Z8-a-feed-in-doubt.md) and [Z6](Z6-a-third-rival-after-a-reboot.md). That reviewer also found both arguments sound, each on its stated condition.
+The first rests on the rule that a network comes back from a reboot of all by itself: never to count a doubter would close that route, and need operators after every loss of power.
+As for the second, to doubt after every jump of the clock would not help, since a resumed clock need not jump before the vote is asked for.
+
 A reviewer also ran the places that localnet and the lab give their witnesses (`3dd701f`, `acec54b`). A localnet voted at once at its first start, at a restart and after its folder was moved. A copy of the folder doubted its disks, and then voted.
 Neither it nor the lab's scenario tests left a file in `/dev/shm`. By reading, a lab that is killed outright does leave its folder there.
 

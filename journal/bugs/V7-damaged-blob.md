@@ -36,4 +36,7 @@ A second reviewer played a real liar, which shows a true checkpoint and then sen
 `a_liar_neither_spoils_nor_holds_up_the_blobs_that_replace_damaged_ones`. That fails if a blob leaves the queue when it is asked for.
 
 A third read the spares against power cuts and against `8fbde3f`, and found no harm. A cut before the rename leaves a spare that is newer than `base`, which is what the rename would have left.
-An old build that is killed as it wipes a store leaves a spare, but then either the whole log, or one that is damaged or empty, and so recovers. No older build was run for this.
+An old build that is killed as it wipes a store leaves a spare, but then either the whole log, or one that is damaged or empty, and so recovers.
+
+A fourth [ran it with real processes](../runs/upgrading-from-8fbde3f.md#damage-on-the-way), on stores that `8fbde3f` wrote: damaged blobs together with a damaged `base`, `label` or spares, kills as it started, and a second validator down or damaged. It kept its log in all 20 rounds.
+A `base` that is sound, but older than its log, was not noticed ([Z7](Z7-a-base-older-than-its-log.md)).

@@ -27,4 +27,5 @@ In `crates/core/tests/gateway/draining.rs`, `nor_does_one_from_an_address_for_ea
 
 ## The independent attack
 
-Nobody else has checked the argument.
+An independent reviewer read the argument and its test, and it holds: it only counts, and needs nothing of the queue's order. To serve the newest first would pass that test, and starve another sender just like it.
+To prefer older or richer accounts would do the same, since the flood's may be as old and as rich. As it says, it covers neither a flood below capacity nor one of connections.

@@ -338,3 +338,33 @@ fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_plea_wait() {
     cluster.cramp(0, DiskPressure::Normal);
     assert!(cluster.run_until(TURN, |cluster| cluster.account(1, ALICE).next == 1));
 }
+
+/// Liars choose the transfer on which the roll is called. Whatever it is, every honest validator must answer.
+#[test]
+fn nor_by_spoiling_the_roll_call() {
+    for (sender, sequence, is_split) in [(ALICE, 0, true), (ALICE, 1 << 40, false), (2, 0, false)] {
+        let mut cluster = just_after_a_checkpoint_of(&[100, 10_000, 0], 0, TURN);
+        let founding = cluster.founding.clone();
+        for _ in 0..TURNS {
+            for voter in 0..7 {
+                let liar = 7 + voter % 3;
+                let amount = 1 + u64::from(voter) * u64::from(is_split);
+                let bait = cluster.batch(&[founding.transfer(sender, sequence, BOB, amount)]);
+                cluster.tell(liar, [voter], Request::Vote(bait));
+                let fence = Request::Report {
+                    through: cluster.time(voter).wall - founding.network.parameters().fence_age(),
+                    fence: true,
+                    after: None,
+                };
+                cluster.tell(liar, [voter], fence);
+            }
+            for liar in 7..10 {
+                cluster.tell(liar, 0..7, plea(&cluster, liar));
+            }
+            cluster.run(TURN / 2);
+        }
+        let made = cluster.count(0, Event::Checkpointed) - 1;
+        assert!((1..=TURNS / 8).contains(&made), "{made} were made");
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
+}

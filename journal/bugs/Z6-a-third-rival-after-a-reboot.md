@@ -1,0 +1,33 @@
+# Z6: A validator in doubt dropped a third rival in silence
+
+> 2027-01-02, `8379158`. **Fixed.**
+
+## How it showed
+
+In the simulator, with four validators. One voted for a payment whose receipt stayed in a pocket, and came back on an old disk, with a reboot. Two peers reported two rivals before the third reported that payment.
+A quorum read of the recipient then lacked it, and had no flag (P8).
+
+## The cause
+
+A lock keeps two transfers. A recovery notes that it dropped a third, and flags reads. [V1](V1-old-disk.md)'s start in doubt never did, so that one frozen account would not flag every read after each reboot.
+But a disk in doubt may really have forgotten its vote. The model notes a third in both cases, so it could not show this.
+
+## The fix
+
+A start in doubt notes a third transfer too, unless [it took that slot's lock itself](../../crates/safety/src/state/locks/lock.rs). Such a lock has bound it ever since, so no forgotten vote was for another.
+A lock's time tells the two apart, even after a crash: it is zero for one that was adopted, and at least 1 for its own. No format changed.
+
+That reasoning needs the old disk to be an earlier state of the last one. It does not cover a copy from before an earlier loss, put back undeclared, of which no peer in reach knows.
+
+## What it cost
+
+A validator that reboots, and has no lock of its own in a slot with three funded rivals, now [flags reads](../../docs/design.md#the-limit-on-reads) until that slot settles, as after a lost disk. An attacker can bring that about while it is down.
+So can an upgrade, if an older build had set such a lock's time to zero. Gateways leave such a validator out if they can.
+
+## Tests
+
+`an_old_disk_that_is_told_of_three_rivals_gives_no_stale_read`, in `traps/reboots.rs`, failed before the fix. `nor_do_repeated_reboots_or_an_older_batch_make_its_own_lock_flag_every_read` shows that an ordinary reboot flags nothing.
+
+## The independent attack
+
+Nobody has attacked it yet.

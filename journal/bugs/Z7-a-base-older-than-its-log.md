@@ -1,0 +1,28 @@
+# Z7: A copy of a running store could recover without a confirmed payment
+
+> 2027-01-02, `8379158`. **Fixed.**
+
+## How it showed
+
+In the simulator, a validator got back a store whose `base` was from before it installed a checkpoint, and whose log was from after. A tool that copies a running store file by file can make that.
+The copy was declared, as the runbook says. The validator recovered, lacked a payment that all the others had settled, and voted for its rival.
+
+## The cause
+
+A recovery keeps what the old disk has, and that includes its cursors in its peers' feeds. Those had passed transfers that only the later checkpoint held, so nobody was asked for them.
+
+## The fix
+
+The log already notes each checkpoint that was installed. [A start](../../crates/core/src/validator/restore.rs) that meets a later one than its `base` takes the store for damaged, and so recovers from an empty one.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_copy_whose_base_is_older_than_its_log_is_damaged`, in `traps/reboots.rs`, failed before the fix. The same log loads on its own `base`.
+
+## The independent attack
+
+Nobody has attacked it yet.
