@@ -12,7 +12,7 @@ A stray `ALTER TABLE keys UPDATE` changed a part, and was killed. The next state
 The stock also holds the last mutation that any part has been through, which is in the part's name. And it changes when an unfinished mutation goes, since that may have changed more parts after the survey.
 
 ## What it cost
-Each look reads both system tables twice. On a busy machine, with 158 databases on a server of version 18.16, the median look took 28 ms in place of 20. Killing a mutation causes a survey.
+Each look reads both system tables twice. On a busy machine, with 158 databases on a server of version 18.16, the median look took 28 ms in place of 20. On version 26, with five databases, it took 65 ms in place of 40, over only ten tries. Killing a mutation causes a survey.
 
 ## Tests
 `a_mutation_that_was_killed_hides_nothing_from_a_statement` and `a_mutation_that_is_killed_after_a_survey_calls_for_another`, in `indexer/tests/indexer/clickhouse.rs`. Each fails without its half of the fix.
