@@ -20,6 +20,9 @@ The connection is closed only if the bytes are still held a second later, which 
 **What is left.** The tables of such a connection never shrink, and are charged to the proxy. By default they have 96 MB, and strangers can fill that with 1,024 requests at once on each of about 80 connections. One is then closed, whoever else it carries.
 Not to charge them would leave memory unbounded. A proxy that keeps at most 32 such connections cannot get that far, nor can one that speaks HTTP/1.1.
 
+Two more remedies were thought through, and not built. To allow later connections fewer streams only makes the proxy open more, and strangers' broken streams and dripped bodies still grow their tables.
+To let a connection drain before it is closed keeps its memory meanwhile, and a feed never ends. The library frees those tables only with the connection, and only the proxy chooses who shares one.
+
 ## What it cost
 
 One more empty frame for each answer to a proxy over HTTP/2.

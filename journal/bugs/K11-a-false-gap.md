@@ -4,7 +4,9 @@
 
 ## How it showed
 
-In runs with many faults, subscribers that had been shown every payment were told of a gap. The outside check still saw that on `41281c3`, with seed 8. It [saw one more](../runs/checking-every-promise-again.md#on-f223461) on `f223461`, with seed 32, just after every honest validator had run short of room.
+In runs with many faults, subscribers that had been shown every payment were told of a gap. The outside check still saw that on `41281c3`, with seed 8. It [saw one more](../runs/checking-every-promise-again.md#on-f223461) on `f223461`, with seed 32.
+That is what is left, below. The subscriber had just come back after 4.7 s at a gateway that was cut off, and was about a second behind. Under a budget of 4 MiB, all five honest validators, a quorum, then made a checkpoint within 70 ms, with their budgets nearly spent.
+Such a validator at once prunes records that are under a second old, and slow sources are read only every two. The gap came 0.9 s later, and the subscriber was shown every payment of those seconds. The record has no cursors, so the losses themselves are inferred.
 
 ## The cause
 
@@ -27,6 +29,8 @@ Faster audits would narrow this, and cannot close it. Validators settle in diffe
 **Comparing totals would hide true gaps,** so it was not built. A gateway does not know what a subscriber was shown before it came. A liar can show an old receipt again, for the amount of a payment that was missed, and the totals then agree.
 `an_old_receipt_for_the_same_amount_does_not_hide_a_gap` plays that. Only the subscriber, who has all its receipts, can compare.
 A gateway could count only receipts that were issued after an earlier read of the total. That was thought through, and not built: it needs such a read for every subscriber, and a wrong clock would then hide a true gap.
+
+**Validators could keep the names of what they have just pruned,** for a few seconds. That would spare seed 32's subscriber only if it had been shown all of those, and does nothing for lost disks. It was not built: it matters only where a budget holds seconds of log.
 
 ## What it cost
 

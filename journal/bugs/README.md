@@ -147,9 +147,11 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z30](Z30-a-shared-answer-was-copied.md) |  | One answer about a frozen account was copied for all who waited | Fixed |
 | [Z31](Z31-a-wallet-that-rests.md) |  | A wallet that rested between its tries stayed at a sick sibling | Fixed |
 | [Z32](Z32-a-busy-gateway-lost-its-links.md) |  | A gateway under many attacks lost its links, again and again | Fixed |
-| [Z33](Z33-a-reboot-was-a-gap.md) |  | A reboot of a quorum was reported as a gap | Partly fixed |
+| [Z33](Z33-a-reboot-was-a-gap.md) |  | A reboot of a quorum was reported as a gap | Fixed |
 | [Z34](Z34-a-cursor-skipped-its-backlog.md) |  | Just after a reboot, a subscriber's backlog could be skipped in silence | Fixed |
 | [Z35](Z35-receipts-crowded-out-pages.md) |  | Requests for receipts could have a feed's pages dropped | Fixed |
+| [Z36](Z36-a-cursor-delayed-new-payments.md) |  | One invented cursor delayed everyone's new payments | Fixed |
+| [Z37](Z37-a-second-restore-hid-a-payment.md) |  | A second restore could hide a payment from a subscriber | Fixed |
 | [Z40](Z40-a-paused-payout-pays-again.md) |  | A payout that was paused pays rows again | Fixed |
 | [Z41](Z41-a-list-in-another-order.md) |  | The Rust SDK pays an id twice if a list has another order | Fixed |
 | [Z42](Z42-a-pending-row-pays-again.md) |  | An old folder sends a pending row that another copy has paid | Fixed |

@@ -1,6 +1,6 @@
 # Z33: A reboot of a quorum was reported as a gap
 
-> 2027-01-02, `42d0338`. **Partly fixed.**
+> 2027-01-02, `8379158`. **Fixed.**
 
 ## How it showed
 
@@ -16,19 +16,22 @@ A log already records where it ended at each start. Whether or not the disk went
 
 A gateway must ask for this, by setting the top bit of the cursor's incarnation. An older gateway needs the whole feed again, since it drops what it had yet to read in the old one. An older validator takes such a cursor for an unknown one, as before.
 
+Anyone can invent cursors of former incarnations, and each may need a poll of its own. The first fix gave up after 32 such polls, and read the rest from the start, so a flood brought the false gap back.
+Now none is given up, and their clients take turns. One page serves all of an incarnation's cursors that the validator would answer alike. It serves none that lies further on, which would be set back.
+
 ## What it cost
 
 One more poll after each new incarnation. A cursor that an older gateway wrote gains nothing, since it [cannot be trusted](Z34-a-cursor-skipped-its-backlog.md) after a reboot.
 
-**What is left.** Anyone can invent cursors of former incarnations, and each may need a poll of its own. So after 32 such polls in a row, the rest are read from the start, and may be told of a gap as before. With no such limit, they could keep a subscriber waiting instead.
-So may a cursor that is older than a restart which the validator no longer finds. It looks in the last 512 MB before its checkpoint, and in all that follows.
+A flood of invented cursors now delays a returning subscriber's backlog, by about one poll for each client that came before it. New payments do not wait. A backlog that is pruned meanwhile is reported as a gap, as for any subscriber that is away so long.
+So may be a cursor that is older than a restart which the validator no longer finds. It looks in the last 512 MB before its checkpoint, and in all that follows.
 
 ## Tests
 
 In `core/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `nor_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
 `and_so_it_is_while_validators_reboot_and_the_subscriber_pauses` looks at random for a silent miss.
 In `sim/tests/traps/reboots.rs`: `a_place_in_a_feed_outlives_reboots_and_restarts`, and `but_not_the_part_that_an_old_disk_has_written_anew`.
-Each failed with the fix taken out. `nor_if_hundreds_of_invented_cursors_came_first` shows what is left, and is expected to fail.
+Each failed with the fix taken out. Three more failed on the first fix: `nor_if_hundreds_of_invented_cursors_came_first`, `invented_incarnations_delay_a_backlog_and_cause_no_gap` and `an_older_cursor_does_not_set_another_back_after_a_reboot`.
 On real processes, the subscriber was now shown only the two payments that came after its cursor.
 
 ## The independent attack
@@ -38,5 +41,7 @@ The fix caused a silent miss: [Z34](Z34-a-cursor-skipped-its-backlog.md). Once t
 On real processes, with `41281c3` as the validators or as the gateway, a subscriber was shown everything again after a reboot, and missed nothing.
 
 By reading: no client's cursor can make a validator suspect its disk ([V1](V1-old-disk.md)). Only a validator's `Follow` does that, and only the suspect's own signature counts as proof. A feed is served only while its validator votes, so no cursor names what a restored disk wrote under its old incarnation.
+
+Nobody has attacked the turns yet.
 
 The body of `between_gateways_that_fall_behind_a_payment_is_shown_or_followed_by_a_gap` moved into a shared function. Its seeds, steps and assertions are the same.

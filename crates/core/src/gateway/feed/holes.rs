@@ -54,17 +54,21 @@ impl Holes {
     }
 
     /// The subscribers that a poll from `from` serves, earliest hole first, of those whose holes
-    /// are `wanted`.
+    /// are `wanted`. If `from` is of a former incarnation, those before it come last: see [`is_read_by`].
     pub fn served_from(
         &self,
         from: Position,
+        is_former: bool,
         wanted: impl Fn(Ticket, &Hole) -> bool,
     ) -> Vec<Ticket> {
-        let within = self
-            .open
-            .iter()
-            .filter(|&(&ticket, hole)| begins_within(hole, from) && wanted(ticket, hole));
-        let mut tickets: Vec<_> = within.map(|(&ticket, hole)| (hole.from, ticket)).collect();
+        let within = self.open.iter().filter(|&(&ticket, hole)| {
+            let is_related = hole.from.incarnation == from.incarnation;
+            is_related && (is_former || hole.from >= from) && wanted(ticket, hole)
+        });
+        let order = |hole: &Hole| (hole.from < from, hole.from);
+        let mut tickets: Vec<_> = within
+            .map(|(&ticket, hole)| (order(hole), ticket))
+            .collect();
         tickets.sort_unstable();
         tickets
             .into_iter()
@@ -81,19 +85,11 @@ impl Holes {
 
     /// Ends the poll, whose page stopped at `until`. Returns it with only those subscribers whose
     /// holes that page shortens.
-    ///
-    /// A page does not say where its `gap` lies, so it serves only those who asked for all of it.
     pub fn answered(&mut self, until: Position, has_ended: bool, gap: bool) -> Poll {
         let mut poll = self.poll.take().expect("only an awaited reply is heard");
         poll.tickets.retain(|ticket| {
-            self.open.get(ticket).is_some_and(|hole| {
-                let is_reached = begins_within(hole, poll.from) && (hole.from < until || has_ended);
-                if gap {
-                    hole.from == poll.from
-                } else {
-                    is_reached
-                }
-            })
+            (self.open.get(ticket))
+                .is_some_and(|hole| is_read_by(hole.from, poll.from, until, has_ended, gap))
         });
         poll
     }
@@ -133,7 +129,22 @@ pub fn before_both(a: Position, b: Position) -> Position {
     }
 }
 
-/// Indexes of different incarnations may be unrelated.
-fn begins_within(hole: &Hole, from: Position) -> bool {
-    hole.from.incarnation == from.incarnation && hole.from >= from
+/// Whether a page that was asked `from` a position, and stopped at `until`, shortens a hole that begins `at` another.
+///
+/// A page does not say where its `gap` lies, so it then serves only those who would have been sent the very same page.
+fn is_read_by(at: Position, from: Position, until: Position, has_ended: bool, gap: bool) -> bool {
+    if at.incarnation != from.incarnation {
+        // Indexes of different incarnations may be unrelated.
+        false
+    } else if from.incarnation < until.incarnation && until.index < from.index {
+        // The validator keeps less of that incarnation than we asked past. It began where that ends, as it would for these.
+        at.index >= until.index
+    } else if gap || at < from {
+        at == from
+    } else if at.incarnation < until.incarnation {
+        // One that lies further on would be set back, to records that may be pruned before it has read them again.
+        at.index <= until.index || has_ended
+    } else {
+        at < until || has_ended
+    }
 }

@@ -90,6 +90,10 @@ impl Subscribers {
         self.all[&ticket].is_paused
     }
 
+    pub fn get(&self, ticket: Ticket) -> &Subscriber {
+        &self.all[&ticket]
+    }
+
     pub fn get_mut(&mut self, ticket: Ticket) -> Option<&mut Subscriber> {
         self.all.get_mut(&ticket)
     }

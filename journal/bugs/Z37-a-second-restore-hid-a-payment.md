@@ -1,0 +1,30 @@
+# Z37: A second restore could hide a payment from a subscriber
+
+> 2027-01-02, `8379158`. **Fixed.**
+
+## How it showed
+
+In an attack on [Z34](Z34-a-cursor-skipped-its-backlog.md)'s fix, with four scripted validators. One was restored from an old disk while a subscriber read its backlog, and was later given its newer disk back. One lied, and two lost their feeds.
+The subscriber resumed from its cursor, missed a payment, and was told of no gap.
+
+## The cause
+
+Z34 merges two places by taking the lesser incarnation and the lesser index. That can pair the first disk's incarnation with an index that was reached on the second.
+On the second disk it is safe, since the validator goes back to where the two part. On the first it passes over records that were never read.
+
+## The fix
+
+When a validator shows a new incarnation, the gateway notes where each subscriber that is behind stands. For one that comes later, that is its cursor.
+No place of a former incarnation is written beyond that. If the incarnation changes again, what is still unread in an older one goes back there too.
+
+## What it cost
+
+One position for each subscriber at each validator. A cursor from just after a reboot may bring a few more repeats.
+
+## Tests
+
+`nor_does_a_second_restore_that_brings_the_newer_disk_back`, in `core/tests/gateway/feed.rs`, failed before the fix. The route for a subscriber that stays connected was found by reading, and has no test of its own.
+
+## The independent attack
+
+Nobody has attacked it yet.
