@@ -33,4 +33,4 @@ The first fix gave clients turns in rotation, and broke in three ways. All are m
 - The shared answer exhausted the gateway's memory ([Z30](Z30-a-shared-answer-was-copied.md)).
 
 A second attack added six addresses that kept asking about the wallet's own account. What they had counted against it, and 2 of its 10 questions failed. The alternating turns came of that.
-`others_cannot_use_up_the_turns_of_a_wallets_account` now passes, and so does the same with up to 200 such addresses. Nobody else has attacked that last change. Under ten attacks at once, while a gateway kept losing its links, [such a question went unanswered](../runs/attacking-a-gateway.md#all-together). That was [Z32](Z32-a-busy-gateway-lost-its-links.md).
+`others_cannot_use_up_the_turns_of_a_wallets_account` now passes, and so does the same with up to 200 such addresses. A third attack tried 3 to 100 addresses with frozen accounts, and a wallet whose own answer takes 40 times as much of the allowance. All ten of its questions were answered in each of seven cases. With 24 or more addresses it began only after they had had time for their first turns. Under ten attacks at once, while a gateway kept losing its links, [such a question went unanswered](../runs/attacking-a-gateway.md#all-together). That was [Z32](Z32-a-busy-gateway-lost-its-links.md).

@@ -24,4 +24,4 @@ Two lookups for each new sender that has a home elsewhere.
 
 ## The independent attack
 
-None yet.
+The same 50 wallets were given other rhythms, for 55 s. All were paid with tries of 1 to 5 s and rests of 1 to 10 s. With tries of 3 s and rests of 20 s only 25 were, which is the limit above. A wallet that goes on trying is not affected.

@@ -37,4 +37,4 @@ A gateway that is starved of processor time is still slow: see [the runs](../run
 ## The independent attack
 
 Receipts and pages shared one room, so requests for receipts could have a feed's pages dropped: [Z35](Z35-receipts-crowded-out-pages.md). Lost pages were also tried at random, with reboots and restores: see [Z34](Z34-a-cursor-skipped-its-backlog.md).
-The links' threads and the change at the validator were only read.
+The ten attacks were [run again](../runs/attacking-a-gateway.md#once-more-on-8379158) for 11 minutes in all, on a starved machine, against an unlisted gateway. No link to an honest validator was reset.

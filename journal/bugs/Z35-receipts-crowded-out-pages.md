@@ -25,4 +25,5 @@ Up to 4 MiB more for each link, or one longest answer.
 
 ## The independent attack
 
-None yet.
+By reading: a link has at most two polls for pages at a time, so only a backlog's page can crowd out one with new payments, which is then asked for again. No dropped page moves a cursor.
+[Ten attacks at once](../runs/attacking-a-gateway.md#once-more-on-8379158) included floods of both kinds, and memory stayed bounded. No honest subscriber was timed in those runs.

@@ -67,3 +67,20 @@ Another reviewer ran the ten attacks again, with the tests' build, and the liars
 In the last, the machine's load was about 150, and all of the token's 132 payments were within the 5 s. The most MiB in each 30 s were 616, 684, 725, 780, 778 and 787.
 
 The earlier payment of 5.4 s probably waited for the same threads. We did not trace it.
+
+## Once more, on `8379158`
+
+A third reviewer wrote the ten attacks anew, and ran them against release binaries. There were 13 validators, of which 4 flooded the gateway with the longest votes and pages, and did nothing else. The gateway was not listed.
+All ran at low priority, on a machine of 32 cores whose load was between 160 and 650.
+
+| Seconds | Most MiB in each 30 s | Token's payments: all, over 5 s, slowest | The other address's slowest, s |
+|---|---|---|---|
+| 180 | 826, 844, 872, 876, 861, 980 | 99, none, 3.4 s | 5.4 |
+| 480 | 924, 960, 988, 999, 1,088, 1,162, 1,132, 1,107, 1,106, 1,127, 1,242, 1,226, 1,033, 1,004, 1,014, 1,041 | 263, **one, 5.5 s** | 10.0 |
+
+The first run met the limits, but its memory rose at the end, so the second was longer. Memory rose for six minutes, and fell again. **One of the token's payments was again late.** It was not traced, and no run has had an idle machine.
+No link to an honest validator was reset. The preflights were weak: their sender got through under 400 connections in the second run.
+
+## "Not taken", at random
+
+Two siblings with small queues, broken links and a liar were each sent transfers once, in 150 runs of the scripted network. None of the 41,322 transfers that were refused as `overloaded` was ever in a batch.
