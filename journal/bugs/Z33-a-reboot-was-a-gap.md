@@ -23,7 +23,7 @@ Now none is given up, and their clients take turns. One page serves all of an in
 
 One more poll after each new incarnation. A cursor that an older gateway wrote gains nothing, since it [cannot be trusted](Z34-a-cursor-skipped-its-backlog.md) after a reboot.
 
-A flood of invented cursors now delays a returning subscriber's backlog, by about one poll for each client that came before it. New payments do not wait. A backlog that is pruned meanwhile is reported as a gap, as for any subscriber that is away so long.
+A flood of invented cursors now delays a returning subscriber's backlog, and the news of a true gap in it, by about one poll of each validator for each client that came before it. New payments do not wait. A backlog that is pruned meanwhile is reported as a gap, as for any subscriber that is away so long.
 So may be a cursor that is older than a restart which the validator no longer finds. It looks in the last 512 MB before its checkpoint, and in all that follows.
 
 ## Tests
