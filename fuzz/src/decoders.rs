@@ -79,9 +79,11 @@ pub fn answer(bytes: &[u8]) {
         .filter(is_valid)
         .map(|answer| answer.reply)
     {
-        Some(Reply::Entries(entries) | Reply::Export(Export { entries, .. })) => {
-            entries.iter().for_each(use_entry)
-        }
+        Some(
+            Reply::Entries(entries)
+            | Reply::SharedEntries(entries)
+            | Reply::Export(Export { entries, .. }),
+        ) => entries.iter().for_each(use_entry),
         Some(Reply::Payments(page)) => page.bundles.iter().for_each(use_bundle),
         _ => {}
     }

@@ -357,6 +357,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         )),
         Reply::Page(page().into()),
         Reply::Entries(entries()),
+        Reply::SharedEntries([entries(), entries()].concat()),
         Reply::Report(
             Report {
                 position: START,

@@ -15,9 +15,9 @@ A read must wait for every lock that pays its account. Validators finish about 5
 An unauthenticated address that has let a lock grow overdue gets no vote while it has over 32,768 open (`replica/leftovers.rs`), or 64 while gateways wait ([L3](L3-attackers-take-the-processor.md)).
 The same flood then delays the read by under 9 s, however long it lasts. Frozen accounts do not count in calm, since no read waits for them.
 
-**A validator's link has a limit too** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)), on the open locks that it was the first to bring, in a batch or a hand-over.
+**A validator's link has a limit too** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)), on the open locks that it was the first to bring in a batch, and [another](Z15-finishing-stops-in-a-backlog.md) on those that it handed over.
 Any `f` share 32,768, but each may have 2,048. Beyond that its batches get a vote only on the slots that are held already, so an honest collector can still finish its locks after a partition.
-A lock counts for `f` minutes at most. By arithmetic, liars that flood each validator with different locks then add them more slowly than they are finished.
+A lock counts for `f` minutes at most, and so does a stranger's. By arithmetic, liars that flood each validator with different locks then add them more slowly than they are finished.
 
 **Waiting reads share their lists of locks** once those take 20 MB (`reads/waits.rs`). An account then has at most two long lists.
 
@@ -26,7 +26,7 @@ A lock counts for `f` minutes at most. By arithmetic, liars that flood each vali
 Each address has its own limit, so many addresses can leave that many each. Until a transfer is overdue, nothing tells it from an honest one, and a new address has no record.
 A limit for all strangers together would bound the reads. But one attacker could then keep every unlisted gateway from paying, where today only reads of the accounts that it pays wait. So we did not add one.
 
-The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to nine million locks, which take half an hour to finish.
+The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to eighteen million locks, which take most of an hour to finish.
 
 ## What it cost
 

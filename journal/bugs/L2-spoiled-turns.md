@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `c8c5713`. **Open.**
+> 2027-01-02, `8379158`. **Open.** It has been narrowed.
 
 ## How it showed
 
@@ -8,7 +8,7 @@
 It has then held that news for too long to undo it, and signs a different state. No checkpoint is made, the budgets fill, and all stop voting.
 That does not end the attack, since certificates that were put by need no new vote. Outside testing saw no payment for four minutes among four real validators, until the attack stopped.
 
-In the simulator, each of these lost all of the six turns that were played:
+In the simulator, each of these at first lost all of the six turns that were played:
 
 - one padded batch's certificate, delivered in 256 parts;
 - forty padded batches from a stranger;
@@ -24,17 +24,35 @@ So attackers can keep honest ledgers apart for as long as their stock lasts. A r
 
 ## The fix
 
-None has landed. The design is to take news that few others hold only *on credit*, and for all to *go quiet* round one validator when checkpoints stay away. It bounds each pause, and does not prevent them.
-It limits how honest validators catch up, so it may land only once it is shown to make nothing worse without attackers.
-[The attempt](../proposals/news-on-credit.md) is built, and kept in the history. Its page says which conditions it has met, and how to go on.
+**It is narrowed, and not fixed.** A follower used to be sent the whole batch again with each part of its certificate, and so got two parts in a round trip.
+Now an answer to a fetch [holds each batch once](../../crates/protocol/src/wire/shared.rs), and up to 256 parts. A follower asks for that with an id that older builds pass over.
+
+| Attack in the simulator (`.` is a checkpoint, `!` a lost turn) | Before | After |
+|---|---|---|
+| A certificate in 256 parts | `!!!!!!` | `............` |
+| A gateway shows fresh parts to one voter | `!!!!!!` | `............` |
+| Forty padded batches from a stranger | `!!!!!!` | `!!!!!!` |
+| A liar's feed of padded batches | `!!!!!!` | `!!!!!!` |
+
+So the cheapest attacks are gone, and the halt is not. Attackers who put by a different batch for each step do as well as before. By arithmetic, so do those who make thousands of parts, or pad the certificates themselves.
+
+**The full design was built twice, and we decided not to ship it.** It takes news that few others hold only *on credit*, and has all *go quiet* round one validator when checkpoints stay away. That bounds each pause, and does not prevent them.
+But it slows honest validators' catching up while over `f` are down, and it makes small attacks stronger. Those cases are far more likely than this attack. [Its page](../proposals/news-on-credit.md) has the conditions that it failed, and where its code is.
+
+We also weighed refusing to vote on batches that are mostly padding, and did not build it. Payments to oneself are free, so they pad just as well.
 
 ## What it cost
 
-Nothing so far.
+Version 4 of the wire has one more reply, which goes only to those who ask for it. An answer may hold up to 256 certificates of a long batch, so it can take the rules longer. It is cut short once 8 MiB of it held no news.
 
 ## Tests
 
-[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks. Each is expected to fail.
+[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks. The two with parts were expected to fail, and now pass. The other two are still expected to fail.
+`an_answer_holds_a_batch_once…` in `traps/parts.rs` shows that an older follower still gets whole entries.
+
+## The independent attack
+
+Nobody has attacked the narrowing yet.
 
 ## With real processes
 

@@ -144,6 +144,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Open |
 | [Z13](Z13-newcomers-behind-a-flood.md) |  | One stranger kept newcomers out of a validator that was short of processor time | Fixed |
 | [Z14](Z14-late-among-a-hundred.md) |  | Among 100 validators on a shared machine, payments and reads were minutes late | Open |
+| [Z15](Z15-finishing-stops-in-a-backlog.md) |  | One stranger stops all finishing, by leaving other locks at each validator | Fixed |
+| [Z16](Z16-replaying-a-batch-in-parts.md) |  | A batch that was certified in parts is replayed by its square | Fixed |
 | [Z30](Z30-a-shared-answer-was-copied.md) |  | One answer about a frozen account was copied for all who waited | Fixed |
 | [Z31](Z31-a-wallet-that-rests.md) |  | A wallet that rested between its tries stayed at a sick sibling | Fixed |
 | [Z32](Z32-a-busy-gateway-lost-its-links.md) |  | A gateway under many attacks lost its links, again and again | Fixed |

@@ -22,9 +22,9 @@ Such a sender brings checkpoints as soon as it did before L6's fix. After a rest
 
 ## Tests
 
-`a_checkpoint_falls_due_by_what_a_replay_would_take…` in `traps/extending.rs` failed without the fix. The limit on the old log has no test.
+`a_checkpoint_falls_due_by_what_a_replay_would_take…` in `traps/extending.rs` failed without the fix. So does `a_start_makes_only_so_many_old_receipts_whole` without the limit on the old log.
 
 ## The independent attack
 
-The limit on the old log was read, and not run. It leaves out only where receipts are, and a lookup then gets `NotKept`, never `Unsettled`. The ledger and the feed do not rest on it.
+Playing the same trick with a batch's certificates found a twin, [Z16](Z16-replaying-a-batch-in-parts.md). The limit on the old log held when a longest receipt was recalled 800 times. By reading, it leaves out only where receipts are, and a lookup then gets `NotKept`, never `Unsettled`. The ledger and the feed do not rest on it.
 The log is read oldest first, so it is the newest long receipts before the checkpoint that are left out.

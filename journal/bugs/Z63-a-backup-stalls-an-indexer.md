@@ -21,3 +21,8 @@ Nothing new. The log grows for as long as that program reads.
 ## Tests
 
 `another_program_that_reads_the_sqlite_file_holds_up_nothing`, which failed before.
+
+## The independent attack
+
+A real indexer ran beside a program that held a read open, with 141 MB of log. Each payment was listed within 0.2 s, also after the indexer was killed, and after it was stopped. The log was emptied once the reader had gone.
+A program that takes the write lock, or forces a checkpoint, holds new payments up for as long as it does so: 8 s here, and once 5 s more. None was lost. Slow searches beside such a reader were not tried.

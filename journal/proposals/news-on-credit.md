@@ -1,6 +1,6 @@
 # News on credit
 
-> 2027-01-02, `18d5b55`. **A record.** Built on top of that commit, and not shipped. It has not met all the conditions for merging, which are listed below.
+> 2027-01-02, `18d5b55`. **A record.** Built on top of that commit, and not shipped. It did not meet the conditions for merging, which are listed below, so [we decided against it](#the-decision).
 
 This is the attempt at [L2](../bugs/L2-spoiled-turns.md), in which attackers keep honest ledgers apart so that no checkpoint is made. It bounds each pause, and does not prevent them. No safety rule changes.
 The code is in the history and not in the tree: it is the five commits from `b755b77` to `8a1c359`. Paths here are in `crates/core/src/validator`.
@@ -114,6 +114,13 @@ An independent reviewer found two ways in which quiet stopped payments that coul
 
 It also makes small attacks stronger. One stranger slows a read from 1.2 s to 3.7 s, and sixteen padded batches spoil turns, where it took about 32. Thirteen older tests need a changed set-up, and three of those changes have had no independent verdict.
 One of the three, `lopsided`, had failed twice for a reason that was not traced.
+
+## The decision
+
+Neither attempt is merged. The first condition was that nothing gets worse without attackers, and both fail it. The second was never shown at full size.
+A rule that slows recovery from an ordinary outage is too high a price for turning a halt under attack into pauses that, among 31 validators, fill most of the time.
+
+In its place, [an answer to a fetch holds each batch only once](../bugs/L2-spoiled-turns.md#the-fix). That ends the attacks with one batch in a few hundred parts. L2 stays open.
 
 ## To go on
 

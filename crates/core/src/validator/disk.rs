@@ -143,6 +143,15 @@ pub(super) struct Gone;
 
 /// The entry in the record at `index`, if that record is one.
 pub(super) fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entry>, Gone> {
+    read_entry_with(disk, index, |record| read_batch(disk, record))
+}
+
+/// The same, for a caller that may have the batch of an earlier record at hand.
+pub(super) fn read_entry_with(
+    disk: &dyn Disk,
+    index: LogIndex,
+    batch_in: impl FnOnce(LogIndex) -> Result<Arc<Batch>, Gone>,
+) -> Result<Option<Entry>, Gone> {
     let bytes = disk.record(index.0).ok_or(Gone)?;
 
     // Decoding a batch hashes it, so pass over `Voted` records by their tag.
@@ -152,7 +161,7 @@ pub(super) fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entr
 
     Ok(match decode(&bytes).map_err(|_| Gone)? {
         Record::Certified(batch_record, certificate) => {
-            Some(Entry::Batch(read_batch(disk, batch_record)?, certificate))
+            Some(Entry::Batch(batch_in(batch_record)?, certificate))
         }
         Record::Learnt(entry) => Some(Arc::unwrap_or_clone(entry)),
         Record::Extends(extension) => Some(read_extended(disk, index, *extension)?.0.into()),

@@ -1,7 +1,12 @@
 //! Room in the log, in bytes. [`DiskPressure`] comes only after the fact, so alone it would let a burst pass any budget.
 
-use super::{disk::DiskPressure, replica::Replica, weight::entry_weight};
+use super::{
+    disk::DiskPressure,
+    replica::Replica,
+    weight::{certificate_weight, entry_weight},
+};
 use lantern_protocol::{Entry, wire::RequestError};
+use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
@@ -22,7 +27,28 @@ impl Room {
 
     /// Takes the room for `entry`, if there is enough. One with no news needs none, or any replay could make us seem full.
     pub fn admits(&mut self, replica: &Replica, entry: &Entry) -> bool {
-        let weight = entry_weight(entry) as u64;
+        self.take(replica, entry, entry_weight(entry) as u64)
+    }
+
+    /// Takes the room for as many of `entries` as fit, and returns how many. A batch that they share is logged only once.
+    pub fn admits_first(&mut self, replica: &Replica, entries: &[Entry]) -> usize {
+        if self.left.is_none() {
+            return entries.len();
+        }
+        let mut batches = BTreeSet::new();
+        let fits = |entry: &&Entry| {
+            let weight = match entry {
+                Entry::Batch(batch, certificate) if !batches.insert(batch.header()) => {
+                    certificate_weight(certificate)
+                }
+                _ => entry_weight(entry),
+            };
+            self.take(replica, entry, weight as u64)
+        };
+        entries.iter().take_while(fits).count()
+    }
+
+    fn take(&mut self, replica: &Replica, entry: &Entry, weight: u64) -> bool {
         match &mut self.left {
             Some(left) if *left >= weight => *left -= weight,
             Some(_) if !is_held(replica, entry) => self.wanted = Some(weight),

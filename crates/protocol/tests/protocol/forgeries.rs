@@ -338,6 +338,7 @@ const REPLIES: &[Sample<Reply>] = &[
         }))
     },
     |_| Reply::Rejected(RequestError::Busy),
+    |forger| Reply::SharedEntries([forger.entries(), forger.entries()].concat()),
 ];
 
 /// A status holds no signature, so any will do: this is the one whose bytes are all zero.
@@ -399,9 +400,9 @@ fn signatures_in_reply(reply: &Reply) -> usize {
             .iter()
             .map(|bundle| bundle.certificate.votes.len())
             .sum(),
-        Reply::Export(Export { entries, .. }) | Reply::Entries(entries) => {
-            entries.iter().map(signatures_in_entry).sum()
-        }
+        Reply::Export(Export { entries, .. })
+        | Reply::Entries(entries)
+        | Reply::SharedEntries(entries) => entries.iter().map(signatures_in_entry).sum(),
         Reply::Checkpoint(checkpoint) => checkpoint.iter().map(in_checkpoint).sum(),
         // A relay reads only the envelope. The addressee checks the contents, as a `Request::Relayed`.
         Reply::Relayed(_) => 1,

@@ -237,6 +237,43 @@ fn only_replies_to_validators_requests_may_be_relayed() {
 }
 
 #[test]
+fn shared_entries_write_their_batch_once_and_read_back_whole() {
+    let batch = batch().batch;
+    let entry = |header| {
+        let votes = Vec::new();
+        Entry::Batch(batch.clone(), Certificate { header, votes })
+    };
+    let one = entry(batch.header());
+    let shared = |count| Reply::SharedEntries(vec![one.clone(); count]);
+    let [first, three] = [1, 3].map(|count| encode(&shared(count)));
+    assert_eq!(decode(&three), Ok(shared(3)));
+    let alone = &three[first.len()..][..(three.len() - first.len()) / 2];
+    assert_eq!(alone.len(), 1 + encode(&batch.header()).len() + 4);
+
+    let (head, whole) = first.split_at(5);
+    let reply = |parts: &[&[u8]]| {
+        let count = (parts.len() as u32).to_le_bytes();
+        decode::<Reply>(&[&head[..1], &count, &parts.concat()].concat())
+    };
+    assert_eq!(reply(&[whole, alone]), Ok(shared(2)));
+    assert_eq!(reply(&[alone, whole]), Err(Encoding));
+    assert_eq!(reply(&[whole, whole]), Err(Encoding));
+    assert_eq!(
+        decode::<Reply>(&encode(&shared(MAX_PAGE + 1))),
+        Err(Encoding)
+    );
+
+    let issued = batch.header().issued + 1;
+    let other = entry(Header {
+        issued,
+        ..batch.header()
+    });
+    let mismatched = encode(&answer(Reply::SharedEntries(vec![other; 2])));
+    let mismatched: ReplyFrame = decode(&mismatched).unwrap();
+    assert_eq!(mismatched.verify(&network()), Err(Root));
+}
+
+#[test]
 fn a_page_may_hold_half_a_megabyte_of_certified_sets_and_no_more() {
     let set = CertifiedSet {
         header: batch().batch.header(),

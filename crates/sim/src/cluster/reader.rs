@@ -60,7 +60,7 @@ impl Reader {
 
         let (answer, bytes) = &lane.answers[0];
         let entries: &[Entry] = match &answer.reply {
-            Reply::Entries(entries) => entries,
+            Reply::Entries(entries) | Reply::SharedEntries(entries) => entries,
             _ => &[],
         };
         let new = (entries.iter()).filter(|entry| self.checked.insert(entry.id(network)));

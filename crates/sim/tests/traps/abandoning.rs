@@ -183,6 +183,40 @@ fn a_liar_leaves_only_so_many_locks_however_it_brings_them_and_others_still_may(
     }
 }
 
+/// Bug Z15. A collector issues only some of what it is handed, so in a backlog every honest holder reaches its limit there.
+#[test]
+fn a_holder_at_its_limit_still_gets_votes_when_it_collects() {
+    let (mut cluster, floods) = floods_among_ten(8);
+    cluster.crash(6);
+    for flood in &floods[..7] {
+        cluster.tell(1, [0], Request::Finish(cluster.batch(flood)));
+        cluster.run(60);
+    }
+    assert_eq!(cluster.validator(0).status().locked * 16, 6 * 2_048);
+
+    let collected = cluster.batch(&floods[7][..1_024]);
+    cluster.tell(1, [0], Request::Vote(collected));
+    cluster.run(60);
+    assert_eq!(cluster.validator(0).status().locked * 16, 6 * 2_048 + 1_024);
+}
+
+/// It can leave other locks at each validator. If they counted for only a minute, then in a large committee one address
+/// could add them faster than they are finished, for ever.
+#[test]
+fn a_strangers_locks_count_for_longer_in_a_larger_committee_but_not_for_ever() {
+    let (mut cluster, floods) = floods_among_ten(1);
+    (1..7).for_each(|id| cluster.crash(id));
+    cluster.conditions.tick = 100;
+    cluster.fall_behind(0, 50);
+    cluster.vote(0, &cluster.batch(&floods[0][..80])).unwrap();
+    let mut refusal_after = |span| {
+        cluster.run(span);
+        cluster.vote(0, &cluster.batch(&floods[0][80..96])).err()
+    };
+    assert_eq!(refusal_after(170_000), Some(RequestError::Busy));
+    assert_eq!(refusal_after(11_000), None);
+}
+
 /// Each new read of the shop lists all the locks that pay it.
 #[test]
 fn reads_that_wait_share_their_lists_of_locks_and_still_miss_nothing() {

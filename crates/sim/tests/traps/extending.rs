@@ -1,10 +1,13 @@
 //! A long receipt is logged as what it adds to a shorter one. It must survive all that a whole one does, and cost no more to read.
 
 use super::*;
+use lantern_core::validator::{Disk, Identity, Record, Restore, Snapshot};
 use lantern_protocol::{
-    Certificate, Digest, SignedBatch,
+    Certificate, Digest, MAX_RUN, SignedBatch, decode,
     wire::{Delivery, Reply, Request},
 };
+use lantern_sim::MemoryDisk;
+use std::cell::Cell;
 
 fn founded(checkpoint_bytes: u64) -> Cluster {
     let parameters = Parameters {
@@ -128,4 +131,72 @@ fn no_receipt_that_was_acknowledged_is_lost_to_a_power_cut_or_an_install() {
         assert_eq!(cluster.violations(), [""; 0], "seed {seed}");
     }
     assert!(installs > 0);
+}
+
+/// Counts the records that are read from it.
+pub struct Counted<'a>(&'a MemoryDisk, Cell<usize>);
+
+impl<'a> Counted<'a> {
+    pub fn of(cluster: &'a Cluster, validator: ValidatorId) -> Self {
+        Self(cluster.disk(validator), Cell::new(0))
+    }
+
+    pub fn reads(&self) -> usize {
+        self.1.get()
+    }
+
+    /// The first record that is `wanted`, and its index. This counts no read.
+    pub fn find(&self, wanted: impl Fn(&Record) -> bool) -> (u64, Record) {
+        let read = |index| Some((index, decode(&self.0.record(index)?).ok()?));
+        let mut records = (0..self.0.end()).filter_map(read);
+        records.find(|(_, record)| wanted(record)).unwrap()
+    }
+}
+
+pub fn restore_of(cluster: &Cluster, me: ValidatorId) -> Restore {
+    let identity = Identity {
+        network: cluster.founding.network.clone(),
+        me,
+        key: cluster.founding.keys[usize::from(me)].clone(),
+        entropy: [0; 32],
+        parked_bytes: 0,
+    };
+    Restore::new(identity, None)
+}
+
+impl Disk for Counted<'_> {
+    fn first(&self) -> u64 {
+        self.0.first()
+    }
+    fn record(&self, index: u64) -> Option<Vec<u8>> {
+        self.1.set(self.1.get() + 1);
+        self.0.record(index)
+    }
+    fn blob(&self, name: &Digest) -> Option<Vec<u8>> {
+        self.0.blob(name)
+    }
+    fn put_blob(&self, _: &Digest, _: &[u8]) {}
+    fn sync_blobs(&self) {}
+    fn retain_blobs(&self, _: &[Digest]) {}
+    fn set_snapshot(&self, _: &Snapshot) {}
+}
+
+/// Z11's twin. A start also reads the log before its checkpoint, so as to serve recent receipts.
+#[test]
+fn a_start_makes_only_so_many_old_receipts_whole() {
+    let mut cluster = founded(u64::MAX / 1_000);
+    scatter(&mut cluster);
+    let (batch, certificate) = certified_run(&mut cluster, MAX_RUN);
+    for leaf in [MAX_RUN - 2, MAX_RUN - 1] {
+        let receipt = Cluster::receipt(&batch, leaf, &certificate);
+        cluster.deliver(2, receipt).unwrap();
+    }
+    let disk = Counted::of(&cluster, 2);
+    let (index, record) = disk.find(|record| matches!(record, Record::Extends(_)));
+    let mut restore = restore_of(&cluster, 2);
+    (0..800).for_each(|_| restore.recall(index, record.clone(), &disk));
+
+    // Each takes one read, and between 100 and 256 bytes for each transfer. So 256 MiB are under 656.
+    let made_whole = disk.reads();
+    assert!((256..656).contains(&made_whole), "{made_whole}");
 }

@@ -6,22 +6,25 @@
 
 use crate::validator::weight::entry_weight;
 use crate::validator::{
-    disk::{Disk, read_entry},
+    disk::{Disk, read_batch, read_entry, read_entry_with},
     tuning::jobs::{MEMORY_SPEEDUP, REPLY_BYTES, SCAN_BYTES},
 };
 use lantern_protocol::{
-    Address, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
+    Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
     wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
 };
 use lantern_safety::{Hasher, LogIndex};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Debug)]
 pub(in crate::validator) enum Lookup {
     /// The receipt for a slot, from the record at an index.
     Receipt(Slot, LogIndex),
-    /// The entries in the records at these indexes.
-    Entries(Vec<LogIndex>),
+    /// The entries in the records at these indexes, and whether they may share their batches.
+    Entries(Vec<LogIndex>, bool),
     Payments(Vec<Address>, Stretch),
     Notices(Vec<u64>, Hasher, Stretch),
     Export(Stretch),
@@ -51,16 +54,7 @@ impl Lookup {
                         .next()
                 })
                 .map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt))),
-            Self::Entries(indexes) => {
-                let mut budget = ReplyBudget::default();
-                Reply::Entries(
-                    indexes
-                        .into_iter()
-                        .filter_map(entry)
-                        .take_while(|entry| budget.take(entry_weight(entry)))
-                        .collect(),
-                )
-            }
+            Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
             Self::Payments(accounts, mut stretch) => {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
                 let (bundles, until, gap) = stretch.scan(disk, |entry| {
@@ -165,6 +159,40 @@ impl ReplyBudget {
         let is_first = self.used == 0;
         self.used += bytes;
         is_first || self.used <= REPLY_BYTES
+    }
+}
+
+/// As many entries as fit in a reply. Liars can certify one batch in thousands of parts, so if they `may_share` it, it is
+/// read and sent only once.
+fn entries(disk: &dyn Disk, indexes: Vec<LogIndex>, may_share: bool) -> Reply {
+    let mut budget = ReplyBudget::default();
+    let mut batches = BTreeMap::<LogIndex, Arc<Batch>>::new();
+    let mut found = Vec::new();
+    let mut has_shared = false;
+    for index in indexes {
+        let mut batch_record = index;
+        let mut is_shared = false;
+        let read = read_entry_with(disk, index, |record| {
+            batch_record = record;
+            let at_hand = batches.get(&record).cloned();
+            is_shared = at_hand.is_some();
+            at_hand.map_or_else(|| read_batch(disk, record), Ok)
+        });
+        let Ok(Some(entry)) = read else { continue };
+
+        let spared = usize::from(is_shared) * size_of_val(entry.transfers());
+        if !budget.take(entry_weight(&entry) - spared) {
+            break;
+        }
+        if may_share && let Entry::Batch(batch, _) = &entry {
+            batches.insert(batch_record, batch.clone());
+        }
+        has_shared |= is_shared;
+        found.push(entry);
+    }
+    match has_shared {
+        true => Reply::SharedEntries(found),
+        false => Reply::Entries(found),
     }
 }
 

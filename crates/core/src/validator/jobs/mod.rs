@@ -127,7 +127,7 @@ impl Job {
         match &self.0 {
             Work::Lookup(_, Lookup::Payments(accounts, ..)) => size_of_val(&accounts[..]),
             Work::Lookup(_, Lookup::Notices(accounts, ..)) => size_of_val(&accounts[..]),
-            Work::Lookup(_, Lookup::Entries(records)) => size_of_val(&records[..]),
+            Work::Lookup(_, Lookup::Entries(records, _)) => size_of_val(&records[..]),
             _ => 0,
         }
     }
