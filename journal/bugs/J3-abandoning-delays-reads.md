@@ -26,18 +26,25 @@ A lock counts for `f` minutes at most, and so does a stranger's. By arithmetic, 
 Each address has its own limit, so many addresses can leave that many each. Until a transfer is overdue, nothing tells it from an honest one, and a new address has no record.
 A limit for all strangers together would bound the reads. But one attacker could then keep every unlisted gateway from paying, where today only reads of the accounts that it pays wait. So we did not add one.
 
-The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to eighteen million locks, which take most of an hour to finish.
+The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to eighteen million locks, which take most of an hour to finish. One address that does so can leave two million, which take five minutes.
+
+**We tried the tightest limit for peers that there can be:** no new batch while any lock of its last is open. In the simulator, three liars flooded each of seven validators apart. Their locks were finished in 8 s, and not 34.
+We did not keep it. Two tests in `traps/indebting.rs` then failed, with a collector that sent nothing, and one stuck lock would bar an honest collector, which is how [Z15](Z15-finishing-stops-in-a-backlog.md) stopped all finishing.
+
+Nor would it have fixed a large committee. A voter cannot tell a collector's batch from one that only it was sent, so each liar gets at least one past each honest validator. Among 100 that is 2,211 batches, and about seven are finished in a second.
+Smaller batches do not change that number. It would take more collectors, whose certificates every validator must check, or a further round in which voters compare what they were sent.
 
 ## What it cost
 
+A stranger's locks once counted for one minute. By arithmetic, one address could then outrun finishing for ever among about 20 validators or more, by leaving other locks at each. Now an address whose locks stay open is held back for up to `f` minutes.
 After an outage, an unlisted gateway with that many payments in flight is told `Busy` until some have been finished. A holder at its limit must wait to hand over more, but for batches of up to 16.
 If partitions leave every collector at its limit, finishing can wait for `f` minutes. A read that shares a list may wait for two lists' worth of locks.
 
 ## Tests
 
-`traps/abandoning.rs`. `nor_does_a_liar` was expected to fail, and now passes. `a_liar_leaves_only_so_many_locks…` and `reads_that_wait_share_their_lists…` fail without their fixes. `nor_do_many_addresses` is expected to fail.
+`traps/abandoning.rs`. `nor_does_a_liar` was expected to fail, and now passes. `a_liar_leaves_only_so_many_locks…`, `a_strangers_locks_count_for_longer…` and `reads_that_wait_share_their_lists…` fail without their fixes. `nor_do_many_addresses` is expected to fail.
 
 ## The independent attack
 
-The limit for addresses was attacked by reading only. For the other two, the simulator was built so that reads share every list, and each peer may leave only three locks open.
+Flooding each validator with other locks showed that the limit for peers could stop all finishing, which was [Z15](Z15-finishing-stops-in-a-backlog.md). Nobody has attacked the longer count for strangers yet. Earlier, the simulator was built so that reads share every list, and each peer may leave only three locks open.
 In 400 seeds of each of seven mixes of modes, no read was wrong and no recovery unsafe, though we did not count how often the limit bound. The limit only refuses votes, and recovery takes its locks by another path.

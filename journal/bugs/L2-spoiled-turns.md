@@ -56,6 +56,11 @@ Nobody has attacked the narrowing yet.
 
 ## With real processes
 
+**With the narrowing, `spoiled-turns` passed,** once, unchanged, in a release build on a busy machine. The attacker delivered all 512 parts in each of ten turns, and ten checkpoints were made. All 2,640,000 payments were confirmed, the slowest in 0.64 s.
+The run before it, and the one run of `spoiled-turns-far`, showed nothing: the attacker failed to lay in its stock, which is a race that it can lose on a busy machine. The lab's attacker plays only the attack with parts.
+
+The rest of this section is from before the narrowing.
+
 The lab's attacker had begun to fail now and then, with "the runs did not get their votes". [The limit on a stranger's open locks](L3-attackers-take-the-processor.md) refuses it, but only if it takes over 700 ms beside a backlog.
 It got its whole stock in two runs that took 0.6 s. In two where we paused it for a second, it was told `Busy`. So that limit is no fix, and the attacker now asks over a dark validator's links, which the limit does not bind.
 
