@@ -22,6 +22,7 @@ Nothing.
 ## Tests
 
 `a_copy_whose_base_is_older_than_its_log_is_damaged`, in `traps/reboots.rs`, failed before the fix. The same log loads on its own `base`.
+A real validator of `8379158` did not notice such a store. With the fix it did, recovered, and ended with every payment. That run is not in CI.
 
 ## The independent attack
 

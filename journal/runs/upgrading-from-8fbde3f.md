@@ -17,12 +17,13 @@ The gateways went first. The lab upgrades the indexer and the merchant at half t
 | The slowest read | 22.5 s | 5.8 s | 1.1 s |
 | P1 to P10 | Held | Held | Held |
 | Transfers that the indexer lacked | 0 | 0 | 0 |
-| The indexer's longest lag, apart from its own restart | 5 s | 29 s | 22 s |
+| The indexer's longest lag | 25 s | 31 s | 25 s |
 | The run | **Failed** | Passed | Passed |
 
 The first missed only a limit on `catch_up_s`, which was copied from `upgrade.toml` and has no value without a long absence. The others did not have it.
 In that run one load took 9 s, so two validators were in doubt at once, and payments waited for them. The runbook forbids that: wait until one votes before you begin the next.
 In the second, each voted 14 to 19 s after it started on the new build, and within 2 s after the kill.
+The indexer's lag was not traced. It is about as long as the check of its whole database that follows its own upgrade.
 
 ## Damage on the way
 
