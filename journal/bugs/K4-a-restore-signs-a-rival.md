@@ -26,6 +26,9 @@ Take two histories of an account whose next slot is `n`. In the first, the lost 
 
 A wallet that first left each transfer with a quorum would meet the same split at that step. So the cure must be in the protocol: a further round in which validators agree to give a slot up, which is [not built](../proposals/design-spending-past-a-contest.md).
 
+The later slots are no different. A wallet could speak straight to the validators for all 4,096 that a lost payout may have held, but step 3 needs no gateway's help, so that would only change the odds.
+We have not done it: nearly every restored wallet would then never use a gateway again.
+
 ## What it cost
 A restored wallet's first payment takes a few more reads, and a third of the timeout if the validators are out of reach.
 

@@ -187,7 +187,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z82](Z82-a-late-receipt-is-given-up.md) |  | A wallet gives up on a receipt that was only late | Fixed |
 | [Z83](Z83-a-killed-mutation.md) |  | A mutation that is killed on ClickHouse hides transfers from a statement | Fixed |
 | [Z84](Z84-a-late-read-ends-the-alarm.md) |  | One instance's late read makes another say that it is healthy | Fixed |
-| [Z85](Z85-slow-wallets-on-a-starved-machine.md) |  | Two wallet commands took over 30 s, beside two liars on an overloaded machine | Open |
+| [Z85](Z85-slow-wallets-on-a-starved-machine.md) |  | Wallet commands were late on an overloaded machine, and made more reads than they needed | Fixed |
 | [Z86](Z86-an-older-mutation-masks.md) |  | An older mutation on ClickHouse masks one that is killed | Fixed |
 | [Z87](Z87-a-new-shard-is-called-damage.md) |  | Adding a ClickHouse shard is taken for damage | Fixed |
 | [Z88](Z88-a-repair-waits-for-ever.md) |  | A repair on ClickHouse waits for ever if its own deletion is killed | Fixed |
@@ -207,3 +207,6 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z110](Z110-a-links-metadata-goes-back.md) |  | A restore with two instances takes a deposit link's metadata back | Fixed |
 | [Z111](Z111-two-reboots-halt.md) |  | Rebooting both instances halts the treasury, although PostgreSQL ran on | Fixed |
 | [Z112](Z112-a-dump-from-before-the-upgrade.md) |  | After a dump from before the upgrade is restored, the service cannot start | Fixed |
+| [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
+| [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
+| [Z122](Z122-a-full-store-fails-a-paid-payment.md) |  | TypeScript reports a failure for a payment that it has a receipt for | Fixed |

@@ -61,3 +61,8 @@ A payout that had grown also bought a stake, which is gone for good, and which i
 After that, 1,051 random histories of three copies repeated no row. They mixed three lengths of list, other payments, restores and a gateway that sat on rows. A like search had missed the four above, so this is weak evidence.
 A payout by the real binary of `41281c3` was killed with 600 rows pending. The new one, killed twice more, paid each once. So did three copies that took turns at 5,000 rows, and were killed six times.
 The merchant service and the lab do not use `Wallet`, and the demo's faucet pays with no key, so none of them is slower.
+
+A third reviewer attacked those last fixes with the real command, and found nothing. In 103 random histories, three folders paid three lengths of one file and other payments, were copied over each other,
+and met gateways that refused every transfer or every stream. No row was paid twice, and every payout that succeeded had paid all its rows. Those gateways never passed on later what they had refused.
+Two processes on one folder paid 13,000 rows once, and so did a killed folder, a restored one and an old copy in turn. A folder of `8fbde3f` with 401 payments pending paid each once.
+In TypeScript, 12 random histories of three stores, with hidden locks and pruned receipts, paid no order twice.

@@ -23,6 +23,8 @@ A payment that comes after a long history or a long backlog may need several cal
 `a_payment_ends_by_its_timeout`, in `client/tests/sdk/wallet.rs`, and three tests in `timeouts.test.ts`, failed before the fix. `client/tests/sdk/timeouts.rs` shows that seven silent gateways leave time to pay, and what a call says when its time is up.
 
 ## The independent attack
+A command made several reads in a row, which no longer fitted in its time on a slow network ([Z85](Z85-slow-wallets-on-a-starved-machine.md)).
+
 A gateway held a short list whose slots had already settled. The send then used the whole timeout, and left none to fetch the receipts, so `finish` ended without them. `a_run_that_settled_long_ago_does_not_stay_pending` failed that way in three runs of four, on a loaded machine.
 The receipts are now fetched as soon as a read shows the slots settled.
 

@@ -19,3 +19,4 @@ The failure was not reproduced. `a_reserved_port_is_free_to_its_server_and_to_no
 
 ## The independent attack
 A search for the same pattern found it in the demo's tests, whose `freePort` let go of an ephemeral port. It now chooses above that range. No failure was seen there.
+Its test is `crates/demo/tests/ports.test.js`, which fails with the old `freePort`.

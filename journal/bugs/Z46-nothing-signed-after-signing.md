@@ -19,4 +19,5 @@ A Rust caller that matches on such an error should match on `Error::reason`.
 `a_payout_that_stops_midway_does_not_say_that_nothing_was_signed`, in `client/tests/sdk/copies.rs`, failed before the fix.
 
 ## The independent attack
-By reading only. Each error that says that nothing was signed is reworded, and `unanswered` does not say so.
+Another process on the same folder spent the funds in the middle of a real payout. It said that it had signed 4,096, and its repeat that nothing was signed. Both were true.
+By reading, each error that says that nothing was signed is reworded, and `unanswered` does not say so.

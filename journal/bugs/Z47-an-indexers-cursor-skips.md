@@ -19,4 +19,5 @@ A history that does not add up is read and verified again. TypeScript keeps the 
 `a_cursor_that_skipped_does_not_leave_a_wallet_unsure_for_good`, in `client/tests/sdk/copies.rs`, and its twin in `timeouts.test.ts`. Both failed before the fix.
 
 ## The independent attack
-By reading only. Nothing was found.
+A restored `lantern` found its payment, and paid nothing, behind a real indexer whose first page was emptied, and behind one that refused every cursor.
+TypeScript paid no order twice in 12 random histories whose indexer skipped at random. The browser wallet's second reading, after 30 s, was not run.

@@ -80,7 +80,7 @@ These are all of those runs, and none was repeated.
 | `-seed 32` | 286 | 116,004 | None | 343 and 10 | `D40/false-gap` 1 | K11, most likely: see below |
 | `-seed 33` | 310 | 111,162 | processor 1, at most 0.5 s | 435 and 10 | `D27/over-budget` 1 | Z12: see below |
 | `-seed 34 -faulty dark` | 423 | 142,745 | disk 31, at most 1.0 s | 610 and 0 | Passed |  |
-| `-seed 35 -faulty worst` | 430 | 131,882 | disk 33, at most 1.3 s | 539 and 0 | `D48/after-restore` 1, `D51/direct` 1 | Both were late, and not wrong. New, and not traced: [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md) |
+| `-seed 35 -faulty worst` | 430 | 131,882 | disk 33, at most 1.3 s | 539 and 0 | `D48/after-restore` 1, `D51/direct` 1 | Both were late, and not wrong. New: [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md) |
 | `-seed 36 -faulty fickle` | 453 | 157,395 | disk 35, at most 1.1 s | 499 and 0 | Passed |  |
 | `-acts reboot-old-disk -faulty dark` | 71 | 1,757 | None | 60 and 1 | Passed | The act kept the Byzantine validators' processes honest at its start, despite the flag |
 | `-acts replaying-gateway -faulty dark -typescript sdk/typescript` | 74 | 21,753 | None | 142 and 0 | Passed |  |

@@ -12,12 +12,13 @@ use lantern_protocol::{
 };
 use serde_json::json;
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, BufRead as _, Read as _, Write as _},
     net::{Shutdown, TcpListener, TcpStream},
     process::Stdio,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -285,6 +286,102 @@ async fn nor_is_it_given_a_first_transfer_that_stayed_pending() {
         assert!(!was_sent.load(Relaxed));
     }
     assert_eq!(net.balance(bob), 100_200);
+}
+
+/// Alice signs `count` payments, and another copy of her key takes the first one's slot.
+async fn sign_and_lose_the_first(net: &Net, count: u64) {
+    let bob = net.address("bob");
+    let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
+    let payment = |amount| Payment {
+        recipient: bob,
+        amount,
+        key: Some(format!("order {amount}")),
+        ..Payment::default()
+    };
+    let payments: Vec<_> = (1..=count).map(payment).collect();
+    wallet.sign(&payments).await.unwrap();
+    let rival = net.sign("alice", 0, bob, 50);
+    net.client().pay(&rival).await.unwrap();
+}
+
+/// Refuses for good.
+fn refuse(socket: &mut TcpStream) {
+    let body = r#"{"code":"invalid","status":400,"title":"","detail":"","next":"","retry":false}"#;
+    let head = format!("connection: close\r\ncontent-length: {}", body.len());
+    _ = write!(socket, "HTTP/1.1 400 No\r\n{head}\r\n\r\n{body}");
+    hold(socket);
+}
+
+#[tokio::test]
+async fn a_finish_that_learns_late_that_a_payment_was_beaten_says_so() {
+    let net = Net::start("");
+    sign_and_lose_the_first(&net, 1).await;
+    let is_hidden = |it: &str| it.contains("/v1/transfers") || it.contains("/receipts/");
+    let hider = hostile_if(&net, is_hidden, refuse);
+    let unproved = format!("finish --timeout 120 --gateway {hider}");
+    assert_eq!(net.run(&unproved).code, Some(3));
+    assert_eq!(net.run(&unproved).code, Some(0));
+
+    net.run("finish --timeout 120").fails("NOT PAID");
+    assert_eq!(net.run("finish").ok()["beaten"], 0);
+}
+
+#[tokio::test]
+async fn so_does_one_that_then_fails() {
+    let net = Net::start("");
+    sign_and_lose_the_first(&net, 2).await;
+    let refuser = hostile(&net, r#""sequence":1,"#, refuse);
+
+    let finish = net.run(&format!("finish --timeout 120 --gateway {refuser}"));
+    assert_eq!(finish.fails("NOT PAID")["code"], "pending");
+    assert_eq!(net.run("finish --timeout 120").ok()["finished"], 1);
+    assert_eq!(net.balance(net.address("bob")), 100_052);
+}
+
+#[tokio::test]
+async fn and_a_later_payment_that_learns_it_warns() {
+    let net = Net::start("");
+    sign_and_lose_the_first(&net, 1).await;
+    let pay = format!("pay {} 1 --timeout 120", net.address("bob"));
+    for is_news in [true, false] {
+        let output = net.command(&pay).stderr(Stdio::piped()).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{said}");
+        assert_eq!(said.contains("another transfer took"), is_news, "{said}");
+    }
+}
+
+/// A command's requests share its timeout. So on a slow network, one that needs many reads in a row never pays.
+#[test]
+fn a_command_waits_for_no_read_that_it_can_do_without() {
+    let net = Net::start("");
+    // A read that is asked for again keeps its nonce.
+    let reads = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = reads.clone();
+    let count = move |request: &str| {
+        let nonce = request
+            .split_once(r#""nonce":"#)
+            .map(|(_, rest)| rest.to_owned());
+        seen.lock().unwrap().extend(nonce);
+        false
+    };
+    let counter = hostile_if(&net, count, hold);
+    let reads_for = |command: &str| {
+        net.run(&format!("{command} --timeout 600 --gateway {counter}"))
+            .ok();
+        std::mem::take(&mut *reads.lock().unwrap()).len()
+    };
+
+    let bob = net.address("bob");
+    fs::write(net.path("wages.csv"), format!("{bob},1\n")).unwrap();
+    let commands = [
+        format!("pay {bob} 1 --id first"),
+        format!("pay {bob} 1 --id second"),
+        format!("pay {bob} 1 --id third --not-paid-before"),
+        "payout wages.csv --id wages".into(),
+    ];
+    assert_eq!(commands.map(|command| reads_for(&command)), [2, 1, 1, 1]);
+    assert_eq!(net.balance(bob), 100_400);
 }
 
 #[test]

@@ -447,3 +447,22 @@ test("a padded receipt does not stop the wallet", async (t) => {
   await press(page, "Pay 12.50");
   await heading(page, "Paid");
 });
+
+test("a payment whose receipt only the history shows is listed once", async (t) => {
+  const pruned: Twist = (answer, path) =>
+    answer === "pending" || path.includes("/receipts/") ? "not_found" : answer;
+  const { ledger, url, page } = await setUp(t, pruned, true);
+  const key = await createFunded(page, url);
+  ledger.stalled = true;
+  await page.goto(`${url}/#${link(1)}`);
+  await press(page, "Pay 12.50");
+  await heading(page, "Not confirmed yet");
+
+  await page.goto("about:blank");
+  ledger.stalled = false;
+  ledger.submit(ledger.locks(key.address)[0]!);
+  await page.goto(url);
+  await unlock(page);
+  await page.getByText("Complete: these payments add up").waitFor();
+  assert.deepEqual(await page.locator(".sum").allTextContents(), ["−12.50", "+100.00"]);
+});

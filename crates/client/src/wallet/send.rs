@@ -55,6 +55,7 @@ impl Wallet {
 
     /// Reviews payments after they were sent. The caller's word does not cover the slots from `began` on.
     async fn vet_again(&self, began: Option<u64>, payments: &[Payment]) -> Result<(), Error> {
+        self.set_recent(None);
         match began.filter(|_| self.not_paid_before) {
             Some(began) => self.vet_from(began, payments, self.opened_at).await?,
             None => self.vet(payments, self.opened_at).await?,

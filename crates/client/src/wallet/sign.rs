@@ -71,7 +71,7 @@ impl Wallet {
             0
         } else {
             self.check(&new).await?;
-            match synced {
+            match synced.or(self.recent().await?) {
                 Some(synced) => synced.credited,
                 None => self.sync_before_signing().await?.credited,
             }

@@ -1,0 +1,54 @@
+// A payment whose receipt the wallet has verified is reported as that receipt says, wherever it was found or kept.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, signTransfer, Wallet, type Store } from "../src/index.ts";
+import { fileStore } from "../src/node.ts";
+import { gateway, indexer, Ledger } from "./support/fake.ts";
+import { scratch } from "./support/harness.ts";
+import { amounts, order } from "./support/orders.ts";
+import { alice, network } from "./support/vectors.ts";
+
+for (const state of ["confirmed", "beaten"])
+  test(`a payment is ${state} once the account's history shows its slot`, async (t) => {
+    const ledger = new Ledger();
+    const pruning = await gateway(t, ledger, (answer, path) =>
+      answer === "pending" || path.includes("/receipts/") ? "not_found" : answer,
+    );
+    const client = new Client(network, [pruning], {
+      timeoutMs: 120_000,
+      indexers: [await indexer(t, ledger)],
+    });
+    const wallet = new Wallet(client, alice, fileStore(scratch(t)));
+    ledger.stalled = true;
+    await assert.rejects(wallet.pay(order(1)), { code: "pending" });
+    ledger.stalled = false;
+
+    const [own] = ledger.locks(alice.address);
+    ledger.submit(
+      state === "beaten" ? signTransfer(network, alice, { ...own!.transfer, amount: "7" }) : own!,
+    );
+    await wallet.sync();
+    assert.equal((await wallet.history())[0]!.state, "unproved");
+
+    await wallet.statement.reconcile();
+    assert.equal((await wallet.history())[0]!.state, state);
+    assert.deepEqual(await wallet.pay(order(1)), ledger.receipts.at(-1));
+    assert.deepEqual(amounts(ledger), state === "beaten" ? [7, 1] : [1]);
+  });
+
+test("a payment is not reported as failed because its receipt cannot be stored", async (t) => {
+  const ledger = new Ledger();
+  const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
+  const disk = fileStore(scratch(t));
+  const nearlyFull: Store = {
+    ...disk,
+    create: (folder, name, value) =>
+      folder.endsWith("/receipts") ? Promise.reject(new Error("ENOSPC")) : disk.create(folder, name, value),
+  };
+  assert.deepEqual(await new Wallet(client, alice, nearlyFull).pay(order(1)), ledger.receipts[0]);
+
+  const mended = new Wallet(client, alice, disk);
+  assert.deepEqual(await mended.pay(order(1)), ledger.receipts[0]);
+  assert.deepEqual([amounts(ledger), (await mended.history())[0]!.state], [[1], "confirmed"]);
+});
