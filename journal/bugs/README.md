@@ -210,3 +210,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
 | [Z122](Z122-a-full-store-fails-a-paid-payment.md) |  | TypeScript reports a failure for a payment that it has a receipt for | Fixed |
+| [Z123](Z123-a-word-covers-a-later-payment.md) |  | The user's word covers a payment that is made while the command waits | Fixed |

@@ -29,3 +29,13 @@ This was made just before the last changes to `deliver` and to the TypeScript SD
 | Flood empty messages, spaces and empty events | 5.1 | 10.4 | 13.9 | 2.3 | 3.8 | 5.3 | 6.7 | 5.0 | 5.3 |
 
 The times include starting the process. A payout of 100 rows has the timeout for each request ([Z43](../bugs/Z43-a-call-outlasts-its-timeout.md)). The most memory that the command took was 444 MB.
+
+## The long runs again
+
+These are of the fixes for Z85 and Z120 to Z122, on top of `8379158`, and without that for Z123. Each was run once, on a machine whose load average was 150 to 300.
+
+| Run | Result |
+|---|---|
+| `test/chaos.ts`, for 120 s | Passed. 2,300 slots were each signed once, and nothing was paid twice. It killed 319 wallets, 110 validators, 43 gateways and 29 indexers. |
+| `test/differential.ts`, with 20,000 cases of each kind, and the seed 2 | Passed, with no case that had two meanings. |
+| `npm test`, which has the cases in Chromium | All 96 passed. |

@@ -483,3 +483,39 @@ async fn an_old_folder_holds_back_a_repeat_that_lies_more_than_a_run_later() {
     assert_eq!(paid as usize, last, "all but the beaten row are paid once");
     assert_eq!(finish.fails("would pay it twice")["code"], "pending");
 }
+
+#[test]
+fn the_word_that_a_payment_is_new_does_not_cover_a_wait_for_the_passphrase() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    let phrase = net.run("wallet phrase").ok();
+    let phrase = phrase["phrase"].as_str().unwrap();
+    let phrase = lantern_client::Phrase::parse(phrase).unwrap();
+    lantern_client::KeyFile::create(&net.path("locked"), &phrase, 0, Some("secret")).unwrap();
+    let made = std::process::Command::new("mkfifo")
+        .arg(net.path("typed"))
+        .status();
+    assert!(made.unwrap().success());
+
+    let rent = format!("pay {bob} 100 --id rent");
+    let locked = format!("{rent} --wallet locked --not-paid-before");
+    let mut waiting = harness::Process::spawn(
+        &mut net.command(&format!("{locked} --passphrase-file typed --timeout 32")),
+    );
+    // This returns once the command has made its review, and asks for the passphrase.
+    let path = net.path("typed");
+    let asked = std::thread::spawn(|| fs::File::options().write(true).open(path).unwrap());
+    eventually("it asks", || {
+        assert!(waiting.try_wait().unwrap().is_none());
+        asked.is_finished()
+    });
+
+    let paid = net.run(&rent).ok();
+    // Long enough that the review's read is not used again.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::io::Write::write_all(&mut asked.join().unwrap(), b"secret").unwrap();
+    waiting.wait().unwrap();
+    assert_eq!(net.balance(bob), 110_000, "the rent was paid twice");
+    let again = net.run(&format!("{locked} --timeout 120")).ok();
+    assert_eq!(again["inclusion"], paid["inclusion"]);
+}
