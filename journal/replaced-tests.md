@@ -917,13 +917,14 @@ The lab's examiner (`examine/voter.rs`) demands silence of a validator that has 
 `Full` replaces only `Voting`: `a_validator_is_shown_as_full_only_once_it_has_caught_up`, in `sim/tests/traps/reboots.rs`, shows that one with no room still says that it is joining, doubting or recovering, and refuses to answer.
 The examiner now treats `Full` as it treated the same validator before that phase existed. It demands silence in every other phase, and still holds a full validator to its locks, its positions and what it had lost.
 
-Verdict: awaited (N8).
+Verdict: the old examiner was wrong, and the new one is as strict, says an independent reviewer, by reading. A validator says `Full` only if it is voting and busy, which `8fbde3f` showed as `Voting`.
+So silence is demanded in just the states in which it was then, and in `Doubting` too.
 
 ## A query that never had its turn
 The tests in `indexer/tests/indexer/omissions.rs` ask by nine routes at once, and took any answer but status 503 or a right one for a wrong one. With five copies of `no_answer_leaves_out…` at once on starved ClickHouse servers,
 some queries waited 5 s for their turn, and got the documented status 429. Such a query is now sent again, for up to the usual 90 s. It counts as neither an answer nor a refusal. The harms, the routes and the assertions are unchanged.
 
-Verdict: awaited (Z61).
+Verdict: as strict, says an independent reviewer, by reading. Status 429 is neither a wrong answer nor a refusal for damage. Each query must still end in one of the two outcomes that were allowed.
 
 ## A commit that spans a pause is now put back, and three tests lose the log's tail
 All are in `merchant/tests/service/machines.rs`.
@@ -933,10 +934,11 @@ Two tests replace it. They freeze the same commit, and the one before it, and ha
 `what_an_old_disk_may_have_forgotten_is_not_denied`, `a_repeated_request_does_not_revive_a_cancelled_payout` and `books_that_need_what_a_send_log_once_lost_halt` need records to be lost, which [the tail](bugs/Z50-snapshot-of-the-whole-machine.md) now brings back. So each deletes the tail, as a reboot in these tests does too. Their assertions are unchanged.
 Two set-ups look for a lineage that begins with `awaited` ([Z111](bugs/Z111-two-reboots-halt.md)), and that of Z102's tests gives up after ten tries, where it had no limit.
 
-Verdict: awaited (Z101).
+Verdict: as strict, says an independent reviewer, by reading. The old test only pinned the bug. The new ones demand that a payout which is called cancelled is never sent, and that one which may be signed is not called so, and both end with a payment.
+Deleting the tail leaves each of the three tests with the loss that it had. The case with the tail has its own test, and a set-up that gives up now fails.
 
 ## A lock's earliest time is 1
 [The reasons](bugs/Z6-a-third-rival-after-a-reboot.md). The plain model of locks, in `safety/src/state/locks/tests.rs`, expected a vote in an older batch to set a lock's time to 0. Zero now means that the lock was adopted, so it expects 1.
 No batch at or below a fence gets a vote, so none is earlier, and each report still holds such a lock. The draws, and the exact comparison of every lock, are unchanged.
 
-Verdict: awaited (Z6).
+Verdict: as strict, says an independent reviewer, by reading. One constant of the model follows the code's, and every lock is still compared exactly.
