@@ -1,6 +1,6 @@
 # Z120: `finish` succeeds, and never says that a payment was beaten
 
-> 2027-01-02, `8379158`. **Fixed.**
+> 2027-01-02, `bf02e51`. **Fixed.**
 
 ## How it showed
 A payment was left pending, and another copy of the key took its slot. A first `lantern finish` saw the slot settled, and was shown no receipt. A later one fetched the receipt, and printed `"beaten": 0` with exit code 0.

@@ -1,6 +1,6 @@
 # Z121: The browser wallet lists one payment twice
 
-> 2027-01-02, `8379158`. **Fixed.**
+> 2027-01-02, `bf02e51`. **Fixed.**
 
 ## How it showed
 A tab was closed with a payment pending. It went through, and validators pruned its receipt. The wallet then found it in an indexer's history, and showed −12.50 twice: once as paid, and once as "No receipt".

@@ -1,6 +1,6 @@
 # Z122: TypeScript reports a failure for a payment that it has a receipt for
 
-> 2027-01-02, `8379158`. **Fixed.**
+> 2027-01-02, `bf02e51`. **Fixed.**
 
 ## How it showed
 A store had room for a payment's claim, and none for its receipt. `pay` verified the receipt, and then threw the store's error. The SDK's guide did not list that among the errors after which money may have moved.

@@ -1,6 +1,6 @@
 # Z123: The user's word covers a payment that is made while the command waits
 
-> 2027-01-02, `8379158`. **Fixed.**
+> 2027-01-02, `87cdb13`. **Fixed.**
 
 ## How it showed
 `lantern pay --id rent --not-paid-before` waited for its passphrase. Another copy of the wallet paid that id meanwhile. The command then paid it again, though the first payment had its stamp.

@@ -1,6 +1,6 @@
 # Z85: Wallet commands were late on an overloaded machine, and made more reads than they needed
 
-> 2027-01-02, `8379158`. **Fixed.**
+> 2027-01-02, `bf02e51`. **Fixed.**
 
 ## How it showed
 [The outside check](../runs/checking-every-promise-again.md#on-f223461), with `-seed 35 -faulty worst`, broke `D51/direct` and `D48/after-restore` once each.
