@@ -19,7 +19,7 @@ During a halt, each instance gives up its own plan. A retired instance's counts 
 
 ## What it cost
 With instances on several machines, a request that spans a stall of two seconds gets `catching_up`. The second look costs nothing unless the instance has been away.
-On PostgreSQL, each run of up to 4,096 payouts takes one more commit, and each cancellation one more query.
+On PostgreSQL, each run of up to 4,096 payouts takes one more commit, and each cancellation one more query. For a lone payout, the statements about plans were four, and took the server 0.5 ms, beside that second write's own.
 A payout in another instance's plan gets `catching_up` when it is cancelled. If that instance dies between its two commits and the treasury is halted, this lasts until it is back or retired.
 
 ## Tests

@@ -49,4 +49,6 @@ It found [Z100](Z100-a-stale-merchant-witness.md) and [Z103](Z103-denying-what-m
 A later review of what was left led to the tail, which nobody has attacked yet.
 
 Before the tail, the outside check's `merchant-old-machine` failed, and paid nothing twice. No invoice went back, and none got 404. But ten times a cancelled payout was opened anew by its repeated request (`D2/merchant-goes-back`), and the invoices since the snapshot were lost (`D3/invoice-forgotten`).
+[With the tail](../runs/the-merchant-service-in-ordinary-use.md#after-the-fixes) both of those held. The act still fails, now on `D68/unanswered`: it waits for an answer about a pending payout before it resumes, and gets `catching_up` until it does.
+A tail that has no hole and reaches the witness's mark leaves nothing in doubt, so the service could answer then. That has not been tried.
 The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.

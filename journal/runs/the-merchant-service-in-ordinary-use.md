@@ -24,7 +24,17 @@ No real machine was rebooted, and nothing ran under systemd or in a container.
 
 ## The reproductions of outside testing
 None showed its bug: `clock-ahead`, `keyless`, `lost-machine`, `outage`, `restore-under-service` with a failover and without, `database-vanishes`, `flood` of `/openapi.json`, `database-moves`, `paused`, `wrong-clock`, and `power-cuts` with six cuts.
-`slow-indexer` again stopped in its set-up, and did not show its bug with `--unsynced-clickhouse` added. `small-chunks` does not concern this service, and was not run.
+`slow-indexer` again stopped in its set-up, and did not show its bug with `--unsynced-clickhouse` added. 
+## After the fixes
+These used the tests' optimized build of the fixes in `dc35bdc`, on top of `8379158`.
+Every step above was right on both databases. So was one more, in which the wallets' folders were restored from `tar` with the database: it halted, and had lost nothing ([Z50](../bugs/Z50-snapshot-of-the-whole-machine.md)).
+
+`clock-ahead`, `keyless`, `lost-machine`, both kinds of `restore-under-service`, `database-vanishes`, `database-moves`, `wrong-clock`, `power-cuts` and `small-chunks` showed no bug. The other four were not run again.
+The service's 155 tests passed on both databases. The faults of `scripts/test-postgres` confirmed 1,400 withdrawals of 1,400, each once.
+
+The outside check, with `-seed 1 -faulty dark -acts merchant-old-machine`, **failed**. `D2/merchant-goes-back` and `D3/invoice-forgotten` now held, and nothing was paid twice.
+But `D68/unanswered` broke twice in 2,166: two requests for a payout were refused for two minutes. The act repeats each request until it is answered, and only then resumes, while a pending payout gets `catching_up` until the resumption ([Z106](../bugs/Z106-a-repeat-revives-a-payout.md)).
+That cause is from reading the act, since the record does not hold the refusals. The run also broke `P8/undecided`, which other runs excuse. Its default timetable was not run.
 
 ## What Z100 to Z104 cost
 Two instances on PostgreSQL made 100 payouts, one at a time, while the server logged each statement with its time. The median payout took 130 ms from request to confirmation. Payouts that come together share most of these statements.
