@@ -29,6 +29,8 @@ None showed its bug: `clock-ahead`, `keyless`, `lost-machine`, `outage`, `restor
 These used the tests' optimized build of the fixes in `dc35bdc`, on top of `8379158`.
 Every step above was right on both databases. So was one more, in which the wallets' folders were restored from `tar` with the database: it halted, and had lost nothing ([Z50](../bugs/Z50-snapshot-of-the-whole-machine.md)).
 
+On SQLite, 3,900 invoices then filled 9 MB of log, so that its tail turned over twice. A snapshot from before the last 1,300 lost none. One from before them all got 2,093 back, and answered `may_be_forgotten` for the rest. Each start took half a second, and halted.
+
 `clock-ahead`, `keyless`, `lost-machine`, both kinds of `restore-under-service`, `database-vanishes`, `database-moves`, `wrong-clock`, `power-cuts` and `small-chunks` showed no bug. The other four were not run again.
 The service's 155 tests passed on both databases. The faults of `scripts/test-postgres` confirmed 1,400 withdrawals of 1,400, each once.
 
