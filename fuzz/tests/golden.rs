@@ -243,14 +243,18 @@ fn records_keep_their_bytes() {
         },
         _ => None,
     });
-    let extension = Extension::new(&receipt.unwrap(), LogIndex(7), 0, false);
+    let receipt = receipt.unwrap();
+    let extension = Extension::new(&receipt, LogIndex(7), 0, false);
+    let stretch = (receipt.inclusion.transfer.sender, 2, 9);
     let others = [
         Record::Suspect,
         Record::Jump(5),
         Record::Extends(extension.into()),
+        Record::Missing(vec![Default::default()], vec![stretch]),
+        Record::Late(lantern_protocol::Entry::from(receipt).into()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late);
     pin_kinds(
         STORE,
         "records",

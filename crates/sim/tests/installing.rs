@@ -320,22 +320,27 @@ fn is_level(cluster: &Cluster) -> bool {
     cluster.is_voting(3) && cluster.account(3, 0) == cluster.account(0, 0)
 }
 
-/// The checkpoint that it held back is old by then, and the next would be held back just as long (Z2).
+/// The checkpoint that it held back is old by then, and the next must not be held back as long (Z2).
 #[test]
 fn an_archive_that_waited_in_vain_catches_up_though_payments_go_on() {
     let mut cluster = an_archive_returns_to_a_drip();
+    let returned = cluster.now();
+    while cluster.count(3, Event::Installed) == 0 {
+        assert!(cluster.now() < returned + 30_000, "it stays behind");
+        pay(&mut cluster, &OTHERS);
+    }
+    assert!(cluster.run_until(5_000, is_level), "it stays behind");
     for _ in 0..12 {
         make_checkpoints(&mut cluster, &OTHERS, 1);
         cluster.run(40_000);
+        assert!(is_level(&cluster), "it stays behind");
     }
-    assert!(!is_level(&cluster));
-    assert!(cluster.run_until(200_000, is_level), "it stays behind");
+    cluster.run(200_000);
     pay(&mut cluster, &[0, 2, 3]);
 }
 
 /// Without the liar's votes, no payment from an account that the archive is behind on has a quorum (Z3).
 #[test]
-#[should_panic(expected = "the archive cannot vote for that account")]
 fn a_liar_that_drips_its_log_to_an_archive_stops_no_payment() {
     let mut cluster = an_archive_returns_to_a_drip();
     assert!(
@@ -343,6 +348,90 @@ fn a_liar_that_drips_its_log_to_an_archive_stops_no_payment() {
         "the archive cannot vote for that account"
     );
     pay(&mut cluster, &[0, 2, 3]);
+}
+
+/// The sequences of account 0 that a validator exports, as often as it does.
+fn exported(cluster: &mut Cluster, validator: ValidatorId) -> Vec<u64> {
+    let (mut from, mut sequences) = (Position::default(), Vec::new());
+    loop {
+        let Some(Reply::Export(page)) = cluster.ask(validator, Request::Export(from)) else {
+            panic!("it exports")
+        };
+        let transfers = page.entries.iter().flat_map(|entry| entry.transfers());
+        sequences.extend(transfers.map(|transfer| transfer.sequence));
+        if page.until == page.end {
+            sequences.sort();
+            return sequences;
+        }
+        from = page.until;
+    }
+}
+
+fn drip_from(cluster: &mut Cluster, liars: std::ops::Range<ValidatorId>) {
+    for liar in liars {
+        let (drips, index) = (true, 0);
+        cluster.wrap(liar, |inner| {
+            Box::new(EmptyExports {
+                inner,
+                drips,
+                index,
+            })
+        });
+    }
+}
+
+/// Every peer but one drips, which is more than may lie, and that one is out of reach at first. Meanwhile the archive votes,
+/// signs checkpoints, is killed, and misses more (Z3).
+#[test]
+fn an_archive_gets_each_receipt_once_after_it_has_installed_whatever_comes_between() {
+    for (size, is_killed) in [(4, false), (4, true), (10, true)] {
+        let parameters = Parameters {
+            checkpoint_turn_ms: TURN,
+            checkpoint_bytes: 6_000,
+            ..Default::default()
+        };
+        let mut cluster = Cluster::new(Founding::new(size, &[100; 20], parameters));
+        (cluster.conditions.archives, cluster.conditions.pruning) = (true, None);
+        let (holder, archive) = (size as ValidatorId - 2, size as ValidatorId - 1);
+        let others = Vec::from_iter(0..archive);
+        let is_level =
+            |it: &Cluster| it.is_voting(archive) && it.account(archive, 0) == it.account(0, 0);
+        cluster.crash(archive);
+        make_checkpoints(&mut cluster, &others, 6);
+        cluster.run(TURN);
+        drip_from(&mut cluster, 0..holder);
+        cluster.crash(holder);
+        cluster.start(archive);
+        assert!(cluster.run_until(30_000, is_level));
+        assert_eq!(cluster.count(archive, Event::Installed), 1);
+        let without_holder = Vec::from_iter((0..holder).chain([archive]));
+        make_checkpoints(&mut cluster, &without_holder, 2);
+        assert!(!exported(&mut cluster, archive).contains(&0));
+
+        if is_killed {
+            cluster.crash(archive);
+        }
+        cluster.start(holder);
+        if is_killed {
+            assert!(cluster.run_until(30_000, |it| it.is_voting(holder)
+                && it.account(holder, 0) == it.account(0, 0)));
+            make_checkpoints(&mut cluster, &others, 6);
+            cluster.start(archive);
+            assert!(cluster.run_until(10_000, is_level), "it waited twice");
+        }
+        cluster.run(13_000 * size as u64);
+        let all = Vec::from_iter(0..cluster.account(0, 0).next);
+        assert_eq!(exported(&mut cluster, archive), all, "{size} {is_killed}");
+        cluster.crash(archive);
+        cluster.start(archive);
+        assert!(cluster.run_until(10_000, is_level));
+        cluster.run(13_000);
+        assert_eq!(exported(&mut cluster, archive), all);
+        let slot = cluster.founding.transfer(0, 0, 0, 1).transfer.slot();
+        let receipt = cluster.ask(archive, Request::Receipt(slot));
+        assert!(matches!(receipt, Some(Reply::Receipt(_))));
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
 }
 
 /// It would write until the file system refused (Z4).

@@ -163,7 +163,7 @@ pub(super) fn read_entry_with(
         Record::Certified(batch_record, certificate) => {
             Some(Entry::Batch(batch_in(batch_record)?, certificate))
         }
-        Record::Learnt(entry) => Some(Arc::unwrap_or_clone(entry)),
+        Record::Learnt(entry) | Record::Late(entry) => Some(Arc::unwrap_or_clone(entry)),
         Record::Extends(extension) => Some(read_extended(disk, index, *extension)?.0.into()),
         _ => None,
     })

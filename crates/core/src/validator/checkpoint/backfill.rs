@@ -1,10 +1,11 @@
-//! An archive's last chance at the receipts of a checkpoint that it is about to install.
+//! How an archive gets the receipts of a checkpoint that it did not make.
 //!
-//! Its log takes no entry from before its checkpoint, and a feed lists only the last few checkpoints' entries. So it first
-//! exports its peers' logs, one peer at a time, until its ledger holds the whole checkpoint. Then nothing need be installed.
+//! A feed lists only the last few checkpoints' entries, so it exports its peers' logs, one peer at a time. If its ledger soon
+//! holds the whole checkpoint, nothing need be installed. But payments may need its votes, so after a few seconds it installs
+//! the checkpoint, notes which receipts are missing (`replica/missing.rs`), and fetches those while it votes.
 //!
-//! No peer is trusted. Each entry proves itself, and the ledger is compared with the checkpoint after each turn. A turn that
-//! runs out of time makes the next twice as long, so a Byzantine peer cannot drip for ever, nor an honest one always be cut short.
+//! No peer is trusted, and each entry proves itself. A peer whose turn runs out gets twice as long in its next, and missing
+//! receipts earn it more time. So a Byzantine peer cannot drip for ever, nor an honest one always be cut short.
 
 use crate::validator::{
     disk::DiskPressure,
@@ -13,12 +14,14 @@ use crate::validator::{
     replica::Replica,
     room::Room,
     tuning::{
-        checkpoint::{BACKFILL_ASKS, FIRST_TRY, LONGEST_BACKFILL},
+        checkpoint::{
+            BACKFILL_ASKS, BACKFILL_PER_MILLI, FIRST_TRY, LONGEST_BACKFILL, LONGEST_HOLD_BACK,
+        },
         follow::FETCH_TIMEOUT,
     },
 };
 use lantern_protocol::{
-    Position, ValidatorId,
+    Address, Position, ValidatorId,
     wire::{Export, Request},
 };
 use lantern_safety::{Duration, Instant};
@@ -29,26 +32,32 @@ pub(super) struct Backfill {
     /// How far each peer's log has been read.
     exported: BTreeMap<ValidatorId, Position>,
     round: Option<Round>,
-    turn: Option<Turn>,
-    /// Whether the ledger has been compared, and the next turn is yet to begin.
-    is_wanted: bool,
-    /// Whether a round has failed since the snapshot last moved. There is no second.
-    has_failed: bool,
 }
 
-/// The turns for one checkpoint.
+/// The turns before one checkpoint is installed, or those after.
 #[derive(Debug)]
 struct Round {
-    /// The peers that may have more, each with how often it has not answered.
-    peers: VecDeque<(ValidatorId, u8)>,
-    turn_length: Duration,
+    /// The peers that may have more.
+    peers: VecDeque<Source>,
+    turn: Option<Turn>,
     ends: Instant,
+    /// While a checkpoint waits for this round: until when it may.
+    holds_until: Option<Instant>,
+    /// Whether the ledger is being compared with that checkpoint.
+    is_comparing: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Source {
+    peer: ValidatorId,
+    /// How often it has not answered.
+    misses: u8,
+    turn_length: Duration,
 }
 
 #[derive(Debug)]
 struct Turn {
-    peer: ValidatorId,
-    misses: u8,
+    source: Source,
     ends: Instant,
     /// Where its log ended at first.
     goal: Option<Position>,
@@ -57,81 +66,100 @@ struct Turn {
 }
 
 impl Backfill {
-    /// Takes the outcome of a comparison. Returns whether the checkpoint must wait for another turn.
-    pub fn holds_back(&mut self, replica: &Replica, net: &Net, is_held: bool) -> bool {
-        if self.has_failed {
-            return false;
-        }
-        let now = replica.now().steady;
-        let round = self.round.get_or_insert_with(|| {
-            let peers = replica.shuffle(replica.others()).into_iter();
-            Round {
-                peers: peers.map(|peer| (peer, 0)).collect(),
-                turn_length: FIRST_TRY,
-                ends: now + LONGEST_BACKFILL,
+    /// Takes the outcome of a comparison: the accounts on which the checkpoint is `ahead` of the ledger. Returns whether it
+    /// must wait for another turn. If not, it must be installed now.
+    pub fn holds_back(
+        &mut self,
+        replica: &mut Replica,
+        net: &Net,
+        follower: &Follower,
+        ahead: Vec<(Address, u64)>,
+    ) -> bool {
+        // With receipts missing already, it has waited once. To wait for each checkpoint would keep it behind for good.
+        let is_first = replica.missing().is_empty();
+        if is_first && !ahead.is_empty() {
+            let now = replica.now().steady;
+            let round = self.round.get_or_insert_with(|| Round::new(replica));
+            round.holds_until.get_or_insert(now + LONGEST_HOLD_BACK);
+            round.is_comparing = false;
+            if !round.is_over(replica, net) {
+                return true;
             }
-        });
-        self.is_wanted = !is_held && !round.is_over(replica, net);
-        if !self.is_wanted {
-            self.round = None;
-            self.has_failed = !is_held;
         }
-        self.is_wanted
+
+        if is_first {
+            self.round = None;
+        }
+        if !ahead.is_empty() {
+            let peers = replica.network().validators();
+            let exported = peers.map(|peer| self.cursor(replica, follower, peer));
+            replica.note_missing(exported.collect(), ahead);
+        }
+        false
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.has_failed
-    }
-
-    pub fn on_checkpoint(&mut self) {
-        self.has_failed = false;
+    /// We have every receipt that `peer`'s log holds before this. Once some are missing, its feed's cursor is beyond them.
+    fn cursor(&self, replica: &Replica, follower: &Follower, peer: ValidatorId) -> Position {
+        let missing = replica.missing();
+        let least = match missing.exported().get(usize::from(peer)) {
+            Some(&logged) if !missing.is_empty() => logged,
+            _ => follower.cursor(peer),
+        };
+        least.max(self.exported.get(&peer).copied().unwrap_or_default())
     }
 
     /// Begins or ends a turn. Returns whether the ledger is to be compared again.
-    pub fn tick(&mut self, replica: &Replica, net: &mut Net, follower: &Follower) -> bool {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &Follower) -> bool {
         let now = replica.now().steady;
-        let Some(round) = &mut self.round else {
+        if replica.missing().is_empty() {
+            self.round.take_if(|round| round.holds_until.is_none());
+        } else {
+            self.round.get_or_insert_with(|| Round::new(replica));
+        }
+        let Some(round) = self.round.as_mut().filter(|round| !round.is_comparing) else {
             return false;
         };
+        let is_full = replica.disk_pressure() == DiskPressure::Full;
+        if is_full {
+            round.wait_for_room(now);
+        }
 
-        if let Some(turn) = &self.turn {
+        if let Some(turn) = &round.turn {
             if let Some((id, asked_at)) = turn.asked {
-                let patience = FETCH_TIMEOUT * (1 << turn.misses);
-                if now >= asked_at + patience && !net.is_unread(turn.peer, id) {
-                    let again = (turn.peer, turn.misses + 1);
-                    (round.peers).extend((again.1 < BACKFILL_ASKS).then_some(again));
-                } else if now >= turn.ends.min(round.ends) {
-                    round.peers.push_back((turn.peer, turn.misses));
-                    round.turn_length = round.turn_length * 2;
+                let mut source = turn.source;
+                let patience = FETCH_TIMEOUT * (1 << source.misses);
+                if now >= asked_at + patience && !net.is_unread(source.peer, id) {
+                    source.misses += 1;
+                    (round.peers).extend((source.misses < BACKFILL_ASKS).then_some(source));
+                } else if now >= turn.ends || round.is_out_of_time(now) {
+                    source.turn_length = source.turn_length * 2;
+                    round.peers.push_back(source);
                 } else {
                     return false;
                 }
             }
-            self.turn = None;
-            return true;
+            round.turn = None;
+            round.is_comparing = round.holds_until.is_some();
+            return round.is_comparing;
         }
 
-        if !self.is_wanted {
-            return false;
-        }
         if round.is_over(replica, net) {
-            self.is_wanted = false;
-            return true;
+            round.is_comparing = round.holds_until.is_some();
+            if !round.is_comparing {
+                replica.forget_missing();
+            }
+            return round.is_comparing;
         }
-        if replica.disk_pressure() == DiskPressure::Full {
-            return false;
-        }
-        let next = (round.peers.iter()).position(|&(peer, _)| net.reaches(peer, now));
-        if let Some((peer, misses)) = next.and_then(|place| round.peers.remove(place)) {
-            let from = self.exported.entry(peer).or_default();
-            *from = follower.cursor(peer).max(*from);
-            self.is_wanted = false;
-            self.turn = Some(Turn {
-                peer,
-                misses,
-                ends: now + round.turn_length,
+        let next =
+            (round.peers.iter()).position(|source| !is_full && net.reaches(source.peer, now));
+        if let Some(source) = next.and_then(|place| round.peers.remove(place)) {
+            let from = self.cursor(replica, follower, source.peer);
+            self.exported.insert(source.peer, from);
+            self.round.as_mut().expect("it was there just now").turn = Some(Turn {
+                source,
+                ends: now + source.turn_length,
                 goal: None,
-                asked: Some(ask(replica, net, peer, *from)),
+                asked: Some(ask(replica, net, source.peer, from)),
             });
         }
         false
@@ -146,21 +174,28 @@ impl Backfill {
         id: u64,
         page: Export,
     ) {
-        let is_awaited =
-            |turn: &&mut Turn| turn.peer == peer && turn.asked.is_some_and(|asked| asked.0 == id);
-        let Some(turn) = self.turn.as_mut().filter(is_awaited) else {
+        let is_awaited = |turn: &&mut Turn| {
+            turn.source.peer == peer && turn.asked.is_some_and(|asked| asked.0 == id)
+        };
+        let Some(round) = &mut self.round else {
             return;
         };
+        let Some(turn) = round.turn.as_mut().filter(is_awaited) else {
+            return;
+        };
+        let mut found = 0;
         for entry in page.entries {
             if replica.disk_pressure() == DiskPressure::Full || !room.admits(replica, &entry) {
                 // That is not the peer's fault, so it is asked for this page again.
-                let round = self.round.as_mut().expect("a turn is part of a round");
-                round.peers.push_back((peer, turn.misses));
+                round.peers.push_back(turn.source);
                 turn.asked = None;
-                return;
+                return round.wait_for_room(replica.now().steady);
             }
-            replica.learn(entry, Some(peer));
+            found += replica.learn_late(entry, peer);
         }
+        let earned = Duration(found / BACKFILL_PER_MILLI);
+        (turn.ends, round.ends) = (turn.ends + earned, round.ends + earned);
+
         let from = self.exported.insert(peer, page.until);
         let goal = *turn.goal.get_or_insert(page.end);
         let has_more = from != Some(page.until) && !page.until.has_reached(goal);
@@ -169,12 +204,37 @@ impl Backfill {
 }
 
 impl Round {
-    /// Peers that are out of reach are not waited for, unless it may be we who are cut off.
+    fn new(replica: &Replica) -> Self {
+        let source = |peer| Source {
+            peer,
+            misses: 0,
+            turn_length: FIRST_TRY,
+        };
+        let peers = replica.shuffle(replica.others()).into_iter();
+        Self {
+            peers: peers.map(source).collect(),
+            turn: None,
+            ends: replica.now().steady + LONGEST_BACKFILL,
+            holds_until: None,
+            is_comparing: false,
+        }
+    }
+
+    /// With no room it could not keep up after an install either.
+    fn wait_for_room(&mut self, now: Instant) {
+        self.holds_until = self.holds_until.map(|_| now + LONGEST_HOLD_BACK);
+    }
+
+    fn is_out_of_time(&self, now: Instant) -> bool {
+        now >= self.ends || self.holds_until.is_some_and(|until| now >= until)
+    }
+
+    /// No checkpoint waits for peers that are out of reach.
     fn is_over(&self, replica: &Replica, net: &Net) -> bool {
         let now = replica.now().steady;
-        let away = (self.peers.iter()).filter(|&&(peer, _)| !net.reaches(peer, now));
-        now >= self.ends
-            || (away.count() == self.peers.len() && self.peers.len() <= replica.network().faults())
+        let is_awaited =
+            |source: &Source| self.holds_until.is_none() || net.reaches(source.peer, now);
+        self.is_out_of_time(now) || !self.peers.iter().any(is_awaited)
     }
 }
 
