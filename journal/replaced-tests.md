@@ -942,3 +942,15 @@ Deleting the tail leaves each of the three tests with the loss that it had. The 
 No batch at or below a fence gets a vote, so none is earlier, and each report still holds such a lock. The draws, and the exact comparison of every lock, are unchanged.
 
 Verdict: as strict, says an independent reviewer, by reading. One constant of the model follows the code's, and every lock is still compared exactly.
+
+## An archive that had to be behind for eight minutes
+`an_archive_that_waited_in_vain_catches_up_though_payments_go_on`, in `sim/tests/installing.rs`, asserted that the archive was still behind after 480 s, which is [Z3](bugs/Z3-a-liar-keeps-an-archive-waiting.md) itself, and gave it 200 s more.
+It must now install within 30 s of payments, be level 5 s later, and be level after each of the same twelve checkpoints. The set-up and the last payment are unchanged.
+
+Verdict: awaited (Z3).
+
+## The default budget, less its leeway
+`at_the_full_load_the_default_budget_outlasts_liars_turns_for_years`, in `node/src/config.rs`, now counts only the part of the budget that is for ordinary use, against the same ten years.
+In `traps/leeway.rs`, the set-up of the three older tests was split in two functions, so that a new test can share it. Their budget, load, limits and assertions are unchanged.
+
+Verdict: awaited (Z12).

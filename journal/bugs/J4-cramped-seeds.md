@@ -19,7 +19,7 @@ We looked at seventy that were still stuck after three minutes. They were of two
 The first is fixed. If a batch has no quorum after 2 s, and a validator still says that it is busy, the gateway offers a relay to every validator. All the signers of a checkpoint need one, and not only the full ones.
 With that, 15 of 5,000 seeds with budgets of 10 to 30 KB did not settle. In each, the budget was 10 KB, and the locks took about half of it.
 
-For the second, a validator that is short of room still votes on collectors' batches ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). It takes new locks from its [leeway](K8-full-validator-waits.md), beyond its budget, so each side of a split can take the other's.
+For the second, a validator that is short of room still votes on collectors' batches ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). It takes new locks from its [leeway](K8-full-validator-waits.md), so each side of a split can take the other's.
 Each peer may have only so many of those open, so at the default budget liars cannot fill the leeway with locks that can be finished. With no leeway, it votes on the part of a batch that it holds, which logs nothing.
 
 ## What is left

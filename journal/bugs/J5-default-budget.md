@@ -12,7 +12,7 @@ The default was the least budget that works with nobody faulty.
 
 ## The fix
 
-The default is 16 GiB, which lasts for thirteen. Fourteen in a row come less than once in ten years at the full load, and cost a pause of a turn or two. Only 64 GiB outlasts the longest possible run, of 66.
+The default is 17 GiB, of which a sixteenth is [leeway](Z12-leeway-beyond-the-budget.md). The rest lasts for thirteen. Fourteen in a row come less than once in ten years at the full load, and cost a pause of a turn or two. Only 64 GiB outlasts the longest possible run, of 66.
 The lab keeps 10 GiB, so that its scenarios are no easier.
 
 ## What it cost

@@ -30,7 +30,7 @@ These ways round were weighed, and none was built, since none escapes that count
 What is lost is the record, and not the money: the checkpoint still proves each balance, and a receipt that a wallet holds still verifies.
 
 **An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/core/src/validator/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
-It gives up once every peer in reach has sent what it has, or after ten minutes, and then installs the newest checkpoint. If they have all pruned the start of that stretch, the rest cannot settle, and it keeps only as much as it may park, which is 128 MiB.
+If that takes over 15 s, or no peer in reach has them all, it installs the checkpoint, and [fetches the rest while it votes](Z3-a-liar-keeps-an-archive-waiting.md). It gives up once every peer has sent what it has, or after about ten minutes.
 
 ## What the outside check finds
 
@@ -46,8 +46,8 @@ With one archive, all four hold. If the merchant service is down as well, it rep
 
 ## What it cost
 
-An archive that has been away takes longer to catch up, and signs no checkpoint meanwhile. Beside `f` silent validators, checkpoints wait for it. If the receipts are gone, a liar can make that last the whole ten minutes, and so stop payments ([Z3](Z3-a-liar-keeps-an-archive-waiting.md)).
-In 1,200 simulated worlds in which every validator did this, no answer was wrong, but a few took up to 38 s to come right, where 30 s is the limit. Real processes ran only in fours, and not at the full load.
+An archive that has been away takes up to 15 s longer to catch up, and signs no checkpoint meanwhile.
+Before Z3's fix, in 1,200 simulated worlds in which every validator did this, no answer was wrong, but a few took up to 38 s to come right, where 30 s is the limit. Real processes ran only in fours, and not at the full load.
 
 ## Tests
 

@@ -27,7 +27,7 @@ That left a pause beside `f` liars that answer polls and withhold their votes: 3
 
 ## What it cost
 
-A validator whose budget is too small exceeds it sooner. **After 15 s with no checkpoint that frees it, it also votes beyond its budget,** by a thirty-second for gateways and by up to one more budget for collectors. Anyone who abandons a transfer can bring that about, and it is open as [Z12](Z12-leeway-beyond-the-budget.md).
+A validator whose budget is too small exceeds it sooner. **After 15 s with no checkpoint that frees it, it also votes beyond a budget of under 16 GiB,** by a thirty-second for gateways and by up to one more budget for collectors. Anyone who abandons a transfer can bring that about, which is [Z12](Z12-leeway-beyond-the-budget.md). A larger budget holds its own leeway.
 On a file system that is no larger than the budget, it stops voting at 82% of that, and not at 94%. Until the checkpoint, payments go at the pace above, so a heavier load backs up.
 
 By arithmetic, the leeway lasts for over ten turns at the default budget. No finite room lasts for ever, so payments still stop if no checkpoint comes in that time ([L2](L2-spoiled-turns.md)),

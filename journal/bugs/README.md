@@ -133,7 +133,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
 | [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
 | [Z2](Z2-an-archive-stays-behind.md) |  | An archive that waited in vain for its receipts stayed behind | Fixed |
-| [Z3](Z3-a-liar-keeps-an-archive-waiting.md) |  | A liar can keep an archive behind for ten minutes, and payments with it | Open |
+| [Z3](Z3-a-liar-keeps-an-archive-waiting.md) |  | A liar could keep an archive behind for ten minutes, and payments with it | Fixed |
 | [Z4](Z4-an-export-with-no-room.md) |  | An archive wrote its peers' logs to a disk that had no room | Fixed |
 | [Z5](Z5-a-control-with-nothing-to-spoil.md) |  | The outside check failed a short run in which no promise was broken | Fixed |
 | [Z6](Z6-a-third-rival-after-a-reboot.md) |  | A validator in doubt dropped a third rival in silence | Fixed |
@@ -141,7 +141,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z8](Z8-a-feed-in-doubt.md) |  | The feed of an old disk in doubt passed for the one that it had lost | Fixed |
 | [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Partly fixed |
 | [Z11](Z11-replay-by-the-square.md) |  | A short log could take a restart hundreds of times as long to replay | Fixed |
-| [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Open |
+| [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Partly fixed |
 | [Z13](Z13-newcomers-behind-a-flood.md) |  | One stranger kept newcomers out of a validator that was short of processor time | Fixed |
 | [Z14](Z14-late-among-a-hundred.md) |  | Among 100 validators on a shared machine, payments and reads were minutes late | Open |
 | [Z15](Z15-finishing-stops-in-a-backlog.md) |  | One stranger stops all finishing, by leaving other locks at each validator | Fixed |
@@ -181,7 +181,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z65](Z65-a-mutation-under-way.md) |  | A slow mutation on ClickHouse hides transfers from a statement | Fixed |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
-| [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |
+| [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Partly fixed |
 | [Z80](Z80-judge-and-rival-runs.md) |  | The outside check reports invented money when one of two rival runs settles | Fixed |
 | [Z81](Z81-judge-and-a-wallet-that-asks.md) |  | The outside check no longer knows when a restored wallet asks | Fixed |
 | [Z82](Z82-a-late-receipt-is-given-up.md) |  | A wallet gives up on a receipt that was only late | Fixed |

@@ -1,6 +1,6 @@
 # Z12: A validator votes beyond its disk budget, by up to another budget
 
-> 2027-01-02, `e40f9f6`. **Open.**
+> 2027-01-02, `HASH`. **Partly fixed.**
 
 ## How it showed
 
@@ -9,12 +9,18 @@ The outside check [found a store 0.1% over](../runs/checking-every-promise-again
 
 ## The cause
 
-Once a validator has been short of room for 15 s, it votes from its *leeway* while transfers have to be finished. Most of that lies beyond the budget: a quarter of what the file system has to spare, and at most one more budget.
+Once a validator has been short of room for 15 s, it votes from its *leeway* while transfers have to be finished. Most of that lay beyond the budget: a quarter of what the file system has to spare, and at most one more budget.
 Anyone who abandons a transfer can open it, and so can one lying validator. Only a checkpoint ends it, and locks that [never settle](K9-frozen-accounts-fill-disks.md) can keep it spent.
 
 ## The fix
 
-None was kept. Two ways of taking the leeway from inside the budget were tried in the simulator.
+**A budget of 16 GiB or more holds its own leeway** ([`disk.rs`](../../crates/core/src/validator/disk.rs)). A sixteenth is kept back from ordinary use, and votes end at 127/128 of the whole.
+The default went from 16 GiB to 17, on the same 20 GiB file system. So ordinary votes stop where they did, and the leeway is as large as it was there.
+
+## What is left
+
+A smaller budget is still exceeded, and so is any budget by a validator that must settle to sign a checkpoint, as on `8fbde3f`. The outside check's 0.1% was that, with a budget of 4 MiB.
+Two ways of taking the leeway from inside a small budget were tried in the simulator.
 
 1. **End it at 127/128 of the budget.** Payments then stopped within those twelve batches, and [J4](J4-cramped-seeds.md) came back: locks that each side of a split had taken were never finished. With hoarders and cramped disks, 10 seeds of 300 failed, and not 6.
 2. **Also stop ordinary votes at three quarters,** to keep more room. Both tests still failed.
@@ -22,17 +28,18 @@ None was kept. Two ways of taking the leeway from inside the budget were tried i
 Room that is kept from votes is not kept from settling. A validator must settle what the others certify, or its votes are of no use, and liars choose when to start withholding theirs. And each side of a split may fill up to the same line, so that line would have to be at half of the budget or lower.
 That is the present rule with half the budget, which an operator can already choose. A full validator also goes beyond its budget to [catch up and sign](Z10-no-room-to-catch-up.md), whether or not it votes.
 
-Undoing K8's fix would stop every payment until a checkpoint came, which is worse than using room that is free. No answer is wrong, and votes never take more than a quarter of that room.
+The old bug was worse. Undoing K8's fix would stop every payment in the network until a checkpoint came, and for good if open locks had filled the budgets. This only uses room that is free. No answer is wrong, and votes never take more than a quarter of that room.
 To hold a store to a size, give it a file system of that size. The validator then keeps its leeway inside that.
 
 ## What it cost
 
-Nothing.
+A large budget has a sixteenth less for ordinary use. On a much larger file system its leeway is about 1 GiB, and no longer up to another budget, so [J4](J4-cramped-seeds.md) comes sooner there, and needs a larger budget.
 
 ## Tests
 
-`votes_from_the_leeway_keep_within_the_budget`, in `traps/leeway.rs`, is expected to fail. The two beside it show that payments go on.
+In `traps/leeway.rs`, `a_large_budget_holds_its_own_leeway` pays until the leeway is spent, with each byte of log standing for many. It fails without the fix. `pruner.rs` has a unit test of the default. No real store of that size was filled.
+`votes_from_the_leeway_keep_within_the_budget` has a small budget, and is expected to fail. The two beside it show that payments go on.
 
 ## The independent attack
 
-Nobody has attacked it.
+Nobody has attacked it yet.

@@ -13,16 +13,18 @@ So it was far behind again, and held the next one back as long. By reading, many
 
 ## The fix
 
-After a failed wait it drops that checkpoint if a newer one is backed, and installs the next without waiting ([`install.rs`](../../crates/core/src/validator/checkpoint/install.rs)).
+It now [waits only 15 s](Z3-a-liar-keeps-an-archive-waiting.md), and for no other checkpoint while receipts are still missing ([`backfill.rs`](../../crates/core/src/validator/checkpoint/backfill.rs)).
+That replaced the first fix, which dropped the old checkpoint and installed the next.
 
 ## What it cost
 
-One more download. The gap in that archive's receipts also takes in the time that it waited, but for what it could park.
+See Z3.
 
 ## Tests
 
-`an_archive_that_waited_in_vain_catches_up_though_payments_go_on`, in `sim/tests/installing.rs`, failed without the fix.
+`an_archive_that_waited_in_vain_catches_up_though_payments_go_on`, in `sim/tests/installing.rs`, asks for it to be level within 35 s, and to stay so.
 
 ## The independent attack
 
-Nobody has attacked it.
+An independent reviewer read the first fix for larger committees. Each peer that dripped doubled the turn of the next, so six liars in a row used up the ten minutes, and an honest peer behind them was never asked.
+Each peer now has its own turn's length. Among ten validators in the simulator, eight that drip cost no receipt: `an_archive_gets_each_receipt_once…`.

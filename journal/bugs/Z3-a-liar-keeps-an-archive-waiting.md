@@ -1,31 +1,36 @@
-# Z3: A liar can keep an archive behind for ten minutes, and payments with it
+# Z3: A liar could keep an archive behind for ten minutes, and payments with it
 
-> 2027-01-02, `4ccbc0b`. **Open.**
+> 2027-01-02, `HASH`. **Fixed.**
 
 ## How it showed
 
 In the simulator, an archive came back after its peers had pruned what it lacked. One of four validators sent pages of its log without end. After 30 s the archive was still behind, so it could not vote on the accounts that had paid meanwhile.
-If the liar withholds its votes too, those payments have no quorum until the ten minutes are over.
+If the liar withheld its votes too, those payments had no quorum until the ten minutes were over.
 
 ## The cause
 
-The fix for [K3](K3-every-indexer-is-down.md) makes an archive wait for any peer that may have its receipts, since its log takes none from before its checkpoint. The one honest peer that has them may be slow, and may first send much that is no news. A liar can look just the same.
+The fix for [K3](K3-every-indexer-is-down.md) made an archive wait for any peer that might have its receipts, since its log took none from before its checkpoint. The one honest peer that has them may be slow, and a liar can look just the same.
 
 ## The fix
 
-None was built. A shorter wait, or dropping a peer that brings no news, would lose receipts that an honest peer has, and a liar can make news by paying itself. To give up when votes are needed would let a liar cause that loss at will.
-The real fix is to install at once and fetch the receipts afterwards, which needs a second log beside the store's.
+It waits 15 s at most. Then it installs the checkpoint, votes, and [goes on fetching](../../crates/core/src/validator/checkpoint/backfill.rs).
 
-K3's fix stays, since lost receipts are worse than a wait that ends. [Z2](Z2-an-archive-stays-behind.md) made it end. By reading, it also ends as soon as the operator blocks the liar.
+- As it installs, it logs [which slots it has no receipt for](../../crates/core/src/validator/replica/missing.rs). That list is logged again at each checkpoint, as the locks are, so a kill loses nothing.
+- An exported entry is logged only if it strikes a slot off that list. Indexers and clients can read it, but peers are not asked to follow it, and the ledger does not depend on it.
+- The search ends when the list is empty, when every peer has sent what it has, or after ten minutes. Receipts that come earn more time, so a peer that sends over 5,000 a second is never cut short. It now also waits for a peer that is down.
 
 ## What it cost
 
-Nothing.
+**The store is version 4,** for two new kinds of record. While it searches, the archive holds the list in memory, and logs 48 bytes at each checkpoint for each account that is on it. For 15 million accounts that is 720 MB, by arithmetic: nothing was run at that size.
+One that would have had everything after more than 15 s now reloads its ledger, and reports a gap to its readers, though the receipts then follow.
 
 ## Tests
 
-`a_liar_that_drips_its_log_to_an_archive_stops_no_payment`, in `sim/tests/installing.rs`, is expected to fail.
+In `sim/tests/installing.rs`, `a_liar_that_drips_its_log_to_an_archive_stops_no_payment` was expected to fail, and passes with the same body.
+`an_archive_gets_each_receipt_once…` has four and ten validators, of which all but one drip, and that one is down at first. The archive signs checkpoints, is killed and misses more, and ends with each receipt once.
+`an_archive_fetches_its_receipts_after_it_has_installed…`, in `validator/indexing.rs`, has real processes. Both fail if the list is not kept.
+With every validator an archive, 1,000 simulated worlds broke no promise. The slowest took 29 s to come right, where 30 s is the limit.
 
 ## The independent attack
 
-Nobody has checked the argument.
+Nobody has attacked it yet.

@@ -1,6 +1,6 @@
 # Z72: One liar can stop the payments of a gateway whose links take over five seconds
 
-> 2027-01-02, `41281c3`. **Open.**
+> 2027-01-02, `HASH`. **Partly fixed.**
 
 ## How it showed
 
@@ -8,22 +8,33 @@
 
 ## The cause
 
-Any validator may ask its peers for a [fence](../../docs/design.md#recovery) that is Δ + W old, which is 5 s by default, and as often as it likes. They then refuse every older batch. So a batch that takes
-longer than that to arrive gets no vote, though without the liar it would. Nothing is lost, and no answer is wrong.
+Any validator may ask its peers for a [fence](../../docs/design.md#recovery) that is Δ + W old, which is 5 s by default, and as often as it likes. They then refused every older batch. So a batch that took
+longer than that to arrive got no vote, though without the liar it would. Nothing is lost, and no answer is wrong.
 
 ## The fix
 
-None was tried. A peer cannot tell that request from a real recovery's, which is unsafe without the fence. Limiting how often one validator may ask would leave gaps for slow batches, but would also slow a recovery that is interrupted.
-A network with such slow links can choose a larger W in its genesis, at the price of longer recoveries.
+A validator notes the age of each batch that is slower than Δ + W, even if it refuses it. For the next 30 s it [puts off any fence](../../crates/core/src/validator/rejoin.rs) that would stop a batch a quarter slower than that, by 10 s at most.
+So a liar can have the first slow batch refused, and not those that follow. That holds for any number of liars, and for anyone's batches.
+
+The argument for safety is untouched. No lock is reported until the fence is raised, and a fence is only ever raised later than before.
+But one that doubts its disk takes the word of other doubters if voters are slow to report, and this must not bring that about. So it waits up to 10 s longer while a peer says that its fence is too early.
+
+## What is left
+
+- **The first slow batch can be refused,** which costs its payments another try. Until it comes, nothing tells the liar's request from a real recovery's, so to spare it would slow every recovery.
+- **So can every batch that takes over 15 s.** Anyone can send an old batch, so whatever is spared is also what anyone can add to a recovery. A network with such links can choose a larger W in its genesis.
 
 ## What it cost
 
-Nothing.
+While slow batches come, and for 30 s after, a recovery or a start after a reboot takes up to 10 s longer. That is so after an outage too, and anyone can bring it about. A liar can add as much to a reboot of the whole network.
 
 ## Tests
 
-`nor_does_it_stop_one_that_took_six_seconds_to_arrive`, in `crates/sim/tests/traps/standstills.rs`, is expected to fail. It shows one refusal. That a liar can keep this up is by reading.
+In `traps/standstills.rs`, `but_it_stops_no_second_try…` has a liar that fences eight times a second. `slow_batches_put_off_a_recovery…` holds the cost to 10 s, and `one_that_doubts_its_disk_waits_for_voters…` has seven validators, of which two reboot.
+`a_liar_that_keeps_fencing…`, in `validator/abuse.rs`, has real processes, which refuse such a batch before the rules see it. Each fails with its part of the fix taken out.
+Beyond CI's seeds, about 6,000 simulated worlds with and without reboots broke no promise. The slowest took 26 s to come right, and 19 s without the fix.
+`nor_does_it_stop_one_that_took_six_seconds_to_arrive` and `nor_one_that_takes_twenty` are expected to fail.
 
 ## The independent attack
 
-There is no fix to attack.
+Nobody has attacked it yet.

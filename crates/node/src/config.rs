@@ -59,7 +59,7 @@ impl Default for Config {
             trust_disk: false,
             listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
             admin: (Ipv4Addr::LOCALHOST, 7401).into(),
-            disk_budget_mib: const { NonZeroU32::new(16 << 10).unwrap() },
+            disk_budget_mib: const { NonZeroU32::new(17 << 10).unwrap() },
             archive: false,
             signatures: Backend::default(),
             gateways: Vec::new(),
@@ -123,7 +123,9 @@ fn at_the_full_load_the_default_budget_outlasts_liars_turns_for_years() {
     let parameters = lantern_protocol::Parameters::default();
     let bytes_per_second = 150_000.0 * 160.0;
     let turn = parameters.checkpoint_turn_ms as f64 / 1_000.0;
-    let room = Config::default().budget().unwrap() as f64 * 15.0 / 16.0 - 2.0 * 44.0 * 40e6;
+    let budget =
+        lantern_core::validator::Leeway::ordinary_part(Config::default().budget().unwrap());
+    let room = budget as f64 * 15.0 / 16.0 - 2.0 * 44.0 * 40e6;
 
     // A checkpoint falls due, waits for a turn to begin, and is made within that one.
     let usual = parameters.checkpoint_bytes as f64 / bytes_per_second + 1.5 * turn;

@@ -125,9 +125,18 @@ fn pressure_within(limit: u64, needed: u64) -> DiskPressure {
     }
 }
 
+/// What is for ordinary use, which leaves out the leeway and the room for an overdraft.
+fn ordinary_limit(budget: u64, available: u64) -> u64 {
+    Leeway::ordinary_part(budget).min(available - available / OVERDRAFT_SHARE)
+}
+
+fn leeway(needed: u64, budget: u64, available: u64) -> Leeway {
+    Leeway::left(needed, ordinary_limit(budget, available), available).within(needed, budget)
+}
+
 /// The pressure when `needed` bytes are taken. `available` is all that the file system could give the store.
 fn pressure(needed: u64, budget: u64, available: u64, may_overdraw: bool) -> DiskPressure {
-    match pressure_within(budget.min(available - available / OVERDRAFT_SHARE), needed) {
+    match pressure_within(ordinary_limit(budget, available), needed) {
         DiskPressure::Full if may_overdraw => {
             pressure_within(available, needed).max(DiskPressure::Overdrawn)
         }
@@ -175,8 +184,7 @@ impl Watch {
         budget: u64,
         available: u64,
     ) {
-        let limit = budget.min(available - available / OVERDRAFT_SHARE);
-        let leeway = Leeway::left(needed, limit, available);
+        let leeway = leeway(needed, budget, available);
         if std::mem::replace(&mut self.leeway, leeway) != leeway {
             let work = Work::Disk(storage.load, Input::Leeway(leeway));
             storage.hub.verified.push(Lane::OWN, Duration::ZERO, work);
@@ -379,6 +387,21 @@ fn a_file_system_no_larger_than_the_budget_keeps_room_to_help_make_a_checkpoint(
 
     // With room to spare, the whole budget is used.
     assert!(first(2 * BUDGET, false, DiskPressure::High) > Some(BUDGET / 16 * 15));
+}
+
+#[test]
+fn the_default_budget_holds_its_own_leeway_on_any_file_system() {
+    let budget = crate::Config::default().budget().unwrap();
+    for available in [budget, budget + budget / 7, 100 * budget] {
+        let first = |is_reached: &dyn Fn(u64) -> bool| {
+            let mut sizes = (0..=available).step_by(1 << 20);
+            sizes.find(|&needed| is_reached(needed)).unwrap()
+        };
+        let full =
+            first(&|needed| pressure(needed, budget, available, false) == DiskPressure::Full);
+        let spent = first(&|needed| leeway(needed, budget, available) == Leeway::Spent);
+        assert!(spent < budget - (100 << 20) && spent > full + (900 << 20));
+    }
 }
 
 /// No pruner runs here, as if it had not yet looked.

@@ -57,8 +57,27 @@ pub enum Leeway {
 }
 
 impl Leeway {
-    /// What is left when `needed` bytes are taken, of a `budget` on a file system that has `available`. Three quarters of the
-    /// room beyond the budget are never voted away.
+    /// A budget that is so large can spare its own leeway. A smaller one's would be too small to finish what is open.
+    const LARGE_BUDGET: u64 = 16 << 30;
+
+    /// What an operator's `budget` leaves for ordinary use. A large one keeps a sixteenth back, as leeway.
+    pub fn ordinary_part(budget: u64) -> u64 {
+        match budget {
+            Self::LARGE_BUDGET.. => budget - budget / 16,
+            _ => budget,
+        }
+    }
+
+    /// Ends the leeway short of a `budget` that holds it. The margin is for what is written between two checks.
+    pub fn within(self, needed: u64, budget: u64) -> Self {
+        match budget {
+            Self::LARGE_BUDGET.. if needed > budget - budget / 128 => Self::Spent,
+            _ => self,
+        }
+    }
+
+    /// What is left when `needed` bytes are taken, of a `budget` for ordinary use, on a file system that has `available`.
+    /// Three quarters of the room beyond that are never voted away.
     pub fn left(needed: u64, budget: u64, available: u64) -> Self {
         let beyond = available.saturating_sub(budget);
         match needed.saturating_sub(budget) {

@@ -59,6 +59,8 @@ pub struct Conditions {
     pub parked_bytes: Option<usize>,
     /// The bytes of log that each validator has room for, if that is limited.
     pub budget: Option<u64>,
+    /// How many bytes of that each byte of log stands for, so that a test can fill a real budget.
+    pub scale: u64,
     /// The bytes that it can have by going beyond that budget, if that is limited too.
     pub file_system: Option<u64>,
     /// Whether a validator that starts fetches the receipts of a checkpoint, as an archive does.
@@ -83,6 +85,7 @@ impl Default for Conditions {
             pruning,
             parked_bytes,
             budget: None,
+            scale: 1,
             file_system: None,
             archives: false,
         }

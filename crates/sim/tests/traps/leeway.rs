@@ -1,27 +1,30 @@
 //! What the leeway gives, and what it takes: payments go on without a checkpoint, and the disk goes beyond its budget.
 
 use super::*;
+use lantern_core::validator::Leeway;
 use lantern_protocol::wire::Request;
 
 const BUDGET: u64 = 100_000;
 
-/// Validator 0 runs short of room, and then validator 3 goes down. No turn ends, as if liars wasted each. Returns the bytes
-/// that validator 0 needs once `rounds` more batches have been paid, each within 30 s.
-fn pay_on_without_a_checkpoint(rounds: u64) -> u64 {
-    const SENDERS: usize = 8;
+const SENDERS: usize = 8;
+
+/// Validator 0 has just run short of room, and then validator 3 goes down. No turn ends, as if liars wasted each.
+fn short_of_room(budget: u64, scale: u64) -> Cluster {
     let parameters = Parameters {
         checkpoint_turn_ms: 3_600_000,
         ..Default::default()
     };
     let mut cluster = Cluster::new(Founding::new(4, &[100; SENDERS], parameters));
-    cluster.conditions.budget = Some(BUDGET);
+    cluster.conditions.budget = Some(budget);
+    cluster.conditions.scale = scale;
 
     // A sender pads what validator 0 logs, so that the others have room.
     let padding: Vec<_> = (0..16)
         .map(|sequence| cluster.founding.transfer(BOB, 1_000 + sequence, BOB, 1))
         .collect();
     let mut paid = 0;
-    while cluster.needed_bytes(0) < BUDGET - BUDGET / 16 {
+    let ordinary = Leeway::ordinary_part(budget);
+    while cluster.needed_bytes(0) * scale < ordinary - ordinary / 16 {
         let payment = cluster.founding.transfer(ALICE, paid, ALICE, 1);
         let padded = cluster.batch(&[&padding[..], &[payment]].concat());
         let certificate = cluster.collect(&padded, &[1, 2, 3], &[]);
@@ -31,14 +34,24 @@ fn pay_on_without_a_checkpoint(rounds: u64) -> u64 {
         paid += 1;
     }
     cluster.crash(3);
+    cluster
+}
 
+/// Whether one more batch is paid within 30 s.
+fn pays(cluster: &mut Cluster, sequence: u64) -> bool {
+    let pay = |wallet| cluster.founding.transfer(wallet, sequence, wallet, 1);
+    let batch = cluster.batch(&(1..SENDERS).map(pay).collect::<Vec<_>>());
+    cluster.tell(cluster.client(), 0..3, Request::Vote(batch));
+    let is_paid =
+        |cluster: &Cluster| (HONEST.iter()).all(|&id| cluster.account(id, BOB).next > sequence);
+    cluster.run_until(30_000, is_paid)
+}
+
+/// The bytes that validator 0 needs once `rounds` more batches have been paid.
+fn pay_on_without_a_checkpoint(rounds: u64) -> u64 {
+    let mut cluster = short_of_room(BUDGET, 1);
     for sequence in 0..rounds {
-        let pay = |wallet| cluster.founding.transfer(wallet, sequence, wallet, 1);
-        let batch = cluster.batch(&(1..SENDERS).map(pay).collect::<Vec<_>>());
-        cluster.tell(cluster.client(), 0..3, Request::Vote(batch));
-        let is_paid =
-            |cluster: &Cluster| (HONEST.iter()).all(|&id| cluster.account(id, BOB).next > sequence);
-        assert!(cluster.run_until(30_000, is_paid), "payments stopped");
+        assert!(pays(&mut cluster, sequence), "payments stopped");
     }
     assert!(cluster.validator(0).snapshot().is_none());
     cluster.needed_bytes(0)
@@ -54,7 +67,23 @@ fn later_ones_take_no_more_than_another_budget() {
     assert!(pay_on_without_a_checkpoint(12) <= 2 * BUDGET);
 }
 
-/// Z12 is open.
+/// The default budget, with each byte of log standing for many. Payments go on for as long as its leeway lasts (Z12).
+#[test]
+fn a_large_budget_holds_its_own_leeway() {
+    const LARGE: u64 = 17 << 30;
+    const SCALE: u64 = LARGE / 500_000;
+    let mut cluster = short_of_room(LARGE, SCALE);
+    let mut rounds = 0;
+    while pays(&mut cluster, rounds) {
+        let needed = cluster.needed_bytes(0) * SCALE;
+        assert!(needed <= LARGE, "votes took a store over its budget");
+        rounds += 1;
+    }
+    assert!(rounds >= 12, "payments stopped after {rounds}");
+    assert!(cluster.needed_bytes(0) * SCALE <= LARGE);
+}
+
+/// Z12 is open for a budget that is too small to spare any.
 #[test]
 #[should_panic(expected = "votes took a store over its budget")]
 fn votes_from_the_leeway_keep_within_the_budget() {
