@@ -1,6 +1,6 @@
 # Z12: A validator votes beyond its disk budget, by up to another budget
 
-> 2027-01-02, `HASH`. **Partly fixed.**
+> 2027-01-02, `7a62f61`. **Partly fixed.**
 
 ## How it showed
 

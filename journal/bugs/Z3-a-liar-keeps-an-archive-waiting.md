@@ -1,6 +1,6 @@
 # Z3: A liar could keep an archive behind for ten minutes, and payments with it
 
-> 2027-01-02, `HASH`. **Fixed.**
+> 2027-01-02, `034d0d2`. **Fixed.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Z72: One liar can stop the payments of a gateway whose links take over five seconds
 
-> 2027-01-02, `HASH`. **Partly fixed.**
+> 2027-01-02, `7a62f61`. **Partly fixed.**
 
 ## How it showed
 
