@@ -57,7 +57,12 @@ Nobody has attacked the narrowing yet.
 ## With real processes
 
 **With the narrowing, `spoiled-turns` passed,** once, unchanged, in a release build on a busy machine. The attacker delivered all 512 parts in each of ten turns, and ten checkpoints were made. All 2,640,000 payments were confirmed, the slowest in 0.64 s.
-The run before it, and the one run of `spoiled-turns-far`, showed nothing: the attacker failed to lay in its stock, which is a race that it can lose on a busy machine. The lab's attacker plays only the attack with parts.
+
+**`spoiled-turns-far` failed,** though payments went on. The attacker played five turns, and three checkpoints were made. All 300,000 payments were confirmed, the slowest in 16 s, and the slowest read took 19 s.
+But the checker reported P1: all seven ledgers held 47 transfers more than its record. They held exactly the honest payments and the attacker's 2,560. The attacker records a transfer only if its own part was taken, 26 were not, and a later part settles the earlier ones too.
+So we take it for a fault of the attacker's record, which is not mended.
+
+One earlier run of each scenario showed nothing, since the attacker failed to lay in its stock. [The second attempt at credit](../proposals/news-on-credit.md#the-second-attempt) has changes to the attacker, which were not carried over. It plays only the attack with parts.
 
 The rest of this section is from before the narrowing.
 
