@@ -43,7 +43,7 @@ A run that stops has no last reads, so most checks are not made on it.
 
 ## On later code
 
-These are the builds that the tests use, and not release builds. [The last runs](#on-f223461) are below.
+These are the builds that the tests use, and not release builds. [The last runs](#on-ec16a6a-and-8379158) are below.
 
 | Commit | Flags | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
 |---|---|---|---|---|---|---|---|
@@ -90,6 +90,60 @@ These are all of those runs, and none was repeated.
   The check allows a gap if 10,486 transfers were signed in the ten seconds before, and about 7,800 were. No cursors were logged, so that the pruning caused it is inferred from those times.
 - **Seed 33 found a store 5,507 bytes over its 4 MiB,** in one sample. After `storm`, that validator was full, and logged that it was "settling beyond the budget" to help make a checkpoint.
   One came nine seconds later, and the next sample was 3.1 MB. That is the second half of [Z12](../bugs/Z12-leeway-beyond-the-budget.md)'s known issue.
+
+## On `ec16a6a` and `8379158`
+
+These two differ only in documents, and both were release builds. The excuses are the same two, and no check was found unable to fail. These are all of the runs, and none was repeated for a pass.
+**No run found money spent twice, or a payment reversed.** Two acts lost records, as [K3](../bugs/K3-every-indexer-is-down.md) and [Z50](../bugs/Z50-snapshot-of-the-whole-machine.md) say that they will. Fixes that came after `8379158` are in none of them.
+
+The first four are of `ec16a6a`. "Load" is the machine's load average over a minute, as each ended.
+
+| Flags | Load | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
+|---|---|---|---|---|---|---|---|
+| `-seed 41` | 34 | 241 | 108,443 | None | 278 and 9 | Passed |  |
+| `-seed 42` | 36 | 239 | 109,496 | None | 286 and 10 | Passed |  |
+| `-seed 43 -faulty dark -acts reboot-all` | 31 | 29 | 1,292 | None | 6 and 0 | Passed |  |
+| `-seed 44 -faulty worst` | 15 | 210 | 129,678 | None | 219 and 0 | Passed |  |
+
+Another independent reviewer ran the rest, one at a time, on eleven cores that others used too. Here the load is as each began and ended. It passed 480 within each of the first three.
+
+| Flags | Load | Seconds | Certified | Stalls | Excused | Broken, and how often | Note |
+|---|---|---|---|---|---|---|---|
+| `-seed 51` | 50 and 114 | 634 | 126,393 | disk 7, at most 1.0 s | 493 and 8 | `D2/indexer-denies` 2, `D51/direct` 1 | Late, and not wrong: see below |
+| `-seed 35 -faulty worst` | 114 and 171 | 551 | 144,860 | disk 24, at most 1.3 s; processor 3, at most 0.8 s | 734 and 0 | `D11/run-late` 2, `D48/after-restore` 1, `D51/direct` 2, `P5/late` 5 | The same |
+| `-seed 52` | 171 and 167 | 445 | 122,082 | disk 2, at most 0.6 s; processor 3, at most 0.5 s | 536 and 7 | `D11/run-late` 1, `D2/indexer-denies` 10, `P5/late` 2 | The same |
+| `-seed 54 -acts old-disk-cut` | 167 and 160 | 24 | 8,206 | None | 24 and 0 | Passed |  |
+| `-seed 55 -acts wipe-clock-behind` | 160 and 152 | 22 | 3,708 | None | 14 and 1 | Passed |  |
+| `-seed 53 -faulty fickle` | 152 and 435 | 254 | 143,544 | None | 201 and 0 | Passed |  |
+| `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 435 and 441 | 134 | 83,229 | None | 206 and 0 | Passed |  |
+| `-seed 56 -acts lopsided -faulty dark` | 441 and 445 | 59 | 712 | None | 8 and 0 | Passed |  |
+| `-seed 57 -acts padded -faulty dark` | 445 and 185 | 67 | 38,141 | None | 104 and 0 | Passed |  |
+| `-seed 58 -acts download-interrupted -faulty dark` | 185 and 111 | 46 | 116,001 | None | 28 and 0 | Passed |  |
+| `-seed 59 -acts dials -faulty dark` | 111 and 130 | 58 | 4,395 | disk 2, at most 0.7 s; processor 4, at most 0.6 s | 34 and 0 | Passed |  |
+| `-seed 60 -acts preflights -faulty dark` | 130 and 304 | 71 | 14,885 | None | 126 and 0 | Passed |  |
+| `-seed 62 -acts rot -faulty dark` | 304 and 403 | 25 | 3,729 | None | 26 and 1 | Passed |  |
+| `-seed 63 -acts wallet-lost -faulty dark` | 403 and 430 | 27 | 3,220 | None | 34 and 0 | Passed |  |
+| `-seed 64 -acts false-delivery,silent-gateways,babbling-gateway,replaying-gateway -faulty dark` | 430 and 234 | 64 | 14,296 | None | 110 and 0 | Passed |  |
+| `-seed 66 -acts merchant-old-machine -faulty dark` | 234 and 198 | 17 | 3,942 | None | 30 and 0 | `D2/merchant-goes-back` 4, `D3/invoice-forgotten` 14 | What was left of Z50. The treasury halted |
+| `-seed 67 -acts calm -faulty dark` | 198 and 156 | 17 | 2,685 | None | 24 and 0 | Passed |  |
+| `-seed 68 -acts reboot,reboot-all` | 156 and 423 | 61 | 5,043 | None | 34 and 0 | Passed |  |
+| `-seed 61 -acts bursts -faulty dark` | 423 and 261 | 72 | 12,275 | None | 152 and 0 | Passed |  |
+| `-seed 65 -acts indexers-away -faulty dark` | 261 and 443 | 75 | 33,176 | None | 60 and 0 | `D48/after-restore` 1, `D71/held-once` 40,766, `D73/missed` 2,614, `D74/holes` 2 | K3, as on `7d10694` |
+| `-seed 69 -acts reboot-old-disk` | 443 and 590 | 130 | 1,247 | None | 50 and 1 | Passed |  |
+
+There was no time for `wipe-beside-faulty`, `reboot-beside-faulty`, `hoard`.
+
+- **The first three runs failed, and stand.** Every breach in them is of a time limit, and they were starved. Early in seed 52, the threads of the check and its nodes had run for 51 s, and waited 826 s for a core.
+  Around the late payments, the median payment took 1 to 2 s and the median read 3.5 to 8 s, where seed 41 had 0.05 and 0.1 s. So they do not show what this code does on machines of its own.
+- **Wallet commands were late in all three,** by up to 4 s, and in seed 51 one `--direct` payment was still pending when the check gave up on it, after 51 s. The product had a share in that: a command's reads and its payment share one timeout of 15 s.
+  That is [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md), whose seed was played again here for that reason.
+- **Three long runs of transfers took 31, 43 and 39 s,** during `fill`. Each counts under both P5 and D11, and each was confirmed. We found no cause but the machine.
+- **A wiped indexer still said "not yet" after the 60 s that the check allows,** in seeds 51 and 52. That answer was true, and it never said 404. It copied about 70,000 transfers from its peer, steadily, at 500 to 1,000 a second.
+  Earlier in seed 52, on a quieter machine, it was complete with 25,000 in 11 s.
+- **The nodes' logs** of the second table's runs hold no panic. Their warnings and errors were read too, but for the last two runs. Only Byzantine validators were accused of signing twice, in the fickle run.
+
+The list has gained D95 to D101, which the documents have come to promise, and W23 to W25, where a fix made a document promise less. No older row changed.
+W23 was in no list of known issues: [L6](../bugs/L6-run-logged-by-its-square.md#what-it-cost)'s store cannot go back to `8fbde3f`, though the runbook still said that installing the old package was enough. It now gives a way that was tried.
 
 ## The list and its check, against the originals
 
