@@ -49,6 +49,8 @@ const ABSENCES: &str = "absent-";
 const WENT_BACK: &str = "went-back";
 /// Is there from before the tail is copied back, which hides that the log was old, until the books have noted that.
 const MENDED: &str = "mended";
+/// What that file holds once the tail has brought back everything.
+const IN_FULL: &[u8] = b"in full";
 /// An empty file for each instance that has been seen. Another process may add its own.
 const NOTES: &str = "knows-";
 /// The position below which entries may be missing, since the log once went back and the books did not.
@@ -178,6 +180,8 @@ pub struct SendLog {
     /// What its witness said when it was opened, and where it then ended.
     pub verdict: Verdict,
     pub first_end: u64,
+    /// Whether it was old, and its tail has brought back all that it had lost.
+    pub is_mended: bool,
     /// Whether it has ever had a witness.
     pub was_witnessed: bool,
     witnesses: Witnesses,
@@ -247,6 +251,7 @@ impl SendLog {
             is_copy: read_if_there(&folder.join(ORIGINAL))?.is_some_and(|noted| noted != identity),
             verdict: Verdict::Unknown,
             first_end: end,
+            is_mended: false,
             was_witnessed,
             witnesses,
             witness: None,
@@ -265,12 +270,18 @@ impl SendLog {
     /// Copies back from the tail what this log has lost. It still counts as old.
     fn mend(&mut self) -> io::Result<()> {
         let folder = &self.folder.clone();
+        // What an earlier start copied would hide the hole that it came upon.
+        let may_be_whole = read_if_there(&folder.join(MENDED))?.is_none_or(|it| it == IN_FULL);
         replace(folder, MENDED, &[])?;
+        let tail = self.witnesses.tail(&self.instance);
         let mut written = BTreeSet::new();
         let mut last_run = None;
-        for echo in lines(&self.witnesses.tail(&self.instance).read()) {
+        // How far the tail leads, with no hole, from a line that the log still has.
+        let mut reached = None;
+        for echo in lines(&tail.read()) {
             match echo {
                 Echo::Entry(position, line) if self.end < position + line.len() as u64 => {
+                    reached = (reached == Some(position)).then_some(position + line.len() as u64);
                     if self.end < position {
                         replace(folder, GAP, &position.to_le_bytes())?;
                     }
@@ -279,8 +290,13 @@ impl SendLog {
                     written.insert(position / STRETCH);
                     self.end = position + line.len() as u64;
                 }
-                Echo::Entry(..) => {}
+                Echo::Entry(position, line) => {
+                    let end = position + line.len() as u64;
+                    let is_kept = end <= self.first_end && holds(folder, position, &line);
+                    reached = is_kept.then_some(end);
+                }
                 Echo::Run(run) => last_run = hex::decode(run).ok(),
+                Echo::Break => reached = None,
             }
         }
         for stretch in written {
@@ -293,6 +309,15 @@ impl SendLog {
             replace(folder, RUN, &encode(&run))?;
             self.run = run;
         }
+
+        self.is_mended = may_be_whole
+            && reached == Some(self.end)
+            && self.witnesses.ended_at(&self.instance, self.mark());
+        if self.is_mended {
+            replace(folder, MENDED, IN_FULL)?;
+        } else if tail.add(&Echo::Break).is_err() {
+            tail.clear();
+        }
         Ok(())
     }
 
@@ -304,12 +329,19 @@ impl SendLog {
     fn new_witness(&self) -> Option<Arc<Witness>> {
         let warn = |error: &io::Error| {
             let path = self.witnesses.path(&self.instance);
+            // It will not hear of what is logged from now on, so it would vouch for the disk as it is today.
+            fs::remove_file(&path).ok();
             tracing::warn!(
                 path = %path.display(), %error,
                 "there can be no witness, so each start is taken for a reboot; set `witnesses` to a folder in memory"
             );
         };
-        let witness = self.witnesses.begin(&self.instance, self.mark());
+        let begin = || self.witnesses.begin(&self.instance, self.mark());
+        // The tail may have taken the last of the room, and matters less.
+        let witness = begin().or_else(|_| {
+            self.witnesses.tail(&self.instance).clear();
+            begin()
+        });
         witness.inspect_err(warn).ok().map(Arc::new)
     }
 
@@ -650,6 +682,14 @@ fn open_entries(folder: &Path, position: u64) -> io::Result<File> {
         File::open(folder)?.sync_all()?;
     }
     Ok(file)
+}
+
+/// Whether the log has `line` at `position`.
+fn holds(folder: &Path, position: u64, line: &str) -> bool {
+    let mut found = vec![0; line.len()];
+    let file = File::open(entries_file(folder, position));
+    let read = file.and_then(|file| file.read_exact_at(&mut found, position % STRETCH));
+    read.is_ok() && found == line.as_bytes()
 }
 
 fn write_at(folder: &Path, position: u64, line: &[u8]) -> io::Result<()> {

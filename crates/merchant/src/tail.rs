@@ -1,7 +1,8 @@
 //! The tail: a second copy of the last few megabytes of a send log, in memory beside its witness.
 //!
 //! When a disk goes back under a machine that keeps running, the witness shows the loss, and the tail brings back what
-//! it can. Nothing waits for it or rests on it: it may have holes, and the treasury halts all the same.
+//! it can. Nothing waits for it, so it may have holes. If it has none from the log's end to the witness's mark, nothing
+//! is lost. The treasury halts all the same.
 
 use crate::witness::open_private;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ pub enum Echo {
     Entry(u64, String),
     /// A run, as its file has it, in hex.
     Run(String),
+    /// The log has lost something for good, so what follows does not continue what came before.
+    Break,
 }
 
 /// Two files, each with an [`Echo`] on every line.

@@ -103,11 +103,11 @@ impl Witnesses {
         std::path::absolute(&path).unwrap_or(path)
     }
 
-    /// Where the tail of the log of `instance` is.
+    /// Where the tail of the log of `instance` is. A copy of that log in another folder has a tail of its own.
     pub fn tail(&self, instance: &str) -> Tail {
         let path = |age| {
-            self.folder
-                .join(format!("tail-{age}-{}{instance}", self.prefix))
+            let name = format!("tail-{age}-{:.16}-{}{instance}", self.place, self.prefix);
+            self.folder.join(name)
         };
         Tail {
             older: path("older"),
@@ -130,6 +130,12 @@ impl Witnesses {
             begun: begun.parse().ok()?,
             place: place.into(),
         })
+    }
+
+    /// Whether the log of `instance` was last written here, and had then reached just `mark`.
+    pub fn ended_at(&self, instance: &str, mark: u64) -> bool {
+        self.testimony(instance)
+            .is_some_and(|it| it.place == self.place && [it.synced, it.begun].contains(&mark))
     }
 
     /// Every instance that has kept its log here since the boot. A snapshot from before its first start lacks that log.

@@ -48,6 +48,9 @@ const OLD_DISK: &str = "The send log has gone back in time, and has forgotten wh
 const COPIED: &str =
     "The send log is a copy. If it is from a backup, it has forgotten what came after.";
 
+const MENDED: &str = "The send log had gone back in time, and all that this machine had logged has been brought back \
+    from its memory. Resume unless that log has been used on another machine since.";
+
 const LACKING: &str = "The books lack entries that a send log has lost too.";
 
 /// Why signing halts when a send log may have gone back.
@@ -218,15 +221,18 @@ impl Books {
         let has_started = self.check_ins() == 0;
         let mut doubt = None;
         let (mut is_loss_new, mut is_loss_certain) = (false, false);
+        let mut mended = None;
         for (log, held) in &logs {
             let has_shrunk = log.has_shrunk().await?;
-            let is_old = has_shrunk || (has_started && log.verdict == Verdict::Old);
+            let is_mended = has_started && log.is_mended && *held <= log.first_end;
+            let is_old = has_shrunk || (has_started && log.verdict == Verdict::Old && !is_mended);
             is_loss_new |= is_old;
             is_loss_certain |= log.went_back(is_old).await?;
             if !log.has_key() {
                 continue;
             }
-            let at_start = write.doubt_about(log).filter(|_| has_started);
+            mended = mended.or(is_mended.then_some(MENDED));
+            let at_start = write.doubt_about(log).filter(|_| has_started && !is_mended);
             if at_start.is_some() && log.first_end < *held {
                 log.note_gap(*held).await?;
             }
@@ -263,11 +269,11 @@ impl Books {
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
         let halt = halt.or(write.treasury.halted.clone());
         let reason = doubt.filter(|&doubt| doubt != REBOOTED || halt.is_none());
-        if let Some(reason) = reason.or(halt.as_deref()) {
+        if let Some(reason) = reason.or(halt.as_deref()).or(mended) {
             write.halt(reason);
         }
         // Its cause is about to be wiped out, so only the log can bring this halt through another restore.
-        write.inner.is_logged = doubt.is_some();
+        write.inner.is_logged = doubt.or(mended).is_some();
         write.note_check_in(&logs).await?;
         write.inner.begin_era().await?;
 
@@ -583,8 +589,11 @@ impl PayoutWrite<'_> {
             _ => payout,
         };
         let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
-        // What nobody asked for matters only for the slot that it holds.
-        logged.retain(|payout| payout.requested_by.is_some() || payout.sequence.is_some());
+        // What nobody asked for matters only for the slot that it holds, unless it is a planned sweep that was cancelled.
+        logged.retain(|payout| {
+            let is_cancelled = payout.status == PayoutStatus::Cancelled;
+            payout.requested_by.is_some() || payout.sequence.is_some() || is_cancelled
+        });
         logged.sort_by_key(progress);
         let mut logged = latest(logged, |payout| payout.id);
         logged.sort_by_key(|payout| (payout.kind == PayoutKind::Discovered, payout.sequence));

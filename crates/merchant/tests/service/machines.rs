@@ -1176,3 +1176,220 @@ async fn a_plan_is_carried_out_by_the_next_instance_or_given_up_in_a_halt() {
         assert_eq!(shop.sent(), sent);
     }
 }
+
+impl Shop {
+    /// The file that the tail is being written to.
+    fn newer_tail(&self) -> PathBuf {
+        let files = fs::read_dir(self.config.witnesses.as_ref().unwrap()).unwrap();
+        let mut paths = files.map(|file| file.unwrap().path());
+        let is_newer = |path: &PathBuf| path.to_string_lossy().contains("/tail-newer-");
+        paths.find(is_newer).unwrap()
+    }
+
+    /// Takes out of the tail each line that has `text`, as if there had been no room for it.
+    fn drop_from_tail(&self, text: &str) {
+        let tail = fs::read_to_string(self.newer_tail()).unwrap();
+        assert!(tail.contains(text));
+        let kept: Vec<_> = tail.split('\n').filter(|it| !it.contains(text)).collect();
+        fs::write(self.newer_tail(), kept.join("\n")).unwrap();
+    }
+
+    /// Has the tail turn over at the next entry, which is that of the invoice whose path this gives.
+    async fn turn_tail_over(&self) -> String {
+        let tail = fs::File::options().append(true).open(self.newer_tail());
+        let mut padding = vec![b' '; 4 << 20];
+        padding[0] = b'\n';
+        std::io::Write::write_all(&mut tail.unwrap(), &padding).unwrap();
+        format!("/v1/invoices/{}", self.invoice(900).await)
+    }
+
+    /// A start that ends after it has opened the send log, and before it has opened the books.
+    async fn fail_to_start(&mut self) {
+        let database = std::mem::replace(&mut self.config.database, "/nowhere/books.db".into());
+        assert!(self.merchant().await.is_err());
+        self.config.database = database;
+    }
+}
+
+/// The guide has the caller repeat its requests before the operator resumes.
+#[tokio::test]
+async fn a_tail_that_brings_back_everything_leaves_nothing_in_doubt() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    let snapshots = [shop.snapshot().await, shop.snapshot().await];
+    let cancelled = shop.withdraw("cancelled", 3_000).await;
+    shop.cancel(&cancelled).await;
+    let unknown = format!("/v1/invoices/{}", "ab".repeat(16));
+    let assert_knows = async |shop: &Shop| {
+        shop.treasury_once("halted").await;
+        assert_eq!(shop.get(&payout).await["status"], "awaiting_funds");
+        assert_eq!(shop.get(&unknown).await["code"], "not_found");
+        assert_eq!(shop.withdraw("cancelled", 3_000).await, cancelled);
+        assert_eq!(shop.get(&cancelled).await["status"], "cancelled");
+    };
+
+    for (snapshot, is_cut_short) in snapshots.into_iter().zip([false, true]) {
+        shop.roll_back(snapshot).await;
+        if is_cut_short {
+            shop.fail_to_start().await;
+        }
+        shop.start().await;
+        assert_knows(&shop).await;
+    }
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_knows(&shop).await;
+    shop.assert_resumes().await;
+}
+
+/// The tail lacks an entry in its middle, or all from there on. Neither a start that was cut short hides that, nor
+/// a second restore of the same snapshot, by when later entries have taken the lost one's place.
+#[tokio::test]
+async fn a_tail_with_a_hole_hides_no_loss() {
+    for is_at_end in [false, true] {
+        let mut shop = Shop::funded(1_000).await;
+        let snapshots = [shop.snapshot().await, shop.snapshot().await];
+        let lost = shop.invoice(900).await;
+        shop.invoice(900).await;
+        shop.stop().await;
+        if is_at_end {
+            let tail = fs::read_to_string(shop.newer_tail()).unwrap();
+            fs::write(shop.newer_tail(), &tail[..tail.find(&lost).unwrap()]).unwrap();
+        } else {
+            shop.drop_from_tail(&lost);
+        }
+
+        for snapshot in snapshots {
+            shop.roll_back(snapshot).await;
+            shop.fail_to_start().await;
+            shop.start().await;
+            let answer = shop.get(&format!("/v1/invoices/{lost}")).await;
+            assert_eq!(answer["code"], "may_be_forgotten");
+            shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_tail_outlasts_one_turn_and_admits_what_a_second_has_dropped() {
+    let mut shop = Shop::funded(1_000).await;
+    let [first, second] = [shop.snapshot().await, shop.snapshot().await];
+    let oldest = format!("/v1/invoices/{}", shop.invoice(900).await);
+    let older = shop.turn_tail_over().await;
+    shop.roll_back(first).await;
+    shop.start().await;
+    for path in [&oldest, &older] {
+        shop.once(path, "status", "open").await;
+    }
+
+    let newer = shop.turn_tail_over().await;
+    shop.roll_back(second).await;
+    shop.start().await;
+    assert_eq!(shop.get(&oldest).await["code"], "may_be_forgotten");
+    for path in [&older, &newer] {
+        shop.once(path, "status", "open").await;
+    }
+    shop.treasury_once("halted").await;
+}
+
+/// A restore is rehearsed on the same machine, with a copy of the database and of the send log in another folder.
+#[tokio::test]
+async fn what_a_copy_of_the_service_was_asked_is_not_brought_back() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    shop.stop().await;
+
+    let elsewhere = tempfile::tempdir().unwrap();
+    let copy = elsewhere.path().join("wallet");
+    let mut cp = std::process::Command::new("cp");
+    assert!(
+        cp.arg("-a")
+            .args([&shop.wallet, &copy])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let wallet = std::mem::replace(&mut shop.wallet, copy);
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    let rehearsed = shop.withdraw("rehearsed", 200).await;
+
+    shop.go_back_to(backup).await;
+    shop.wallet = wallet;
+    shop.start().await;
+    shop.assert_resumes().await;
+    assert_eq!(shop.sent(), [100], "the rehearsal's payout was sent");
+    assert!(shop.get(&rehearsed).await["id"].is_null());
+}
+
+/// A start cannot write its witness, as when the folder is full, and so runs without one.
+#[tokio::test]
+async fn a_witness_that_a_start_could_not_write_is_not_believed() {
+    use std::os::unix::fs::PermissionsExt as _;
+
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    shop.stop().await;
+    let files = shop.read_send_log();
+    let witness = shop.witnesses("a-").remove(0);
+    Shop::write_witness(&witness, &fs::read_to_string(&witness).unwrap());
+    let set_mode = |mode| fs::set_permissions(&witness, fs::Permissions::from_mode(mode));
+    set_mode(0o644).unwrap();
+    shop.start().await;
+    shop.cancel(&path).await;
+
+    shop.roll_back((backup, files)).await;
+    set_mode(0o600).ok();
+    shop.start().await;
+    shop.assert_halts_for(&path).await;
+}
+
+/// A plan stores its sweep unsigned. Three instances take turns at it, and then signing is halted.
+#[tokio::test]
+async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut shop = Shop::funded(1_000).await;
+        if !shop.is_on_postgres() {
+            return;
+        }
+        let gate = "ALTER TABLE outbox ADD CONSTRAINT gate CHECK (id < 0)";
+        shop.execute(gate).await;
+        shop.config.cold = Some(lantern_merchant::Cold {
+            account: key(6).address(),
+            sweep_above: Some(Amount(900)),
+            sweep_down_to: Amount(700),
+        });
+        let mut sweeps = Vec::new();
+        for (count, name) in (1..).zip(["a", "b", "c"]) {
+            shop.stop().await;
+            shop.start_as(name).await;
+            let has_planned = async || {
+                let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+                let plans = sqlx::query("SELECT FROM history_cursors WHERE id LIKE 'plan %'");
+                (plans.fetch_all(&mut db).await.unwrap().len() == count).then_some(())
+            };
+            eventually(has_planned).await;
+            sweeps.push(path_of(&shop.get("/v1/payouts?pending=true").await[0]));
+        }
+        assert!(sweeps.iter().all(|sweep| *sweep == sweeps[0]));
+        shop.act("/v1/treasury", "halt").await;
+        shop.execute("ALTER TABLE outbox DROP CONSTRAINT gate")
+            .await;
+        shop.config.cold = None;
+        shop.dump().await;
+        shop.start_as("a").await;
+        shop.start_as("b").await;
+        if is_cancelled {
+            shop.cancel(&sweeps[0]).await;
+        }
+
+        shop.stop().await;
+        shop.restore(TABLES).await;
+        for name in ["a", "b", "c"] {
+            shop.start_as(name).await;
+        }
+        shop.assert_resumes().await;
+        let sent: &[u64] = if is_cancelled { &[100] } else { &[300, 100] };
+        assert_eq!(shop.sent(), sent);
+    }
+}
