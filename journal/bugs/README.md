@@ -207,6 +207,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z110](Z110-a-links-metadata-goes-back.md) |  | A restore with two instances takes a deposit link's metadata back | Fixed |
 | [Z111](Z111-two-reboots-halt.md) |  | Rebooting both instances halts the treasury, although PostgreSQL ran on | Fixed |
 | [Z112](Z112-a-dump-from-before-the-upgrade.md) |  | After a dump from before the upgrade is restored, the service cannot start | Fixed |
+| [Z113](Z113-doubt-with-nothing-lost.md) |  | A service whose tail has brought back everything still says that it does not know | Fixed |
+| [Z114](Z114-a-witness-in-a-full-folder.md) |  | A merchant's witness that could not be written vouches for an old disk | Fixed |
+| [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
+| [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
 | [Z122](Z122-a-full-store-fails-a-paid-payment.md) |  | TypeScript reports a failure for a payment that it has a receipt for | Fixed |

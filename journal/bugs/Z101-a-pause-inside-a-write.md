@@ -28,5 +28,6 @@ In `crates/merchant/tests/service/machines.rs`, `a_signature_that_was_made_befor
 Both failed before the plan, and [replace](../replaced-tests.md) the test that showed the window. `a_plan_is_carried_out_by_the_next_instance_or_given_up_in_a_halt` covers a death between the two.
 
 ## The independent attack
-That of the second look froze the connection at the commit itself, which showed the window. The same pause could also spoil an absence ([Z107](Z107-an-absence-across-a-pause.md)). Nobody has attacked the plan yet.
+That of the second look froze the connection at the commit itself, which showed the window. The same pause could also spoil an absence ([Z107](Z107-an-absence-across-a-pause.md)).
+That of the plan had three instances plan one sweep in turn, and then halted, cancelled and restored. The sweep was sent once, but its cancellation was lost ([Z116](Z116-a-cancelled-sweep-is-sent.md)). Retirement was only read.
 The bug was found by the attack on [M2](M2-restores-that-wait-for-nobody.md) and [Z50](Z50-snapshot-of-the-whole-machine.md).

@@ -18,4 +18,4 @@ Nothing.
 In `crates/merchant/tests/service/machines.rs`, `nor_does_a_reboot_of_both_machines` failed before the fix. It also shows the halt if the database was restarted too.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by [following the guide](../runs/the-merchant-service-in-ordinary-use.md).
+Its real case was run again by another, on books that came from `8fbde3f` and from `8379158`, and held. It was found by [following the guide](../runs/the-merchant-service-in-ordinary-use.md).

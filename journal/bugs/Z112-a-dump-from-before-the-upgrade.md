@@ -18,4 +18,4 @@ Nothing.
 In `crates/merchant/tests/service/office.rs`, `a_dump_from_before_the_upgrade_can_be_restored_over_the_upgraded_books` failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by [following the guide](../runs/the-merchant-service-in-ordinary-use.md).
+Its real case was run again by another, with dumps of `8fbde3f` and of `8379158`, on both databases, and held. It was found by [following the guide](../runs/the-merchant-service-in-ordinary-use.md).

@@ -22,7 +22,7 @@ The loss is now noticed before anything is signed. Each send log has a witness i
 The halt is logged, so it outlasts a further restore. A log that went back alone notes its gap, and books that later need those entries halt.
 
 Beside the witness is the log's *tail*: a second copy of its last 4 to 8 MiB, and of its runs (`tail.rs`). A start that finds the log shorter copies that back. So if the machine kept running, as when a folder or a volume is restored, the invoices, cancellations and signatures in it are not lost.
-The treasury halts all the same, since the snapshot may be older than the tail.
+The treasury halts all the same. But if the tail had everything, [nothing is in doubt](Z113-doubt-with-nothing-lost.md).
 
 **What is left, and why no fix is possible.** After a reboot, or beyond the tail, what both records forgot is gone. The service [says that it may have forgotten](Z103-denying-what-may-be-forgotten.md), but two things can still go back.
 A payout that was asked for and cancelled since the snapshot is opened anew if its request is sent again. And an invoice that was cancelled since is open again, once the books have every payment.
@@ -46,9 +46,10 @@ With the tail, `a_request_that_a_snapshot_forgot_is_still_cancelled` passes unch
 ## The independent attack
 It found [Z100](Z100-a-stale-merchant-witness.md) and [Z103](Z103-denying-what-may-be-forgotten.md). The unit and the image were only read: the unit keeps its folder over a restart, and the image's volume lasts as long as its container. A container that is made anew counts as rebooted, unless that volume is named.
 
-A later review of what was left led to the tail, which nobody has attacked yet.
+A later review of what was left led to the tail. The attack on that used real processes and a real tmpfs, and found [Z114](Z114-a-witness-in-a-full-folder.md) and [Z115](Z115-a-rehearsal-reaches-production.md).
+With a full tmpfs the service went on paying, and after a restore it admitted what the tail lacked. With no such folder it halted, and paid once resumed. Four kills around the copying back lost none of 1,500 invoices.
+The tail's files have mode 600, and hold what the log does, and no key. The unit and the image were again only read.
 
 Before the tail, the outside check's `merchant-old-machine` failed, and paid nothing twice. No invoice went back, and none got 404. But ten times a cancelled payout was opened anew by its repeated request (`D2/merchant-goes-back`), and the invoices since the snapshot were lost (`D3/invoice-forgotten`).
-[With the tail](../runs/the-merchant-service-in-ordinary-use.md#after-the-fixes) both of those held. The act still fails, now on `D68/unanswered`: it waits for an answer about a pending payout before it resumes, and gets `catching_up` until it does.
-A tail that has no hole and reaches the witness's mark leaves nothing in doubt, so the service could answer then. That has not been tried.
+[With the tail](../runs/the-merchant-service-in-ordinary-use.md#after-the-fixes) both of those held, but `D68/unanswered` broke. That was [Z113](Z113-doubt-with-nothing-lost.md).
 The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.
