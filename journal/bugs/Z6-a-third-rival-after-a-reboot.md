@@ -1,6 +1,6 @@
 # Z6: A validator in doubt dropped a third rival in silence
 
-> 2027-01-02, `8379158`. **Fixed.**
+> 2027-01-02, `8379158`. **Partly fixed.**
 
 ## How it showed
 
@@ -17,7 +17,14 @@ But a disk in doubt may really have forgotten its vote. The model notes a third 
 A start in doubt notes a third transfer too, unless [it took that slot's lock itself](../../crates/safety/src/state/locks/lock.rs). Such a lock has bound it ever since, so no forgotten vote was for another.
 A lock's time tells the two apart, even after a crash: it is zero for one that was adopted, and at least 1 for its own. No format changed.
 
-That reasoning needs the old disk to be an earlier state of the last one. It does not cover a copy from before an earlier loss, put back undeclared, of which no peer in reach knows.
+## What is left
+
+That reasoning needs the old disk to be an earlier state of the last one. Say that a validator locks one rival, loses its disk, recovers without that lock, and votes for the payment. Then the disk with the lock comes back, undeclared and with a reboot.
+If it hears of another rival first, it drops the payment in silence, and a read can lack it with no flag. It votes for neither, so nothing is spent twice.
+Any peer that reports, and has seen one signed page from it between the two, exposes the old disk, and so does `lantern recover`.
+
+To note every third rival mends this, and was tried. But then one frozen account flags every read for ever, once over `f` validators have rebooted, and `one_frozen_account_and_some_reboots_do_not_flag_every_read` fails.
+To tell the two cases apart, a peer would have to log each fence that a validator asked of it, and report that. This changes both the store and the wire, and was not built.
 
 ## What it cost
 
@@ -27,7 +34,8 @@ So can an upgrade, if an older build had set such a lock's time to zero. Gateway
 ## Tests
 
 `an_old_disk_that_is_told_of_three_rivals_gives_no_stale_read`, in `traps/reboots.rs`, failed before the fix. `nor_do_repeated_reboots_or_an_older_batch_make_its_own_lock_flag_every_read` shows that an ordinary reboot flags nothing.
+Expected to fail: `a_disk_from_before_an_earlier_loss_gives_no_stale_read`.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer showed what is left, in the simulator, and found no route with one loss alone.

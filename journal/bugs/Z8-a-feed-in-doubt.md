@@ -16,7 +16,7 @@ In the simulator, with four validators, in two ways. In each, a validator settle
 ## The fix
 
 A validator signs its pages only once it has joined. While a peer's pages are unsigned, a follower [keeps the cursor that it had before](../../crates/core/src/validator/follow/peer.rs). Only that counts for a barrier or a voter's report, and only that is logged.
-When the pages are signed again, either the disk was whole, or the feed is a new incarnation's. Validators that start together still follow each other's unsigned pages. No message changed.
+When the pages are signed again, it goes on from that cursor, or from the start of a new incarnation's feed. Validators that start together still follow each other's unsigned pages. No message changed.
 
 ## What it cost
 
@@ -29,4 +29,9 @@ In the first case above, two of four have lost their disks, so both now wait, as
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer spent twice again, since unsigned pages came to count once the same incarnation signed one. That is [Z9](Z9-back-from-the-wrong-disk.md), and is mended.
+
+Rolling reboots and kills held up no payment and no read, among four and seven validators, with up to `f` dark: `rolling_restarts_and_reboots_hold_up_no_read`. With `f` dark the disks were trusted, as K10 requires.
+
+A cut still counts its proposer's unsigned pages. By reading, that can only waste a turn: a signer signs the state of its own ledger, and the chain rests on its undo horizon.
+Also by reading, a validator in doubt gives clients no receipt, payment, export or account, and signs nothing.
