@@ -6,6 +6,10 @@ use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received
 use lantern_protocol::time::Backoff;
 use std::{
     convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 use tokio::task::JoinHandle;
@@ -57,6 +61,7 @@ pub enum LinkEvent {
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
     queue: SendQueue,
+    is_up: Arc<AtomicBool>,
     task: JoinHandle<()>,
 }
 
@@ -66,12 +71,25 @@ impl Link {
     pub fn spawn(
         dialer: Dialer,
         limits: LinkLimits,
-        on_event: impl FnMut(LinkEvent) + Send + 'static,
+        mut on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
         let queue = SendQueue::new(limits.send_bytes);
         let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
+        let is_up = Arc::new(AtomicBool::new(false));
+        let state = is_up.clone();
+        let on_event = move |event| {
+            if !matches!(event, LinkEvent::Received(_)) {
+                state.store(matches!(event, LinkEvent::Up), Relaxed);
+            }
+            on_event(event);
+        };
         let task = tokio::spawn(keep_up(dialer, queue.clone(), budget, on_event));
-        Self { queue, task }
+        Self { queue, is_up, task }
+    }
+
+    /// Whether it has a connection. One that carries nothing, not even heartbeats, is closed within seconds.
+    pub fn is_up(&self) -> bool {
+        self.is_up.load(Relaxed)
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.

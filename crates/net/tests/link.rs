@@ -214,3 +214,21 @@ async fn a_server_cannot_keep_a_link_spinning_with_tiny_frames() {
         began.elapsed()
     );
 }
+
+#[tokio::test]
+async fn a_link_knows_whether_it_is_up() {
+    let (listener, dialer) = pair(1).await;
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+        drop(sender.send(event))
+    });
+    assert!(!link.is_up());
+
+    let connection = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    assert!(link.is_up());
+
+    drop(connection);
+    assert!(matches!(events.recv().await, Some(LinkEvent::Down(_))));
+    assert!(!link.is_up());
+}

@@ -2,13 +2,20 @@
 
 use lantern_core::{
     Time,
-    validator::{DiskPressure, Effect, Event, Input, Machine, Validator},
+    validator::{DiskPressure, Effect, Event, Input, Machine, Source, Validator},
 };
 use lantern_protocol::{
     Certificate, Entry, Millis, Parameters,
     wire::{MAX_PAGE, Reply, Request},
 };
 use lantern_sim::{Cluster, Founding};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 const VALIDATORS: u16 = 16;
 const PEERS: usize = VALIDATORS as usize - 1;
@@ -184,4 +191,93 @@ fn nor_ask_again_for_a_report_that_waits_for_it() {
     });
     assert!(!cluster.run_until(5_000, |cluster| cluster.is_voting(LAGGARD)));
     assert!(cluster.run_until(30_000, |cluster| cluster.is_voting(LAGGARD)));
+}
+
+/// A validator whose links are all open. It takes its peers' requests only after a `delay`, and counts their polls.
+struct Linked {
+    inner: Box<dyn Machine>,
+    delay: Millis,
+    waiting: VecDeque<(Millis, Input)>,
+    polls: Arc<AtomicUsize>,
+}
+
+impl Machine for Linked {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.inner.handle(now, Input::Linked((0..4).collect()));
+        match &input {
+            Input::Request(caller, frame) if matches!(caller.source, Source::Validator(_)) => {
+                let is_poll = matches!(frame.request, Request::Follow { .. });
+                self.polls.fetch_add(is_poll.into(), Relaxed);
+                self.waiting.push_back((now.steady + self.delay, input));
+            }
+            _ => self.inner.handle(now, input),
+        }
+        while let Some((_, request)) = self.waiting.pop_front_if(|(due, _)| *due <= now.steady) {
+            self.inner.handle(now, request);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.inner.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+/// Four such validators, and the count of all their polls.
+fn linked(delay: Millis) -> (Cluster, Arc<AtomicUsize>) {
+    let mut cluster = Cluster::new(Founding::new(4, &[100], Parameters::default()));
+    cluster.list(cluster.client());
+    let polls = Arc::new(AtomicUsize::new(0));
+    for validator in 0..4 {
+        let polls = polls.clone();
+        cluster.wrap(validator, move |inner| {
+            Box::new(Linked {
+                inner,
+                delay,
+                waiting: VecDeque::new(),
+                polls: polls.clone(),
+            })
+        });
+    }
+    (cluster, polls)
+}
+
+fn offer_relays_for(cluster: &mut Cluster, span: Millis) {
+    for _ in 0..span / 250 {
+        cluster.tell(cluster.client(), 0..4, cluster.offer_to_relay());
+        cluster.run(250);
+    }
+}
+
+/// Z14. A relayed copy costs two signatures, and waits in the same queue.
+#[test]
+fn nothing_is_relayed_to_a_busy_peer_whose_link_is_open() {
+    let (mut cluster, _) = linked(3_000);
+    cluster.pay(cluster.founding.transfer(0, 0, 0, 1), &[1, 2, 3]);
+    offer_relays_for(&mut cluster, 15_000);
+    assert_eq!(cluster.count(LAGGARD, Event::Relayed), 0);
+    assert_eq!(cluster.validator(LAGGARD).status().settled, 1);
+}
+
+#[test]
+fn unless_the_link_carries_nothing() {
+    let (mut cluster, _) = linked(0);
+    cluster.cut(LAGGARD, 1);
+    offer_relays_for(&mut cluster, 12_000);
+    assert!(cluster.count(LAGGARD, Event::Relayed) > 0);
+}
+
+/// Z14. It would answer each copy with a whole page.
+#[test]
+fn nor_is_a_busy_peer_sent_each_poll_several_times() {
+    let (mut cluster, polls) = linked(3_000);
+    cluster.run(6_000);
+    polls.store(0, Relaxed);
+    cluster.run(30_000);
+    // Twelve links, each with time for ten polls.
+    let polls = polls.load(Relaxed);
+    assert!((96..=132).contains(&polls), "{polls} polls");
 }

@@ -506,8 +506,17 @@ impl OpenRead {
 
         let held_back = self.barriers_to_hold_back(context);
         let has_news = (self.unforwarded.iter()).any(|signer| !held_back.contains(signer));
+        let least = if self.is_slow(now) {
+            (now - self.started) / tuning::AGE_PER_FORWARDING
+        } else {
+            Duration::ZERO
+        };
         let is_due = self.forwardings == 0
-            || now >= self.forwarded_at + tuning::FORWARD_BACKOFF.after(self.forwardings - 1);
+            || now
+                >= self.forwarded_at
+                    + tuning::FORWARD_BACKOFF
+                        .after(self.forwardings - 1)
+                        .max(least);
         if self.barriers.len() - held_back.len() >= quorum && (asks_again || (is_due && has_news)) {
             self.forward_barriers(context, id, &held_back);
         }
