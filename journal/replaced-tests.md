@@ -920,11 +920,17 @@ The examiner now treats `Full` as it treated the same validator before that phas
 Verdict: the old examiner was wrong, and the new one is as strict, says an independent reviewer, by reading. A validator says `Full` only if it is voting and busy, which `8fbde3f` showed as `Voting`.
 So silence is demanded in just the states in which it was then, and in `Doubting` too.
 
+**A second reviewer agrees,** by reading. The old test was wrong, and the new one is as strict. `Full` is reported in one place, and only if `is_voting`, so P10 never asked silence of it.
+The same validator said `Voting` at `8fbde3f`, and was not held to silence then. Any phase that is added later is held to it, and the checks of P2 and P3 never depended on the phase.
+
 ## A query that never had its turn
 The tests in `indexer/tests/indexer/omissions.rs` ask by nine routes at once, and took any answer but status 503 or a right one for a wrong one. With five copies of `no_answer_leaves_out…` at once on starved ClickHouse servers,
 some queries waited 5 s for their turn, and got the documented status 429. Such a query is now sent again, for up to the usual 90 s. It counts as neither an answer nor a refusal. The harms, the routes and the assertions are unchanged.
 
 Verdict: as strict, says an independent reviewer, by reading. Status 429 is neither a wrong answer nor a refusal for damage. Each query must still end in one of the two outcomes that were allowed.
+
+**A second reviewer agrees,** by reading. The old test was wrong: it called a documented refusal a wrong answer, and one client may run only two of its nine queries at once.
+The new one is as strict on what it tests. A 429 carries no history, each route must still answer rightly in the end, and every other status is judged as before. It no longer fails on a wait of 5 s for a turn, which nothing promises against.
 
 ## A commit that spans a pause is now put back, and three tests lose the log's tail
 All are in `merchant/tests/service/machines.rs`.

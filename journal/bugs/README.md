@@ -195,6 +195,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z89](Z89-a-full-validator-is-not-counted.md) |  | An indexer refuses statements while validators are full | Fixed |
 | [Z90](Z90-complete-until-the-round-ends.md) |  | With no searches, an indexer says `complete` of a lost part until its scrub comes round | Fixed |
 | [Z91](Z91-waiting-for-good.md) |  | After an outage and a repair, an indexer is never ready again | Fixed |
+| [Z92](Z92-a-repair-covered-a-later-loss.md) |  | A repair covered up a loss that came after its survey | Fixed |
 | [Z100](Z100-a-stale-merchant-witness.md) |  | A stale witness vouches for a merchant's old disk | Fixed |
 | [Z101](Z101-a-pause-inside-a-write.md) |  | An instance that is paused inside a write commits it unchecked | Fixed |
 | [Z102](Z102-the-survivor-needs-the-operator.md) |  | With one instance down, a restart or a pause of the other stops payouts | Fixed |

@@ -12,16 +12,18 @@ In a backlog the gateway looks for senders to take back every 5 s. Those wallets
 
 ## The fix
 
-A sender is also judged when it comes back, and stays here if it is overdue at its home. The gateway remembers a withdrawn slot for at least 8 s, so a wallet that rests for longer may start afresh.
+A sender is also judged when it comes back, and stays here if it is overdue at its home. The gateway remembers at least the last 65,536 slots that were withdrawn from each sibling, however long ago.
+A wallet starts afresh only if more than that are withdrawn during its rest.
 
 ## What it cost
 
-Two lookups for each new sender that has a home elsewhere.
+Two lookups for each new sender that has a home elsewhere. The memory, about 15 MB for each sibling at most, is no longer freed after a backlog. A copy that comes back after any rest may be voted on twice.
 
 ## Tests
 
-`nor_do_wallets_that_rest_between_their_tries`, in `core/tests/gateway/starving.rs`, paid 38 of 50 before the fix.
+`nor_do_wallets_that_rest_between_their_tries`, in `core/tests/gateway/starving.rs`, paid 38 of 50 before the fix. `nor_do_wallets_that_rest_for_long` has a rest of 20 s.
 
 ## The independent attack
 
-The same 50 wallets were given other rhythms, for 55 s. All were paid with tries of 1 to 5 s and rests of 1 to 10 s. With tries of 3 s and rests of 20 s only 25 were, which is the limit above. A wallet that goes on trying is not affected.
+The same 50 wallets were given other rhythms, for 55 s. All were paid with tries of 1 to 5 s and rests of 1 to 10 s. With tries of 3 s and rests of 20 s only 25 were, since a slot was then forgotten after 8 to 16 s.
+Such a wallet would never have been paid while the fault lasted, which breaks P5. So time alone now drops no slot. Nobody has attacked that change yet.

@@ -23,8 +23,9 @@ One position for each subscriber at each validator. A cursor from just after a r
 
 ## Tests
 
-`nor_does_a_second_restore_that_brings_the_newer_disk_back`, in `core/tests/gateway/feed.rs`, failed before the fix. The route for a subscriber that stays connected was found by reading, and has no test of its own.
+`nor_does_a_second_restore_that_brings_the_newer_disk_back`, in `core/tests/gateway/feed.rs`, failed before the fix. `nor_does_it_for_a_subscriber_that_stays_connected` misses a payment in silence if unread places are not taken back.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer found no miss in 280 random runs. In each, the only validator that showed payments was given any of its earlier disks, again and again, while six subscribers paused and changed gateways. Half also pruned.
+That is weak evidence for this fix: 100 of those runs also passed with either half of it taken out. So they were not kept, and the second test above was written by hand.

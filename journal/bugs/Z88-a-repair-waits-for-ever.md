@@ -18,4 +18,4 @@ One more query of each shard, for each piece that is mended.
 `a_repair_ends_although_its_own_deletion_was_killed`, in `indexer/tests/indexer/clickhouse.rs`, waited in vain before.
 
 ## The independent attack
-Nobody has attacked it yet.
+Reading the repair found [Z92](Z92-a-repair-covered-a-later-loss.md), which is older than this fix.

@@ -18,4 +18,7 @@ One query of each shard's system tables every five seconds. A short history had 
 `a_loss_ends_its_claim_to_be_complete_however_long_the_scrub_takes`, in `indexer/tests/indexer/clickhouse.rs`, failed before.
 
 ## The independent attack
-Nobody has attacked it yet.
+On two ClickHouse 18.16 servers, each with a hot and a cold shard, two clients searched without pause, and each search makes the same comparison. Merges were forced throughout. There was no false alarm in 40 s of steady ingest,
+in 48 moves of a month, or in 14 restarts under ingest, of which 6 were kills. A current ClickHouse was not tried. On SQLite the look does nothing, so there only a search or the scrub finds a loss.
+
+A repair could still hide a loss from the look: [Z92](Z92-a-repair-covered-a-later-loss.md).

@@ -519,7 +519,10 @@ impl ClickHouse {
         let left = format!("SELECT count() FROM spans WHERE {old}");
         // A deletion counts as ended a little after its rows have gone.
         let pending = "SELECT count() FROM system.mutations WHERE database = currentDatabase() AND table = 'spans' AND NOT is_done";
+        let before = Stock::of(&self.shards).await?;
+        let mut replaced = 0;
         for shard in &self.shards {
+            replaced += shard.number_after_inserts("spans", &left).await?;
             // A deletion may be killed, and it spares an insert that arrives late. So it is repeated until none is left.
             loop {
                 while shard.number(pending).await? > 0 {
@@ -537,14 +540,22 @@ impl ClickHouse {
         }
 
         let mut stock = self.stock.lock().clone();
+        let was_intact = before.keeps(&stock);
         if let Some(shard) = self.shards.iter().find(|shard| !shard.is_cold)
             && !spans.is_empty()
         {
             insert_keys(shard, &keys).await?;
             insert_spans(shard, &spans).await?;
             stock.add("keys", keys.iter().map(|row| row.position));
+            stock.add("spans", spans.iter().map(|span| span.head.last));
         }
-        stock.accept("spans", Stock::of(&self.shards).await?);
+
+        // Only our own change is excused. Any other came too late for the survey, and must call for another.
+        let after = Stock::of(&self.shards).await?;
+        let due = before.rows_of("spans") + spans.len() as u64;
+        if was_intact && after.rows_of("spans") + replaced >= due {
+            stock.accept("spans", after);
+        }
         self.set_stock(stock).await
     }
 

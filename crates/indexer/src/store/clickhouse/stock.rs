@@ -80,6 +80,11 @@ impl Stock {
         !self.rows.is_empty()
     }
 
+    pub fn rows_of(&self, table: &str) -> u64 {
+        let months = self.rows.iter().filter(|((name, _), _)| name == table);
+        months.map(|(_, rows)| rows).sum()
+    }
+
     /// Whether it has all that `earlier` had.
     pub fn keeps(&self, earlier: &Self) -> bool {
         let has_rows = |(part, rows): (_, &u64)| self.rows.get(part).unwrap_or(&0) >= rows;

@@ -1,0 +1,24 @@
+# Z92: A repair covered up a loss that came after its survey
+
+> 2027-01-02, `579ef7c`. **Fixed.**
+
+## How it showed
+In an attack on [Z90](Z90-complete-until-the-round-ends.md)'s fix, on ClickHouse. A history of two pieces lost some keys in the second. Once the survey had passed the first, that lost a span.
+The repair ended with no `damage`, and the volume of that second was given as 0, with status 200. A survey of a long history is slow, and a failing disk may well lose a second part meanwhile.
+
+## The cause
+A repair deletes and writes spans, so it then took [the stock](Z61-damage-that-is-not-yet-found.md) of that whole table to be whatever the servers held. That forgave every other change since the survey began. Only the scrub could still find it.
+
+## The fix
+It does so only if nothing was amiss before its own change, and the count of spans has fallen by no more than that change explains. Otherwise the next look or search calls for another survey.
+
+Someone else's `UPDATE` of `spans` is still left to the scrub, if it is made while one piece's spans are being replaced.
+
+## What it cost
+Two more small queries of each shard for each piece that is mended. A repair that is interrupted by an outage of ClickHouse may be followed by one needless survey.
+
+## Tests
+`a_repair_does_not_cover_up_a_loss_that_came_after_its_survey`, in `indexer/tests/indexer/clickhouse.rs`, failed before. A loss in the midst of one piece's replacement has no test.
+
+## The independent attack
+Nobody has attacked it yet.
