@@ -504,3 +504,106 @@ async fn a_strangers_frozen_account_stops_neither_a_payment_nor_a_balance() {
     let frozen = format!("pay {alice} 1 --wallet localnet/wallets/bob --gateway {rationed}");
     assert_eq!(net.run(&frozen).fails("signed two")["code"], "contested");
 }
+
+/// Runs `command` in a locked copy of Alice's wallet, which must succeed. `meanwhile` runs while it waits for its passphrase.
+async fn with_a_prompt(net: &Net, command: &str, meanwhile: impl Future<Output = ()>) {
+    let phrase = net.run("wallet phrase").ok();
+    let phrase = lantern_client::Phrase::parse(phrase["phrase"].as_str().unwrap()).unwrap();
+    lantern_client::KeyFile::create(&net.path("locked"), &phrase, 0, Some("secret")).unwrap();
+    let path = net.path("typed");
+    let made = std::process::Command::new("mkfifo").arg(&path).status();
+    assert!(made.unwrap().success());
+
+    let command = format!("{command} --wallet locked --passphrase-file typed --timeout 120");
+    let mut waiting = Process::spawn(&mut net.command(&command));
+    let asked = thread::spawn(|| fs::File::options().write(true).open(path).unwrap());
+    eventually("it asks", || {
+        assert!(waiting.try_wait().unwrap().is_none());
+        asked.is_finished()
+    });
+    meanwhile.await;
+    asked.join().unwrap().write_all(b"secret").unwrap();
+    assert_eq!(waiting.wait().unwrap().code(), Some(0));
+}
+
+#[tokio::test]
+async fn a_row_is_not_signed_for_a_slot_that_was_used_during_the_prompt() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    fs::write(net.path("wages.csv"), format!("{bob},1\n{bob},2\n")).unwrap();
+    let other = async { _ = net.run(&format!("pay {bob} 4")).ok() };
+    with_a_prompt(&net, "payout wages.csv --id wages", other).await;
+    assert_eq!(net.balance(bob), 100_700);
+}
+
+#[tokio::test]
+async fn no_rival_is_signed_for_a_transfer_that_was_left_half_way_during_the_prompt() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    let other = async {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+        for validator in net.network().validators().take(2) {
+            let mut connection = net.folder.dialer(validator, None).connect().await.unwrap();
+            let signed = vec![net.sign("alice", 0, bob, 400)];
+            let request = Request::Vote(SignedBatch::new(now.as_millis() as u64, signed).unwrap());
+            let frame = Frame::new(&RequestFrame { id: 0, request });
+            connection.writer.write(&[frame]).await.unwrap();
+            connection.reader.next().await.unwrap();
+        }
+    };
+    with_a_prompt(&net, &format!("pay {bob} 1 --id rent"), other).await;
+    assert_eq!(net.balance(bob), 100_500);
+}
+
+#[test]
+fn a_history_that_is_newer_than_the_read_does_not_fail_a_payment() {
+    let net = Net::start("--indexer");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    net.run(&format!("pay {bob} 1")).ok();
+    net.restore_alice();
+
+    // The command asks the indexer once it has read the account, and is kept waiting.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let slow = listener.local_addr().unwrap();
+    let pay = format!("pay {bob} 2 --id rent --wallet restored --indexer http://{slow}");
+    let mut waiting = Process::spawn(&mut net.command(&format!("{pay} --timeout 240")));
+    let asked = thread::spawn(move || listener.accept().map(|_| listener).unwrap());
+    eventually("it asks", || asked.is_finished());
+
+    net.run(&format!("pay {bob} 4")).ok();
+    let indexer = &net.folder.peers.indexers[0];
+    let ask = format!("receipt 1 --sender {alice} --gateway {indexer} --timeout 2");
+    eventually("the indexer has it", || net.run(&ask).code == Some(0));
+    let (listener, indexer) = (asked.join().unwrap(), indexer.replace("http://", ""));
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(&indexer).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let [mut from, mut to] = [from, to].map(|socket| socket.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    assert_eq!(waiting.wait().unwrap().code(), Some(0));
+    assert_eq!(net.balance(bob), 100_700);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_information() {
+    let net = Net::start("");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    net.run(&format!("pay {bob} 1")).ok();
+    freeze(&net, &net.key("faucet"), alice).await;
+    eventually("the stranger is frozen", || {
+        net.run("balance").ok()["undecided"] != json!([])
+    });
+
+    // One ration covers both of these.
+    let is_long = |request: &str| {
+        request.contains("/v1/reads/undecided") || request.contains("/v1/accounts/")
+    };
+    let rationed = hostile_if(&net, is_long, hold);
+    let pay = format!("pay {bob} 1 --id lunch --timeout 60 --gateway {rationed}");
+    net.run(&pay).ok();
+    assert_eq!(net.balance(bob), 100_200);
+}

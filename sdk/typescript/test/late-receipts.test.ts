@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, signTransfer, Wallet, type Store } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
-import { gateway, indexer, Ledger } from "./support/fake.ts";
-import { scratch } from "./support/harness.ts";
+import { certify, gateway, indexer, Ledger } from "./support/fake.ts";
+import { scratch, serve } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, network } from "./support/vectors.ts";
 
@@ -51,4 +51,38 @@ test("a payment is not reported as failed because its receipt cannot be stored",
   const mended = new Wallet(client, alice, disk);
   assert.deepEqual(await mended.pay(order(1)), ledger.receipts[0]);
   assert.deepEqual([amounts(ledger), (await mended.history())[0]!.state], [[1], "confirmed"]);
+});
+
+test("a receipt that cannot be stored, and that no validator has seen, does not make the wallet spin", async (t) => {
+  // The slot is contested, so reads do not wait for it. The gateway gives the certificate to the wallet alone.
+  const ledger = new Ledger();
+  const inner = await gateway(t, ledger);
+  let sends = 0;
+  const url = await serve(t, async (request, response) => {
+    if (!["/v1/transfers", "/v1/receipts"].includes(request.url!))
+      return response.writeHead(307, { location: inner + request.url }).end();
+    const body = JSON.parse(Buffer.concat(await request.toArray()).toString());
+    if (request.url === "/v1/receipts") {
+      ledger.receipts.push(body);
+      return response.end('{"state":"settled"}');
+    }
+    if (body.transfer.sequence > 0) return response.end(JSON.stringify(ledger.submit(body)));
+    // This ends a spin.
+    if (++sends === 20) isFull = false;
+    return response.end(JSON.stringify(certify(body.transfer)));
+  });
+  const disk = fileStore(scratch(t));
+  let isFull = true;
+  const wallet = new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, {
+    ...disk,
+    create: (folder, name, value) =>
+      isFull && folder.endsWith("/receipts")
+        ? Promise.reject(new Error("ENOSPC"))
+        : disk.create(folder, name, value),
+  });
+
+  await wallet.pay(order(1));
+  await assert.rejects(wallet.sync(), /ENOSPC/, "it sent the same transfer 20 times");
+  isFull = false;
+  assert.equal((await wallet.pay(order(2))).inclusion.transfer.sequence, 1);
 });

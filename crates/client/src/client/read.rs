@@ -167,6 +167,14 @@ impl Client {
             .collect())
     }
 
+    /// What the gateways that answer soon say of `account`. That may be none, and this leaves most of the time.
+    pub(crate) async fn account_info_from_any(&self, account: Address) -> Vec<AccountView> {
+        let look = (5 * self.hedge).min(self.time_left() / 4);
+        let ask = |gateway| timeout(look, self.account_info_at(gateway, account));
+        let views = join_all(self.gateways.iter().map(ask)).await;
+        views.into_iter().flatten().flatten().collect()
+    }
+
     async fn account_info_at(
         &self,
         gateway: &Gateway,
