@@ -217,3 +217,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
 | [Z122](Z122-a-full-store-fails-a-paid-payment.md) |  | TypeScript reports a failure for a payment that it has a receipt for | Fixed |
 | [Z123](Z123-a-word-covers-a-later-payment.md) |  | The user's word covers a payment that is made while the command waits | Fixed |
+| [Z124](Z124-a-read-outlives-a-prompt.md) |  | A command signs on a read from before its passphrase prompt, and can freeze the account | Fixed |
+| [Z125](Z125-a-full-store-spins.md) |  | A TypeScript wallet whose store is full sends one transfer again and again | Fixed |
+| [Z126](Z126-a-history-newer-than-the-read.md) |  | A payment fails with "UNIQUE constraint failed" if the history is newer than its read | Fixed |
+| [Z127](Z127-a-stranger-stops-a-wallet-again.md) |  | The flood of C12 stops a wallet again | Fixed |

@@ -21,4 +21,4 @@ One more query for each receipt that is stored. A row is reported once, so a com
 `a_finish_that_learns_late_that_a_payment_was_beaten_says_so`, `so_does_one_that_then_fails` and `and_a_later_payment_that_learns_it_warns`, in `cli/tests/hostile_gateways.rs`, failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet.
+A reviewer read the fix and its twins in the other wallets, and reran its tests. That found nothing. No new case was run.

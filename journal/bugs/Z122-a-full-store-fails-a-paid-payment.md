@@ -19,4 +19,4 @@ Until the receipt is stored, `history` calls that payment `unproved`.
 "a payment is not reported as failed because its receipt cannot be stored", in `late-receipts.test.ts`, failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet.
+It found [Z125](Z125-a-full-store-spins.md): the failure was also ignored while the wallet caught up, which could then spin.

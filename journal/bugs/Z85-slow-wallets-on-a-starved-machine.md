@@ -19,19 +19,22 @@ We played outages of the same lengths and gaps to four validators, of which one 
 `pay --id` made two reads in a row, a short payout three, and a folder's first payment two more. So with reads of 8 s, which are within the promise, `pay --id` never signed, however often it was run. `8fbde3f` did.
 
 ## The fix
-Calls that share a timeout use a review's read again, if it ended less than an eighth of the timeout ago and nothing has been signed since. That is as safe as a pause after the read, which a wallet must survive anyway.
+Calls that share a timeout use a review's read again, if it ended less than an eighth of the timeout ago and the outbox has gained no slot since. That is as safe as a pause after the read, which a wallet must survive anyway.
+A read is never kept over a wait for a passphrase ([Z124](Z124-a-read-outlives-a-prompt.md)).
 A payment that was beaten is always reviewed with a new read. A folder that catches up counts its first read as one of the two that must agree.
 A restored wallet asks the gateways what they hold while it tries the validators, and not afterwards.
 
-So a payment needs one read before it is signed, and a folder's first needs two. The TypeScript SDK and the browser wallet already made no more than that.
+So a payment needs one read before it is signed, and a folder's first needs two. A named one needs one more if its passphrase is typed. The TypeScript SDK and the browser wallet already made no more than that.
 
 ## What it cost
-A payment is beaten if another copy pays in the moment between the review and the signature, where the second read might have seen that.
-A command still gives up, and says `unanswered`, if the reads that it does need take longer than its timeout. Raise `--timeout` on such a network.
+If another copy signs in the moment between the review and the signature, the two are rivals, where the second read might have seen that. One is then beaten, or the account freezes.
+A command still gives up, and says `unanswered`, if the reads that it does need take longer than its timeout. So with reads of 8 s, a typed passphrase or a folder's first payment still needs a longer `--timeout`.
 
 ## Tests
 `a_command_waits_for_no_read_that_it_can_do_without`, in `cli/tests/hostile_gateways.rs`, counts 2, 1, 1 and 1 reads. The same commands of `8379158` made 4, 2, 2 and 3.
 With reads of 8 s, `pay --id` now pays in 9 s. The outside check's two seeds have not been played with this fix.
 
 ## The independent attack
-Nobody has attacked it yet.
+It found [Z124](Z124-a-read-outlives-a-prompt.md): a read was kept over the passphrase prompt, and that froze an account. It also found [Z126](Z126-a-history-newer-than-the-read.md).
+After those fixes, [pauses at each of a command's first requests](../runs/wallets-last-round.md#pauses), in new, old and current folders, paid nothing twice.
+By reading only: the clock that ages a read stops while the machine is suspended, so a suspension counts as a pause after the read.

@@ -39,3 +39,23 @@ These are of the fixes for Z85 and Z120 to Z122, on top of `8379158`, and withou
 | `test/chaos.ts`, for 120 s | Passed. 2,300 slots were each signed once, and nothing was paid twice. It killed 319 wallets, 110 validators, 43 gateways and 29 indexers. |
 | `test/differential.ts`, with 20,000 cases of each kind, and the seed 2 | Passed, with no case that had two meanings. |
 | `npm test`, which has the cases in Chromium | All 96 passed. |
+
+## Outside testing's cases again
+
+These are of `6e131f1`, unless a row says otherwise, and are outside testing's own files. The load average was 100 to 370.
+
+| Cases | Result |
+|---|---|
+| The command's 16, for C1 to C4, C8 to C15 and C19 | All passed. Just before that commit, C12's failed: see [Z127](../bugs/Z127-a-stranger-stops-a-wallet-again.md). |
+| The second look's 5, for C3, C4, C14 and C19 | All passed. |
+| TypeScript's 10, and 3 in Chromium, before the fix for Z125 | All passed. |
+| The second look's 2 in TypeScript, before that fix too | C15's passed. C4's failed while it set its scene: its timeout of 1 s now covers a whole call, and ended before anything was signed. With 6 s it passed. |
+| C18 | Only the project's version, `long_certificates.rs`, was run, just before that commit. It passed. |
+
+K4's and J13's cases were not run again here.
+
+## Pauses
+
+A script that is not in the project stopped a command with `SIGSTOP` before it got the answer to one of its first four requests. Another copy then paid the same id, link or two rows, in half of the cases after a payment of its own.
+The folder was new, old or current, and half of the commands had `--not-paid-before`. In all 120 cases the recipient was paid once, and the account still worked.
+Seven commands, all for links, ended with exit code 1 and said that a transfer from another copy matched. Each succeeded when it was repeated. An earlier run found [Z126](../bugs/Z126-a-history-newer-than-the-read.md).
