@@ -953,10 +953,17 @@ Verdict: as strict, says an independent reviewer, by reading. One constant of th
 `an_archive_that_waited_in_vain_catches_up_though_payments_go_on`, in `sim/tests/installing.rs`, asserted that the archive was still behind after 480 s, which is [Z3](bugs/Z3-a-liar-keeps-an-archive-waiting.md) itself, and gave it 200 s more.
 It must now install within 30 s of payments, be level 5 s later, and be level after each of the same twelve checkpoints. The set-up and the last payment are unchanged.
 
-Verdict: awaited (Z3).
+Verdict: stricter, says an independent reviewer, by reading. The one assertion that went demanded the bug. It must be level at 35 s, not 680, and the old test passed only if it was level in the end.
 
 ## The default budget, less its leeway
 `at_the_full_load_the_default_budget_outlasts_liars_turns_for_years`, in `node/src/config.rs`, now counts only the part of the budget that is for ordinary use, against the same ten years.
 In `traps/leeway.rs`, the set-up of the three older tests was split in two functions, so that a new test can share it. Their budget, load, limits and assertions are unchanged.
 
-Verdict: awaited (Z12).
+Verdict: as strict, says an independent reviewer, by reading. Fifteen sixteenths of 17 GiB is a little less than the old 16, against the same ten years. For the three older tests the scale is 1, and the ordinary part is the whole budget.
+
+## A connection that was silent while its test signed
+`one_connections_asks_reach_the_rules_in_order`, in `validator/abuse.rs`, failed once on a loaded machine, and its output was lost. It connected, and only then signed 6,000 transfers. A validator rightly hangs up after 4 s of silence.
+With the test's process stopped for most of the time, it failed with a broken pipe. It now signs first, and sends heartbeats while it waits, and passes under the same treatment.
+A validator may also shed a stranger's batches that have waited for a second. If it sheds all twelve, there is no order to judge, and they are sent again. The first round with a vote decides, and any refusal but `Busy` now fails the test. The asks are unchanged.
+
+Verdict: awaited (asks in order).

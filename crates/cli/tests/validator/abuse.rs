@@ -88,7 +88,6 @@ async fn a_liar_that_keeps_fencing_does_not_keep_slow_batches_out() {
 #[tokio::test]
 async fn one_connections_asks_reach_the_rules_in_order() {
     let cluster = Cluster::new().await;
-    let mut connection = cluster.connect(0).await.unwrap();
     // The costly asks are verified beside the cheap ones that follow them.
     let ask = |id: u64| {
         let run = cluster.run(
@@ -101,18 +100,28 @@ async fn one_connections_asks_reach_the_rules_in_order() {
             request: Request::Vote(batch(&run)),
         })
     };
-    connection
-        .writer
-        .write(&(0..12).map(ask).collect::<Vec<_>>())
-        .await
-        .unwrap();
+    // A validator hangs up after 4 s of silence. So all are signed first, and heartbeats follow them.
+    let asks: Vec<_> = (0..12).map(ask).collect();
 
-    let mut voted = Vec::new();
-    for _ in 0..12 {
-        let answer: ReplyFrame = decode(&connection.reader.next().await.unwrap()).unwrap();
-        voted.extend(matches!(answer.reply, Reply::Vote { .. }).then_some(answer.id));
-    }
-    assert!(!voted.is_empty() && voted.is_sorted(), "{voted:?}");
+    // On a loaded machine it may shed them all, since they are a stranger's. No order of votes is tried twice.
+    let voted = eventually("a vote", async || {
+        let mut connection = cluster.connect(0).await?;
+        connection.writer.write(&asks).await.unwrap();
+        let mut heartbeats = tokio::task::JoinSet::new();
+        heartbeats.spawn(async move { connection.writer.drain(&SendQueue::new(1)).await });
+
+        let mut voted = Vec::new();
+        for _ in 0..12 {
+            let answer: ReplyFrame = decode(&connection.reader.next().await.unwrap()).unwrap();
+            match answer.reply {
+                Reply::Vote { .. } => voted.push(answer.id),
+                other => assert_eq!(other, Reply::Rejected(RequestError::Busy)),
+            }
+        }
+        (!voted.is_empty()).then_some(voted)
+    })
+    .await;
+    assert!(voted.is_sorted(), "{voted:?}");
 }
 
 #[tokio::test]
