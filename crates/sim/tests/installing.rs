@@ -434,6 +434,83 @@ fn an_archive_gets_each_receipt_once_after_it_has_installed_whatever_comes_betwe
     }
 }
 
+/// An archive of four has just been started. Validators 0 and 1 drip, and only 2, which is down, would give it its receipts.
+fn an_archive_returns_without_its_holder() -> Cluster {
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        checkpoint_bytes: 6_000,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 20], parameters));
+    (cluster.conditions.archives, cluster.conditions.pruning) = (true, None);
+    cluster.crash(3);
+    make_checkpoints(&mut cluster, &OTHERS, 6);
+    cluster.run(TURN);
+    drip_from(&mut cluster, 0..2);
+    cluster.crash(2);
+    cluster.start(3);
+    cluster
+}
+
+/// An indexer exports only the stretch that it skipped, and may have done so before they came (Z21).
+#[test]
+fn an_archive_lists_its_late_receipts_to_an_indexer() {
+    let mut cluster = an_archive_returns_without_its_holder();
+    assert!(cluster.run_until(30_000, is_level));
+    let status = cluster.validator(3).status();
+    let (from, checkpoint) = (status.position, status.checkpoint);
+    let mut all = exported(&mut cluster, 3);
+    assert!(!all.contains(&0));
+    cluster.start(2);
+    cluster.run(60_000);
+
+    let Some(Reply::Page(page)) = cluster.ask(3, Request::Follow { from, checkpoint }) else {
+        panic!("it lists")
+    };
+    for (_, listing) in &page.entries {
+        let Some(Reply::Entries(entries)) = cluster.ask(3, Request::Fetch(vec![listing.id()]))
+        else {
+            panic!("it has what it lists")
+        };
+        all.extend(entries[0].transfers().iter().map(|it| it.sequence));
+    }
+    all.sort();
+    all.dedup();
+    assert_eq!(all, Vec::from_iter(0..cluster.account(0, 0).next));
+}
+
+/// It has logged what it is missing, and not yet installed. It then restarts, reboots, or recovers on that disk (Z3).
+#[test]
+fn an_archive_that_is_killed_as_it_installs_gets_each_receipt() {
+    use lantern_core::validator::{Disk as _, Record};
+    let has_list = |cluster: &Cluster| {
+        let records = (0..).map_while(|index| cluster.disk(3).record(index));
+        (records.map(|bytes| lantern_protocol::decode(&bytes)))
+            .any(|record| matches!(record, Ok(Record::Missing(..))))
+    };
+    for fault in 0..3 {
+        let mut cluster = an_archive_returns_without_its_holder();
+        assert!(cluster.run_until(30_000, has_list));
+        cluster.stall_jobs(3, 1_000);
+        cluster.run(500);
+        cluster.crash(3);
+        assert!(has_list(&cluster) && cluster.count(3, Event::Installed) == 0);
+        match fault {
+            0 => {}
+            1 => cluster.reboot(3),
+            _ => cluster.roll_back(3, cluster.disk(3).clone(), true),
+        }
+        cluster.start(3);
+        cluster.run(5_000);
+        cluster.start(2);
+        cluster.run(100_000);
+        assert!(is_level(&cluster), "{fault}");
+        let all = Vec::from_iter(0..cluster.account(0, 0).next);
+        assert_eq!(exported(&mut cluster, 3), all, "{fault}");
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
+}
+
 /// It would write until the file system refused (Z4).
 #[test]
 fn an_archive_exports_no_more_than_it_has_room_for_and_goes_on_once_it_has() {
