@@ -42,4 +42,4 @@ In `traps/leeway.rs`, `a_large_budget_holds_its_own_leeway` pays until the leewa
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer read the real pruner beside the simulator's, and the default in `deploy/`, and found no other way for votes to pass a large budget. Nothing was run but the tests above.

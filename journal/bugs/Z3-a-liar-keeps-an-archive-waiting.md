@@ -16,7 +16,7 @@ The fix for [K3](K3-every-indexer-is-down.md) made an archive wait for any peer 
 It waits 15 s at most. Then it installs the checkpoint, votes, and [goes on fetching](../../crates/core/src/validator/checkpoint/backfill.rs).
 
 - As it installs, it logs [which slots it has no receipt for](../../crates/core/src/validator/replica/missing.rs). That list is logged again at each checkpoint, as the locks are, so a kill loses nothing.
-- An exported entry is logged only if it strikes a slot off that list. Indexers and clients can read it, but peers are not asked to follow it, and the ledger does not depend on it.
+- An exported entry is logged only if it strikes a slot off that list. [Indexers](Z21-late-receipts-not-listed.md) and clients can read it, but peers are not asked to follow it, and the ledger does not depend on it.
 - The search ends when the list is empty, when every peer has sent what it has, or after ten minutes. Receipts that come earn more time, so a peer that sends over 5,000 a second is never cut short. It now also waits for a peer that is down.
 
 ## What it cost
@@ -33,4 +33,8 @@ With every validator an archive, 1,000 simulated worlds broke no promise. The sl
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer found that late receipts did not reach indexers, which is [Z21](Z21-late-receipts-not-listed.md).
+In the simulator, the archive was killed in each of the 40 ms around its install, and then restarted, rebooted or recovered on that disk. All 120 runs ended with each receipt once.
+`an_archive_that_is_killed_as_it_installs…` keeps the case in which the list is logged and nothing is installed.
+Real stores of `8fbde3f` and `8379158` upgraded in place, one validator at a time, and kept their receipts.
+By reading only: a subscriber that passes the install is told of a loss whether or not receipts follow, so a late one can hide no gap.

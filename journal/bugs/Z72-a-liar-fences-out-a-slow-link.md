@@ -37,4 +37,9 @@ Beyond CI's seeds, about 6,000 simulated worlds with and without reboots broke n
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer went through the argument for safety again, with [Z8's fix](Z8-a-feed-in-doubt.md), and found it unchanged: a report still waits for its fence, and a doubter's margin over the slowest honest voter is the same 3 s.
+A validator of `8fbde3f` never doubts its disk, so it has no wait to lengthen. That much is by reading.
+
+In the simulator, a stranger put every fence off while no quorum was left without validators that had rebooted or lost their disks, with clocks up to 1.9 s apart.
+Counting the 6 s of quarantine, all voted again after 27 s at worst, against 17 or 18 s without the stranger. `slow_batches_keep_no_payment_waiting_thirty_seconds…` holds that, and a payment, to 30 s.
+**That leaves 3 s for a real process to start and for a gateway to try again,** which were not measured. Nobody can be kept out for longer, since the fence stands still and 15 s is the most that is spared.
