@@ -1299,17 +1299,13 @@ async fn what_a_copy_of_the_service_was_asked_is_not_brought_back() {
     let backup = shop.back_up().await;
     shop.stop().await;
 
-    let elsewhere = tempfile::tempdir().unwrap();
-    let copy = elsewhere.path().join("wallet");
+    let (wallet, name) = (shop.wallet.clone(), shop.config.instance.clone());
+    let log = shop.send_log("a");
+    shop.move_to("rehearsal");
+    shop.config.instance = name;
     let mut cp = std::process::Command::new("cp");
-    assert!(
-        cp.arg("-a")
-            .args([&shop.wallet, &copy])
-            .status()
-            .unwrap()
-            .success()
-    );
-    let wallet = std::mem::replace(&mut shop.wallet, copy);
+    cp.arg("-a").arg(log.parent().unwrap()).arg(&shop.wallet);
+    assert!(cp.status().unwrap().success());
     shop.start().await;
     shop.treasury_once("halted").await;
     let rehearsed = shop.withdraw("rehearsed", 200).await;
@@ -1347,7 +1343,7 @@ async fn a_witness_that_a_start_could_not_write_is_not_believed() {
 /// A plan stores its sweep unsigned. Three instances take turns at it, and then signing is halted.
 #[tokio::test]
 async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
-    for is_cancelled in [false, true] {
+    let story = async |is_cancelled: bool| {
         let mut shop = Shop::funded(1_000).await;
         if !shop.is_on_postgres() {
             return;
@@ -1391,5 +1387,6 @@ async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
         shop.assert_resumes().await;
         let sent: &[u64] = if is_cancelled { &[100] } else { &[300, 100] };
         assert_eq!(shop.sent(), sent);
-    }
+    };
+    tokio::join!(Box::pin(story(false)), Box::pin(story(true)));
 }
