@@ -1,6 +1,6 @@
 # Z113: A service whose tail has brought back everything still says that it does not know
 
-> 2027-01-02, `645881d`. **Fixed.**
+> 2027-01-02, `e8c6eb9`. **Fixed.**
 
 ## How it showed
 The outside check's `merchant-old-machine` broke `D68/unanswered`. It repeats its requests before it resumes, and a pending payout got `catching_up` until the resumption. Every unknown id also got `may_be_forgotten`, for good.
@@ -21,7 +21,7 @@ The treasury still halts, with a reason of its own. One machine cannot tell whet
 Such a start reads the log's last 8 MiB once more.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `a_tail_that_brings_back_everything_leaves_nothing_in_doubt` failed before the fix. `a_tail_with_a_hole_hides_no_loss` and `the_tail_outlasts_one_turn_and_admits_what_a_second_has_dropped` show that a real loss is still admitted.
+In `crates/merchant/tests/service/machines.rs`, `a_tail_that_brings_back_everything_leaves_nothing_in_doubt` failed before the fix. `a_tail_with_a_hole_hides_no_loss` and `the_tail_outlasts_one_turn_and_admits_what_a_second_has_dropped` show that a real loss is still admitted. The first failed with the break ignored.
 The service's tests passed on both databases. The act passed with seeds 1, 2 and 3, and `-faulty dark`, but for the usual excuse of `P8/undecided`. A real service with 9 MB of log answered everything after a restore within its tail, and admitted the loss after one beyond it.
 
 ## The independent attack

@@ -1,6 +1,6 @@
 # Z114: A merchant's witness that could not be written vouches for an old disk
 
-> 2027-01-02, `645881d`. **Fixed.**
+> 2027-01-02, `e8c6eb9`. **Fixed.**
 
 ## How it showed
 A real service was started while its witnesses' folder, a tmpfs, was full. It cancelled a payout. Its disk was then put back as it was before that start. It did not halt, and the payout was waiting for funds again.

@@ -1,6 +1,6 @@
 # Z115: A payout that was asked of a copy of the service is paid by the original
 
-> 2027-01-02, `645881d`. **Fixed.**
+> 2027-01-02, `e8c6eb9`. **Fixed.**
 
 ## How it showed
 A real service's folder was copied on the same machine, as to rehearse a restore. The copy halted, and was asked for a payout. The original was then started and resumed, and paid it.
@@ -15,7 +15,7 @@ A tail's name also stands for the account and the log's folder (`witness.rs`). T
 A log that is restored into another folder gets nothing from the tail. It halts, and says what it may have forgotten.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `what_a_copy_of_the_service_was_asked_is_not_brought_back` does the same, and was not run on the old source. The real case was run before and after the fix.
+In `crates/merchant/tests/service/machines.rs`, `what_a_copy_of_the_service_was_asked_is_not_brought_back` sent the copy's payout with the fix taken out. The real case was run before and after the fix.
 
 ## The independent attack
 Nobody has attacked it yet. It was found by the attack on [the tail](Z50-snapshot-of-the-whole-machine.md).

@@ -1,6 +1,6 @@
 # Z116: An automatic sweep that was cancelled is sent after a restore
 
-> 2027-01-02, `645881d`. **Fixed.**
+> 2027-01-02, `e8c6eb9`. **Fixed.**
 
 ## How it showed
 On PostgreSQL, signing was halted between a sweep's plan and its signature, and the sweep was cancelled. The database was restored to before the cancellation. The sweep was sent, to the cold account, though every send log was whole.
