@@ -78,7 +78,7 @@ impl Kind {
         ([first >> bits, last >> bits], condition)
     }
 
-    fn is_intact(self, reader: &Connection, values: RangeInclusive<u64>) -> Result<bool> {
+    pub fn is_intact(self, reader: &Connection, values: RangeInclusive<u64>) -> Result<bool> {
         let (buckets, condition) = self.around(values);
         let sql = format!(
             "SELECT (SELECT {}) = ifnull(sum(sum), 0) FROM tallies WHERE kind = {} AND bucket BETWEEN ? AND ?",
