@@ -967,3 +967,14 @@ With the test's process stopped for most of the time, it failed with a broken pi
 A validator may also shed a stranger's batches that have waited for a second. If it sheds all twelve, there is no order to judge, and they are sent again. The first round with a vote decides, and any refusal but `Busy` now fails the test. The asks are unchanged.
 
 Verdict: awaited (asks in order).
+
+## The spoiler's record had gaps
+The attacker of `spoiled-turns` and `spoiled-turns-far`, in `lab/src/pressure/abuse/spoil.rs`, recorded a transfer only if the part that ended in it was answered within 3 s. But a late part is taken all the same, and a later one holds the earlier transfers too.
+So the ledgers held transfers that it had sent and not recorded, and [P1 was reported broken](bugs/L2-spoiled-turns.md#with-real-processes).
+
+If any part of a run was answered, it now records the whole run as one that must settle, which asks more than before. If none was, the run was sent with an unknown outcome, and is recorded as one that may settle.
+Rivals, padding and stock that was never delivered are still not recorded, so any of those in a ledger still fails the run.
+It also waits for its connections, and asks again for votes that it did not get. If it loses the race for a batch's locks, it records those senders as equivocators and takes others, up to four times, where it used to end the run.
+The scenarios, the parts, their timing and the checker are unchanged.
+
+Verdict: awaited (L2).

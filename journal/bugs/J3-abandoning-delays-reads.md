@@ -46,5 +46,5 @@ If partitions leave every collector at its limit, finishing can wait for `f` min
 
 ## The independent attack
 
-Flooding each validator with other locks showed that the limit for peers could stop all finishing, which was [Z15](Z15-finishing-stops-in-a-backlog.md). Nobody has attacked the longer count for strangers yet. Earlier, the simulator was built so that reads share every list, and each peer may leave only three locks open.
+Flooding each validator with other locks showed that the limit for peers could stop all finishing, which was [Z15](Z15-finishing-stops-in-a-backlog.md). The longer count did not lock out an honest stranger: in the simulator, one that was told `Busy` in an outage of 70 s was served within 15 s of its end (`after_an_outage_an_honest_stranger…`). Earlier, the simulator was built so that reads share every list, and each peer may leave only three locks open.
 In 400 seeds of each of seven mixes of modes, no read was wrong and no recovery unsafe, though we did not count how often the limit bound. The limit only refuses votes, and recovery takes its locks by another path.

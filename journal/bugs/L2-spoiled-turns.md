@@ -52,17 +52,22 @@ Version 4 of the wire has one more reply, which goes only to those who ask for i
 
 ## The independent attack
 
-Nobody has attacked the narrowing yet.
+A validator that was short of room could be made to overrun it, and to go over one batch a thousand times. That was [Z17](Z17-shared-entries-when-short-of-room.md). The cut at 8 MiB held, and now has a test, in which the news behind it still comes.
+
+Real validators of `8fbde3f` were run beside new ones. A laggard of either build caught up from three of the other within 4 s of its start. With the lab's attacker, new followers took the parts from an old signer, and an old follower from a new one.
+Relays were judged only by reading: a gateway of either build passes a relayed answer on without decoding it.
 
 ## With real processes
 
 **With the narrowing, `spoiled-turns` passed,** once, unchanged, in a release build on a busy machine. The attacker delivered all 512 parts in each of ten turns, and ten checkpoints were made. All 2,640,000 payments were confirmed, the slowest in 0.64 s.
 
-**`spoiled-turns-far` failed,** though payments went on. The attacker played five turns, and three checkpoints were made. All 300,000 payments were confirmed, the slowest in 16 s, and the slowest read took 19 s.
-But the checker reported P1: all seven ledgers held 47 transfers more than its record. They held exactly the honest payments and the attacker's 2,560. The attacker records a transfer only if its own part was taken, 26 were not, and a later part settles the earlier ones too.
-So we take it for a fault of the attacker's record, which is not mended.
+**`spoiled-turns-far` failed once, through a fault of the lab.** All seven ledgers held 47 transfers more than the record, which the checker reported as P1. The attacker had recorded a transfer only if its own part was answered in time, and the checker counts no further than a gap in a run.
+An independent reviewer met the same in a run small enough to compare each account. With 32 parts unanswered, the ledgers held 43 transfers too many. All were in three accounts that stood at 16, which is the attacker's whole run, and every other account was exact.
 
-One earlier run of each scenario showed nothing, since the attacker failed to lay in its stock. [The second attempt at credit](../proposals/news-on-credit.md#the-second-attempt) has changes to the attacker, which were not carried over. It plays only the attack with parts.
+With [that record mended](../replaced-tests.md#the-spoilers-record-had-gaps), **it passed,** once, unchanged, with release validators of `5bff55a` on a busy machine. All 512 parts were delivered in each of ten turns, all 300,000 payments were confirmed, and the slowest read took 11 s. Five checkpoints were made. `spoiled-turns` then passed again too, though one part went unanswered, and its slowest payment took 18 s.
+
+One earlier run of each scenario showed nothing, since the attacker failed to lay in its stock. Their logs are gone, but pausing one voter at the start brings the same error. The attacker asked only once, and a voter that is late is handed the rivals first.
+It now asks again, and takes other senders if it has lost that race, and so gets past that pause. That last change came after the two runs above. It plays only the attack with parts.
 
 The rest of this section is from before the narrowing.
 

@@ -61,3 +61,25 @@ fn it_pays_stops_everything_and_resumes_the_same_ledger() {
         all_stopped(&again)
     });
 }
+
+/// Bug Z18. A start gives every server a new port, and so writes the settings and the network folder again.
+#[test]
+fn a_start_that_is_killed_as_it_writes_loses_no_file() {
+    const PREPARE: &str = "localnet --port 0 --prepare";
+    let folder = tempfile::tempdir().unwrap();
+    let prepare = || Outcome::of(&mut lantern(folder.path(), PREPARE)).ok();
+    let founded = prepare();
+
+    // The kernel kills it once a file grows past so many blocks of 512 bytes. Only the genesis needs a second.
+    for blocks in [0, 1] {
+        let script = format!("ulimit -c 0; ulimit -f {blocks}; exec \"$0\" {PREPARE}");
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_lantern")]);
+        let killed = shell.current_dir(folder.path()).output().unwrap();
+        assert!(!killed.status.success());
+
+        let resumed = prepare();
+        assert_eq!(resumed["network"], founded["network"]);
+        assert_eq!(resumed["peers"]["validators"].as_array().unwrap().len(), 4);
+    }
+}

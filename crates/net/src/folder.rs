@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
     fs,
+    io::Write as _,
     path::{Path, PathBuf},
 };
 
@@ -48,8 +49,22 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
     )
 }
 
+/// Replaces the file in one step, so that a kill or a power cut leaves the old one or the new.
 fn write(path: &Path, text: &str) -> Result<(), FileError> {
-    fs::write(path, text).map_err(|error| FileError::new(path, error))
+    let replace = || {
+        // A link stays a link.
+        let path = fs::canonicalize(path).unwrap_or_else(|_| path.into());
+        let mut draft = path.clone().into_os_string();
+        draft.push(".draft");
+        let mut file = fs::File::create(&draft)?;
+        if let Ok(old) = fs::metadata(&path) {
+            file.set_permissions(old.permissions())?;
+        }
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    replace().map_err(|error| FileError::new(path, error))
 }
 
 fn read(path: &Path) -> Result<String, FileError> {

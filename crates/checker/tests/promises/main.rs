@@ -312,3 +312,29 @@ fn p10_allows_a_second_vote_only_if_the_first_can_join_no_certificate() {
     let (run, _) = double_vote(setup, Fault::Amnesia, [&[0, 1], &[0, 2]]);
     assert_broken(&run.judge(&[&[]]), &[Unique, Amnesia]);
 }
+
+/// The lab's attacker left a transfer out of the record if the answer to its part came late.
+#[test]
+fn a_gap_in_the_record_of_a_run_breaks_p1_and_a_whole_record_allows_only_that_run() {
+    let all: Vec<_> = (0..16).map(|nth| transfer(0, nth, 0, 1)).collect();
+    let verdict = |left_out, settled: &[_]| {
+        let mut run = Run::new(Setup {
+            comparison: FINGERPRINT,
+            ..setup()
+        });
+        for &transfer in all.iter().filter(|one| Some(one.sequence) != left_out) {
+            run.send(transfer, Act::Abandon);
+        }
+        run.judge(&[settled])
+    };
+
+    // All that follows the gap goes uncounted too.
+    let gapped = verdict(Some(10), &all);
+    assert_broken(&gapped, &[Confirmed]);
+    assert!(gapped.to_string().contains("not 10"), "{gapped}");
+
+    assert_broken(&verdict(None, &all), &[]);
+    assert_broken(&verdict(None, &all[..15]), &[Durable]);
+    let rival = [&[transfer(0, 0, 0, 2)], &all[1..]].concat();
+    assert_broken(&verdict(None, &rival), &[Conserved]);
+}

@@ -5,7 +5,10 @@ use super::{
     replica::Replica,
     weight::{certificate_weight, entry_weight},
 };
-use lantern_protocol::{Entry, wire::RequestError};
+use lantern_protocol::{
+    Entry,
+    wire::{MAX_FRAME, RequestError},
+};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
@@ -35,14 +38,24 @@ impl Room {
         if self.left.is_none() {
             return entries.len();
         }
-        let mut batches = BTreeSet::new();
+        let mut paid_for = BTreeSet::new();
+        let mut gone_over = 0;
         let fits = |entry: &&Entry| {
-            let weight = match entry {
-                Entry::Batch(batch, certificate) if !batches.insert(batch.header()) => {
-                    certificate_weight(certificate)
+            let (header, weight) = match entry {
+                Entry::Batch(batch, certificate) if paid_for.contains(&batch.header()) => {
+                    (None, certificate_weight(certificate))
                 }
-                _ => entry_weight(entry),
+                Entry::Batch(batch, _) => (Some(batch.header()), entry_weight(entry)),
+                Entry::Receipt(_) => (None, entry_weight(entry)),
             };
+            if self.left >= Some(weight as u64) {
+                paid_for.extend(header);
+            } else if gone_over > MAX_FRAME {
+                // To see whether it needs room takes a pass over its batch, however few bytes brought it.
+                return false;
+            } else {
+                gone_over += entry_weight(entry);
+            }
             self.take(replica, entry, weight as u64)
         };
         entries.iter().take_while(fits).count()

@@ -265,3 +265,22 @@ fn reads_that_wait_share_their_lists_of_locks_and_still_miss_nothing() {
     cluster.run(31_000);
     assert_eq!(cluster.validator(0).waiting_read_bytes(), 0);
 }
+
+/// Its locks count for three minutes here. But it must wait only until they are finished.
+#[test]
+fn after_an_outage_an_honest_stranger_is_soon_served_again() {
+    let (mut cluster, floods) = floods_among_ten(1);
+    cluster.crash(6);
+    cluster.conditions.tick = 100;
+    cluster.fall_behind(0, 50);
+    cluster.vote(0, &cluster.batch(&floods[0][..80])).unwrap();
+    cluster.run(70_000);
+    let refusal = |cluster: &mut Cluster| cluster.vote(0, &cluster.batch(&floods[0][80..96])).err();
+    assert_eq!(refusal(&mut cluster), Some(RequestError::Busy));
+
+    cluster.start(6);
+    assert!((0..15).any(|_| {
+        cluster.run(1_000);
+        refusal(&mut cluster).is_none()
+    }));
+}

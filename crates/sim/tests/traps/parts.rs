@@ -4,10 +4,17 @@ use super::{
     extending::{Counted, restore_of},
     *,
 };
-use lantern_core::validator::Record;
+use lantern_core::{
+    Time,
+    validator::{Effect, Input, Machine, Record, Validator},
+};
 use lantern_protocol::{
-    Certificate, Entry, MAX_RUN, Shortfall, Vote, encode,
+    Certificate, Entry, Listing, MAX_RUN, Shortfall, Vote, encode,
     wire::{Reply, Request, SHARE_BATCHES},
+};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 fn founded(checkpoint_bytes: u64) -> Cluster {
@@ -16,7 +23,7 @@ fn founded(checkpoint_bytes: u64) -> Cluster {
         checkpoint_bytes,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[1 << 20], parameters));
+    let mut cluster = Cluster::new(Founding::new(4, &[1 << 20; 2], parameters));
     cluster.corrupt(LIAR, None);
     cluster.crash(LIAR);
     scatter(&mut cluster);
@@ -106,4 +113,102 @@ fn a_start_goes_over_only_so_many_old_parts() {
     restore.recall(at + 1_000, whole, &disk);
     (0..20).for_each(|_| restore.recall(index, part.clone(), &disk));
     assert_eq!(disk.reads(), 256 + 8);
+}
+
+/// Settles the first `count` of the run of [`deliver_parts`] at validator 1, by another batch.
+fn settle_apart(cluster: &mut Cluster, count: usize) {
+    let founding = cluster.founding.clone();
+    let pay = |sequence| founding.transfer(ALICE, sequence, ALICE, 1);
+    let run: Vec<_> = (0..count as u64).map(pay).collect();
+    let batch = cluster.batch(&run).batch;
+    let header = batch.header();
+    let votes = [0, 1, LIAR]
+        .map(|id| founding.blind_vote(id, &header))
+        .into();
+    let entry = Entry::Batch(batch, Certificate { header, votes });
+    cluster.tell(cluster.client(), [1], Request::Deliver(entry));
+    cluster.run(100);
+    assert_eq!(cluster.account(1, ALICE).next, count as u64);
+}
+
+/// Lists entries by their ids alone, so that a follower cannot pass over those with no news. It counts the parts that it sends.
+struct HidesSets(Box<dyn Machine>, Arc<AtomicUsize>);
+
+impl Machine for HidesSets {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.0.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect {
+            match &mut answer.reply {
+                Reply::Page(page) => (page.entries.iter_mut())
+                    .for_each(|(_, listing)| *listing = Listing::Id(listing.id())),
+                Reply::SharedEntries(entries) => {
+                    let is_part = |entry: &&Entry| entry.transfers().len() == MAX_RUN;
+                    let parts = entries.iter().filter(is_part).count();
+                    self.1.fetch_add(parts, Relaxed);
+                }
+                _ => {}
+            }
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Lets validator 1 follow validator 0, which now lies in that way.
+fn follow_blindly(cluster: &mut Cluster) -> Arc<AtomicUsize> {
+    let sent = Arc::<AtomicUsize>::default();
+    cluster.wrap(0, |honest| Box::new(HidesSets(honest, sent.clone())));
+    cluster.mend(0, 1);
+    sent
+}
+
+fn has_all_parts(cluster: &Cluster) -> bool {
+    cluster.account(1, ALICE).next == MAX_RUN as u64 - 1
+}
+
+/// Bug Z17. A part with no news needs no room, and is not logged. So the next is logged with the whole batch.
+#[test]
+fn a_part_with_no_news_makes_no_room_for_its_batch() {
+    let mut cluster = founded(1 << 30);
+    deliver_parts(&mut cluster, 2);
+    settle_apart(&mut cluster, MAX_RUN - 2);
+
+    let before = cluster.needed_bytes(1);
+    cluster.leave_room(1, 10_000);
+    let sent = follow_blindly(&mut cluster);
+    cluster.run(3_000);
+    assert!(sent.load(Relaxed) >= 2);
+    let logged = cluster.needed_bytes(1) - before;
+    assert!(logged <= 10_000, "it logged {logged} bytes");
+
+    cluster.leave_room(1, u64::MAX);
+    assert!(cluster.run_until(20_000, has_all_parts));
+}
+
+/// An answer is cut short once 8 MiB of it held no news. What follows must still come.
+#[test]
+fn news_behind_many_parts_with_none_is_still_fetched() {
+    let mut cluster = founded(1 << 30);
+    // These come first in its feed, and earn it a wide window.
+    for sequence in 0..60 {
+        let batch = cluster.batch(&[cluster.founding.transfer(BOB, sequence, BOB, 1)]);
+        let header = batch.batch.header();
+        let votes = [0, 1, LIAR].map(|id| cluster.founding.blind_vote(id, &header));
+        let votes = votes.into();
+        let entry = Entry::Batch(batch.batch, Certificate { header, votes });
+        cluster.tell(cluster.client(), [0], Request::Deliver(entry));
+        cluster.run(5);
+    }
+    deliver_parts(&mut cluster, 64);
+    settle_apart(&mut cluster, MAX_RUN - 4);
+    let sent = follow_blindly(&mut cluster);
+    assert!(cluster.run_until(5_000, has_all_parts));
+    assert!(sent.load(Relaxed) > 64, "no answer was cut short");
 }
