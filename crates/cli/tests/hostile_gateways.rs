@@ -607,3 +607,15 @@ async fn a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_inf
     net.run(&pay).ok();
     assert_eq!(net.balance(bob), 100_200);
 }
+
+/// What is left of Z127. A stranger's flood can hold up the account's information, as this gateway does.
+#[test]
+#[should_panic(expected = "the new folder could not pay")]
+fn a_new_folder_pays_while_its_account_information_is_held_up() {
+    let net = Net::start("");
+    let rationed = hostile(&net, "/v1/accounts/", hold);
+    let pay = format!("pay {} 1", net.address("bob"));
+    let held = net.run(&format!("{pay} --timeout 4 --gateway {rationed}"));
+    net.run(&pay).ok();
+    assert_eq!(held.code, Some(0), "the new folder could not pay");
+}
