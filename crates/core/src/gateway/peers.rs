@@ -146,6 +146,11 @@ impl Peers {
         peer.connected > sent || peer.polled >= sent + tuning::PROMPT
     }
 
+    /// Whether its link has been opened anew since then.
+    pub fn has_reconnected(&self, validator: ValidatorId, since: Instant) -> bool {
+        self.peer(validator).connected > since
+    }
+
     /// Whether a quorum of links is up.
     pub fn has_quorum(&self) -> bool {
         self.no_quorum_since.is_none()

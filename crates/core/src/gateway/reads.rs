@@ -85,6 +85,8 @@ struct OpenRead {
     /// When barriers were last forwarded, and how many times they have been.
     forwarded_at: Instant,
     forwardings: u32,
+    /// When all that it had were last forwarded.
+    all_forwarded_at: Instant,
     results: BTreeMap<ValidatorId, CheckedResult>,
     holdups: Holdups,
     /// The queries that it has released, while they wait for the other validators' hints.
@@ -339,6 +341,7 @@ impl Reads {
             unforwarded: Vec::new(),
             forwarded_at: Instant::ZERO,
             forwardings: 0,
+            all_forwarded_at: context.now,
             results: BTreeMap::new(),
         };
         self.open.insert(id, open);
@@ -517,12 +520,12 @@ impl OpenRead {
                     + tuning::FORWARD_BACKOFF
                         .after(self.forwardings - 1)
                         .max(least);
-        if self.barriers.len() - held_back.len() >= quorum && (asks_again || (is_due && has_news)) {
+        if self.barriers.len() - held_back.len() >= quorum && has_news && (asks_again || is_due) {
             self.forward_barriers(context, id, &held_back);
         }
     }
 
-    /// A message may have been lost, so everything is sent again. Or some validators cannot reach
+    /// A message may have been lost, so the read is sent again. Or some validators cannot reach
     /// the peers whose barriers they must catch up with, so they are also offered a relay.
     fn ask_again(&mut self, context: &mut Context, id: RequestId) {
         let owes_a_reply = |peer: &ValidatorId| {
@@ -534,7 +537,15 @@ impl OpenRead {
 
         self.asked_at = context.now;
         self.holdups.forget_hints();
-        self.unforwarded = self.barriers.keys().copied().collect();
+
+        // Barriers are dear to check again. A validator that has kept its link seldom loses them, and is more likely busy.
+        let since = self.all_forwarded_at;
+        let has_reconnected = |&peer: &ValidatorId| context.peers.has_reconnected(peer, since);
+        if context.now >= since + tuning::ALL_BARRIERS_AFTER
+            || self.silent(context).iter().any(has_reconnected)
+        {
+            self.unforwarded = self.barriers.keys().copied().collect();
+        }
     }
 
     fn forward_barriers(
@@ -543,6 +554,9 @@ impl OpenRead {
         id: RequestId,
         held_back: &[ValidatorId],
     ) {
+        if self.unforwarded.len() == self.barriers.len() {
+            self.all_forwarded_at = context.now;
+        }
         self.unforwarded.sort_unstable();
         let barriers = self
             .unforwarded

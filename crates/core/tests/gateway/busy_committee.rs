@@ -1,6 +1,7 @@
 //! A large committee that is short of processor time. Each message costs it much, however little that holds (Z14).
 
 use crate::{
+    backlog::set_links,
     load::pay,
     world::{World, wallet},
 };
@@ -33,14 +34,7 @@ fn but_not_for_idle_ones() {
     assert!(slowest < 50, "a payment took {slowest} ms");
 }
 
-#[test]
-fn barriers_that_trickle_in_are_passed_on_together() {
-    let mut world = World::new(100, 10);
-    // The last third answer one by one, from two seconds on. Nobody can finish the read yet.
-    for late in 0..33 {
-        world.stall(67 + late, 2_000 + 100 * late as u64);
-    }
-    (world.validators.iter_mut()).for_each(|validator| validator.reads_out = false);
+fn begin_a_read(world: &mut World) {
     let query = Query {
         account: wallet(1).address(),
         nonce: Default::default(),
@@ -54,15 +48,60 @@ fn barriers_that_trickle_in_are_passed_on_together() {
             call,
         },
     );
+}
+
+fn forwardings(world: &World) -> usize {
+    let requests = world.requests();
+    (requests.filter(|(_, request)| matches!(request, Request::AwaitBarriers(_)))).count()
+}
+
+fn is_answered(world: &World) -> bool {
+    let is_answer = |effect: &Effect| matches!(effect, Effect::Answered { result: Ok(_), .. });
+    world.effects.iter().any(is_answer)
+}
+
+#[test]
+fn barriers_that_trickle_in_are_passed_on_together() {
+    let mut world = World::new(100, 10);
+    // The last third answer one by one, from two seconds on. Nobody can finish the read yet.
+    for late in 0..33 {
+        world.stall(67 + late, 2_000 + 100 * late as u64);
+    }
+    (world.validators.iter_mut()).for_each(|validator| validator.reads_out = false);
+    begin_a_read(&mut world);
     world.run(4_400);
 
-    let forwardings = (world.requests())
-        .filter(|(_, request)| matches!(request, Request::AwaitBarriers(_)))
-        .count();
+    let forwardings = forwardings(&world);
     assert!(forwardings <= 8, "it passed them on {forwardings} times");
 
     (world.validators.iter_mut()).for_each(|validator| validator.reads_out = true);
     world.run(1_500);
-    let is_answer = |effect: &Effect| matches!(effect, Effect::Answered { result: Ok(_), .. });
-    assert!(world.effects.iter().any(is_answer));
+    assert!(is_answered(&world));
+}
+
+/// How often barriers are passed on again, in the first four seconds of a read that nobody can finish yet.
+fn forwardings_in_a_slow_read(is_link_reopened: bool) -> usize {
+    let mut world = World::new(4, 10);
+    (world.validators.iter_mut()).for_each(|validator| validator.reads_out = false);
+    begin_a_read(&mut world);
+    world.run(1_000);
+    world.effects.clear();
+    if is_link_reopened {
+        set_links(&mut world, 0..1, 0..1, false);
+        set_links(&mut world, 0..1, 0..1, true);
+    }
+    world.run(3_000);
+    let count = forwardings(&world);
+
+    // Whatever else may have lost them, they are sent again in time for the caller.
+    (world.validators.iter_mut()).for_each(|validator| validator.reads_out = true);
+    world.run(2_100);
+    assert!(is_link_reopened || is_answered(&world));
+    count
+}
+
+#[test]
+fn nor_are_all_barriers_repeated_with_every_question() {
+    assert_eq!(forwardings_in_a_slow_read(false), 0);
+    assert_eq!(forwardings_in_a_slow_read(true), 1);
 }
