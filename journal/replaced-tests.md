@@ -978,3 +978,8 @@ It also waits for its connections, and asks again for votes that it did not get.
 The scenarios, the parts, their timing and the checker are unchanged.
 
 Verdict: awaited (L2).
+
+## No limit on rebuilding among 100 validators
+`scenarios/third-size-one-machine.toml` passed although a validator that had lost its disk took 231 s to vote again ([R1](bugs/R1-starved-laggard.md)). It now has one more limit, `rebuild_s` of at most 180. Nothing else in it changed.
+
+Verdict: awaited (R1).

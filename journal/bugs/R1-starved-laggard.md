@@ -42,7 +42,7 @@ Among 100 validators, an entry in a full list can be asked for up to 0.4 s later
 ## Tests
 
 [`starved.rs`](../../crates/sim/tests/starved.rs) has five, for causes 1, 2, 4 and both halves of 5, and each fails without the fix. Cause 3 shows only in processor time, and rests on the table.
-The scenario with 100 real validators has not been run again since the fix.
+With 100 real validators this fix was not enough: [Z14](Z14-late-among-a-hundred.md) has the runs, and the rest of the cause. That scenario now fails if rebuilding takes over 180 s.
 
 ## The independent attack
 

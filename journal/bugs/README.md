@@ -144,7 +144,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z11](Z11-replay-by-the-square.md) |  | A short log could take a restart hundreds of times as long to replay | Fixed |
 | [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Partly fixed |
 | [Z13](Z13-newcomers-behind-a-flood.md) |  | One stranger kept newcomers out of a validator that was short of processor time | Fixed |
-| [Z14](Z14-late-among-a-hundred.md) |  | Among 100 validators on a shared machine, payments and reads were minutes late | Open |
+| [Z14](Z14-late-among-a-hundred.md) |  | A committee of 100 that was short of processor time made itself busier | Fixed |
 | [Z15](Z15-finishing-stops-in-a-backlog.md) |  | One stranger stops all finishing, by leaving other locks at each validator | Fixed |
 | [Z16](Z16-replaying-a-batch-in-parts.md) |  | A batch that was certified in parts is replayed by its square | Fixed |
 | [Z17](Z17-shared-entries-when-short-of-room.md) |  | An answer whose entries share a batch overruns the room, and holds up the rules | Fixed |

@@ -1,38 +1,56 @@
-# Z14: Among 100 validators on a shared machine, payments and reads were minutes late
+# Z14: A committee of 100 that was short of processor time made itself busier
 
-> 2027-01-02, `f223461`. **Open.**
+> 2027-01-02, `4175a01`. **Fixed.**
 
 ## How it showed
 
-`third-size-one-machine` ran once, unchanged, in a release build on 21 cores, and **failed**. All 366,297 payments were confirmed, but the checker counted 6,583 breaches of P5.
+`third-size-one-machine` gives 100 validators about a sixth of a core each. Payments and reads came minutes late. No run broke any promise but those of time. These are all the runs, on 21 cores:
 
-| | This run | Outside testing of `8fbde3f`, same seed |
-|---|---|---|
-| Slowest payment | 240 s | 12.6 s |
-| Slowest read | 320 s | 19.6 s |
-| Catching up, rebuilding | 115 s, 248 s | 45 s, 175 s |
+| Build | The machine's other 11 cores | Slowest payment | Slowest read | Catching up, rebuilding | Verdict |
+|---|---|---|---|---|---|
+| `8fbde3f`, in outside testing | Another machine | 12.6 s | 19.6 s | 45, 175 s | Passed |
+| `8fbde3f` | Busy | 29.7 s | 60 s | 169, 275 s | **Failed**, and one fault was not witnessed as planned |
+| `f223461` | Busy | 240 s | 320 s | 115, 248 s | **Failed** |
+| `ec16a6a` | Idle | 738 never confirmed; p99 60 s | p99 117 s | 139, 189 s | **Failed** |
+| `de20c56`, with the first four changes below | Busy | 11.4 s | 48 s | 105, 200 s | **Failed**, for the reads that began in the split |
+| All five, with barriers repeated after 4.5 s and not 4 | Partly busy | 9.4 s | 12.6 s | 13, 25 s | Passed |
 
-The checker found P1 to P4 and P6 to P10 kept, and compared 84 ledgers. The examiner also reported late payments and reads, and one thing more: validator 46 answered questions while its phase was `Full`, which it takes for a breach of P10.
+The machine's speed varies, and it was faster in the last run: the first second's payments took 0.2 s, against 0.4 to 1 s in the others. So the last two rows do not show what the fifth change alone gained.
 
 ## The cause
 
-It is not traced. The scenario needs its cores to itself, and did not have them: three runs of [the outside check](../runs/checking-every-promise-again.md#on-f223461) and a build shared the machine, one core of the 21 and the disk.
-But that may not explain so large a change, and many fixes since `8fbde3f` make a validator do or wait for more. This was the first such run of any of them.
+We counted each kind of message, its processor time and its wait, in the scenario's first 70 s. Whatever was late was sent again, to validators that were late because they were busy.
 
-The report of P10 was the examiner's fault, and [is mended](../replaced-tests.md#a-full-validator-has-caught-up). It took any phase but `Voting` to mean that a validator has not caught up. `Full` came with [N8](N8-shown-as-voting.md)'s fix, for one that has caught up and has no room.
+1. **A busy peer was taken for unreachable** after 1.5 s. Each request then also went through gateways, with two more signatures, to wait in the same queue. A validator took in 96 relayed messages a second.
+2. **Polls were repeated every second,** and a busy peer answered each copy with a whole page. Pages were 1.5 MB a second, most of a validator's input.
+3. **Gateways kept sending a batch every 80 ms,** of about 25 transfers. Among 100 validators, a certificate costs more than that many transfers.
+4. **A slow read passed on each late barrier** as it came,
+5. and all of its barriers again every 1.5 s. Reads took a fifth of the time that was counted.
+
+`8fbde3f` did all of this too. Later fixes made it worse: [L3](L3-attackers-take-the-processor.md)'s gave peers a smaller share, so they were late sooner. With five such changes switched off together, a short run was about as slow as `8fbde3f`. All five are kept.
 
 ## The fix
 
-None has been tried. Play the scenario on an idle machine, beside a build of `8fbde3f`, and see what the reads wait for. Rebuilding also took longer than the 180 s that the fix of [R1](R1-starved-laggard.md) aims at, and the scenario does not yet limit that.
+1. The process tells the rules which links are open (`Input::Linked`). A peer with an open link is out of reach only after 10 s. A dead link closes within 4 s.
+2. On an open link, a poll gets twice as long as the last one took, from 1 to 6 s.
+3. While validators have queues, batches that are not full leave further apart, up to 5 ms for each validator.
+4. A slow read passes on barriers no more often than a quarter of its age.
+5. It repeats them all only after 4 s, or at once to a link that has been reopened.
+
+The examiner's report of P10 in the same runs was [its own fault](../replaced-tests.md). The scenario now also fails if rebuilding takes over 180 s, which [R1](R1-starved-laggard.md) aims at.
 
 ## What it cost
 
-Nothing.
+After a link is cut, relaying begins after about 4 s and not 1.5, and a paused peer is counted as within reach for as long. A link that is open and carries nothing costs 10 s.
+A payment may wait up to half a second for its batch while 100 validators have queues. Committees of up to six are as before. A validator that drops a read's barriers and keeps its link gets them again after 4.5 s, not 1.5. No format changed.
+
+A machine can still be too small for its load. With less processor than this, reads are the first to miss their 30 s.
 
 ## Tests
 
-**None in CI.** The scenario shows it, and takes 21 cores for ten minutes.
+Three in [`busy_committee.rs`](../../crates/core/tests/gateway/busy_committee.rs), for changes 3 to 5, and two in [`starved.rs`](../../crates/sim/tests/starved.rs), for 1 and 2. Each failed with its change switched off.
+Two more show that idle validators' batches are not delayed, and that a link which carries nothing is still relayed around. The scenario is too large for CI.
 
 ## The independent attack
 
-Nobody has attacked it.
+Nobody has attacked it yet.
