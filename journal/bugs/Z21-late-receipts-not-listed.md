@@ -1,6 +1,6 @@
 # Z21: An indexer never got the receipts that an archive fetched late
 
-> 2027-01-02, `408f215`. **Fixed.**
+> 2027-01-02, `408f215`. **Partly fixed.**
 
 ## How it showed
 
@@ -13,7 +13,12 @@ An archive left late entries out of the pages of its feed, since no peer needs t
 
 ## The fix
 
-[The pages](../../crates/core/src/validator/serve.rs) list late entries to everyone but validators, and they can be fetched by id. Indexers are unchanged.
+[The pages](../../crates/core/src/validator/serve.rs) list late entries to everyone but validators, and they can be fetched by id. A later checkpoint of the same size does not hide them. Indexers are unchanged.
+
+## What is left
+
+If an idle network makes such a checkpoint, and the archive restarts, all before the indexer has read them, they are no longer listed. Nor is the indexer told to export them, since its checkpoint seems large enough.
+It then says that its history is incomplete, unless another validator has them. An indexer with a new store exports them. To list them again at a start was considered, but would shorten the stretch that an indexer exports, and so hide other entries.
 
 ## What it cost
 
@@ -21,7 +26,8 @@ An indexer that has those entries already, but no longer remembers their ids, fe
 
 ## Tests
 
-`an_archive_lists_its_late_receipts_to_an_indexer` is in `sim/tests/installing.rs`. `an_archive_fetches_its_receipts_after_it_has_installed…`, in `validator/indexing.rs`, now has the case above. That one failed without the fix.
+`an_archive_lists_its_late_receipts_to_an_indexer` is in `sim/tests/installing.rs`. `an_archive_fetches_its_receipts_after_it_has_installed…`, in `validator/indexing.rs`, now has the case above. Both failed without the fix.
+`and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart` is expected to fail.
 
 ## The independent attack
 

@@ -455,6 +455,17 @@ fn an_archive_returns_without_its_holder() -> Cluster {
 /// An indexer exports only the stretch that it skipped, and may have done so before they came (Z21).
 #[test]
 fn an_archive_lists_its_late_receipts_to_an_indexer() {
+    follow_late_receipts(false);
+}
+
+/// What is left of Z21. The network is idle, so its next checkpoint is no larger, and the indexer is not told to export.
+#[test]
+#[should_panic(expected = "an indexer misses late receipts")]
+fn and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart() {
+    follow_late_receipts(true);
+}
+
+fn follow_late_receipts(restarts: bool) {
     let mut cluster = an_archive_returns_without_its_holder();
     assert!(cluster.run_until(30_000, is_level));
     let status = cluster.validator(3).status();
@@ -463,6 +474,11 @@ fn an_archive_lists_its_late_receipts_to_an_indexer() {
     assert!(!all.contains(&0));
     cluster.start(2);
     cluster.run(60_000);
+    if restarts {
+        cluster.crash(3);
+        cluster.start(3);
+        assert!(cluster.run_until(10_000, is_level));
+    }
 
     let Some(Reply::Page(page)) = cluster.ask(3, Request::Follow { from, checkpoint }) else {
         panic!("it lists")
@@ -476,7 +492,8 @@ fn an_archive_lists_its_late_receipts_to_an_indexer() {
     }
     all.sort();
     all.dedup();
-    assert_eq!(all, Vec::from_iter(0..cluster.account(0, 0).next));
+    let settled = Vec::from_iter(0..cluster.account(0, 0).next);
+    assert_eq!(all, settled, "an indexer misses late receipts");
 }
 
 /// It has logged what it is missing, and not yet installed. It then restarts, reboots, or recovers on that disk (Z3).
