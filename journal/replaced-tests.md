@@ -983,3 +983,12 @@ Verdict: awaited (L2).
 `scenarios/third-size-one-machine.toml` passed although a validator that had lost its disk took 231 s to vote again ([R1](bugs/R1-starved-laggard.md)). It now has one more limit, `rebuild_s` of at most 180. Nothing else in it changed.
 
 Verdict: awaited (R1).
+
+## A new folder that was to pay blind
+`a_new_folder_pays_while_its_account_information_is_held_up`, in `cli/tests/hostile_gateways.rs`, was expected to fail for [Z127](bugs/Z127-a-stranger-stops-a-wallet-again.md). It made no flood: its only gateway never gave the account's information.
+No fix at the gateway could pass it, and a wallet could only by signing without looking for a transfer that is half way, which can freeze the account.
+
+`a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists` makes the real flood, wants ten answers in at most twelve tries, and then a new folder's payment. It fails without the fix.
+The old setting is now `a_new_folder_signs_nothing_while_its_account_information_is_withheld`, which wants `unanswered`, and that only the next payment is made.
+
+Verdict: awaited (Z127).

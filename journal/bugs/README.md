@@ -223,4 +223,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z124](Z124-a-read-outlives-a-prompt.md) |  | A command signs on a read from before its passphrase prompt, and can freeze the account | Fixed |
 | [Z125](Z125-a-full-store-spins.md) |  | A TypeScript wallet whose store is full sends one transfer again and again | Fixed |
 | [Z126](Z126-a-history-newer-than-the-read.md) |  | A payment fails with "UNIQUE constraint failed" if the history is newer than its read | Fixed |
-| [Z127](Z127-a-stranger-stops-a-wallet-again.md) |  | The flood of C12 stops a wallet again | Partly fixed |
+| [Z127](Z127-a-stranger-stops-a-wallet-again.md) |  | The flood of C12 stops a wallet again | Fixed |

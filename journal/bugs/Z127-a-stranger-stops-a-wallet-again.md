@@ -1,26 +1,34 @@
 # Z127: The flood of C12 stops a wallet again
 
-> 2027-01-02, `6e131f1`. **Partly fixed.**
+> 2027-01-02, `6e131f1`. **Fixed.**
 
 ## How it showed
 Outside testing's case for [C12](C12-a-stranger-stops-a-wallet.md) was run again, and failed each time, also with the binary of `8379158`. A bystander paid in 0.2 s. Both of the victim's payments ended `unanswered` after 15 s.
+After a first fix, in the wallet, the same flood still stopped a new folder's first payment, four times of four.
 
 ## The cause
-Without the undecided list, the wallet asked for the account's information, to look for the proof of a freeze, and failed if none came. At a gateway that question waits for the same turns as the lists. C12's test withheld only the list.
+Once an account's undecided list had been refused as long, a gateway made every question about that account wait for [a turn](J8-questions-about-a-frozen-account.md). That held up its account information too, which is short, and which validators would have given at once.
+A wallet with no list asked for that information, to look for the proof of a freeze, and failed if none came. A folder that is new, or behind another copy, must hear it in any case, or it might sign a rival.
 
 ## The fix
-The wallet looks for that proof for at most a quarter of the time that is left, and goes on without it. The TypeScript SDK and the browser wallet do not look for it before they pay.
+The gateway counts lists and account information apart (`core/src/gateway/long_turns.rs`). Information waits only if validators have refused information: that account's, or that of four others for the same client.
+Only an account's own signatures can make its information long. Every wallet gains by this, and so does the merchant service, since none had to change.
+
+The Rust wallet also looks for the proof of a freeze for at most a quarter of the time that is left, and goes on without it. A new folder still signs nothing until it has heard the information.
 
 ## What it cost
 If no gateway shows the proof in that time, a frozen account signs a transfer that stays pending.
-
-## What is left
-A folder that is new, or behind another copy, must hear the account's information before it signs, or it might sign a rival. Under the flood a new folder's payment ended `unanswered` four times of four, twice from another loopback address than the stranger's. It signed nothing.
-Going on without that answer would give up a right answer for a quick one. The cure belongs at the gateway, where a short answer should not wait for the lists' turns. That has not been tried.
+A client must wait its turn after four long answers of each kind, where it was four in all. An account with more than 16 locks of its own has long information, which takes turns as before ([Z71](Z71-a-flood-from-many-addresses.md)).
 
 ## Tests
-`a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_information`, in `cli/tests/hostile_gateways.rs`, failed before the fix. Outside testing's case passes again.
-`a_new_folder_pays_while_its_account_information_is_held_up` is expected to fail. It withholds the answer, and makes no flood.
+`a_flood_of_long_lists_holds_up_no_short_account_information`, in `core/tests/gateway/starving.rs`, failed without the gateway's fix.
+So did `a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists`, three times of three. It is in `cli/tests/hostile_gateways.rs`, has real processes and C12's flood, and [replaces](../replaced-tests.md#a-new-folder-that-was-to-pay-blind) the test that was expected to fail.
+`a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_information` failed without the wallet's fix.
+
+Under that flood a new folder now paid in 1.1 s, and in at most 10.1 s behind one, three or seven silent gateways. With a transfer left at two validators of four, it finished that and signed no rival. The TypeScript SDK was not run under the flood.
 
 ## The independent attack
-Nobody has attacked it yet.
+The wallet's fix held. Beside an honest gateway that gave no list, a liar showed a proof for a settled slot, one transfer twice, another account's rivals, and a forged rival. Each payment went through.
+It also hid a true proof, and the frozen account was still told. That is `a_gateway_can_neither_invent_nor_hide_a_freeze`.
+
+Nobody has attacked the gateway's fix yet.

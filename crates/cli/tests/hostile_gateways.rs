@@ -22,7 +22,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 /// A gateway that comes before the real one in Alice's order. It gives `answer` each request that holds `words`, and
@@ -608,14 +608,109 @@ async fn a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_inf
     assert_eq!(net.balance(bob), 100_200);
 }
 
-/// What is left of Z127. A stranger's flood can hold up the account's information, as this gateway does.
+/// A new folder that signed without this answer might sign a rival.
 #[test]
-#[should_panic(expected = "the new folder could not pay")]
-fn a_new_folder_pays_while_its_account_information_is_held_up() {
+fn a_new_folder_signs_nothing_while_its_account_information_is_withheld() {
     let net = Net::start("");
-    let rationed = hostile(&net, "/v1/accounts/", hold);
-    let pay = format!("pay {} 1", net.address("bob"));
-    let held = net.run(&format!("{pay} --timeout 4 --gateway {rationed}"));
-    net.run(&pay).ok();
-    assert_eq!(held.code, Some(0), "the new folder could not pay");
+    let bob = net.address("bob");
+    let silent = hostile(&net, "/v1/accounts/", hold);
+    let held = net.run(&format!("pay {bob} 1 --timeout 4 --gateway {silent}"));
+    assert_eq!(held.fails("")["code"], "unanswered");
+    net.run(&format!("pay {bob} 2")).ok();
+    assert_eq!(net.balance(bob), 100_200);
+}
+
+/// Z127, with the flood of C12.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists() {
+    let net = Net::start("--reserve 0.01");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    // The wallet's own list begins at its own address, so these make that long too.
+    let keys = std::iter::repeat_with(|| SecretKey::from_seed(&rand::random()));
+    for key in keys.filter(|key| key.address() > alice).take(4) {
+        let fund = format!("pay {} 1 --wallet localnet/wallets/faucet", key.address());
+        net.run(&fund).ok();
+        freeze(&net, &key, alice).await;
+    }
+    eventually("the strangers are frozen", || {
+        net.run("balance").ok()["undecided"][63] != json!(null)
+    });
+
+    let url = format!("{}/v1/reads/undecided", net.folder.peers.gateways[0]);
+    let http = reqwest::Client::builder().tls_certs_only([]).no_proxy();
+    let http = http.timeout(Duration::from_secs(2)).build().unwrap();
+    let look = http.get(format!(
+        "{}/v1/accounts/{alice}",
+        net.folder.peers.gateways[0]
+    ));
+    let look = look.timeout(harness::PATIENCE);
+    let is_spent = Arc::new(AtomicBool::new(false));
+    let has_failed = is_spent.clone();
+    let flood = tokio::spawn(async move {
+        let mut pace = tokio::time::interval(Duration::from_millis(5));
+        pace.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+        loop {
+            pace.tick().await;
+            let nonce = lantern_protocol::Nonce(rand::random());
+            let asked = json!({ "query": { "nonce": nonce, "account": alice }, "after": null });
+            let (answer, has_failed) = (http.post(&url).json(&asked).send(), has_failed.clone());
+            tokio::spawn(async move { has_failed.fetch_or(answer.await.is_err(), Relaxed) });
+        }
+    });
+    eventually("the ration is used up", || is_spent.load(Relaxed));
+
+    // A wallet that keeps asking wins a turn in the end. So count the tries, and allow two for a machine that stalls.
+    let (mut answered, mut held_up) = (0, 0);
+    while answered < 10 {
+        let answer = look.try_clone().unwrap().send().await.unwrap();
+        match answer.status().is_success() {
+            true => answered += 1,
+            false => held_up += 1,
+        }
+        assert!(held_up <= 2, "account information was held up: {answer:?}");
+    }
+    net.run(&format!("pay {bob} 1")).ok();
+    flood.abort();
+    assert_eq!(net.balance(bob), 100_100);
+}
+
+/// With no list, the wallet looks for a freeze in every gateway's account information.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_can_neither_invent_nor_hide_a_freeze() {
+    let net = Net::start("");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    net.run(&format!("pay {bob} 1")).ok();
+    freeze(&net, &net.key("bob"), alice).await;
+    eventually("the stranger is frozen", || {
+        net.run("balance").ok()["undecided"] != json!([])
+    });
+
+    let rationed = hostile(&net, "/v1/reads/undecided", hold);
+    let beside_a_liar = |address, proof| {
+        let view = json!({
+            "verified": true, "address": address, "exists": true, "next": 0, "balance": "0",
+            "depth": 16, "pending": [], "proof": proof,
+        });
+        let is_long = |it: &str| it.contains("/v1/reads/undecided") || it.contains("/v1/accounts/");
+        let liar = hostile_if(&net, is_long, move |it| reply(it, &view.to_string()));
+        format!("--gateway {liar} --gateway {rationed}")
+    };
+
+    // A slot that is settled, one transfer twice, another account's rivals, and a rival that Alice never signed.
+    let sign = |name, sequence, amount| net.sign(name, sequence, bob, amount);
+    let mut forged = sign("alice", 9, 1);
+    forged.transfer.amount = 2;
+    for (first, second) in [
+        (sign("alice", 0, 1), sign("alice", 0, 2)),
+        (sign("alice", 9, 1), sign("alice", 9, 1)),
+        (sign("faucet", 9, 1), sign("faucet", 9, 2)),
+        (sign("alice", 9, 1), forged),
+    ] {
+        let gateways = beside_a_liar(alice, json!({ "first": first, "second": second }));
+        net.run(&format!("pay {bob} 1 {gateways}")).ok();
+    }
+
+    let gateways = beside_a_liar(bob, json!(null));
+    let frozen = format!("pay {alice} 1 --wallet localnet/wallets/bob {gateways}");
+    assert_eq!(net.run(&frozen).fails("signed two")["code"], "contested");
 }

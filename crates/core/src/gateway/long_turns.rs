@@ -10,6 +10,9 @@
 //!
 //! Anyone can ask about an account, and so use up its share. So every other turn goes by the client's share alone, and by
 //! how long the account's last answer was.
+//!
+//! In all of this an account's undecided list and its information count as two accounts. Strangers can make the list long,
+//! but not the information, which a wallet must hear before its first payment.
 
 use super::{Client, context::RequestId, tuning::quorum_calls as tuning};
 use lantern_protocol::Address;
@@ -19,8 +22,17 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-/// Who asks, and about which account.
-pub type Question = (Client, Address);
+/// What is asked of an account.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Information,
+    Undecided,
+}
+
+pub type Subject = (Kind, Address);
+
+/// Who asks, and about what.
+pub type Question = (Client, Subject);
 
 #[derive(Default)]
 pub struct LongTurns {
@@ -29,31 +41,32 @@ pub struct LongTurns {
     /// Which is being put, whose turn that is, and when it ends.
     current: Option<(RequestId, Question, Instant)>,
     /// The accounts that validators were too busy to tell of, in questions that are still open: all, and each client's.
-    accounts: BTreeSet<Address>,
-    by_client: BTreeMap<Client, BTreeSet<Address>>,
+    accounts: BTreeSet<Subject>,
+    by_client: BTreeMap<(Client, Kind), BTreeSet<Address>>,
     /// The bytes that turns have lately cost, for each client and each account. And when those are next halved.
     used_by: BTreeMap<Client, usize>,
-    used_on: BTreeMap<Address, usize>,
+    used_on: BTreeMap<Subject, usize>,
     halve_at: Option<Instant>,
     /// The length of the last answer about each of those accounts, and whether the next turn goes by that.
-    lengths: BTreeMap<Address, usize>,
+    lengths: BTreeMap<Subject, usize>,
     goes_by_length: bool,
 }
 
 impl LongTurns {
-    /// Whether the client's new question about `account` must wait for a turn.
-    pub fn must_wait(&self, client: Client, account: &Address) -> bool {
-        self.accounts.contains(account)
-            || self.by_client.get(&client).map_or(0, BTreeSet::len) >= tuning::LONG_ACCOUNTS
+    /// Whether the client's new question about `subject` must wait for a turn.
+    pub fn must_wait(&self, client: Client, subject: Subject) -> bool {
+        let own = self.by_client.get(&(client, subject.0));
+        self.accounts.contains(&subject) || own.map_or(0, BTreeSet::len) >= tuning::LONG_ACCOUNTS
     }
 
     /// Takes the open questions that validators were too busy for.
     pub fn set_long(&mut self, questions: impl Iterator<Item = Question>) {
         self.accounts.clear();
         self.by_client.clear();
-        for (client, account) in questions {
-            self.accounts.insert(account);
-            self.by_client.entry(client).or_default().insert(account);
+        for (client, (kind, account)) in questions {
+            self.accounts.insert((kind, account));
+            let own = self.by_client.entry((client, kind)).or_default();
+            own.insert(account);
         }
     }
 

@@ -12,7 +12,7 @@ use super::{
     Client, Response, Ticket,
     context::{Context, RequestId},
     deliveries::Deliveries,
-    long_turns::{LongTurns, Question},
+    long_turns::{Kind, LongTurns, Question, Subject},
     tuning::quorum_calls as tuning,
 };
 use lantern_protocol::{
@@ -143,7 +143,7 @@ impl QuorumCalls {
         request: Request,
     ) -> RequestId {
         let must_wait =
-            account(&request).is_some_and(|account| self.long_turns.must_wait(client, &account));
+            subject(&request).is_some_and(|subject| self.long_turns.must_wait(client, subject));
         let to = if must_wait { Vec::new() } else { to };
         let first_sent = (!to.is_empty()).then_some(context.now);
         let id = context.ask(to, request.clone());
@@ -196,7 +196,7 @@ impl QuorumCalls {
 
     fn hear_busy(&mut self, context: &Context, from: ValidatorId, id: RequestId) {
         let call = self.open.get_mut(&id);
-        let Some(call) = call.filter(|call| account(&call.request).is_some()) else {
+        let Some(call) = call.filter(|call| subject(&call.request).is_some()) else {
             return;
         };
         call.busy.insert(from);
@@ -359,11 +359,11 @@ impl QuorumCalls {
     }
 }
 
-/// The account that a question is about.
-fn account(request: &Request) -> Option<Address> {
+/// What a question is about.
+fn subject(request: &Request) -> Option<Subject> {
     match request {
-        Request::AccountInfo(account) => Some(*account),
-        Request::Undecided(query, _) => Some(query.account),
+        Request::AccountInfo(account) => Some((Kind::Information, *account)),
+        Request::Undecided(query, _) => Some((Kind::Undecided, query.account)),
         _ => None,
     }
 }
@@ -374,7 +374,7 @@ fn size(message: &impl borsh::BorshSerialize) -> usize {
 
 impl QuorumCall {
     fn question(&self) -> Option<Question> {
-        Some((self.client, account(&self.request)?))
+        Some((self.client, subject(&self.request)?))
     }
 
     /// The length of its replies, of which it has at least one. A few liars cannot choose it.

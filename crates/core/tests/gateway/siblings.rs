@@ -358,6 +358,33 @@ fn a_siblings_refusal_is_not_applied_to_a_rival() {
     assert_eq!(world.codes()[1..], [Code::Pending]);
 }
 
+/// Z31. The first gateway is cut off. It remembers the withdrawal for good, but hides its home's refusals only for a while.
+#[test]
+fn an_old_withdrawal_neither_hides_a_refusal_nor_keeps_a_transfer_from_its_home() {
+    for rest in [17_000, 120_000] {
+        let settings = Settings {
+            siblings: 1,
+            ..Settings::default()
+        };
+        let mut world = World::with_settings(4, 100, settings);
+        set_links(&mut world, 0..1, 0..4, false);
+        world.run(3_000);
+
+        let [unfunded, sound] = [u64::MAX / 2, 1].map(|amount| world.transfer(7, 0, 8, amount));
+        let slots = vec![unfunded.transfer.slot()];
+        world.submit(0, 1, vec![unfunded]);
+        world.input(0, Input::Withdraw { ticket: 1, slots });
+        world.run(rest);
+
+        world.submit(0, 2, vec![unfunded]);
+        world.run(10_000);
+        assert_eq!(world.codes().last(), Some(&Code::InsufficientFunds));
+        world.submit(0, 3, vec![sound]);
+        world.run(3_000);
+        assert_eq!(world.confirmed.len(), 1);
+    }
+}
+
 /// The first gateway is cut off, and passes the transfer home. Validators may have seen it, if it was batched before that.
 #[test]
 fn a_homes_overloaded_is_passed_on_only_for_a_transfer_that_has_gone_nowhere_else() {
