@@ -21,4 +21,5 @@ Two copies that sign at the same moment can still freeze the account, as can one
 `no_rival_is_signed_for_a_transfer_that_was_left_half_way_during_the_prompt` and `a_row_is_not_signed_for_a_slot_that_was_used_during_the_prompt`, in `cli/tests/hostile_gateways.rs`, failed before the fix. Both pass with the command of `8379158`.
 
 ## The independent attack
-Nobody has attacked it yet.
+It held. A transfer was left at two validators of four during the prompt of a payment with no id, and of payouts of 2 and 20 rows. Each finished it, and paid once. A named payment of the same amount to the same account stopped, and asked whether it had been paid.
+`stake` was only read: it makes no review before its prompts, so it has no read to keep.

@@ -18,4 +18,4 @@ Nothing.
 "a receipt that cannot be stored, and that no validator has seen, does not make the wallet spin", in `late-receipts.test.ts`, failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet.
+It held. In 20 cases the store filled at each of its first ten writes, of receipts or of anything, amid repeats and a restart. Nothing spun, no payment that was made was reported as failed, and each was made once when there was room again.

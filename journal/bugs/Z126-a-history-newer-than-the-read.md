@@ -18,4 +18,4 @@ One more catch-up, in that case only. By reading, a single call of Rust's `pay` 
 `a_history_that_is_newer_than_the_read_does_not_fail_a_payment`, in `cli/tests/hostile_gateways.rs`, failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet.
+It held. While a restored folder waited for its indexer, another copy made the very same named payment, or the same payout, or a different payment beside a payout. Each command succeeded, and nothing was paid twice.
