@@ -6,12 +6,12 @@
 //! after a read that began past its deadline has been through this. `books/reconciling.rs` says which
 //! invoices stay open even then.
 
-use crate::{Error, Merchant, books::Comparison, feed, now, undecided};
+use crate::{Error, Merchant, books::Comparison, feed, now, records::Totals, undecided};
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The pause between quorum reads. An overdue invoice expires only after one, so this is about how
@@ -23,6 +23,43 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(12);
 /// How many times over a wait may be extended by progress. Dust must not extend it for ever.
 const EXTENSIONS: u32 = 30;
+/// How long an answer waits for a quorum read of its own.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The totals, with no payment counted both in the opening balance and as received, and whether that is exact.
+///
+/// Only a quorum read tells an old payment from a new one. So if some have come since the last, this makes another.
+/// If that fails, they are all taken for old.
+pub async fn checked_totals(merchant: &Merchant) -> Result<(Totals, bool), Error> {
+    let mut totals = merchant.books.totals().await?;
+    if totals.counted_twice == totals.opening_balance {
+        return Ok((totals, true));
+    }
+    // An earlier version did not keep that sum, but its books too were measured at each read.
+    let measured = totals.reconciled_at.map(|_| totals.explained());
+    let proved = merchant.books.last_credited().await?.or(measured);
+    let proved = proved.unwrap_or(0).max(totals.opening_balance);
+    if totals.explained() <= proved {
+        return Ok((totals, true));
+    }
+
+    let read = async {
+        let counters = merchant
+            .client
+            .read(merchant.config.account)
+            .await?
+            .counters;
+        match counters.undecided && counters.credited < totals.explained() {
+            true => undecided::credited_at_most(merchant).await,
+            false => Ok(counters.credited),
+        }
+    };
+    let credited = timeout(READ_TIMEOUT, read).await.ok().and_then(Result::ok);
+    let credited = credited.filter(|&credited| credited < u128::MAX);
+    let surplus = (totals.explained()).saturating_sub(credited.unwrap_or(proved));
+    totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);
+    Ok((totals, credited.is_some()))
+}
 
 /// Reconciles every few seconds.
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {

@@ -417,8 +417,11 @@ impl SendLog {
     /// Makes it durable that each of `instances` exists.
     pub async fn note_instances(&self, mut instances: Vec<String>) -> Result<(), Error> {
         instances.retain(|id| *id != self.instance);
+        let (witnesses, own) = (self.witnesses.clone(), self.instance.clone());
         self.on_disk(move |folder| {
             for id in &instances {
+                // As with the tail, a service that has no room for this still runs.
+                witnesses.note_instance(&own, id).ok();
                 let path = folder.join(format!("{NOTES}{id}"));
                 File::options()
                     .append(true)
@@ -437,9 +440,10 @@ impl SendLog {
 
     /// The instances that were ever noted here, and those that have a witness beside this log's.
     pub async fn noted_instances(&self) -> Result<Vec<String>, Error> {
-        let witnesses = self.witnesses.clone();
+        let (witnesses, own) = (self.witnesses.clone(), self.instance.clone());
         self.on_disk(move |folder| {
             let mut ids = witnesses.instances();
+            ids.extend(witnesses.known_to(&own));
             for file in fs::read_dir(folder)? {
                 let name = file?.file_name();
                 ids.extend(name.to_string_lossy().strip_prefix(NOTES).map(String::from));

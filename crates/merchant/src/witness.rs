@@ -115,6 +115,27 @@ impl Witnesses {
         }
     }
 
+    /// What starts the name of each file that says that the log of `instance` knows of another. They go with its tail.
+    fn notes_of(&self, instance: &str) -> String {
+        format!("tail-knows-{}{instance}+", self.prefix)
+    }
+
+    /// Notes that the log of `instance` knows of `other`. That does not move its mark, so nothing else would show the loss.
+    pub fn note_instance(&self, instance: &str, other: &str) -> io::Result<()> {
+        open_private(&self.folder.join(self.notes_of(instance) + other), true).map(drop)
+    }
+
+    /// Every instance that the log of `instance` has noted since the boot.
+    pub fn known_to(&self, instance: &str) -> Vec<String> {
+        let start = self.notes_of(instance);
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let id_in = |file: fs::DirEntry| {
+            let id = file.file_name().to_str()?.strip_prefix(&start)?.to_owned();
+            open_private(&file.path(), false).ok().map(|_| id)
+        };
+        files.filter_map(id_in).collect()
+    }
+
     /// What the witness of `instance` says, if it can be believed.
     pub fn testimony(&self, instance: &str) -> Option<Testimony> {
         let (file, seal) = self.open(instance, false).ok()?;

@@ -519,6 +519,7 @@ impl ClickHouse {
         let left = format!("SELECT count() FROM spans WHERE {old}");
         // A deletion counts as ended a little after its rows have gone.
         let pending = "SELECT count() FROM system.mutations WHERE database = currentDatabase() AND table = 'spans' AND NOT is_done";
+        let others = self.digest_of_spans_outside(piece).await?;
         let before = Stock::of(&self.shards).await?;
         let mut replaced = 0;
         for shard in &self.shards {
@@ -539,8 +540,16 @@ impl ClickHouse {
             }
         }
 
+        // Only our own deletion is excused. Any other change came too late for the survey, and must call for another.
         let mut stock = self.stock.lock().clone();
-        let was_intact = before.keeps(&stock);
+        let after = Stock::of(&self.shards).await?;
+        if before.keeps(&stock)
+            && after.rows_of("spans") + replaced >= before.rows_of("spans")
+            && self.digest_of_spans_outside(piece).await? == others
+        {
+            stock.accept("spans", after);
+        }
+
         if let Some(shard) = self.shards.iter().find(|shard| !shard.is_cold)
             && !spans.is_empty()
         {
@@ -549,14 +558,17 @@ impl ClickHouse {
             stock.add("keys", keys.iter().map(|row| row.position));
             stock.add("spans", spans.iter().map(|span| span.head.last));
         }
-
-        // Only our own change is excused. Any other came too late for the survey, and must call for another.
-        let after = Stock::of(&self.shards).await?;
-        let due = before.rows_of("spans") + spans.len() as u64;
-        if was_intact && after.rows_of("spans") + replaced >= due {
-            stock.accept("spans", after);
-        }
         self.set_stock(stock).await
+    }
+
+    /// Changes if a span does that begins outside `piece`. The stock cannot tell another's mutation from our own.
+    async fn digest_of_spans_outside(&self, piece: Window) -> Result<u64> {
+        let sql = format!(
+            "SELECT sum(cityHash64(second, first, last, transfers, amount_high, amount_low)) FROM spans WHERE NOT ({})",
+            begins_within(piece)
+        );
+        let sums = self.select(&sql, |columns, row| columns.number(0, row));
+        Ok(sums.await?.into_iter().fold(0, u64::wrapping_add))
     }
 
     pub async fn proofs(&self, entries: &[Position]) -> Result<Vec<(Position, Vec<u8>)>> {

@@ -113,6 +113,17 @@ impl Write<'_> {
         loss.store(&mut self.db).await
     }
 
+    /// Notes that a log has brought back a record that was made at `time`. The clock that noticed the loss may have
+    /// been behind that.
+    pub(super) async fn extend_loss(&mut self, time: Option<Millis>) -> Result<(), Error> {
+        let is_earlier = |loss: &Loss| Some(loss.noticed_at) < time;
+        let Some(mut loss) = Loss::read(&mut self.db).await?.filter(is_earlier) else {
+            return Ok(());
+        };
+        loss.noticed_at = time.unwrap_or(loss.noticed_at);
+        loss.store(&mut self.db).await
+    }
+
     /// Notes that the operator has resumed.
     pub(super) async fn end_halt_for_loss(&mut self) -> Result<(), Error> {
         let Some(mut loss) = Loss::read(&mut self.db).await? else {

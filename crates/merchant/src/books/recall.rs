@@ -320,6 +320,9 @@ impl Books {
     async fn restore(&self, stretch: Entry, run: &[SignedTransfer]) -> Result<(), Error> {
         let mut write = self.begin().await?;
         write.totals.era = write.totals.era.max(stretch.number);
+        let invoices = stretch.invoices.iter().map(|invoice| invoice.created_at);
+        let payouts = stretch.payouts.iter().map(|payout| payout.created_at);
+        write.extend_loss(invoices.chain(payouts).max()).await?;
         write.restore_instances(stretch.instances).await?;
         write.restore_invoices(stretch.invoices).await?;
         write.restore_links(stretch.links).await?;

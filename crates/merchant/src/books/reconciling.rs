@@ -20,13 +20,16 @@
 use super::{Books, Write, sql};
 use crate::{
     Error, Hold, Invoice, Status,
-    records::{Kind, Totals},
+    records::{HistoryCursor, Kind, Totals},
 };
 use lantern_protocol::Millis;
 
 /// A page at a time, so that payments do not wait long behind it.
 const OVERDUE: &str = "WHERE status = 'open' AND expires_at < $1 AND (expires_at, id) > ($2, $3) \
     ORDER BY expires_at, id LIMIT 512";
+
+/// The name under which the books keep what the last read said was credited, among the cursors.
+const CREDITED: &str = "credited";
 
 /// One quorum read, beside the books as they were just before it.
 pub struct Comparison {
@@ -122,8 +125,17 @@ impl Books {
         } else if comparison.most_lacking() == 0 && totals.doubted_at == comparison.doubted_before {
             totals.doubted_at = None;
         }
+        let (id, cursor) = (CREDITED.into(), comparison.credited.to_string());
+        sql::put(&mut write.db, &[HistoryCursor { id, cursor }]).await?;
         write.commit().await?;
         Ok(missing)
+    }
+
+    /// What the account had been credited, by the last read that was compared with the books.
+    pub async fn last_credited(&self) -> Result<Option<u128>, Error> {
+        let mut db = self.readers.acquire().await?;
+        let mut found = sql::find::<HistoryCursor>(&mut db, "id", &[CREDITED]).await?;
+        Ok(found.pop().and_then(|row| row.cursor.parse().ok()))
     }
 
     /// Expires or holds each open invoice whose deadline had passed when the read began.

@@ -346,7 +346,7 @@ impl TreasuryView {
         if standing.treasury.halted.is_some() && standing.absent.is_empty() {
             standing = books.shown(|| books.standing()).await?;
         }
-        let totals = merchant.books.totals().await?;
+        let (totals, _) = crate::reconcile::checked_totals(merchant).await?;
         let treasury = &standing.treasury;
 
         let view = |checked_in| {

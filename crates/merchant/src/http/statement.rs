@@ -3,7 +3,10 @@
 //! never looks whole.
 
 use super::{Key, Options, Service};
-use crate::{Error, Invoice, Merchant, Payout, PayoutKind, Scope, records::Payment, timestamp};
+use crate::{
+    Error, Invoice, Merchant, Payout, PayoutKind, Scope, reconcile::checked_totals,
+    records::Payment, timestamp,
+};
 use axum::{
     body::Body,
     extract::{Query, State},
@@ -20,8 +23,7 @@ use std::{collections::HashMap, sync::Arc};
 use utoipa::IntoParams;
 
 const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount,customer\n";
-const PAYMENTS: &str =
-    "WHERE created_at >= $1 AND created_at < $2 AND number > $3 ORDER BY number LIMIT 1000";
+const PAYMENTS: &str = "WHERE created_at >= $1 AND created_at < $2 AND number > $3 AND number <= $4 ORDER BY number LIMIT 1000";
 const PAYOUTS: &str = "WHERE confirmed_at >= $1 AND confirmed_at < $2 AND (confirmed_at, id) > ($3, $4) \
     ORDER BY confirmed_at, id LIMIT 1000";
 
@@ -90,10 +92,14 @@ pub async fn respond(
     ];
     merchant.caught_up(true).await?;
     let check_ins = merchant.books.check_ins();
+    let (credited, last) = match period[0] {
+        0 => opened_with(&merchant).await?,
+        _ => (0, i64::MAX as u64),
+    };
     let pages = stream::try_unfold(Place::Header, move |place| {
         let merchant = merchant.clone();
         async move {
-            let page = page(&merchant, period.map(Value::from), place).await?;
+            let page = page(&merchant, period.map(Value::from), (credited, last), place).await?;
             // Pages from before a restore and from after it do not add up.
             merchant.caught_up(false).await?;
             let is_unbroken = merchant.books.check_ins() == check_ins;
@@ -102,6 +108,15 @@ pub async fn respond(
     });
     let kind = [(CONTENT_TYPE, "text/csv; charset=utf-8")];
     Ok((kind, Body::from_stream(pages)).into_response())
+}
+
+/// The part of the opening balance that is not among the payments, and the number of the last payment that this is true
+/// of. A later one may be another part of it.
+async fn opened_with(merchant: &Merchant) -> Result<(u128, u64), Error> {
+    let (totals, is_exact) = checked_totals(merchant).await?;
+    let credited = totals.opening_balance - totals.counted_twice;
+    let opened_with = (credited, totals.era + totals.payments);
+    is_exact.then_some(opened_with).ok_or(Error::CatchingUp)
 }
 
 fn midnight(day: String) -> Result<i64, Error> {
@@ -113,6 +128,7 @@ fn midnight(day: String) -> Result<i64, Error> {
 async fn page(
     merchant: &Merchant,
     [from, until]: [Value; 2],
+    (credited, last): (u128, u64),
     place: Place,
 ) -> Result<Option<(Vec<u8>, Place)>, Error> {
     let books = &merchant.books;
@@ -120,12 +136,13 @@ async fn page(
         Place::Header if from == 0 => return Ok(Some((HEADER.into(), Place::Opening))),
         Place::Header => return Ok(Some((HEADER.into(), Place::Payments(0)))),
         Place::Opening => (
-            opening(merchant).await?.into_iter().collect(),
+            opening(merchant, credited).await?.into_iter().collect(),
             Place::Payments(0),
         ),
         Place::Payments(after) => {
-            let payments: Vec<Payment> =
-                books.select(PAYMENTS, &[from, until, after.into()]).await?;
+            let payments: Vec<Payment> = books
+                .select(PAYMENTS, &[from, until, after.into(), last.into()])
+                .await?;
             let next = payments.last().map(|last| Place::Payments(last.number));
             let lines = payments
                 .into_iter()
@@ -150,9 +167,7 @@ async fn page(
 }
 
 /// What the account held when the books were opened, less any part of that which they list as payments.
-async fn opening(merchant: &Merchant) -> Result<Option<Line>, Error> {
-    let totals = merchant.books.totals().await?;
-    let credited = totals.opening_balance - totals.counted_twice;
+async fn opening(merchant: &Merchant, credited: u128) -> Result<Option<Line>, Error> {
     let spent = merchant.books.standing().await?.treasury.opening_spent;
     let line = Line {
         kind: "opening",

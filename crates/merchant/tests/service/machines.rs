@@ -1390,3 +1390,104 @@ async fn a_planned_sweep_is_sent_once_or_stays_cancelled() {
     };
     tokio::join!(Box::pin(story(false)), Box::pin(story(true)));
 }
+
+impl Shop {
+    /// Puts back the first instance's log, and the dump of the database.
+    async fn restore_first_machine(&mut self, files: Vec<(Vec<u8>, PathBuf)>) {
+        self.roll_back((self.config.database.clone(), files)).await;
+        self.restore(TABLES).await;
+    }
+}
+
+/// The first instance's disk and the database go back to before the second existed. The first has only checked in
+/// since that came, with or without an entry before, which its tail brings back.
+#[tokio::test]
+async fn an_old_disk_does_not_forget_an_instance() {
+    for has_logged in [true, false] {
+        let mut shop = Shop::funded(1_000).await;
+        if !shop.is_on_postgres() {
+            return;
+        }
+        shop.stop().await;
+        let files = shop.read_send_log();
+        shop.dump().await;
+        if has_logged {
+            shop.start().await;
+            shop.invoice(900).await;
+            shop.stop().await;
+        }
+
+        // A start that can read the first one's log leaves its note there.
+        shop.move_to("b");
+        let logs = format!("send-logs-{}", shop.committee.network.id());
+        fs::create_dir(shop.wallet.join(logs)).unwrap();
+        shop.share_log("a", "b");
+        shop.start().await;
+        shop.treasury_once("signing").await;
+        let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+
+        shop.restore_first_machine(files).await;
+        shop.start_apart("a").await;
+        assert_eq!(shop.get(&path).await["code"], "catching_up");
+        shop.start_apart("b").await;
+        shop.once(&path, "status", "open").await;
+    }
+}
+
+/// The second instance's log brings back a payout after the first, whose clock is behind, has noticed its loss.
+#[tokio::test]
+async fn a_record_that_comes_back_after_a_loss_is_in_doubt_too() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    shop.share_log("a", "b");
+    shop.share_log("b", "a");
+    shop.stop().await;
+    let files = shop.read_send_log();
+    shop.dump().await;
+    shop.start_apart("b").await;
+    let payout = shop.withdraw("large", 2_000).await;
+    shop.stop().await;
+    shop.start_apart("a").await;
+    shop.cancel(&payout).await;
+
+    shop.restore_first_machine(files).await;
+    shop.lose_tails();
+    shop.start_apart("a").await;
+    shop.stop().await;
+    let behind = r#"UPDATE history_cursors SET cursor = regexp_replace(cursor, '"noticed_at":\d+', '"noticed_at":1')"#;
+    shop.execute(behind).await;
+    shop.start_apart("a").await;
+    shop.start_apart("b").await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&payout).await["code"], "catching_up");
+    shop.assert_halts_for(&payout).await;
+}
+
+/// A known issue: the service moves to another machine and takes an order. Then the first machine, which has not
+/// rebooted, gets a backup from before the move, of the log and of the database.
+#[tokio::test]
+#[should_panic(expected = "it denies an invoice that it made")]
+async fn what_was_done_on_another_machine_is_not_denied() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.snapshot().await;
+    shop.invoice(900).await;
+    shop.stop().await;
+
+    // The other machine has its own memory, and cannot reach the witness that is left behind.
+    let other = tempfile::tempdir().unwrap();
+    let first = shop.config.witnesses.replace(other.path().into());
+    fs::write(shop.send_log("a").join("witnessed"), "/nowhere").unwrap();
+    shop.start().await;
+    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+
+    shop.roll_back(snapshot).await;
+    shop.config.witnesses = first;
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    let code = &shop.get(&path).await["code"];
+    assert_ne!(code, "not_found", "it denies an invoice that it made");
+}

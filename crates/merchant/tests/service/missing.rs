@@ -373,3 +373,69 @@ async fn a_receipt_that_no_validator_has_is_delivered_and_not_taken_off_the_open
     assert_eq!(shop.get("/v1/account").await["missing"], "0");
     assert_eq!(shop.get("/v1/treasury").await["balance"], "6000");
 }
+
+impl Shop {
+    /// A shop that was paid 50.00 before it opened, and the receipt of that, which no feed has shown yet.
+    async fn with_an_opening_balance() -> (Self, Receipt) {
+        let mut shop = Self::open().await;
+        shop.stop().await;
+        let old = (shop.committee).certify(shop.transfer(NO_REFERENCE, 5000), now());
+        shop.config.opening_balance = 5000;
+        shop.start().await;
+        shop.linger().await;
+        (shop, old)
+    }
+}
+
+/// Each payment is shown just after a quorum read, and the answers are asked for before the next.
+#[tokio::test]
+async fn an_old_payment_is_never_counted_twice_and_a_new_one_counts_at_once() {
+    let (shop, old) = Shop::with_an_opening_balance().await;
+    let assert_holds = async |received: &str, balance: i64| {
+        shop.once("/v1/account", "received", received).await;
+        let shown = shop.get("/v1/treasury").await;
+        let stated: i64 = shop.statement().await.iter().map(|(_, units)| units).sum();
+        assert_eq!(
+            (&shown["balance"], stated),
+            (&json!(balance.to_string()), balance)
+        );
+    };
+    shop.pay(NO_REFERENCE, 300);
+    assert_holds("300", 5300).await;
+
+    shop.show(&old);
+    let too_much = shop.withdraw("too much", 8000).await;
+    assert_holds("5300", 5300).await;
+    shop.once(&too_much, "status", "awaiting_funds").await;
+}
+
+#[tokio::test]
+async fn nor_is_it_counted_twice_while_no_quorum_answers() {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    shop.pay(NO_REFERENCE, 300);
+    shop.linger().await;
+    shop.show(&old);
+    shop.once("/v1/account", "received", "5300").await;
+    shop.client = Client::new(shop.client.network().clone(), &["http://127.0.0.1:1"]).unwrap();
+    shop.restart().await;
+    assert_eq!(shop.get("/v1/treasury").await["balance"], "5300");
+}
+
+/// The feed has shown all of the opening balance. That sum must not pass for the payment that is unseen.
+#[tokio::test]
+async fn a_new_opening_balance_does_not_expire_an_invoice_that_was_paid() {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    shop.show(&old);
+    shop.once("/v1/account", "counted_twice", "5000").await;
+    (shop.committee).certify(shop.transfer(NO_REFERENCE, 7), now());
+    let (id, receipt) = paid_unseen(&mut shop).await;
+
+    shop.config.opening_balance = 5007;
+    shop.start().await;
+    let path = format!("/v1/invoices/{id}");
+    let is_overdue = |it: &serde_json::Value| it["status"] != "open" || !it["hold"].is_null();
+    let invoice = eventually(async || Some(shop.get(&path).await).filter(is_overdue)).await;
+    assert_eq!(invoice["status"], "open");
+    shop.show(&receipt);
+    shop.invoice_once(&id, "status", "paid").await;
+}
