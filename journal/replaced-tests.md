@@ -977,7 +977,8 @@ Rivals, padding and stock that was never delivered are still not recorded, so an
 It also waits for its connections, and asks again for votes that it did not get. If it loses the race for a batch's locks, it records those senders as equivocators and takes others, up to four times, where it used to end the run.
 The scenarios, the parts, their timing and the checker are unchanged.
 
-Verdict: awaited (L2).
+Verdict: the old record was wrong, and the new one is as strict, says an independent reviewer, by reading. Every transfer that had to settle still must, and more. The only ones newly allowed in a ledger were really signed and sent.
+A batch is used only if it passes the old check of its votes, and a new one of its rivals'. The run still fails unless as many are put by as before. Only a lost batch's rivals are recorded, and those senders did equivocate.
 
 ## No limit on rebuilding among 100 validators
 `scenarios/third-size-one-machine.toml` passed although a validator that had lost its disk took 231 s to vote again ([R1](bugs/R1-starved-laggard.md)). It now has one more limit, `rebuild_s` of at most 180. Nothing else in it changed.

@@ -216,6 +216,9 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z114](Z114-a-witness-in-a-full-folder.md) |  | A merchant's witness that could not be written vouches for an old disk | Fixed |
 | [Z115](Z115-a-rehearsal-reaches-production.md) |  | A payout that was asked of a copy of the service is paid by the original | Fixed |
 | [Z116](Z116-a-cancelled-sweep-is-sent.md) |  | An automatic sweep that was cancelled is sent after a restore | Fixed |
+| [Z117](Z117-an-opening-balance-counted-twice.md) |  | A new shop's balance counts its opening balance twice | Fixed |
+| [Z118](Z118-a-log-that-was-used-elsewhere.md) |  | A service that moved, and is restored on its old machine, denies what it did on the new one | Open |
+| [Z119](Z119-an-old-disk-forgets-an-instance.md) |  | An old disk forgets a second instance, and denies its invoices | Fixed |
 | [Z120](Z120-finish-hides-a-beaten-payment.md) |  | `finish` succeeds, and never says that a payment was beaten | Fixed |
 | [Z121](Z121-a-payment-is-listed-twice.md) |  | The browser wallet lists one payment twice | Fixed |
 | [Z122](Z122-a-full-store-fails-a-paid-payment.md) |  | TypeScript reports a failure for a payment that it has a receipt for | Fixed |
@@ -224,3 +227,6 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z125](Z125-a-full-store-spins.md) |  | A TypeScript wallet whose store is full sends one transfer again and again | Fixed |
 | [Z126](Z126-a-history-newer-than-the-read.md) |  | A payment fails with "UNIQUE constraint failed" if the history is newer than its read | Fixed |
 | [Z127](Z127-a-stranger-stops-a-wallet-again.md) |  | The flood of C12 stops a wallet again | Fixed |
+| [Z145](Z145-a-new-opening-balance-expires-an-invoice.md) |  | Changing the opening balance expires an invoice that was paid in time | Fixed |
+| [Z146](Z146-a-later-record-escapes-a-loss.md) |  | A record that comes back after a loss is not in doubt, if the clock was behind | Fixed |
+| [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Open |

@@ -18,4 +18,4 @@ Two queries for each loss. If a clock was once far ahead, new records are in dou
 In `crates/merchant/tests/service/machines.rs`, `a_clock_that_went_back_with_the_disk_hides_no_loss` failed before the fix. It moves the record, and not the clock.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on [Z105](Z105-another-halt-hides-a-loss.md).
+With two instances it found [Z146](Z146-a-later-record-escapes-a-loss.md). It was found by the attack on [Z105](Z105-another-halt-hides-a-loss.md).

@@ -18,4 +18,4 @@ After such a restore, an unknown id gets `may_be_forgotten` for good.
 In `crates/merchant/tests/service/machines.rs`, `what_only_a_deleted_file_of_the_log_held_is_not_denied` failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on [Z105](Z105-another-halt-hides-a-loss.md).
+It was attacked only by reading, which found nothing. A further restore meets the same gap, with or without the tail. It was found by the attack on [Z105](Z105-another-halt-hides-a-loss.md).

@@ -19,4 +19,4 @@ One more query when a known link is asked for, and one row for each link whose m
 In `crates/merchant/tests/service/two_logs.rs`, `a_links_latest_metadata_comes_back_in_either_order` failed before the fix.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by reading how each kind of record is copied back.
+It was attacked only by reading, which found nothing. A request without metadata logs the revision that it saw, and so takes nothing back. It was found by reading how each kind of record is copied back.

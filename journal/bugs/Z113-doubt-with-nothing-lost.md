@@ -15,7 +15,7 @@ No loss is noted if all of these hold (`send_log.rs`):
 - No earlier loss lies in between. A start that finds one writes a break into the tail, since the lost positions may be used again.
 - No earlier start was killed while it copied, and the books hold no more of the log than that.
 
-The treasury still halts, with a reason of its own. One machine cannot tell whether the log was meanwhile moved to another and used there. In that case, what was done there is denied, as it is if the folder that was left behind is simply started again.
+The treasury still halts, with a reason of its own. One machine cannot tell whether the log was meanwhile moved to another and used there. That is open, as [Z118](Z118-a-log-that-was-used-elsewhere.md).
 
 ## What it cost
 Such a start reads the log's last 8 MiB once more.
@@ -25,4 +25,5 @@ In `crates/merchant/tests/service/machines.rs`, `a_tail_that_brings_back_everyth
 The service's tests passed on both databases. The act passed with seeds 1, 2 and 3, and `-faulty dark`, but for the usual excuse of `P8/undecided`. A real service with 9 MB of log answered everything after a restore within its tail, and admitted the loss after one beyond it.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the outside check.
+With two instances on PostgreSQL it found [Z119](Z119-an-old-disk-forgets-an-instance.md), and it reproduced Z118.
+The tail lacks the notes of absences too. By reading, an old one matters only if the database's memory is reverted with that disk, and the instance has logged nothing since. Any entry has it await all the others. That was not run.

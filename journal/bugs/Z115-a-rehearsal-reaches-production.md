@@ -18,4 +18,4 @@ A log that is restored into another folder gets nothing from the tail. It halts,
 In `crates/merchant/tests/service/machines.rs`, `what_a_copy_of_the_service_was_asked_is_not_brought_back` sent the copy's payout with the fix taken out. The real case was run before and after the fix.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on [the tail](Z50-snapshot-of-the-whole-machine.md).
+It was attacked only by reading. A copy's start puts its own folder in the shared witness, so the original cannot take its tail for complete by the copy's mark. It was found by the attack on [the tail](Z50-snapshot-of-the-whole-machine.md).

@@ -18,4 +18,4 @@ Nothing.
 In `crates/merchant/tests/service/machines.rs`, `a_planned_sweep_is_sent_once_or_stays_cancelled` sent the sweep before the fix.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on [Z101](Z101-a-pause-inside-a-write.md).
+It was attacked only by reading, which found nothing: a cancellation ranks above an unsigned sweep in either order of the logs. It was found by the attack on [Z101](Z101-a-pause-inside-a-write.md).

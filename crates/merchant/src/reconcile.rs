@@ -23,14 +23,15 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(12);
 /// How many times over a wait may be extended by progress. Dust must not extend it for ever.
 const EXTENSIONS: u32 = 30;
-/// How long an answer waits for a quorum read of its own.
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The totals, with no payment counted both in the opening balance and as received, and whether that is exact.
 ///
 /// Only a quorum read tells an old payment from a new one. So if some have come since the last, this makes another.
-/// If that fails, they are all taken for old.
-pub async fn checked_totals(merchant: &Merchant) -> Result<(Totals, bool), Error> {
+/// If that fails or outlasts `patience`, they are all taken for old.
+pub async fn checked_totals(
+    merchant: &Merchant,
+    patience: Duration,
+) -> Result<(Totals, bool), Error> {
     let mut totals = merchant.books.totals().await?;
     if totals.counted_twice == totals.opening_balance {
         return Ok((totals, true));
@@ -54,7 +55,7 @@ pub async fn checked_totals(merchant: &Merchant) -> Result<(Totals, bool), Error
             false => Ok(counters.credited),
         }
     };
-    let credited = timeout(READ_TIMEOUT, read).await.ok().and_then(Result::ok);
+    let credited = timeout(patience, read).await.ok().and_then(Result::ok);
     let credited = credited.filter(|&credited| credited < u128::MAX);
     let surplus = (totals.explained()).saturating_sub(credited.unwrap_or(proved));
     totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);

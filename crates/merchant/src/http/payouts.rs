@@ -305,6 +305,9 @@ pub async fn cancel_refund(service: Service, caller: Key, id: Path<String>) -> A
     cancel_payout(service, caller, id).await
 }
 
+/// How long the balance waits for a quorum read. An operator needs the rest of the view most when none answers.
+const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// How the treasury stands, by the books.
 #[derive(Serialize, ToSchema)]
 pub struct TreasuryView {
@@ -346,7 +349,7 @@ impl TreasuryView {
         if standing.treasury.halted.is_some() && standing.absent.is_empty() {
             standing = books.shown(|| books.standing()).await?;
         }
-        let (totals, _) = crate::reconcile::checked_totals(merchant).await?;
+        let (totals, _) = crate::reconcile::checked_totals(merchant, READ_TIMEOUT).await?;
         let treasury = &standing.treasury;
 
         let view = |checked_in| {

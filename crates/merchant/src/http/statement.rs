@@ -19,13 +19,16 @@ use lantern_client::format_amount;
 use lantern_protocol::{Address, Millis, Reference};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use utoipa::IntoParams;
 
 const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount,customer\n";
 const PAYMENTS: &str = "WHERE created_at >= $1 AND created_at < $2 AND number > $3 AND number <= $4 ORDER BY number LIMIT 1000";
 const PAYOUTS: &str = "WHERE confirmed_at >= $1 AND confirmed_at < $2 AND (confirmed_at, id) > ($3, $4) \
     ORDER BY confirmed_at, id LIMIT 1000";
+
+/// How long the opening line waits for a quorum read.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -113,7 +116,7 @@ pub async fn respond(
 /// The part of the opening balance that is not among the payments, and the number of the last payment that this is true
 /// of. A later one may be another part of it.
 async fn opened_with(merchant: &Merchant) -> Result<(u128, u64), Error> {
-    let (totals, is_exact) = checked_totals(merchant).await?;
+    let (totals, is_exact) = checked_totals(merchant, READ_TIMEOUT).await?;
     let credited = totals.opening_balance - totals.counted_twice;
     let opened_with = (credited, totals.era + totals.payments);
     is_exact.then_some(opened_with).ok_or(Error::CatchingUp)
