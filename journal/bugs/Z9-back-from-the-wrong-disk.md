@@ -32,4 +32,9 @@ After a peer's restart, each follower polls it once more, and is told again of w
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer found the same fault in indexers. That is [Z73](Z73-an-indexer-follows-a-copy.md), and is mended.
+
+The rest was by reading, and showed no double spend and no stale read. A follower logs only its sure cursor, also when it installs a checkpoint. A page counts only for the poll that it answers, and a glance moves no cursor.
+A gateway's feeds are served only by a validator that votes. A liar that signs every other page has only its own feed listed again, and no more often than full pages would.
+
+An archive does export the log of a peer that has not joined, and may then skip those indexes of the whole disk's. It still knows which receipts it lacks, and asks every other peer for them. That was left as it is.

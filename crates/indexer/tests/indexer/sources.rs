@@ -2,12 +2,13 @@
 
 use crate::{
     indexer::{Indexer, eventually, new_database},
-    world::{Conduct, Feed, World},
+    world::{Conduct, Feed, ISSUED, World},
 };
 use axum::{Router, routing::get};
 use lantern_protocol::{
     Slot, Transfer, encode,
     history::{Entries, Holes, IndexerStatus},
+    wire::Phase,
 };
 use std::collections::BTreeSet;
 
@@ -39,6 +40,39 @@ async fn one_honest_validator_is_enough() {
     world.script.lock().feeds[3].conduct = Conduct::Honest;
     indexer.proved_complete(&world).await;
     indexer.assert_exact(&world).await;
+}
+
+/// Z73. Validator 0 boots on an old copy of its disk, and catches up. Before it joins, the whole disk is put back, which
+/// alone has a payment, at an index that the copy used for another.
+#[tokio::test]
+async fn a_copys_feed_does_not_stand_for_the_whole_disks() {
+    for is_pruned in [false, true] {
+        let world = World::new().await;
+        for feed in &mut world.script.lock().feeds[1..] {
+            feed.conduct = Conduct::Hides;
+        }
+        world.script.lock().feeds[0].phase = Some(Phase::Doubting);
+        world.publish(world.certify(vec![world.transfer(30, 31, 1)], ISSUED, &[]));
+        if is_pruned {
+            world.script.lock().feeds[0].listed_from = (1, 1);
+        }
+        // What it lists meanwhile is still taken in. The second page shows that the first is done with.
+        let indexer = Indexer::start(&world);
+        for count in [10, 20] {
+            world.pay(10);
+            let holds = |status: &IndexerStatus| status.transfers >= count;
+            indexer.wait_for("the copy's entries", holds).await;
+        }
+
+        world.publish(world.certify(vec![world.transfer(20, 21, 1)], ISSUED, &[]));
+        {
+            let feed = &mut world.script.lock().feeds[0];
+            feed.entries.rotate_right(1);
+            (feed.phase, feed.listed_from) = (None, (0, 0));
+        }
+        indexer.caught_up(&world).await;
+        indexer.assert_exact(&world).await;
+    }
 }
 
 #[tokio::test]
