@@ -186,6 +186,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
 | [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Partly fixed |
+| [Z73](Z73-an-indexer-follows-a-copy.md) |  | An indexer took a copy's feed for the whole disk's | Fixed |
+| [Z74](Z74-late-receipts-slow-a-gateway.md) |  | A liar and a sender could make a gateway hold back everyone's batches | Fixed |
 | [Z80](Z80-judge-and-rival-runs.md) |  | The outside check reports invented money when one of two rival runs settles | Fixed |
 | [Z81](Z81-judge-and-a-wallet-that-asks.md) |  | The outside check no longer knows when a restored wallet asks | Fixed |
 | [Z82](Z82-a-late-receipt-is-given-up.md) |  | A wallet gives up on a receipt that was only late | Fixed |

@@ -70,7 +70,7 @@ pub struct Round {
     /// issue, it would have run out, and the whole window would be batched again.
     asked_at: Instant,
     /// When a quorum had replied.
-    quorum_at: Option<Instant>,
+    pub quorum_at: Option<Instant>,
     /// When it last gave receipts.
     pub receipts_at: Option<Instant>,
     /// Whether a reply has come since the votes were last counted.

@@ -3,6 +3,7 @@
 use crate::{
     backlog::set_links,
     load::pay,
+    scripted::{ACCOMPLICES_AMOUNT, Role},
     world::{World, wallet},
 };
 use lantern_core::gateway::{Call, Effect, Input};
@@ -32,6 +33,32 @@ fn batches_grow_fewer_until_busy_validators_keep_up() {
 fn but_not_for_idle_ones() {
     let slowest = slowest_at(0);
     assert!(slowest < 50, "a payment took {slowest} ms");
+}
+
+/// Z74. Nobody is busy. One honest validator has locked a rival of each of an accomplice's payments, so those need a liar's
+/// vote, which comes two seconds late.
+#[test]
+fn nor_for_a_liar_whose_accomplice_gets_late_receipts() {
+    const LIAR: usize = 39;
+    let mut world = World::new(40, 10);
+    world.cast(27..LIAR, Role::Dark);
+    world.cast(LIAR..40, Role::Selective);
+    world.round_trips[LIAR] = 2_000;
+    for payer in 0..300 {
+        world.submit(0, 1, pay(&world, payer..payer + 1, 1));
+        if payer % 5 == 0 {
+            let accomplice = 1_000 + payer..1_001 + payer;
+            let rival = pay(&world, accomplice.clone(), 2)[0];
+            world.validators[0].lock(rival);
+            world.submit(0, 2, pay(&world, accomplice, ACCOMPLICES_AMOUNT));
+        }
+        world.run(20);
+    }
+    world.run(3_000);
+    assert_eq!(world.confirmed.len(), 360);
+    let honest = world.confirmed.iter().filter(|(paid, _)| paid.amount == 1);
+    let slowest = honest.map(|(_, wait)| *wait).max().unwrap();
+    assert!(slowest < 70, "a payment took {slowest} ms");
 }
 
 fn begin_a_read(world: &mut World) {
