@@ -24,7 +24,7 @@ Nothing while there is room.
 
 ## Tests
 
-`a_part_with_no_news_makes_no_room_for_its_batch`, in `traps/parts.rs`, and `short_of_room_only_a_frames_worth…`, in `replica/tests/settling.rs`. Each fails without the fix.
+`a_part_with_no_news_makes_no_room_for_its_batch`, in `traps/parts.rs`, and `short_of_room_only_a_frames_worth…`, in `validator/room.rs`. Each fails without the fix.
 
 ## The independent attack
 

@@ -13,7 +13,7 @@ use crate::validator::{
 use lantern_protocol::{wire::ReportedLock, *};
 use lantern_safety::{CertifiedEntry, Hints, Known, Permit, Replay, Row, SHARDS, Setup};
 
-const ALICE: Address = Address([0x11; 32]);
+pub(in crate::validator) const ALICE: Address = Address([0x11; 32]);
 const BOB: Address = Address([0x22; 32]);
 const RESERVE: u64 = 10;
 /// What Alice and Bob can each spend at first.
@@ -104,7 +104,7 @@ fn wiped() -> Replica {
     start(&opening_accounts(), &[])
 }
 
-fn voting() -> Replica {
+pub(in crate::validator) fn voting() -> Replica {
     let mut replica = start(&opening_accounts(), &[Record::Founded]);
     replica.resume();
     replica
@@ -119,7 +119,7 @@ fn restart(mut replica: Replica) -> Replica {
 }
 
 /// Alice pays Bob, and anyone else pays Alice.
-fn pay(sender: Address, sequence: u64, amount: u64) -> SignedTransfer {
+pub(in crate::validator) fn pay(sender: Address, sequence: u64, amount: u64) -> SignedTransfer {
     let recipient = if sender == ALICE { BOB } else { ALICE };
     let reference = Reference::default();
     SignedTransfer {
@@ -158,12 +158,12 @@ fn certificate(signed: &SignedBatch, shortfalls: &[Shortfall]) -> Certificate {
     }
 }
 
-fn entry(transfers: &[SignedTransfer]) -> Entry {
+pub(in crate::validator) fn entry(transfers: &[SignedTransfer]) -> Entry {
     let signed = batch(transfers);
     Entry::Batch(signed.batch.clone(), certificate(&signed, &[]))
 }
 
-fn settle(replica: &mut Replica, transfers: &[SignedTransfer]) {
+pub(in crate::validator) fn settle(replica: &mut Replica, transfers: &[SignedTransfer]) {
     replica.learn(entry(transfers), None);
 }
 
