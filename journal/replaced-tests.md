@@ -966,7 +966,8 @@ Verdict: as strict, says an independent reviewer, by reading. Fifteen sixteenths
 With the test's process stopped for most of the time, it failed with a broken pipe. It now signs first, and sends heartbeats while it waits, and passes under the same treatment.
 A validator may also shed a stranger's batches that have waited for a second. If it sheds all twelve, there is no order to judge, and they are sent again. The first round with a vote decides, and any refusal but `Busy` now fails the test. The asks are unchanged.
 
-Verdict: awaited (asks in order).
+Verdict: the old test was wrong, and the new one is as strict on order, says an independent reviewer, by reading. It blamed the validator for a hang-up and for shedding, which are both documented. That the lost failure was one of these is likely, and not shown.
+The same twelve asks go in one write, and votes out of order are never tried again. Other refusals, which used to pass, now fail. It is looser in one way: a vote must come within 90 s, and not in the first round.
 
 ## The spoiler's record had gaps
 The attacker of `spoiled-turns` and `spoiled-turns-far`, in `lab/src/pressure/abuse/spoil.rs`, recorded a transfer only if the part that ended in it was answered within 3 s. But a late part is taken all the same, and a later one holds the earlier transfers too.
@@ -983,7 +984,8 @@ A batch is used only if it passes the old check of its votes, and a new one of i
 ## No limit on rebuilding among 100 validators
 `scenarios/third-size-one-machine.toml` passed although a validator that had lost its disk took 231 s to vote again ([R1](bugs/R1-starved-laggard.md)). It now has one more limit, `rebuild_s` of at most 180. Nothing else in it changed.
 
-Verdict: awaited (R1).
+Verdict: stricter, says an independent reviewer, by reading. The old file was not wrong, but too lax. One limit was added, and the seed, faults, load and other limits are the same. A figure that is absent misses the limit.
+`rebuild_s` times how long a wiped validator takes to settle as much as the others, so it does not by itself show that it votes again.
 
 ## A new folder that was to pay blind
 `a_new_folder_pays_while_its_account_information_is_held_up`, in `cli/tests/hostile_gateways.rs`, was expected to fail for [Z127](bugs/Z127-a-stranger-stops-a-wallet-again.md). It made no flood: its only gateway never gave the account's information.
@@ -992,4 +994,8 @@ No fix at the gateway could pass it, and a wallet could only by signing without 
 `a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists` makes the real flood, wants ten answers in at most twelve tries, and then a new folder's payment. It fails without the fix.
 The old setting is now `a_new_folder_signs_nothing_while_its_account_information_is_withheld`, which wants `unanswered`, and that only the next payment is made.
 
-Verdict: awaited (Z127).
+Verdict: the old test was wrong, and the new pair is as strict on what can be asked, says an independent reviewer, by reading. It demanded a signature with no word of the account from anyone, which is unsafe.
+The first new test still demands the new folder's payment, under a real flood that it shows to have used up the ration. That payment has the usual timeout, not 4 s, but the count of tries holds the gateway to prompt answers. The second pins the refusal, and the exact balance.
+
+## Tests of a fix that was undone
+[Z72](bugs/Z72-a-liar-fences-out-a-slow-link.md#tests)'s fix was undone, and the four tests that came with it and served only it were removed. A fifth required slow batches to add 9 to 10.6 s to a recovery, and now allows 0.6 s. The bug's original test is unchanged.

@@ -183,9 +183,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z64](Z64-healthy-before-it-knows.md) |  | The merchant service says that it is healthy before it knows | Fixed |
 | [Z65](Z65-a-mutation-under-way.md) |  | A slow mutation on ClickHouse hides transfers from a statement | Fixed |
+| [Z66](Z66-clocks-at-the-edge.md) |  | A validator whose clock is almost Δ slow does not come back from a reboot | Open |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
-| [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Partly fixed |
+| [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |
 | [Z73](Z73-an-indexer-follows-a-copy.md) |  | An indexer took a copy's feed for the whole disk's | Fixed |
 | [Z74](Z74-late-receipts-slow-a-gateway.md) |  | A liar and a sender could make a gateway hold back everyone's batches | Fixed |
 | [Z80](Z80-judge-and-rival-runs.md) |  | The outside check reports invented money when one of two rival runs settles | Fixed |

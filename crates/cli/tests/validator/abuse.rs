@@ -1,12 +1,12 @@
 //! Hostile callers change nothing, and keep nobody else from paying.
 
 use crate::{
-    cluster::{ALL, Cluster, eventually, key_file},
+    cluster::{ALL, Cluster, eventually},
     wire::batch,
 };
 use lantern_net::{Frame, SendQueue};
 use lantern_protocol::{
-    Invalid, Position, SignedBatch, decode,
+    Invalid, Position, decode,
     wire::{MAX_FRAME, MAX_PAGE, Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::num::NonZeroU16;
@@ -51,38 +51,6 @@ async fn bad_input_is_refused_and_changes_nothing() {
 
     cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
     cluster.assert_settled(&ALL, 10).await;
-}
-
-/// A batch that is behind the fence is refused before the rules see it, so they must be told how slow it was (Z72).
-#[tokio::test]
-async fn a_liar_that_keeps_fencing_does_not_keep_slow_batches_out() {
-    let cluster = Cluster::new().await;
-    let run = cluster.run(1, 0..1, 1);
-    let ago = |millis| batch(&run).batch.header().issued - millis;
-    let fence = async || {
-        let dialer = cluster.folder.dialer(0, Some(&key_file(3).key()));
-        let mut link = dialer.connect().await.ok()?;
-        let request = Request::Report {
-            through: ago(2_000),
-            fence: true,
-            after: None,
-        };
-        let frame = Frame::new(&RequestFrame { id: 1, request });
-        link.writer.write(&[frame]).await.ok()?;
-        let answer: ReplyFrame = decode(&link.reader.next().await.ok()?).unwrap();
-        Some(answer.reply)
-    };
-    let is_raised = async || matches!(fence().await?, Reply::Report(_)).then_some(());
-    eventually("a fence", is_raised).await;
-
-    eventually("a vote on a slow batch", async || {
-        tokio::time::sleep(std::time::Duration::from_millis(150)).await;
-        let answer = fence().await?;
-        let slow = SignedBatch::new(ago(4_000), run.clone()).unwrap();
-        let vote = cluster.vote(0, &slow).await;
-        vote.filter(|_| answer == Reply::Rejected(RequestError::Early))
-    })
-    .await;
 }
 
 #[tokio::test]

@@ -43,8 +43,6 @@ pub enum Input {
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),
-    /// The driver itself has refused a batch of this age, since it was behind the [fence](super::Validator::fence).
-    Fenced(Millis),
     /// The peers and ids of the answers that have arrived, and still wait to be handled: every long one, and at least
     /// one of each peer's. A driver with no queue need never send this.
     Unread(Vec<(ValidatorId, u64)>),
