@@ -54,7 +54,8 @@ async fn a_copys_feed_does_not_stand_for_the_whole_disks() {
         world.script.lock().feeds[0].phase = Some(Phase::Doubting);
         world.publish(world.certify(vec![world.transfer(30, 31, 1)], ISSUED, &[]));
         if is_pruned {
-            world.script.lock().feeds[0].listed_from = (1, 1);
+            let feed = &mut world.script.lock().feeds[0];
+            (feed.listed_from, feed.exports_nothing) = ((1, 1), true);
         }
         // What it lists meanwhile is still taken in. The second page shows that the first is done with.
         let indexer = Indexer::start(&world);
