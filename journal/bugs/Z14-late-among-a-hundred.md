@@ -42,7 +42,7 @@ The examiner's report of P10 in the same runs was [its own fault](../replaced-te
 ## What it cost
 
 After a link is cut, relaying begins after about 4 s and not 1.5, and a paused peer is counted as within reach for as long. A link that is open and carries nothing costs 10 s.
-A payment may wait up to half a second for its batch while 100 validators have queues. Committees of up to six are as before. A validator that drops a read's barriers and keeps its link gets them again after 4.5 s, not 1.5. No format changed.
+A payment may wait up to half a second for its batch while 100 validators have queues. With no faults, the median payment among 100 took [a quarter longer](../runs/what-the-fixes-cost.md) than in `8fbde3f`. Committees of up to six are as before. A validator that drops a read's barriers and keeps its link gets them again after 4.5 s, not 1.5. No format changed.
 
 A machine can still be too small for its load. With less processor than this, reads are the first to miss their 30 s.
 
@@ -53,4 +53,7 @@ Two more show that idle validators' batches are not delayed, and that a link whi
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer found that a liar and a sender could make a gateway ease off on an idle network. That is [Z74](Z74-late-receipts-slow-a-gateway.md), and is fixed.
+
+The simulator does not send `Input::Linked`. With six lines added so that it did, 1,600 seeds had no violation, with links that follow its cuts or that always seem open. With links that always seem open, three of the scripted traps fail, probably for the 10 s. That was not traced.
+By reading, liars and validators with hung disks gain nothing from an open link, since both could already answer polls. `validator/links.rs` shows that a real process sends that input.

@@ -35,4 +35,24 @@ The same runs were made again of `7205c69`, which also has the fixes of rank 2. 
 
 Among ten validators the median p99 is 7% higher, and above the old range. The other medians are within theirs. In the new code's third run the machine waited 27 s for its host's processors, and in no other run over 6 s.
 
+They were made a third time of `b06349c`, which has the fixes of rank 3 and [Z14](../bugs/Z14-late-among-a-hundred.md)'s, with one more command, in which 100 validators share the machine. Every payment was confirmed, and no run broke a promise.
+
+    lantern-lab bench --validators 100 --wallets 100000 --rate 2000 --seconds 15 --reads 5
+
+| | `8fbde3f` | `b06349c` |
+|---|---|---|
+| One validator at 150,000 a second: p99, ms | 106, 98, 88 | 100, 87, 100 |
+| Its processor time for a transfer, µs | 26.5, 25.0, 23.9 | 25.0, 24.2, 27.7 |
+| Ten validators, three dark, at 70,000 a second: p50, ms | 86, 84, 83 | 87, 82, 85 |
+| p99, ms | 348, 205, 299 | 356, 176, 133 |
+| p99 of a read, ms | 414, 291, 414 | 455, 236, 193 |
+| A validator's processor time for a transfer, µs | 28.0, 27.4, 26.6 | 28.6, 27.0, 28.6 |
+| A hundred validators at 2,000 a second: p50, ms | 186, 174, 174 | 244, 184, 219 |
+| p99, ms | 336, 303, 303 | 442, 328, 381 |
+| p50 of a read, ms | 430, 418, 410 | 606, 475, 549 |
+| A validator's processor time for a transfer, µs | 122, 121, 122 | 116, 120, 116 |
+
+**Among a hundred validators that share a machine, the median payment takes 26% longer, and the median read 31%.** Gateways now send busy validators fewer batches, which should explain the first. In the new code's first and third runs the machine also waited 23 and 10 s
+for its host's processors, and in no other over 3 s. In its second run the two costs were 6% and 14%. Among ten validators, processor time is 4% higher. The other medians are within the old range, or below it.
+
 What the fixes cost in availability is larger, and is on [each bug's page](../bugs/README.md). Above all, a validator now needs about 13 s and a quorum of the others [after a reboot](../bugs/V1-old-disk.md).
