@@ -999,3 +999,10 @@ The first new test still demands the new folder's payment, under a real flood th
 
 ## Tests of a fix that was undone
 [Z72](bugs/Z72-a-liar-fences-out-a-slow-link.md#tests)'s fix was undone, and the four tests that came with it and served only it were removed. A fifth required slow batches to add 9 to 10.6 s to a recovery, and now allows 0.6 s. The bug's original test is unchanged.
+
+## A rare path that 200 seeds reached by luck
+`hoarders_break_no_promise…`, in `sim/tests/seeds.rs`, failed once Z72's fix was undone. No promise broke, but none of its 200 seeds reached `report_refused`, as had happened after V9. Seven of the next eight blocks of 50 seeds do reach it.
+The same 200 worlds must still keep every promise, and reach the other two paths. If they miss this one, the seeds that follow are run, 50 at a time and up to 600, until one reaches it. Those must keep every promise too.
+So it is no looser on promises, and still fails if the path is dead. It no longer requires that path of the first 200.
+
+Verdict: awaited (Z72).

@@ -30,7 +30,7 @@ Nothing.
 ## Tests
 
 `and_with_clocks_at_the_very_edge_of_the_bound`, in `crates/sim/tests/traps/standstills.rs`, has clocks 1,999 ms apart, and is expected to fail. Before it does, it checks that all four vote again once the clocks are 100 ms closer.
-The test before it passes at 1,900 ms. That a lost disk, or one validator alone, waits in the same way is by reading.
+The test before it passes at 1,900 ms. With that comparison loosened by the simulator's 1 ms, as a trial, all four came back. That a lost disk, or one validator alone, waits in the same way is by reading.
 
 ## The independent attack
 

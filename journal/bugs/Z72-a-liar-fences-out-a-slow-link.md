@@ -30,7 +30,8 @@ Nothing now. Reboots and recoveries take as long as they did before the attempt.
 
 Four tests served only the attempt, and went with it: `but_it_stops_no_second_try…`, `nor_one_that_takes_twenty`, `one_that_doubts_its_disk_waits_for_voters…` and `a_liar_that_keeps_fencing…`.
 The one that required old batches to add 9 to 10.6 s to a recovery is now `slow_batches_put_off_no_recovery`, which allows 0.6 s. `slow_batches_keep_no_payment_waiting_thirty_seconds…` is unchanged.
-Without the attempt, those two seeds come right in 9.6 s and 12.8 s.
+Without the attempt, those two seeds come right in 9.6 s and 12.8 s, and none of seeds 9000 to 13000 fails. The slowest takes 19.6 s.
+The change of timing took a rare path from the seeds with hoarders, so [that test was replaced](../replaced-tests.md#a-rare-path-that-200-seeds-reached-by-luck).
 
 ## The independent attack
 
