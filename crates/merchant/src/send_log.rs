@@ -211,7 +211,7 @@ impl SendLog {
             }
             let mut log = Self::load(&folder, witnesses)?;
             match log.verdict {
-                Verdict::Whole => log.witness = log.new_witness(),
+                Verdict::Whole => log.witness = log.new_witness()?,
                 Verdict::Old => log.mend()?,
                 // Its positions may be used again.
                 Verdict::Unknown => log.witnesses.tail(&log.instance).clear(),
@@ -326,23 +326,21 @@ impl SendLog {
         self.end + self.sent_below()
     }
 
-    fn new_witness(&self) -> Option<Arc<Witness>> {
-        let warn = |error: &io::Error| {
-            let path = self.witnesses.path(&self.instance);
-            // It will not hear of what is logged from now on, so it would vouch for the disk as it is today.
-            fs::remove_file(&path).ok();
-            tracing::warn!(
-                path = %path.display(), %error,
-                "there can be no witness, so each start is taken for a reboot; set `witnesses` to a folder in memory"
-            );
-        };
+    fn new_witness(&self) -> io::Result<Option<Arc<Witness>>> {
         let begin = || self.witnesses.begin(&self.instance, self.mark());
         // The tail may have taken the last of the room, and matters less.
         let witness = begin().or_else(|_| {
             self.witnesses.tail(&self.instance).clear();
             begin()
         });
-        witness.inspect_err(warn).ok().map(Arc::new)
+        if let Err(error) = &witness {
+            self.witnesses.discard(&self.instance)?;
+            tracing::warn!(
+                path = %self.witnesses.path(&self.instance).display(), %error,
+                "there can be no witness, so each start is taken for a reboot; set `witnesses` to a folder in memory"
+            );
+        }
+        Ok(witness.ok().map(Arc::new))
     }
 
     /// The logs that lie beside this one, under other names.
@@ -377,7 +375,8 @@ impl SendLog {
     /// Takes this folder for the original from now on, and for whole.
     pub async fn adopt_folder(&mut self) -> Result<(), Error> {
         if self.verdict != Verdict::Whole {
-            self.witness = self.new_witness();
+            let witness = self.new_witness();
+            self.witness = witness.map_err(|error| Error::SendLog(self.folder.clone(), error))?;
         }
         let (witnesses, instance) = (self.witnesses.clone(), self.instance.clone());
         self.on_disk(move |folder| {
@@ -479,12 +478,19 @@ impl SendLog {
 
     /// The id of each absence that is noted here, by its instance.
     pub async fn absences(&self) -> Result<BTreeMap<String, String>, Error> {
-        self.on_disk(|folder| {
+        let (witnesses, own) = (self.witnesses.clone(), self.instance.clone());
+        self.on_disk(move |folder| {
             let mut absences = BTreeMap::new();
             for file in fs::read_dir(folder)? {
                 let file = file?;
                 if let Some(id) = file.file_name().to_string_lossy().strip_prefix(ABSENCES) {
-                    absences.insert(id.into(), fs::read_to_string(file.path())?);
+                    let absence = fs::read_to_string(file.path())?;
+                    if witnesses.absence(&own, id).is_none_or(|it| it == absence) {
+                        absences.insert(id.into(), absence);
+                    } else {
+                        // An old disk has brought it back.
+                        remove(folder, &format!("{ABSENCES}{id}"))?;
+                    }
                 }
             }
             Ok(absences)
@@ -495,9 +501,16 @@ impl SendLog {
     /// Makes the `absence` of `instance` durable, or its end.
     pub async fn note_absence(&self, instance: &str, absence: Option<String>) -> Result<(), Error> {
         let name = format!("{ABSENCES}{instance}");
-        self.on_disk(move |folder| match absence {
-            Some(absence) => replace(folder, &name, absence.as_bytes()),
-            None => remove(folder, &name),
+        let (witnesses, own) = (self.witnesses.clone(), self.instance.clone());
+        let other = instance.to_owned();
+        self.on_disk(move |folder| {
+            // As with the tail, a service that has no room for this still runs.
+            let id = absence.as_deref().unwrap_or_default();
+            witnesses.note_absence(&own, &other, id).ok();
+            match absence {
+                Some(absence) => replace(folder, &name, absence.as_bytes()),
+                None => remove(folder, &name),
+            }
         })
         .await
     }

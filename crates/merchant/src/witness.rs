@@ -136,6 +136,24 @@ impl Witnesses {
         files.filter_map(id_in).collect()
     }
 
+    fn absence_path(&self, instance: &str, other: &str) -> PathBuf {
+        let name = format!("tail-absent-{}{instance}+{other}", self.prefix);
+        self.folder.join(name)
+    }
+
+    /// Notes which `absence` of `other` the log of `instance` has. It is empty for none. That does not move its mark either.
+    pub fn note_absence(&self, instance: &str, other: &str, absence: &str) -> io::Result<()> {
+        let file = open_private(&self.absence_path(instance, other), true)?;
+        file.set_len(0)?;
+        file.write_all_at(absence.as_bytes(), 0)
+    }
+
+    /// What the log of `instance` last noted of the absence of `other`, if it has done so since the boot.
+    pub fn absence(&self, instance: &str, other: &str) -> Option<String> {
+        let file = open_private(&self.absence_path(instance, other), false).ok()?;
+        io::read_to_string(file).ok()
+    }
+
     /// What the witness of `instance` says, if it can be believed.
     pub fn testimony(&self, instance: &str) -> Option<Testimony> {
         let (file, seal) = self.open(instance, false).ok()?;
@@ -177,6 +195,24 @@ impl Witnesses {
         let text = |time| format!("{mark:0DIGITS$} {time:0DIGITS$} {mark:0DIGITS$} {place} {seal}");
         witness.note(0, text)?;
         Ok(witness)
+    }
+
+    /// Deletes the witness of an `instance` that is about to run without it, or it would vouch for the disk as it is
+    /// today. Another user's file is never believed, so that may stay.
+    pub fn discard(&self, instance: &str) -> io::Result<()> {
+        use io::ErrorKind::{NotADirectory, NotFound};
+        let path = self.path(instance);
+        let may_be_ours = || match fs::symlink_metadata(&path) {
+            Ok(about) => about.is_file() && about.uid() == geteuid().as_raw(),
+            Err(error) => !matches!(error.kind(), NotFound | NotADirectory),
+        };
+        match fs::remove_file(&path) {
+            Err(error) if may_be_ours() => Err(io::Error::other(format!(
+                "its witness, {}, can be neither written nor deleted, and could later vouch for an old disk: {error}",
+                path.display()
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Deletes the witness that `instance` had at `earlier`, if that is elsewhere. It will not hear of what is logged

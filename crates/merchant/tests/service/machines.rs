@@ -1491,3 +1491,67 @@ async fn what_was_done_on_another_machine_is_not_denied() {
     let code = &shop.get(&path).await["code"];
     assert_ne!(code, "not_found", "it denies an invoice that it made");
 }
+
+/// For one start the witness can be neither written nor deleted. A link that leads to itself does that even to root.
+#[tokio::test]
+async fn no_start_leaves_behind_a_witness_that_it_cannot_delete() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let elsewhere = tempfile::tempdir().unwrap();
+    let alias = elsewhere.path().join("alias");
+    let usual = shop.config.witnesses.replace(alias.clone()).unwrap();
+    let lead_to = |target: &PathBuf| {
+        fs::remove_file(&alias).ok();
+        std::os::unix::fs::symlink(target, &alias).unwrap();
+    };
+    lead_to(&usual);
+    shop.restart().await;
+    shop.stop().await;
+
+    lead_to(&alias);
+    let refusal = shop.merchant().await.err().expect("it ran without it");
+    let refusal = refusal.to_string();
+    assert!(refusal.contains("neither written nor deleted"), "{refusal}");
+
+    // Where there is no witness to leave behind, it runs without one.
+    lead_to(&elsewhere.path().join("missing"));
+    shop.lose_witnesses();
+    shop.start().await;
+    shop.cancel(&path).await;
+}
+
+/// The second instance's disk goes back with the database's memory, to when the first was absent. It has only
+/// checked in since, so its witness shows nothing.
+#[tokio::test]
+async fn an_old_disk_does_not_bring_back_an_absence() {
+    let Some((mut shop, path)) = Shop::with_a_survivor().await else {
+        return;
+    };
+    shop.stop().await;
+    shop.dump().await;
+    let log = format!("send-logs-{}/b", shop.committee.network.id());
+    let files = fs::read_dir(shop.wallet.join(log)).unwrap();
+    let mut files = files.map(Result::unwrap);
+    let note = files.find(|file| file.file_name().to_string_lossy().starts_with("absent-"));
+    let note = note.unwrap().path();
+    let absence = fs::read(&note).unwrap();
+    shop.start_apart("a").await;
+    shop.stop().await;
+
+    // One that was running would log nothing, so its start's entry must not give the revert away.
+    shop.move_to("b");
+    drop(shop.merchant().await.unwrap());
+    assert!(!shop.has_noted_absence("b", "a"));
+    shop.execute("UPDATE old_instances o SET logged = n.logged FROM instances n WHERE o.id = n.id AND o.id LIKE 'b-%'")
+        .await;
+    shop.share_log("b", "a");
+    shop.start_apart("a").await;
+    shop.cancel(&path).await;
+    shop.stop().await;
+    shop.revert().await;
+    fs::write(note, absence).unwrap();
+
+    shop.start_apart("b").await;
+    shop.assert_awaits_instances().await;
+    shop.start_apart("a").await;
+    shop.assert_nothing_waits().await;
+}
