@@ -233,3 +233,5 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z145](Z145-a-new-opening-balance-expires-an-invoice.md) |  | Changing the opening balance expires an invoice that was paid in time | Fixed |
 | [Z146](Z146-a-later-record-escapes-a-loss.md) |  | A record that comes back after a loss is not in doubt, if the clock was behind | Fixed |
 | [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Open |
+| [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
+| [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |

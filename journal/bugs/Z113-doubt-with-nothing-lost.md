@@ -26,4 +26,4 @@ The service's tests passed on both databases. The act passed with seeds 1, 2 and
 
 ## The independent attack
 With two instances on PostgreSQL it found [Z119](Z119-an-old-disk-forgets-an-instance.md), and it reproduced Z118.
-The tail lacks the notes of absences too. By reading, an old one matters only if the database's memory is reverted with that disk, and the instance has logged nothing since. Any entry has it await all the others. That was not run.
+The tail lacks the notes of absences too, which is [Z149](Z149-an-old-disk-brings-back-an-absence.md).

@@ -18,4 +18,4 @@ A start in a full folder loses its tail.
 In `crates/merchant/tests/service/machines.rs`, `a_witness_that_a_start_could_not_write_is_not_believed` sent the cancelled payout before the fix. It spoils the file's mode, since a test cannot mount a tmpfs. The real case was run again, and halted.
 
 ## The independent attack
-It was attacked only by reading. A kill between its steps leaves a witness that is still true, or none. A stale one stays only if it can be neither written nor deleted, as on a file system that is read-only for that one run. It was found by the attack on [the tail](Z50-snapshot-of-the-whole-machine.md).
+It was attacked only by reading. A kill between its steps leaves a witness that is still true, or none. A stale one stayed if it could be neither written nor deleted, which is [Z148](Z148-a-witness-that-cannot-be-deleted.md). It was found by the attack on [the tail](Z50-snapshot-of-the-whole-machine.md).
