@@ -1002,7 +1002,9 @@ The first new test still demands the new folder's payment, under a real flood th
 
 ## A rare path that 200 seeds reached by luck
 `hoarders_break_no_promise…`, in `sim/tests/seeds.rs`, failed once Z72's fix was undone. No promise broke, but none of its 200 seeds reached `report_refused`, as had happened after V9. Seven of the next eight blocks of 50 seeds do reach it.
-The same 200 worlds must still keep every promise, and reach the other two paths. If they miss this one, the seeds that follow are run, 50 at a time and up to 600, until one reaches it. Those must keep every promise too.
-So it is no looser on promises, and still fails if the path is dead. It no longer requires that path of the first 200.
+The same 200 worlds must still keep every promise, and reach the other two paths. The seeds that follow are run, 50 at a time and up to 600, and must keep every promise too.
+Three of these sweeps, counting the first 200 as one, must reach `report_refused`.
 
-Verdict: awaited (Z72).
+**Checked by a reviewer who did not write the change.** The test was wrong, and the system was not. Of seeds 0 to 999, 28 reach the path with Z72's fix and 28 without it, and none breaks a promise.
+Among the first 200, only seed 136 did with the fix, so the test hung on one world's timing. Undoing the fix did not touch the check that refuses a report, and `a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole` tests it directly.
+The first replacement was looser: it took one seed in 600, where the old test asked for one in 200. The reviewer made it three in 600, and it is now as strict. It runs 350 seeds, and passes.
