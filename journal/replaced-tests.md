@@ -1000,6 +1000,8 @@ The first new test still demands the new folder's payment, under a real flood th
 ## Tests of a fix that was undone
 [Z72](bugs/Z72-a-liar-fences-out-a-slow-link.md#tests)'s fix was undone, and the four tests that came with it and served only it were removed. A fifth required slow batches to add 9 to 10.6 s to a recovery, and now allows 0.6 s. The bug's original test is unchanged.
 
+Verdict: sound, says an independent reviewer, by reading. The four tested only the put-off, which is gone, and the fifth's upper limit fell. The bug's own test is still expected to fail.
+
 ## A rare path that 200 seeds reached by luck
 `hoarders_break_no_promise…`, in `sim/tests/seeds.rs`, failed once Z72's fix was undone. No promise broke, but none of its 200 seeds reached `report_refused`, as had happened after V9. Seven of the next eight blocks of 50 seeds do reach it.
 The same 200 worlds must still keep every promise, and reach the other two paths. The seeds that follow are run, 50 at a time and up to 600, and must keep every promise too.
