@@ -6,6 +6,7 @@
 
 [K8's fix](K8-full-validator-waits.md) does this on purpose, and so breaks promise D27. In the simulator, with one validator down and no checkpoint, twelve small batches took a log to 123% of its budget.
 The outside check [found a store 0.1% over](../runs/checking-every-promise-again.md#on-f223461), while that validator settled beyond its budget to sign a checkpoint.
+A [later run](../runs/checking-every-promise-again.md#on-fcfaaf3-and-c8acadb) found one 15% over, for the same reason.
 
 ## The cause
 
@@ -19,7 +20,7 @@ The default went from 16 GiB to 17, on the same 20 GiB file system. So ordinary 
 
 ## What is left
 
-A smaller budget is still exceeded, and so is any budget by a validator that must settle to sign a checkpoint, as on `8fbde3f`. The outside check's 0.1% was that, with a budget of 4 MiB.
+A smaller budget is still exceeded, and so is any budget by a validator that must settle to sign a checkpoint, as on `8fbde3f`. The outside check's 0.1% and 15% were that, with a budget of 4 MiB.
 Two ways of taking the leeway from inside a small budget were tried in the simulator.
 
 1. **End it at 127/128 of the budget.** Payments then stopped within those twelve batches, and [J4](J4-cramped-seeds.md) came back: locks that each side of a split had taken were never finished. With hoarders and cramped disks, 10 seeds of 300 failed, and not 6.
@@ -39,6 +40,7 @@ A large budget has a sixteenth less for ordinary use. On a much larger file syst
 
 In `traps/leeway.rs`, `a_large_budget_holds_its_own_leeway` pays until the leeway is spent, with each byte of log standing for many. It fails without the fix. `pruner.rs` has a unit test of the default. No real store of that size was filled.
 `votes_from_the_leeway_keep_within_the_budget` has a small budget, and is expected to fail. The two beside it show that payments go on.
+`settling_for_a_checkpoint_keeps_within_the_budget`, in `traps/overdrafts.rs`, is expected to fail too. Its store reaches 191% of its budget.
 
 ## The independent attack
 

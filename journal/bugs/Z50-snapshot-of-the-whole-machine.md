@@ -52,4 +52,5 @@ The tail's files have mode 600, and hold what the log does, and no key. The unit
 
 Before the tail, the outside check's `merchant-old-machine` failed, and paid nothing twice. No invoice went back, and none got 404. But ten times a cancelled payout was opened anew by its repeated request (`D2/merchant-goes-back`), and the invoices since the snapshot were lost (`D3/invoice-forgotten`).
 [With the tail](../runs/the-merchant-service-in-ordinary-use.md#after-the-fixes) both of those held, but `D68/unanswered` broke. That was [Z113](Z113-doubt-with-nothing-lost.md).
+With that mended, [the act passed](../runs/checking-every-promise-again.md#on-fcfaaf3-and-c8acadb). It keeps the machine's memory, so it does not reach what is left.
 The network's knowledge of used slots is tested by `a_transfer_that_a_snapshot_of_the_whole_machine_forgot_halts_the_treasury`.

@@ -32,7 +32,9 @@ A command still gives up, and says `unanswered`, if the reads that it does need 
 
 ## Tests
 `a_command_waits_for_no_read_that_it_can_do_without`, in `cli/tests/hostile_gateways.rs`, counts 2, 1, 1 and 1 reads. The same commands of `8379158` made 4, 2, 2 and 3.
-With reads of 8 s, `pay --id` now pays in 9 s. The outside check's two seeds have not been played with this fix.
+With reads of 8 s, `pay --id` now pays in 9 s.
+With this fix, the outside check's seeds 51, 52 and 35 [each passed](../runs/checking-every-promise-again.md#on-fcfaaf3-and-c8acadb), played once, and no wallet command took over 14 s.
+But they had cores of their own this time, and reads took at most 13 s. So they do not show how much the fix did, nor that a starved machine would now pass.
 
 ## The independent attack
 It found [Z124](Z124-a-read-outlives-a-prompt.md): a read was kept over the passphrase prompt, and that froze an account. It also found [Z126](Z126-a-history-newer-than-the-read.md).

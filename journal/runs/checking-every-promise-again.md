@@ -145,6 +145,49 @@ There was no time for `wipe-beside-faulty`, `reboot-beside-faulty`, `hoard`.
 The list has gained D95 to D101, which the documents have come to promise, and W23 to W25, where a fix made a document promise less. No older row changed.
 W23 was in no list of known issues: [L6](../bugs/L6-run-logged-by-its-square.md#what-it-cost)'s store cannot go back to `8fbde3f`, though the runbook still said that installing the old package was enough. It now gives a way that was tried.
 
+## On `fcfaaf3` and `c8acadb`
+
+A third independent reviewer ran these release builds, two at a time, each on five cores that were set aside for it. Others used the rest of the machine, whose load average was 27 to 102 when we looked.
+The excuses are the same two. No run had a stall, and no check was found unable to fail. These are all of the runs, and none was repeated for a pass. Fixes that came after `c8acadb` are in none of them.
+**No run found money spent twice, or a payment reversed.** The first three are the seeds that failed above, played once more because of [Z85](../bugs/Z85-slow-wallets-on-a-starved-machine.md)'s fix.
+
+| Commit | Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|---|
+| `fcfaaf3` | `-seed 51` | 298 | 132,379 | 270 and 9 | Passed |
+| `fcfaaf3` | `-seed 52` | 284 | 125,829 | 336 and 8 | Passed |
+| `fcfaaf3` | `-seed 35 -faulty worst` | 227 | 128,894 | 241 and 0 | Passed |
+| `fcfaaf3` | `-seed 61` | 330 | 135,523 | 272 and 10 | Passed |
+| `fcfaaf3` | `-seed 62` | 293 | 125,722 | 300 and 11 | Passed |
+| `fcfaaf3` | `-seed 63 -faulty dark` | 220 | 133,665 | 228 and 0 | Passed |
+| `fcfaaf3` | `-seed 64 -faulty fickle` | 219 | 143,809 | 117 and 0 | `D27/over-budget` 1 |
+| `fcfaaf3` | `-seed 71 -acts old-disk-cut` | 18 | 4,309 | 14 and 1 | Passed |
+| `fcfaaf3` | `-seed 72 -acts reboot-all` | 28 | 1,796 | 4 and 0 | Passed |
+| `fcfaaf3` | `-seed 73 -acts merchant-old-machine -faulty dark` | 16 | 3,291 | 24 and 0 | Passed |
+| `fcfaaf3` | `-seed 74 -acts wipe-clock-behind` | 21 | 2,979 | 12 and 1 | Passed |
+| `fcfaaf3` | `-seed 75 -acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 76 | 22,378 | 164 and 0 | Passed |
+| `c8acadb` | `-seed 65` | 234 | 111,091 | 187 and 12 | Passed |
+| `c8acadb` | `-seed 91 -acts reboot-all` | 30 | 2,179 | 15 and 0 | Passed |
+| `c8acadb` | `-seed 76 -acts false-delivery,silent-gateways,babbling-gateway,replaying-gateway -faulty dark` | 35 | 12,139 | 60 and 0 | Passed |
+| `c8acadb` | `-seed 77 -acts wallet-lost -faulty dark` | 11 | 2,770 | 18 and 0 | Passed |
+| `c8acadb` | `-seed 78 -acts rot -faulty dark` | 17 | 4,764 | 16 and 0 | Passed |
+| `c8acadb` | `-seed 79 -acts padded -faulty dark` | 44 | 37,847 | 72 and 0 | Passed |
+| `c8acadb` | `-seed 80 -acts download-interrupted -faulty dark` | 44 | 114,228 | 38 and 0 | Passed |
+| `c8acadb` | `-seed 81 -acts lopsided -faulty dark` | 58 | 1,562 | 6 and 0 | Passed |
+| `c8acadb` | `-seed 82 -acts reboot-old-disk` | 71 | 1,879 | 43 and 1 | Passed |
+| `c8acadb` | `-seed 83 -acts indexers-away -faulty dark` | 83 | 35,537 | 62 and 0 | `D48/after-restore` 1, `D71/held-once` 42,602, `D73/missed` 2,960, `D74/holes` 2 |
+| `c8acadb` | `-seed 84 -acts dials -faulty dark` | 29 | 8,086 | 58 and 0 | Passed |
+| `c8acadb` | `-seed 85 -acts calm -faulty dark` | 23 | 4,271 | 44 and 0 | Passed |
+| `c8acadb` | `-seed 86 -acts reboot` | 35 | 5,896 | 26 and 0 | Passed |
+
+There was no time for `bursts`, `preflights`, `wipe-beside-faulty`, `reboot-beside-faulty` and `hoard`. The last three are of K10 and K9, which are open, so expect them to fail.
+
+- **Seed 64 failed, and stands.** During `fill`, one sample of 979 found a store at 4,821,201 bytes, which is 15% over its 4 MiB. That validator had logged 0.8 s before that it was "settling beyond the budget", and had room again 0.4 s later.
+  That is the second half of [Z12](../bugs/Z12-leeway-beyond-the-budget.md), which now has its own test that is expected to fail.
+- **`indexers-away` lost receipts,** and broke the same four checks as before. That is [K3](../bugs/K3-every-indexer-is-down.md), which is open.
+- **The three replays passed.** No wallet command in them took over 14 s, and no long run over 9 s. The machine was kinder too, so they do not show how much Z85's fix did. Their earlier failures stand.
+- **`merchant-old-machine` passed.** It restores the disk of a machine that keeps running, so it does not reach what is left of [Z50](../bugs/Z50-snapshot-of-the-whole-machine.md).
+- **The nodes' logs** hold no panic. Each kind of warning and error in them was read, and fits a fault that was played. Only Byzantine validators were accused of signing twice.
+
 ## The list and its check, against the originals
 
 The reviewer read every line that differs from those of the outside testing. **No promise was dropped or weakened.** The list differs by one link, and by D81 to D94, which are new. No check, act, limit or default was removed or loosened.
