@@ -1010,3 +1010,9 @@ Three of these sweeps, counting the first 200 as one, must reach `report_refused
 **Checked by a reviewer who did not write the change.** The test was wrong, and the system was not. Of seeds 0 to 999, 28 reach the path with Z72's fix and 28 without it, and none breaks a promise.
 Among the first 200, only seed 136 did with the fix, so the test hung on one world's timing. Undoing the fix did not touch the check that refuses a report, and `a_report_with_a_lock_that_no_honest_validator_can_hold_is_refused_whole` tests it directly.
 The first replacement was looser: it took one seed in 600, where the old test asked for one in 200. The reviewer made it three in 600, and it is now as strict. It runs 350 seeds, and passes.
+
+## A forger whose endorsements did no harm any more
+The planted bug `endorsement-not-verified` was no longer caught by `forged_endorsements_stop_no_checkpoint`. That forger's endorsements are dated at the end of time, and are now dropped for that alone.
+The test is unchanged, and still runs. In `planted-bugs.toml` its place is taken by `nor_do_forged_endorsements_that_are_dated_now`. The bug's edit and its other test are as before.
+
+Verdict: awaited (forged endorsements).

@@ -43,4 +43,4 @@ The same day's double spends, [Z8](../bugs/Z8-a-feed-in-doubt.md) and Z9, were f
 
 `scripts/test-planted-bugs --all` planted 60 on `c8acadb`, and **ended with a failure.** Each was caught by a seed or a test, but `endorsement-not-verified` names two tests, and only the first caught it.
 The second is `forged_endorsements_stop_no_checkpoint`. By reading, its forger dates its endorsements at the end of time, and a validator now drops any that is dated in the future, signed or not. So that test no longer shows that signatures are checked.
-It needs a forger that uses the present time. The check itself is in place, and `a_request_with_any_one_signature_spoilt_is_refused` fails without it.
+The check itself was in place. That test stays, and the planted bug now names a new one, whose forger uses the present time. It fails with the bug planted, and passes without.

@@ -3,7 +3,7 @@
 
 use lantern_core::validator::Event;
 use lantern_protocol::{
-    Nonce, Parameters, Position, Query, Read, ReadBarrier, Signed, ValidatorId,
+    Nonce, Parameters, Position, Query, Read, ReadBarrier, Signed, StateClaim, ValidatorId,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
@@ -93,6 +93,39 @@ fn forged_endorsements_stop_no_checkpoint() {
             "validator {validator} made no checkpoint"
         );
     }
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+/// Those are dated at the end of time, which alone has them dropped. These claim the start of a turn just before it comes, and would
+/// mask all that their supposed signers sign in it.
+#[test]
+fn nor_do_forged_endorsements_that_are_dated_now() {
+    let mut cluster = cluster();
+    cluster.run(A_WHILE);
+    let made = |cluster: &Cluster| cluster.count(0, Event::Checkpointed);
+    let mut before = 0;
+
+    let founding = cluster.founding.clone();
+    let turn = founding.network.parameters().checkpoint_turn_ms;
+    for sequence in 1..=60 {
+        cluster.pay(founding.transfer(ALICE, sequence, ALICE, 1), HONEST);
+        let claim = StateClaim {
+            time: (cluster.time(FORGER).wall + 1_000) / turn * turn,
+            state: founding.network.genesis().state,
+        };
+        let key = &founding.keys[usize::from(FORGER)];
+        let own = Signed::new(&founding.network, FORGER, key, claim);
+        for &signer in HONEST {
+            let forged = Request::Endorse(Signed { signer, ..own });
+            cluster.tell(FORGER, HONEST.iter().copied(), forged);
+        }
+        cluster.run(400);
+        // By now, a turn has begun since the forgeries did.
+        if sequence == 15 {
+            before = made(&cluster);
+        }
+    }
+    assert!(made(&cluster) > before, "it made no checkpoint");
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
