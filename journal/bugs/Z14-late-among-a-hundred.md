@@ -4,7 +4,7 @@
 
 ## How it showed
 
-`third-size-one-machine` gives 100 validators about a sixth of a core each. Payments and reads came minutes late. No run broke any promise but those of time. These are all the runs, on 21 cores:
+`third-size-one-machine` gives 100 validators about a sixth of a core each. Payments and reads came minutes late. No run broke any promise but those of time. These are all the runs of the whole scenario, on 21 cores:
 
 | Build | The machine's other 11 cores | Slowest payment | Slowest read | Catching up, rebuilding | Verdict |
 |---|---|---|---|---|---|
@@ -14,8 +14,9 @@
 | `ec16a6a` | Idle | 738 never confirmed; p99 60 s | p99 117 s | 139, 189 s | **Failed** |
 | `de20c56`, with the first four changes below | Busy | 11.4 s | 48 s | 105, 200 s | **Failed**, for the reads that began in the split |
 | All five, with barriers repeated after 4.5 s and not 4 | Partly busy | 9.4 s | 12.6 s | 13, 25 s | Passed |
+| `c8acadb`, with all five, Z74's fix and the new limit | Busy, and tests shared the 21 at a low priority | 9.8 s | 16.1 s | 30, 43 s | Passed |
 
-The machine's speed varies, and it was faster in the last run: the first second's payments took 0.2 s, against 0.4 to 1 s in the others. So the last two rows do not show what the fifth change alone gained.
+The machine's speed varies, and it was faster in the two runs that passed: the first second's payments took 0.2 and 0.4 s, against 0.4 to 1 s in those that failed. So the table does not show what the fifth change alone gained.
 
 ## The cause
 
