@@ -1015,4 +1015,6 @@ The first replacement was looser: it took one seed in 600, where the old test as
 The planted bug `endorsement-not-verified` was no longer caught by `forged_endorsements_stop_no_checkpoint`. That forger's endorsements are dated at the end of time, and are now dropped for that alone.
 The test is unchanged, and still runs. In `planted-bugs.toml` its place is taken by `nor_do_forged_endorsements_that_are_dated_now`. The bug's edit and its other test are as before.
 
-Verdict: awaited (forged endorsements).
+Verdict: the old test was blunted, and the new arrangement is as strict, says an independent reviewer, by reading. A forgery dated in the future is forgotten before the next endorsement is added or signed, so it masks nothing.
+The new ones claim the first instant of a turn, which outranks any true endorsement in it, and are at most a second early. The new test watches one honest validator, where the old one watches six,
+but the same forgeries go to all six, and the old test still runs. The reviewer did not run it with the bug planted.

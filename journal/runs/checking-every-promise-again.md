@@ -188,6 +188,18 @@ There was no time for `bursts`, `preflights`, `wipe-beside-faulty`, `reboot-besi
 - **`merchant-old-machine` passed.** It restores the disk of a machine that keeps running, so it does not reach what is left of [Z50](../bugs/Z50-snapshot-of-the-whole-machine.md).
 - **The nodes' logs** hold no panic. Each kind of warning and error in them was read, and fits a fault that was played. Only Byzantine validators were accused of signing twice.
 
+## On `bbf38ff`
+
+An independent reviewer ran this build, made after the last fix, four times side by side, on six cores each. Others used the machine too, whose load average fell from 205 to 16. The excuses are the same two.
+No run had a stall, and no check was found unable to fail. These are all of the runs, and none was repeated. The acts that failed above for open bugs were not asked for again by name.
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 71` | 226 | 108,500 | 240 and 9 | Passed |
+| `-seed 72` | 238 | 124,454 | 230 and 11 | Passed |
+| `-seed 73 -faulty worst` | 220 | 116,671 | 173 and 0 | Passed |
+| `-seed 74 -acts merchant-old-machine` | 15 | 3,271 | 18 and 0 | Passed |
+
 ## The list and its check, against the originals
 
 The reviewer read every line that differs from those of the outside testing. **No promise was dropped or weakened.** The list differs by one link, and by D81 to D94, which are new. No check, act, limit or default was removed or loosened.
