@@ -1,6 +1,6 @@
 # Scenarios, seeds and planted bugs after the fixes of rank 3
 
-> 2027-01-02, `fcfaaf3` and `c8acadb`. **A record.**
+> 2027-01-02, `c8acadb`. **A record.** Some of the runs are of `fcfaaf3`.
 
 These are release builds, on a machine of 32 cores that was also running the whole test suite, builds and the outside check. No run is left out. The runs among 100 validators are on [Z14's page](../bugs/Z14-late-among-a-hundred.md).
 
