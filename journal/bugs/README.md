@@ -235,3 +235,6 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Open |
 | [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
 | [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |
+| [Z191](Z191-no-way-back-one-release.md) |  | A validator cannot go back one release with its store | Open |
+| [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | No fix is possible |
+| [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | No fix is possible |

@@ -67,6 +67,11 @@ impl Shop {
         assert_eq!(treasury["state"], state);
     }
 
+    async fn state_once_learnt(&self) -> Value {
+        let state = async || Some(self.get("/v1/treasury").await["state"].clone());
+        eventually(async || state().await.filter(|state| state != "learning")).await
+    }
+
     pub async fn assert_awaits_instances(&self) {
         self.assert_held_in("awaiting_instances").await;
     }
@@ -135,6 +140,37 @@ async fn a_reboot_needs_nobody_if_the_disk_never_goes_back_but_a_witness_is_stil
     shop.roll_back(snapshot).await;
     shop.start().await;
     shop.assert_halts_for(&path).await;
+}
+
+/// A known issue (Z192): nothing tells this from a boot from a snapshot.
+#[tokio::test]
+#[should_panic(expected = "it waits for its operator")]
+async fn a_reboot_with_no_restore_needs_nobody() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.reboot().await;
+    let state = shop.state_once_learnt().await;
+    assert_ne!(state, "halted", "it waits for its operator");
+}
+
+/// A known issue (Z193), and only on PostgreSQL: nothing tells this from books that have lost the first one's last writes.
+#[tokio::test]
+async fn an_instance_that_returns_alone_is_expected_not_to_take_over() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    shop.share_log("b", "a");
+    shop.stop_last().await;
+    shop.paid("by the first", 100).await;
+    shop.stop().await;
+
+    shop.start_apart("b").await;
+    let state = shop.state_once_learnt().await;
+    assert_eq!(state, "awaiting_instances", "Z193 is fixed: want signing");
+    shop.start_apart("a").await;
+    shop.paid("with both back", 100).await;
 }
 
 #[tokio::test]
