@@ -9,7 +9,7 @@ After a restart or a pause, new payments came before old ones, and covered the s
 Only a gap or a shortfall put the books in doubt. One gateway was followed. A sum that was given up as missing was allowed for twice.
 
 ## The fix
-Every start, check-in, search and broken connection puts the books in doubt before anything more is recorded. [Every gateway](Z58-a-fourth-gateway-is-not-heard.md) is followed, each with its own cursor. Doubt is dated after every invoice, whatever the clocks say. Raising `opening_balance` lowers `missing`. If every gateway lies, a busy shop can still be misled, as the guide says.
+Every start, check-in, search and broken connection puts the books in doubt before anything more is recorded. [Every gateway](Z58-a-fourth-gateway-is-not-heard.md) is followed, each with its own cursor. Doubt is dated after every invoice, whatever the clocks say. Raising `opening_balance` lowers `missing`. If every gateway lies, a busy shop can still be misled: [Z194](Z194-every-gateway-hides-a-payment.md).
 
 ## What it cost
 Each receipt is verified once for each gateway. A shop that is paid without a pause holds the unpaid invoices from before an interruption until its next pause. Any gateway that it follows can cause that, by hanging up.

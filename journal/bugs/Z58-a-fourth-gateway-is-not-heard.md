@@ -9,7 +9,7 @@ A shop that is paid without a pause listed four gateways. Three left a payment o
 Only three feeds were followed, and the other gateways were searched only when a quorum's sum showed a shortfall. New payments hide that.
 
 ## The fix
-Every listed gateway is followed. If all of them lie, and the first indexer too, such a shop can still be misled, as the guide says.
+Every listed gateway is followed. If all of them lie, and the first indexer too, such a shop can still be misled: [Z194](Z194-every-gateway-hides-a-payment.md).
 
 ## What it cost
 Each receipt is verified once for each gateway, where it was at most three times. Any listed gateway can have a busy shop hold its unpaid invoices, by hanging up. Nothing changes with three gateways or fewer.

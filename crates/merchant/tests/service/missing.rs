@@ -326,6 +326,28 @@ async fn one_honest_gateway_of_four_shows_a_busy_shop_its_payment() {
     );
 }
 
+/// A known issue (Z194): every gateway hides the payment, and new ones cover the quorum's sum.
+#[tokio::test]
+#[should_panic(expected = "it was paid in time")]
+async fn an_invoice_does_not_expire_when_every_gateway_hides_its_payment() {
+    // A stall of this machine can put the books in doubt, which holds the invoice by luck.
+    for _ in 0..10 {
+        let shop = Shop::funded(1_000).await;
+        shop.linger().await;
+
+        shop.become_busy();
+        let id = shop.invoice(3).await;
+        let in_time = shop.created_at(&id).await;
+        shop.committee.certify(shop.transfer(&id, 1000), in_time);
+        let is_judged = async || {
+            let invoice = shop.get(&format!("/v1/invoices/{id}")).await;
+            (invoice["status"] != "open" || !invoice["hold"].is_null()).then_some(invoice)
+        };
+        let invoice = eventually(is_judged).await;
+        assert_ne!(invoice["status"], "expired", "it was paid in time");
+    }
+}
+
 #[tokio::test]
 async fn a_stored_cursor_that_gateways_refuse_does_not_end_the_feed() {
     let mut shop = Shop::funded(1_000).await;
