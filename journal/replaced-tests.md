@@ -1018,3 +1018,18 @@ The test is unchanged, and still runs. In `planted-bugs.toml` its place is taken
 Verdict: the old test was blunted, and the new arrangement is as strict, says an independent reviewer, by reading. A forgery dated in the future is forgotten before the next endorsement is added or signed, so it masks nothing.
 The new ones claim the first instant of a turn, which outranks any true endorsement in it, and are at most a second early. The new test watches one honest validator, where the old one watches six,
 but the same forgeries go to all six, and the old test still runs. The reviewer did not run it with the bug planted.
+
+## A second audit, from `8379158` to `f38c1b5`
+By an independent reviewer, who wrote none of that code, and by reading. It covers each line that a test, a harness, a liar, a scenario or a planted bug lost, and the short additions inside them. `check/`, `scripts/` and `.ci/` did not change.
+
+**No test was found weakened without an entry, so none was restored.** One test is gone by name, and one scenario gained a limit. Both have entries above. The newly ignored tests are eight that need ClickHouse, which `scripts/test-clickhouse` runs. These changes had no entry:
+
+| Change | Verdict |
+|---|---|
+| Five tests are no longer expected to fail: one each of Z3, Z33 and Z50, and two of L2 | Stricter. Their bodies are the same. |
+| The simulator's disk budget has a `scale`, and keeps a leeway back as a real validator's does | As strict. Older tests have a scale of 1, and budgets far below the 16 GiB at which the rest begins. |
+| Liars, the slow reader, the fuzzer and the test of forgeries treat `SharedEntries` as they do `Entries` | As strict. Without that, the new reply would have slipped past their attacks. |
+| The indexer's scripted validators sign the end of a page if they have joined | As strict. Real ones do, and the indexer now needs it to move a cursor (Z73). |
+| The gateway's scripted validators can refuse lists, lose notices and charge for each batch | As strict. Each is off unless a new test turns it on. |
+| `overdrafts.rs` also notes the most that a validator needed, and some functions of the replica's tests became visible to others | Mechanical. |
+| `golden.rs` pins one more reply, and two more records | Stricter. No pinned line changed. |
