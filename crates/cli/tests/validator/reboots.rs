@@ -3,11 +3,12 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    cluster::{ALL, Cluster, eventually},
+    cluster::{ALL, Cluster, eventually, key_file},
     disks::{back_up, restore_backup},
     operating::assert_refused,
+    wire::batch,
 };
-use lantern_protocol::wire::Phase;
+use lantern_protocol::{Certificate, Entry, SignedTransfer, Vote, wire::Phase};
 use std::{fs, os::unix::fs::PermissionsExt as _, process::Command, time::Duration};
 
 /// Waits until validator 0 has said for the `nth` time that it waits in vain, and sees that it still does.
@@ -95,6 +96,51 @@ async fn a_network_that_reboots_together_comes_back_by_itself() {
     cluster.restart(&ALL).await;
     cluster.pay(&ALL, &cluster.run(1, 10..20, 1)).await;
     cluster.assert_settled(&ALL, 20).await;
+}
+
+/// A certificate that no validator has heard of.
+fn certified(cluster: &Cluster, transfers: &[SignedTransfer]) -> Entry {
+    let (network, batch) = (&cluster.folder.network, batch(transfers).batch);
+    let header = batch.header();
+    let vote = |id| Vote::new(network, id, &key_file(id).key(), &header, Vec::new());
+    let votes = ALL.map(vote).into();
+    Entry::Batch(batch, Certificate { header, votes })
+}
+
+/// Z9. Validator 0 boots on an old copy, and its peers follow that. The whole disk has other entries at the same indexes.
+#[tokio::test]
+async fn peers_that_followed_a_copy_still_fetch_what_only_the_whole_disk_has() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    cluster.restart(&[0]).await;
+    cluster.kill(&[1, 2, 3]);
+    for sequence in 0..40 {
+        let entry = certified(&cluster, &cluster.run(2, sequence..sequence + 1, 1));
+        cluster.deliver(0, &entry).await;
+    }
+    cluster.reboot(&[0]);
+    let [store, whole] = ["store", "whole"].map(|name| cluster.path(0, name));
+    fs::rename(&store, &whole).unwrap();
+    fs::rename(cluster.path(0, "backup"), &store).unwrap();
+
+    // With validator 3 away, the copy cannot join.
+    cluster.restart(&[1, 2, 3]).await;
+    cluster.kill(&[3]);
+    for sequence in 0..5 {
+        let entry = certified(&cluster, &cluster.run(1, sequence..sequence + 1, 1));
+        cluster.deliver(1, &entry).await;
+    }
+    cluster.start(0, "");
+    goes_on_doubting(&cluster, 1).await;
+    assert_eq!(cluster.status(0).await.settled, 5);
+
+    cluster.kill(&[0]);
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&whole, &store).unwrap();
+    assert!(cluster.lantern(0, "trust").status.success());
+    cluster.restart(&[0]).await;
+    cluster.assert_settled(&[0, 1, 2], 45).await;
 }
 
 fn found_again(cluster: &mut Cluster) {
