@@ -14,7 +14,7 @@ that reads them and does not write them. There was none.
 ## The fix
 
 None was tried. A build that did not write those records would have both bugs again, and a released build cannot be taught to read them. We kept the fixes.
-The way back is [to move the store aside, and recover](../../docs/operating.md#upgrade). No vote and no money is lost by that, but the receipts in that log stay behind.
+The way back is [to move the store aside, and recover](../../docs/operating.md#upgrade). With a right clock, no vote and no money is lost by that, but the receipts in that log stay behind.
 
 ## What it cost
 
@@ -26,4 +26,15 @@ Expected to fail: `the_previous_release_opens_a_store_that_this_one_has_upgraded
 
 ## The independent attack
 
-There is no fix to attack. L6's page tells of a real validator that went back, and recovered.
+There is no fix to attack. An independent reviewer tried the way back among four real validators of `bbf38ff`, with the binary of `8fbde3f`. These runs are not in CI.
+
+| What was done | What happened |
+|---|---|
+| The old `validator`, `init` and `recover`, on the new store | Each refused, with a reason, and changed no byte of it. |
+| The store and the witness were taken away, just after a vote that one other had shared | The old build stayed `recovering` while that other was down. Then it joined, and that transfer settled. A payment that needed its vote was confirmed. |
+| One new validator rebooted beside it, and then all three | They voted after 13 s and 17 s. |
+| The new build, on the old build's store | It doubted its disk, and voted after 13 s. |
+| Against the runbook, the store that had been set aside was put back under the new build | It recovered. |
+| The old build, on a new store with a damaged label | It emptied the store, and recovered. |
+
+The old build has all its old bugs. Above all it does not notice an old disk ([V1](V1-old-disk.md)), and trusts its own clock when it recovers ([V2](V2-slow-clock.md)). The runbook did not warn of either, and now does.

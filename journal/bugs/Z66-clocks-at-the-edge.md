@@ -1,6 +1,6 @@
-# Z66: A validator whose clock is almost Δ slow does not come back from a reboot
+# Z66: A validator whose clock was almost Δ slow did not come back from a reboot
 
-> 2027-01-02, `fcfaaf3`. **Open.**
+> 2027-01-02, `f529ed8`. **Fixed.**
 
 ## How it showed
 
@@ -8,30 +8,25 @@ In the simulator, an independent reviewer rebooted four validators together, wit
 
 ## The cause
 
-A validator takes a [fence](../../docs/design.md#recovery) after a reboot, or counts one after a lost disk, only once `f + 1` peers show that their clocks are less than Δ ahead of its own (`show_not_slow`, in [`clocks.rs`](../../crates/core/src/validator/replica/clocks.rs)).
-It cannot know when a peer read its clock, so it must assume that this was the moment at which it asked. A peer therefore seems further ahead than it is, by the time that the question took to reach it.
-
-So the true bound is Δ less that delay: 1 ms in the simulator, and by arithmetic a few hundred between continents. Each of the two slow validators has one peer that passes, and needs two. The fast two then lack a quorum.
-Nothing is lost, and no answer is wrong. They keep asking, and come back by themselves once the clocks are closer.
+A validator takes a [fence](../../docs/design.md#recovery) after a reboot, or counts one after a lost disk, only once `f + 1` peers show that their clocks are less than Δ ahead of its own.
+It cannot know when a peer read its clock, so it must assume that this was the moment at which it asked. A peer therefore seemed further ahead than it was, by the time that the question took to reach it.
 
 ## The fix
 
-None was made, since no small one plainly keeps the argument for safety.
+[A peer also passes](../../crates/core/src/validator/replica/clocks.rs) if the round trip can explain its excess over Δ, and the validator has since waited for longer than that excess. At most Δ is excused.
 
-- To allow for the delay would accept a clock that really is over Δ slow, and so a fence that may be too low. The [3Δ of waiting](../../crates/safety/src/recovery.rs) before a fence is all spoken for. That wait would have to grow, at every reboot, by a bound on the delay.
-- To take the fence from peers' clocks changes what liars can do to it, and needs a new argument.
-
-Keep clocks within a second of each other, which any time service does, or choose a larger Δ in the genesis.
+Safety rests on the wait alone. The old rule made sure that the fence was past an honest peer's clock when the validator began to rejoin, which is after the 3Δ of quarantine. A fence that may be `d` lower, but is taken over `d` later, is past that same reading.
+The wait counts from that beginning, and starts again if a peer exposes an old disk.
 
 ## What it cost
 
-Nothing.
+Only a validator at the edge waits longer, until its next question about the time or so. One whose clock is beyond the bound by less than a message's delay may now join too. It refuses new batches as early, like any with a slow clock.
 
 ## Tests
 
-`and_with_clocks_at_the_very_edge_of_the_bound`, in `crates/sim/tests/traps/standstills.rs`, has clocks 1,999 ms apart, and is expected to fail. Before it does, it checks that all four vote again once the clocks are 100 ms closer.
-The test before it passes at 1,900 ms. With that comparison loosened by the simulator's 1 ms, as a trial, all four came back. That a lost disk, or one validator alone, waits in the same way is by reading.
+`and_with_clocks_at_the_very_edge_of_the_bound`, in `traps/standstills.rs`, was expected to fail, and now passes. The next one has one validator alone, after a reboot or a lost disk, on links of up to 150 ms. It comes back from exactly Δ behind, and not from 2.4 s.
+`a_clock_that_may_be_too_slow_passes_only_once_it_has_waited_as_long`, in the replica's tests, holds the wait to the millisecond. No real process was run at the edge.
 
 ## The independent attack
 
-There is no fix to attack.
+Nobody has attacked it yet.

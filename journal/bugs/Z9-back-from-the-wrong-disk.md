@@ -28,13 +28,17 @@ After a peer's restart, each follower polls it once more, and is told again of w
 ## Tests
 
 `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_read` and `nor_in_a_recovery`, in `traps/reboots.rs`, failed before the fix. Each ends with the payment in hand.
+`peers_that_followed_a_copy_still_fetch_what_only_the_whole_disk_has`, in `cli/tests/validator/reboots.rs`, does the same with real processes. With the binary of `8379158`, the peers never settled what the whole disk had.
 `rolling_restarts_and_reboots_hold_up_no_read` shows that a payment and a read still take under 2 s, straight after a validator has joined.
 
 ## The independent attack
 
 An independent reviewer found the same fault in indexers. That is [Z73](Z73-an-indexer-follows-a-copy.md), and is mended.
 
-The rest was by reading, and showed no double spend and no stale read. A follower logs only its sure cursor, also when it installs a checkpoint. A page counts only for the poll that it answers, and a glance moves no cursor.
+A second reviewer spent twice again, in the simulator, between two validators in doubt. That is [Z173](Z173-a-copys-feed-between-doubters.md), and is mended.
+Its 1,600 random swaps of disks gave no second receipt and no stale read where the other voter was wiped or cut off.
+
+The rest was by reading. A follower logs only its sure cursor, also when it installs a checkpoint. A page counts only for the poll that it answers, and a glance moves no cursor.
 A gateway's feeds are served only by a validator that votes. A liar that signs every other page has only its own feed listed again, and no more often than full pages would.
 
 An archive does export the log of a peer that has not joined, and may then skip those indexes of the whole disk's. It still knows which receipts it lacks, and asks every other peer for them. That was left as it is.

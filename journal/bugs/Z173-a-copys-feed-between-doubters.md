@@ -1,0 +1,33 @@
+# Z173: A copy's feed passed for the whole disk's, between two validators in doubt
+
+> 2027-01-02, `2c13ea3`. **Fixed.**
+
+## How it showed
+
+In the simulator, with four validators, as an attack on [Z9](Z9-back-from-the-wrong-disk.md)'s fix. Two booted on old copies of their disks. Three seconds later one was given its whole disk back, and booted again. Nobody vouched for anything.
+That disk had settled a payment for which the other had forgotten its vote. The other took its report, and still joined without the payment. With one liar **the money was spent twice.**
+
+## The cause
+
+After ten seconds a validator in doubt takes the word of a peer that is in doubt too, and so counts that peer's unsigned pages. It counted all of them, even those that the copy had listed before the whole disk reported.
+
+## The fix
+
+Before it counts unsigned pages towards such a report, it [forgets those that it has](../../crates/core/src/validator/rejoin.rs), and any that is on its way, and has them listed again. No message changed.
+
+A copy that is still running after those ten seconds, or is put in after the report, is believed. That is [V1](V1-old-disk.md)'s case of two old disks.
+
+## What it cost
+
+When validators reboot together, each polls each doubter again for every page of its report, from where that one's pages were last signed. The tests that allow such a reboot 11 s still pass. It was not measured on real processes.
+
+## Tests
+
+`nor_in_a_report_between_two_that_doubt`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the payment settled.
+
+A throwaway test swapped one to three copies and the whole disk at random, with kills, cuts, checkpoints and operators' words, beside another voter that was wiped, rolled back or cut off. Before the fix, 25 of 300 runs spent twice, each with two old disks.
+After it, 36 of 1,600 still broke a promise. In every one of those, two old disks were running over 9 s after the first had booted.
+
+## The independent attack
+
+Nobody has attacked it yet.
