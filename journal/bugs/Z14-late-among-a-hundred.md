@@ -32,7 +32,7 @@ We counted each kind of message, its processor time and its wait, in the scenari
 
 ## The fix
 
-1. The process tells the rules which links are open (`Input::Linked`). A peer with an open link is out of reach only after 10 s. A dead link closes within 4 s.
+1. The process tells the rules which links are open (`Input::Linked`). A peer with an open link is out of reach only after 10 s. A link that has brought no whole frame for 2 s, not even a heartbeat, does not count as open ([Z179](Z179-a-stalled-link-counts-as-open.md)).
 2. On an open link, a poll gets twice as long as the last one took, from 1 to 6 s.
 3. While validators have queues, batches that are not full leave further apart, up to 5 ms for each validator.
 4. A slow read passes on barriers no more often than a quarter of its age.
@@ -42,7 +42,7 @@ The examiner's report of P10 in the same runs was [its own fault](../replaced-te
 
 ## What it cost
 
-After a link is cut, relaying begins after about 4 s and not 1.5, and a paused peer is counted as within reach for as long. A link that is open and carries nothing costs 10 s.
+After a link is cut, relaying begins after about 2 s and not 1.5, and a paused peer is counted as within reach for as long. A link that carries only heartbeats costs 10 s.
 A payment may wait up to half a second for its batch while 100 validators have queues. With no faults, the median payment among 100 took [a quarter longer](../runs/what-the-fixes-cost.md) than in `8fbde3f`. Committees of up to six are as before. A validator that drops a read's barriers and keeps its link gets them again after 4.5 s, not 1.5. No format changed.
 
 A machine can still be too small for its load. With less processor than this, reads are the first to miss their 30 s.
@@ -56,5 +56,6 @@ Two more show that idle validators' batches are not delayed, and that a link whi
 
 An independent reviewer found that a liar and a sender could make a gateway ease off on an idle network. That is [Z74](Z74-late-receipts-slow-a-gateway.md), and is fixed.
 
-The simulator does not send `Input::Linked`. With six lines added so that it did, 1,600 seeds had no violation, with links that follow its cuts or that always seem open. With links that always seem open, three of the scripted traps fail, probably for the 10 s. That was not traced.
+The simulator does not send `Input::Linked`. With six lines added so that it did, 1,600 seeds had no violation, with links that follow its cuts or that always seem open. With links that always seem open, 15 of the scripted traps fail. All 15 pass if the 10 s are set to 1.5, so that wait is the whole cause.
+With real processes, links that were cut, both ways or one, delayed a payment no more than on `8fbde3f`. But a link that loses only large packets, or is very slow, did stay open, and kept a validator behind for the whole minute that we waited. That is [Z179](Z179-a-stalled-link-counts-as-open.md), and is fixed.
 By reading, liars and validators with hung disks gain nothing from an open link, since both could already answer polls. `validator/links.rs` shows that a real process sends that input.

@@ -136,7 +136,16 @@ impl Reader {
 
     /// The length of the next message, for a caller that must make room before [`Self::body`].
     pub async fn length(&mut self) -> Result<usize, Error> {
+        self.length_noting(|| ()).await
+    }
+
+    /// The same. It calls `between_frames` at first, and after each heartbeat or piece.
+    pub(crate) async fn length_noting(
+        &mut self,
+        between_frames: impl Fn(),
+    ) -> Result<usize, Error> {
         loop {
+            between_frames();
             let word = within(DEAD_AFTER, self.half.read_u32_le()).await?;
             self.records
                 .earn((word & !(PACKED | PIECE | LAST_PIECE)) as usize);

@@ -4,12 +4,10 @@
 
 use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received, SendQueue};
 use lantern_protocol::time::Backoff;
+use parking_lot::Mutex;
 use std::{
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::task::JoinHandle;
@@ -23,6 +21,9 @@ const RECONNECT: Backoff<Duration> = Backoff {
 
 /// A frame that has waited this long for a connection would only delay the fresh ones behind it.
 const STALE_AFTER: Duration = Duration::from_secs(1);
+
+/// However busy the other side is, it sends a frame every second. If none has come whole in this time, the path is at fault.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 /// A link reads at most so many frames in each `PACE`, which is far more than an honest server sends. Tiny frames that
 /// are dropped at once fill no budget, and would otherwise let a Byzantine server keep a thread busy.
@@ -58,10 +59,20 @@ pub enum LinkEvent {
     Down(Error),
 }
 
+/// Whether a link carries anything.
+#[derive(Clone, Copy)]
+enum Pulse {
+    Down,
+    /// It has been waiting since then for its next frame to come whole.
+    Reading(Instant),
+    /// It reads nothing until some of its messages are let go.
+    Held,
+}
+
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
     queue: SendQueue,
-    is_up: Arc<AtomicBool>,
+    pulse: Arc<Mutex<Pulse>>,
     task: JoinHandle<()>,
 }
 
@@ -71,25 +82,24 @@ impl Link {
     pub fn spawn(
         dialer: Dialer,
         limits: LinkLimits,
-        mut on_event: impl FnMut(LinkEvent) + Send + 'static,
+        on_event: impl FnMut(LinkEvent) + Send + 'static,
     ) -> Self {
         let queue = SendQueue::new(limits.send_bytes);
         let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
-        let is_up = Arc::new(AtomicBool::new(false));
-        let state = is_up.clone();
-        let on_event = move |event| {
-            if !matches!(event, LinkEvent::Received(_)) {
-                state.store(matches!(event, LinkEvent::Up), Relaxed);
-            }
-            on_event(event);
-        };
-        let task = tokio::spawn(keep_up(dialer, queue.clone(), budget, on_event));
-        Self { queue, is_up, task }
+        let pulse = Arc::new(Mutex::new(Pulse::Down));
+        let task = keep_up(dialer, queue.clone(), budget, pulse.clone(), on_event);
+        let task = tokio::spawn(task);
+        Self { queue, pulse, task }
     }
 
-    /// Whether it has a connection. One that carries nothing, not even heartbeats, is closed within seconds.
+    /// Whether it has a connection that has not stalled. One on which a frame only drips in stays open, and so in effect
+    /// does one that is dialled again each time that a large packet is lost.
     pub fn is_up(&self) -> bool {
-        self.is_up.load(Relaxed)
+        match *self.pulse.lock() {
+            Pulse::Down => false,
+            Pulse::Reading(since) => since.elapsed() < STALLED_AFTER,
+            Pulse::Held => true,
+        }
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
@@ -118,6 +128,7 @@ async fn keep_up(
     dialer: Dialer,
     queue: SendQueue,
     budget: Budget,
+    pulse: Arc<Mutex<Pulse>>,
     mut on_event: impl FnMut(LinkEvent),
 ) {
     let mut failures = 0;
@@ -130,10 +141,11 @@ async fn keep_up(
                 writer,
             }) => {
                 let opened = Instant::now();
+                *pulse.lock() = Pulse::Reading(opened);
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
-                    ended = receive(reader, &budget, Identity::key(key), &mut on_event) => ended,
+                    ended = receive(reader, &budget, Identity::key(key), &pulse, &mut on_event) => ended,
                 };
                 // A server that accepts and hangs up at once must not be dialled in a tight loop.
                 if opened.elapsed() > RECONNECT.longest {
@@ -144,6 +156,7 @@ async fn keep_up(
             Err(error) => error,
         };
 
+        *pulse.lock() = Pulse::Down;
         on_event(LinkEvent::Down(error));
 
         let pause = RECONNECT.after(failures);
@@ -156,17 +169,20 @@ async fn receive(
     mut reader: Reader,
     budget: &Budget,
     server: Identity,
+    pulse: &Mutex<Pulse>,
     on_event: &mut impl FnMut(LinkEvent),
 ) -> Result<Infallible, Error> {
+    let beat = || *pulse.lock() = Pulse::Reading(Instant::now());
     loop {
         let began = Instant::now();
         for _ in 0..FRAMES_PER_PACE {
-            let length = reader.length().await?;
+            let length = reader.length_noting(beat).await?;
+            *pulse.lock() = Pulse::Held;
             let share = budget.take(server, length).await;
-            on_event(LinkEvent::Received(Received {
-                bytes: reader.body(length).await?,
-                share,
-            }));
+            beat();
+            let bytes = reader.body(length).await?;
+            beat();
+            on_event(LinkEvent::Received(Received { bytes, share }));
         }
 
         if let Some(rest) = PACE.checked_sub(began.elapsed()) {

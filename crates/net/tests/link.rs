@@ -232,3 +232,53 @@ async fn a_link_knows_whether_it_is_up() {
     assert!(matches!(events.recv().await, Some(LinkEvent::Down(_))));
     assert!(!link.is_up());
 }
+
+/// Bug Z179. Its answers never come in time, so the rules must be free to ask through a gateway.
+#[tokio::test]
+async fn a_link_is_not_up_while_a_frame_only_drips_in() {
+    let (listener, dialer) = pair(1).await;
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+        drop(sender.send(event))
+    });
+    let mut connection = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    let mut write = async |bytes: &[u8]| {
+        let frames = [Frame::raw(bytes.to_vec())];
+        connection.writer.write(&frames).await.unwrap();
+    };
+
+    let mut left = 100;
+    write(&(left as u32).to_le_bytes()).await;
+    while link.is_up() {
+        assert!(left > 1, "it still counts as up");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        write(&[7]).await;
+        left -= 1;
+    }
+
+    write(&vec![7; left]).await;
+    assert!(matches!(events.recv().await, Some(LinkEvent::Received(_))));
+    assert!(link.is_up());
+}
+
+/// It then reads nothing, and that is no fault of the path's.
+#[tokio::test]
+async fn but_it_is_while_its_own_messages_are_held() {
+    let (listener, dialer) = pair(1).await;
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let limits = LinkLimits {
+        receive_bytes: 100_000,
+        ..LinkLimits::default()
+    };
+    let link = Link::spawn(dialer, limits, move |event| drop(sender.send(event)));
+    let mut connection = accept(&listener).await.unwrap();
+    let frame = Frame::new(&vec![7u8; 60_000]);
+    let frames = [frame.clone(), frame];
+    connection.writer.write(&frames).await.unwrap();
+
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    let _held = events.recv().await;
+    tokio::time::sleep(std::time::Duration::from_millis(2_500)).await;
+    assert!(events.is_empty() && link.is_up());
+}

@@ -46,7 +46,7 @@ pub enum Input {
     /// The peers and ids of the answers that have arrived, and still wait to be handled: every long one, and at least
     /// one of each peer's. A driver with no queue need never send this.
     Unread(Vec<(ValidatorId, u64)>),
-    /// The peers to which a connection is open, in rising order. A driver that cannot tell need never send this.
+    /// The peers to which a connection is open, and has not stalled, in rising order. A driver that cannot tell need never send this.
     Linked(Vec<ValidatorId>),
     /// Where the accounts are of the batch in the next input, as a copy of [`locator`](super::Validator::locator)
     /// found them. It only saves time, so a driver with one thread need never send this.

@@ -6,7 +6,7 @@ use super::{
     weight::{certificate_weight, entry_weight},
 };
 use lantern_protocol::{
-    Entry,
+    Certificate, Entry,
     wire::{MAX_FRAME, RequestError},
 };
 use std::collections::BTreeSet;
@@ -30,17 +30,28 @@ impl Room {
 
     /// Takes the room for `entry`, if there is enough. One with no news needs none, or any replay could make us seem full.
     pub fn admits(&mut self, replica: &Replica, entry: &Entry) -> bool {
+        let whole = self.left.and_then(|_| widened(replica, entry));
+        let whole = whole.filter(|_| !replica.has_settled(entry));
+        let entry = whole.as_ref().unwrap_or(entry);
         self.take(replica, entry, entry_weight(entry) as u64)
+    }
+
+    /// The same for a certificate, if it would bring its batch into the log. A vote that takes few new locks logs only those.
+    pub fn admits_certificate(&mut self, replica: &Replica, certificate: &Certificate) -> bool {
+        let whole = (self.left).and_then(|_| replica.with_unlogged_batch(certificate));
+        whole.is_none_or(|whole| self.admits(replica, &whole))
     }
 
     /// Takes the room for as many of `entries` as fit, and returns how many. A batch that they share is logged only once.
     pub fn admits_first(&mut self, replica: &Replica, entries: &[Entry]) -> usize {
-        if self.left.is_none() {
+        let Some(at_first) = self.left else {
             return entries.len();
-        }
+        };
         let mut paid_for = BTreeSet::new();
         let mut gone_over = 0;
         let fits = |entry: &&Entry| {
+            let whole = widened(replica, entry);
+            let entry = whole.as_ref().unwrap_or(entry);
             let (header, weight) = match entry {
                 Entry::Batch(batch, certificate) if paid_for.contains(&batch.header()) => {
                     (None, certificate_weight(certificate))
@@ -58,7 +69,10 @@ impl Room {
             }
             self.take(replica, entry, weight as u64)
         };
-        entries.iter().take_while(fits).count()
+        let count = entries.iter().take_while(fits).count();
+        // Those before it may be copies, or have no news, and never be logged. If they are, it is refused when it comes again.
+        self.wanted.take_if(|wanted| *wanted <= at_first);
+        count
     }
 
     fn take(&mut self, replica: &Replica, entry: &Entry, weight: u64) -> bool {
@@ -77,6 +91,14 @@ impl Room {
             true => Err(RequestError::Busy),
             false => Ok(()),
         }
+    }
+}
+
+/// What a receipt is logged as, if that is its whole batch (`Replica::learn`).
+fn widened(replica: &Replica, entry: &Entry) -> Option<Entry> {
+    match entry {
+        Entry::Receipt(run) => replica.with_unlogged_batch(&run.receipt().certificate),
+        Entry::Batch(..) => None,
     }
 }
 
@@ -109,5 +131,22 @@ mod tests {
 
         room.set(1 << 20);
         assert_eq!(room.admits_first(&replica, &entries), MAX_PAGE);
+    }
+
+    /// Bug Z180. A liar can answer a fetch with these.
+    #[test]
+    fn an_entry_that_would_fit_by_itself_does_not_make_the_disk_seem_full() {
+        let replica = voting();
+        let copies = vec![entry(&[pay(ALICE, 0, 1)]); 10];
+        let weight = entry_weight(&copies[0]) as u64;
+        let mut room = Room::default();
+
+        room.set(weight);
+        assert_eq!(room.admits_first(&replica, &copies), 1);
+        assert_eq!(room.wanted(), None);
+
+        room.set(weight - 1);
+        assert_eq!(room.admits_first(&replica, &copies), 0);
+        assert_eq!(room.wanted(), Some(weight));
     }
 }

@@ -9,8 +9,8 @@ use lantern_core::{
     validator::{Effect, Input, Machine, Record, Validator},
 };
 use lantern_protocol::{
-    Certificate, Entry, Listing, MAX_RUN, Shortfall, Vote, encode,
-    wire::{Reply, Request, SHARE_BATCHES},
+    Certificate, Entry, Listing, MAX_RUN, Shortfall, SignedBatch, Vote, encode,
+    wire::{Delivery, Reply, Request, SHARE_BATCHES},
 };
 use std::sync::{
     Arc,
@@ -211,4 +211,108 @@ fn news_behind_many_parts_with_none_is_still_fetched() {
     let sent = follow_blindly(&mut cluster);
     assert!(cluster.run_until(5_000, has_all_parts));
     assert!(sent.load(Relaxed) > 64, "no answer was cut short");
+}
+
+/// Sends these entries in place of every page.
+struct Repeats(Box<dyn Machine>, Vec<Entry>);
+
+impl Machine for Repeats {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.0.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect
+            && matches!(answer.reply, Reply::Page(_))
+        {
+            answer.reply = Reply::Entries(self.1.clone());
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Bug Z180. A driver counts a refused entry as logged. This one fits, and its copies take no room, since none is logged.
+#[test]
+fn entries_that_nobody_asked_for_do_not_make_a_disk_seem_full() {
+    let mut cluster = founded(1 << 30);
+    let payment = cluster.founding.transfer(BOB, 0, BOB, 1);
+    let signed = cluster.batch(&[payment]);
+    let header = signed.batch.header();
+    let votes = [0, 2, LIAR].map(|id| cluster.founding.blind_vote(id, &header));
+    let votes = votes.into();
+    let receipt = Cluster::receipt(&signed, 0, &Certificate { header, votes });
+    let entry = Entry::from(receipt);
+    cluster.wrap(0, |honest| {
+        Box::new(Repeats(honest, vec![entry.clone(); 20]))
+    });
+    cluster.mend(0, 1);
+
+    let before = cluster.needed_bytes(1);
+    cluster.leave_room(1, 10_000);
+    cluster.run(3_000);
+    assert_eq!(cluster.needed_bytes(1), before);
+    assert_eq!(cluster.validator(1).wanted_room(), None);
+
+    // The room is all still there.
+    let delivery = cluster.ask(1, Request::Deliver(entry));
+    assert!(delivery == Some(Reply::Delivered(Delivery::Settled)));
+}
+
+/// Has validator 1 vote on a long batch that takes no new lock, and so is not logged. Only Bob's transfer is unsettled.
+fn voted_but_not_logged(cluster: &mut Cluster) -> (SignedBatch, Certificate) {
+    settle_apart(cluster, 1_000);
+    let founding = cluster.founding.clone();
+    let pay = |sequence| founding.transfer(ALICE, sequence, ALICE, 1);
+    let unsettled = founding.transfer(BOB, 0, BOB, 1);
+    let mut transfers: Vec<_> = (0..1_000).map(pay).chain([unsettled]).collect();
+    transfers.sort_by_key(|signed| signed.transfer.slot());
+    let signed = cluster.batch(&transfers);
+    let last = cluster.batch(&[unsettled]);
+    cluster.vote(1, &last).unwrap();
+
+    let before = cluster.needed_bytes(1);
+    cluster.vote(1, &signed).unwrap();
+    assert!(cluster.needed_bytes(1) - before < 1_000);
+    let header = signed.batch.header();
+    let votes = [0, 1, 2].map(|id| founding.blind_vote(id, &header)).into();
+    (signed, Certificate { header, votes })
+}
+
+/// Checks that `request` does not take validator 1 beyond its room, and that it settles once there is enough.
+fn waits_for_room(cluster: &mut Cluster, request: Request) {
+    let before = cluster.needed_bytes(1);
+    cluster.leave_room(1, 10_000);
+    cluster.tell(cluster.client(), [1], request.clone());
+    cluster.run(100);
+    let logged = cluster.needed_bytes(1) - before;
+    assert!(logged <= 10_000, "it logged {logged} bytes");
+    assert!(cluster.validator(1).wanted_room() > Some(10_000));
+
+    cluster.leave_room(1, 200_000);
+    cluster.tell(cluster.client(), [1], request);
+    cluster.run(100);
+    assert_eq!(cluster.account(1, BOB).next, 1);
+}
+
+/// Bug Z181.
+#[test]
+fn a_certificate_is_weighed_with_a_batch_that_its_vote_did_not_log() {
+    let mut cluster = founded(1 << 30);
+    let (_, certificate) = voted_but_not_logged(&mut cluster);
+    waits_for_room(&mut cluster, Request::Certify(certificate));
+}
+
+#[test]
+fn and_so_is_a_receipt() {
+    let mut cluster = founded(1 << 30);
+    let (signed, certificate) = voted_but_not_logged(&mut cluster);
+    let bobs = cluster.founding.transfer(BOB, 0, BOB, 1).transfer;
+    let leaf = (signed.batch.transfers().iter()).position(|transfer| *transfer == bobs);
+    let receipt = Cluster::receipt(&signed, leaf.unwrap(), &certificate);
+    waits_for_room(&mut cluster, Request::Deliver(receipt.into()));
 }

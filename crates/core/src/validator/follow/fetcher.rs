@@ -129,6 +129,10 @@ impl Fetcher {
         });
     }
 
+    pub fn awaits(&self, id: u64) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| fetch.id == id)
+    }
+
     /// Ends the fetch with this `id`, if it is the one under way, and returns what it asked for.
     pub fn answered(&mut self, id: u64) -> Option<Vec<Digest>> {
         let fetch = self.fetch.take_if(|fetch| fetch.id == id)?;

@@ -94,6 +94,10 @@ impl CertifiedSets {
         Some(open)
     }
 
+    pub fn is_logged(&self, header: &Header) -> bool {
+        (self.batches.get(header)).is_some_and(|kept| kept.record.is_some())
+    }
+
     pub fn can_judge(&self, certified_set: &CertifiedSet) -> bool {
         self.batches.get(&certified_set.header).is_some()
     }
