@@ -27,6 +27,7 @@ When validators reboot together, each polls each doubter again for every page of
 
 A throwaway test swapped one to three copies and the whole disk at random, with kills, cuts, checkpoints and operators' words, beside another voter that was wiped, rolled back or cut off. Before the fix, 25 of 300 runs spent twice, each with two old disks.
 After it, 36 of 1,600 still broke a promise. In every one of those, two old disks were running over 9 s after the first had booted.
+In 800 more, copies came at any time, but each for under 2 s, which is too short to give a report of its own. None spent twice. With copies that ran for up to 3 s, five did.
 
 ## The independent attack
 

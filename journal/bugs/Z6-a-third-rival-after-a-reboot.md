@@ -24,7 +24,12 @@ If it hears of another rival first, it drops the payment in silence, and a read 
 Any peer that reports, and has seen one signed page from it between the two, exposes the old disk, and so does `lantern recover`.
 
 To note every third rival mends this, and was tried. But then one frozen account flags every read for ever, once over `f` validators have rebooted, and `one_frozen_account_and_some_reboots_do_not_flag_every_read` fails.
-To tell the two cases apart, a peer would have to log each fence that a validator asked of it, and report that. This changes both the store and the wire, and was not built.
+
+A second fix was built, and not kept. It remembered whom the dropped rivals pay, and flagged reads of only those accounts. The open test and that one then both passed.
+But it was all in memory, so one kill after the reboot brought the stale read back. To be whole it must be logged, and reported to peers that recover, which changes the store and the wire. It would also let each liar add two transfers to every contested slot.
+
+Peers' reports as they are cannot tell the two cases apart: the only thing in one that is about the asker is the last position that it signed. Two other ways were not built. A peer could log each fence that a validator asked of it, and report that.
+Or a new incarnation could withhold its votes until `2f` peers had logged a position that it signed. That needs no new format, but adds a phase to every start.
 
 ## What it cost
 

@@ -26,6 +26,7 @@ Only a validator at the edge waits longer, until its next question about the tim
 
 `and_with_clocks_at_the_very_edge_of_the_bound`, in `traps/standstills.rs`, was expected to fail, and now passes. The next one has one validator alone, after a reboot or a lost disk, on links of up to 150 ms. It comes back from exactly Δ behind, and not from 2.4 s.
 `a_clock_that_may_be_too_slow_passes_only_once_it_has_waited_as_long`, in the replica's tests, holds the wait to the millisecond. No real process was run at the edge.
+With this fix and Z173's, 3,000 seeds with reboots, silent rollbacks and clock steps broke no promise.
 
 ## The independent attack
 

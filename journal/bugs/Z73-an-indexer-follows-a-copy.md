@@ -27,4 +27,5 @@ After a validator's restart, an indexer is told again of what that one logged wh
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer ran that test with a crash of the indexer between the copy and the whole disk, with and without pruning. It still ended with every payment.
+By reading, [Z173](Z173-a-copys-feed-between-doubters.md) has no twin here, since an indexer never counts an unsigned page.
