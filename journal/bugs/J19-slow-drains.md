@@ -25,7 +25,12 @@ With `f` validators dark, every batch needs every other link, so it waits for wh
 
 ## The fix
 
-None was tried, since the time went to wrong answers. The limits stay as they are.
+There is none, and the limits stay as they are.
+
+**We tried a wider window:** four times as large at first, and growing eight times as fast. In virtual time the short backlog then drained at 83% and not 81%, and one at 40,000 a second at 91% and not 87%.
+But six tests of fairness failed, among them `a_flood_from_a_few_addresses_starves_no_honest_payment`. What is out for votes can no longer give way to an honest payment. So it was not kept.
+
+No window can bring the short backlog to 90%. It is judged by one second, of which the first 160 ms bring no vote, so the most is 84%. Nothing was tried for the surge.
 
 ## What it cost
 

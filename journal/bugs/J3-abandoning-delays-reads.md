@@ -24,7 +24,8 @@ A lock counts for `f` minutes at most, and so does a stranger's. By arithmetic, 
 ## What is left
 
 Each address has its own limit, so many addresses can leave that many each. Until a transfer is overdue, nothing tells it from an honest one, and a new address has no record.
-A limit for all strangers together would bound the reads. But one attacker could then keep every unlisted gateway from paying, where today only reads of the accounts that it pays wait. So we did not add one.
+**We tried one limit for all strangers together.** In `nor_do_many_addresses` the read then took 9.3 s, and not 24.7. But an honest stranger who asked for a vote during that flood was told `Busy` 22 times of 29, and never without the limit.
+One attacker could so keep every unlisted gateway from paying, where today only reads of the accounts that it pays wait. So we did not keep it.
 
 The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to eighteen million locks, which take most of an hour to finish. One address that does so can leave two million, which take five minutes.
 

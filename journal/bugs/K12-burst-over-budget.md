@@ -19,7 +19,12 @@ So can the answers to fetches that were under way when the disk filled.
 - If much has come since the last look, the log's thread prunes old records before it writes.
 
 **What is left.** A vote is not weighed beforehand, so one batch and its locks can pass the margin of a budget of under about 40 MiB. A batch may be 1.3 MB, so a budget of 1 MiB must either be exceeded or never vote on it.
-For budgets between those we chose not to refuse by size. Whether a batch will be logged shows only as it is checked, so a stranger with no money could make such a validator seem full. If a refusal did not count as full, no checkpoint need ever come, and the batch would wait for ever.
+For budgets between those **we tried refusing by size,** in two ways, with real processes and a budget of 2 MiB. Without that, a batch of 8,000 took a store from 0.96 MB to 2.24.
+
+1. If the refusal does not count as full, no checkpoint comes. The batch still had no vote after 20 s, when we stopped.
+2. If it does, a checkpoint came, and the vote after 6 s, within the budget. But whether a batch will be logged shows only as it is checked. So a stranger with no money, sending one batch twice a second, had 10 of 20 honest votes refused, and 19 with a budget of 1 MiB. Without the rule, none was.
+
+Both are worse than the bug. What is left to try is to check a batch before it is weighed, and only then lock it, which splits the safety core's vote in two.
 A validator that the others need also [goes beyond its budget](K8-full-validator-waits.md) on purpose.
 
 ## What it cost

@@ -20,7 +20,10 @@ Beyond its budget, a validator answers `Busy` to deliveries, but for a listed ga
 
 If two validators are each filled to their budgets with different entries, each needs room for both, and a seventh more is not enough. Unlike [L2](L2-spoiled-turns.md), that does not end with the attack. No money is lost.
 File systems of three budgets survived it among four validators. A larger committee can be given more different entries, so that is no general bound.
-By reading, a liar's feed can also use up the room, since fetching is what the room is for. To close those, a validator must limit the news that few others hold, which is L2's design.
+By reading, a liar's feed can also use up the room, since fetching is what the room is for. To close those, a validator must limit the news that few others hold.
+
+**That was built, for L2,** as [news on credit](../proposals/news-on-credit.md). On its last commit, `da43baf`, the attack of `nor_fill_two_validators…` fails: neither validator is filled, and payments go on.
+It was [not shipped](../proposals/news-on-credit.md#the-decision), because it slows recovery from an ordinary outage.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Z179: A link that loses large packets, or is very slow, keeps a validator behind
 
-> 2027-01-02, `f38c1b5`. **Fixed.**
+> 2027-01-02, `4f2ac97`. **Fixed.**
 
 ## How it showed
 

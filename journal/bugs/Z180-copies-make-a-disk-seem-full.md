@@ -1,6 +1,6 @@
 # Z180: A liar's copies of one entry make a disk seem fuller than it is
 
-> 2027-01-02, `f38c1b5`. **Fixed.**
+> 2027-01-02, `4f2ac97`. **Fixed.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Z181: A certificate or a receipt overruns the room by a whole batch
 
-> 2027-01-02, `f38c1b5`. **Fixed.**
+> 2027-01-02, `4f2ac97`. **Fixed.**
 
 ## How it showed
 
