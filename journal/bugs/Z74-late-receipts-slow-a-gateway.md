@@ -26,4 +26,8 @@ The same attack can still add one usual interval, which is 80 ms among 100, as i
 
 ## The independent attack
 
-Nobody has attacked it yet.
+It held, with 40 and with 100 scripted validators, and an accomplice's payment beside each honest one. The liars voted 150 ms to 4 s late, for all or only for the accomplice, or were late to say that they were busy, or boasted of a queue.
+Honest payments took at most 87 ms, over a round trip of 10. With one honest validator 60 ms away, they took at most 137.
+
+The first cost is real. Of 40, 13 liars replied at once, 14 honest validators were idle, and 13 took 80 ms over each batch. In ten seconds of payments the slowest took 6.9 s, and all were paid.
+With the liars silent it took 1.2 s, and so it did with all the honest ones equally busy. The gateway cannot tell that case from this bug's: in both, a quorum replies at once, and the receipts need later votes.

@@ -94,6 +94,12 @@ impl Holes {
         poll
     }
 
+    /// Where a gap in the page for `poll` begins, for a subscriber whose hole has yet to be advanced. That hole may begin
+    /// before the poll, whose place anyone can choose. A loss from there would let the cursor skip what lies between.
+    pub fn start_of_loss(&self, ticket: Ticket, poll: &Poll) -> Position {
+        before_both(self.open[&ticket].from, poll.from)
+    }
+
     pub fn pause_until(&mut self, until: Instant) {
         self.poll = None;
         self.paused_until = until;
