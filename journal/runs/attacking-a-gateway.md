@@ -81,6 +81,20 @@ All ran at low priority, on a machine of 32 cores whose load was between 160 and
 The first run met the limits, but its memory rose at the end, so the second was longer. Memory rose for six minutes, and fell again. **One of the token's payments was again late.** It was not traced, and no run has had an idle machine.
 No link to an honest validator was reset. The preflights were weak: their sender got through under 400 connections in the second run.
 
+## And on `bbf38ff`
+
+A fourth reviewer made one run of 210 s, against release binaries, with 13 validators of which 4 flooded the gateway as before. Four attacks were outside testing's own code, repeated without a pause, and the other six were written anew.
+The machine was shared: all ran at low priority on 20 of its 32 cores, and its load was between 79 and 92. Each payment came on a new connection.
+
+| Most MiB in each 30 s or so | Token's payments: all, median, slowest | The other address's |
+|---|---|---|
+| 967, 1,024, 1,049, 1,068, 1,073, 1,080, 1,081 | 174, 0.18 s, **0.65 s** | 166, 0.24 s, 1.5 s |
+
+**The late payment did not show, so its cause is still not known.** Even here the gateway's main thread ran for 9 s, and waited for a core for 111 s. The run with the late payment had two to eight times this load, which may be all that there is to it.
+Memory rose by less and less, and by 13 MiB in the last three of those spans. No link to an honest validator was reset.
+
+The preflights were slow again: their sender got through 300 connections in two minutes. The limit on open files let the gateway have only 9,808 connections.
+
 ## "Not taken", at random
 
 Two siblings with small queues, broken links and a liar were each sent transfers once, in 150 runs of the scripted network. None of the 41,322 transfers that were refused as `overloaded` was ever in a batch.
