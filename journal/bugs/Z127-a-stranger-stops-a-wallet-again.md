@@ -31,4 +31,6 @@ Under that flood a new folder now paid in 1.1 s, and in at most 10.1 s behind on
 The wallet's fix held. Beside an honest gateway that gave no list, a liar showed a proof for a settled slot, one transfer twice, another account's rivals, and a forged rival. Each payment went through.
 It also hid a true proof, and the frozen account was still told. That is `a_gateway_can_neither_invent_nor_hide_a_freeze`.
 
-Nobody has attacked the gateway's fix yet.
+The gateway's fix held too, for an account with 40 locks of its own, at one, two or all of four real validators. Under the flood its information came in 0.7 to 1.3 s, and showed the locks if at least two held them.
+With the flood about another account, a new or restored folder paid within half a second in nine runs of nine, also beside a gateway that hid the locks. It signed no rival: its first read has the validators finish them.
+But a lock that only one validator held could be missed, with a flood or without. That is [Z186](Z186-a-lock-that-one-validator-holds.md), which is older than this fix.

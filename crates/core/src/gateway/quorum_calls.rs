@@ -438,6 +438,15 @@ impl QuorumCall {
         }
     }
 
+    /// Whether a small committee has a prompt validator that has yet to give its account information. It alone may hold a
+    /// lock, and a restored wallet that is not shown that signs a rival. In a larger committee most are never asked.
+    fn awaits_a_holder(&self, context: &Context) -> bool {
+        let is_silent = |peer| !self.replies.contains_key(peer);
+        !self.is_queued
+            && context.network.size() <= tuning::ACCOUNT_INFO_FANOUT
+            && context.peers.prompt(context.now).iter().any(is_silent)
+    }
+
     /// The answer, if there are enough replies. After a retry it stops waiting for a better one:
     /// account information makes do with one reply, and a delivery with a quorum that has parked
     /// it.
@@ -456,7 +465,7 @@ impl QuorumCall {
                 } else {
                     tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(quorum)
                 };
-                (self.replies.len() >= enough)
+                (self.replies.len() >= enough && (has_retried || !self.awaits_a_holder(context)))
                     .then(|| Response::AccountInfo(Arc::new(merge(*address, infos.collect()))))
             }
             _ if self.replies.len() < quorum => None,

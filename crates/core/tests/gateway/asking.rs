@@ -68,6 +68,40 @@ fn a_look_takes_the_median_account_and_anyones_locks() {
     );
 }
 
+/// Only the farthest validator has locked a transfer. Says whether account information shows that, and how long it took.
+fn look_for_a_far_lock(size: u16, role: Role) -> (bool, u64) {
+    let mut world = World::new(size, 40);
+    let farthest = usize::from(size) - 1;
+    world.round_trips[farthest] = 200;
+    world.run(5_000);
+    let stuck = world.transfer(1, 0, 2, 3);
+    world.validators[farthest].lock(stuck);
+    world.validators[0].role = role;
+    let began = world.now;
+    let Ok(Response::AccountInfo(view)) = world.call(Call::AccountInfo(wallet(1).address())) else {
+        panic!()
+    };
+    (view.pending == [stuck], world.now - began)
+}
+
+/// Z186. A restored wallet that is not shown the lock signs a rival, just as its read makes the holder spread the first.
+#[test]
+fn a_look_shows_a_lock_that_only_the_farthest_validator_holds() {
+    for size in [4, 7] {
+        assert_eq!(look_for_a_far_lock(size, Role::Honest), (true, 200));
+        let (is_shown, took) = look_for_a_far_lock(size, Role::Dark);
+        assert!(is_shown && took <= 600, "{is_shown}, after {took} ms");
+    }
+}
+
+/// What is left of Z186. Only seven are asked.
+#[test]
+#[should_panic(expected = "the lock was not shown")]
+fn and_so_it_does_in_a_larger_committee() {
+    let (is_shown, _) = look_for_a_far_lock(10, Role::Honest);
+    assert!(is_shown, "the lock was not shown");
+}
+
 #[test]
 fn a_delivery_reports_what_a_quorum_has_reached() {
     let mut world = paid();
