@@ -458,9 +458,8 @@ fn an_archive_lists_its_late_receipts_to_an_indexer() {
     follow_late_receipts(false);
 }
 
-/// What is left of Z21. The network is idle, so its next checkpoint is no larger, and the indexer is not told to export.
+/// The network is idle, so its next checkpoint is no larger. They are no longer listed, so the indexer is told to export.
 #[test]
-#[should_panic(expected = "an indexer misses late receipts")]
 fn and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart() {
     follow_late_receipts(true);
 }
@@ -490,10 +489,27 @@ fn follow_late_receipts(restarts: bool) {
         };
         all.extend(entries[0].transfers().iter().map(|it| it.sequence));
     }
+    if restarts && page.needs > 0 {
+        let resumes = page.entries.first().map_or(page.until.index, |it| it.0);
+        let mut from = from;
+        while from.index < resumes {
+            let Some(Reply::Export(page)) = cluster.ask(3, Request::Export(from)) else {
+                panic!("it exports")
+            };
+            let transfers = page.entries.iter().flat_map(|entry| entry.transfers());
+            all.extend(transfers.map(|it| it.sequence));
+            from = page.until;
+        }
+    }
     all.sort();
     all.dedup();
     let settled = Vec::from_iter(0..cluster.account(0, 0).next);
     assert_eq!(all, settled, "an indexer misses late receipts");
+
+    // It is told so only once.
+    let from = page.until;
+    let next = cluster.ask(3, Request::Follow { from, checkpoint });
+    assert!(matches!(next, Some(Reply::Page(page)) if page.needs == 0));
 }
 
 /// It has logged what it is missing, and not yet installed. It then restarts, reboots, or recovers on that disk (Z3).

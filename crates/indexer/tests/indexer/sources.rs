@@ -210,6 +210,29 @@ async fn an_archive_that_recovers_during_an_export_is_still_exported() {
     indexer.assert_exact(&world).await;
 }
 
+/// Z21. The indexer has exported all that the archive had. That then fetches the rest, makes a checkpoint of the same size,
+/// and restarts, so that it lists none of it.
+#[tokio::test]
+async fn late_receipts_that_an_archive_no_longer_lists_are_exported() {
+    let world = World::new().await;
+    world.add_archive();
+    world.pay(10);
+    (0..5).for_each(|_| drop(world.pay(4)));
+    let late = world.script.lock().feeds[2].entries.split_off(1);
+    world.prune();
+    let indexer = Indexer::start(&world);
+    let has_all_there_is = |status: &IndexerStatus| (status.transfers, status.missing) == (10, 20);
+    indexer.wait_for("the holes", has_all_there_is).await;
+
+    {
+        let archive = &mut world.script.lock().feeds[2];
+        archive.entries.extend(late);
+        archive.listed_from.0 = archive.entries.len();
+    }
+    indexer.proved_complete(&world).await;
+    indexer.assert_exact(&world).await;
+}
+
 #[tokio::test]
 async fn a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_audit() {
     let world = World::new().await;
