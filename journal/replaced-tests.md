@@ -1033,3 +1033,19 @@ By an independent reviewer, who wrote none of that code, and by reading. It cove
 | The gateway's scripted validators can refuse lists, lose notices and charge for each batch | As strict. Each is off unless a new test turns it on. |
 | `overdrafts.rs` also notes the most that a validator needed, and some functions of the replica's tests became visible to others | Mechanical. |
 | `golden.rs` pins one more reply, and two more records | Stricter. No pinned line changed. |
+
+## A stand-in for an indexer that never exported
+`and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart`, in `sim/tests/installing.rs`, was expected to fail for [Z21](bugs/Z21-late-receipts-not-listed.md). It plays an indexer, but only followed and fetched. The fix tells an indexer to export, so the same body could not pass.
+It now exports the skipped stretch, as a real indexer does, and only if the page tells it to. The faults, the timing and the assertion are unchanged, and it fails without the fix. It also asserts that the next page does not say so again. The case without a restart still may not export.
+The indexer's scripted validators now set `needs` as real ones do, whatever checkpoint is claimed.
+
+Verdict: awaited (Z21).
+
+## A liar whose cut came too soon
+`one_liar_cannot_make_an_audit_fail` could stall in its set-up, and fail after 90 s with "two signatures". With 24 copies on one core, two stalled. The liar delivered 1,000 transfers, and sent an empty cut in its next turn.
+If that came within half a second, a signer rightly undid them, and so computed the state of the last checkpoint. If a peer had shown it that checkpoint, it adopted it again, and counted its log from there. It then had too little log to take up any later cut.
+With the delivery aimed at 350 ms before the turn, all of 8 runs lost that turn, and one stalled.
+
+The liar now lets a whole turn pass before its cut. Load can only lengthen that wait. The aimed runs then passed 8 of 8, and those on one core 24 of 24, and none lost a turn. The limits, the audits and the assertions are unchanged.
+
+Verdict: awaited (I13).

@@ -149,7 +149,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z16](Z16-replaying-a-batch-in-parts.md) |  | A batch that was certified in parts is replayed by its square | Fixed |
 | [Z17](Z17-shared-entries-when-short-of-room.md) |  | An answer whose entries share a batch overruns the room, and holds up the rules | Fixed |
 | [Z18](Z18-a-killed-localnet-loses-its-genesis.md) |  | A localnet that is killed as it resumes loses its genesis | Fixed |
-| [Z21](Z21-late-receipts-not-listed.md) |  | An indexer never got the receipts that an archive fetched late | Partly fixed |
+| [Z21](Z21-late-receipts-not-listed.md) |  | An indexer never got the receipts that an archive fetched late | Fixed |
 | [Z30](Z30-a-shared-answer-was-copied.md) |  | One answer about a frozen account was copied for all who waited | Fixed |
 | [Z31](Z31-a-wallet-that-rests.md) |  | A wallet that rested between its tries stayed at a sick sibling | Fixed |
 | [Z32](Z32-a-busy-gateway-lost-its-links.md) |  | A gateway under many attacks lost its links, again and again | Fixed |

@@ -1,6 +1,6 @@
 # Z21: An indexer never got the receipts that an archive fetched late
 
-> 2027-01-02, `408f215`. **Partly fixed.**
+> 2027-01-02, `08004e0`. **Fixed.**
 
 ## How it showed
 
@@ -13,22 +13,24 @@ An archive left late entries out of the pages of its feed, since no peer needs t
 
 ## The fix
 
-[The pages](../../crates/core/src/validator/serve.rs) list late entries to everyone but validators, and they can be fetched by id. A later checkpoint of the same size does not hide them. Indexers are unchanged.
+[The pages](../../crates/core/src/validator/serve.rs) list late entries to everyone but validators, and they can be fetched by id. A later checkpoint of the same size does not hide them.
 
-## What is left
-
-If an idle network makes such a checkpoint, and the archive restarts, all before the indexer has read them, they are no longer listed. Nor is the indexer told to export them, since its checkpoint seems large enough.
-It then says that its history is incomplete, unless another validator has them. An indexer with a new store exports them. To list them again at a start was considered, but would shorten the stretch that an indexer exports, and so hide other entries.
+That left a case. A feed lists only its last few checkpoints, and after a restart only the last. If an idle network had made one of the same size meanwhile, the late entries were not listed. Nor was the indexer told to export, since it had skipped a checkpoint of that size before.
+Now a page's `needs` tells an indexer whenever the list no longer reaches back to its cursor, whatever checkpoint it claims. [The indexer](../../crates/indexer/src/follow.rs) then exports that stretch, unless it has proved that it holds such a checkpoint. It notes the stretch with its cursor, so a kill loses nothing.
 
 ## What it cost
 
-An indexer that has those entries already, but no longer remembers their ids, fetches them once more.
+No format changed. An indexer that has those entries already, but no longer remembers their ids, fetches them once more.
+By reading, a validator of `8fbde3f` that has installed a checkpoint names it in every page, while it has a newer one than the indexer claims. An indexer that has not proved the installed one then exports that validator's new entries as well as following them, until the validator is upgraded.
 
 ## Tests
 
-`an_archive_lists_its_late_receipts_to_an_indexer` is in `sim/tests/installing.rs`. `an_archive_fetches_its_receipts_after_it_has_installed…`, in `validator/indexing.rs`, now has the case above. Both failed without the fix.
-`and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart` is expected to fail.
+`an_archive_lists_its_late_receipts_to_an_indexer` is in `sim/tests/installing.rs`. `an_archive_fetches_its_receipts_after_it_has_installed…`, in `validator/indexing.rs`, has the first case. Both failed without the fix.
+For the second, `and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart` has the validator's part. It was expected to fail, and [now also exports](../replaced-tests.md#a-stand-in-for-an-indexer-that-never-exported).
+`late_receipts_that_an_archive_no_longer_lists_are_exported`, in the indexer's `sources.rs`, has the indexer's part. Both failed before.
+
+The second case also ran once by hand, with real validators and a real indexer. Beside validators of `bbf38ff` it was still incomplete after 90 s. With the fix it became complete.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+The author of the second part attacked the first. If the later checkpoint was larger than the one that the indexer had skipped, real processes became complete with the first part alone. Nobody has attacked the second part yet.
