@@ -512,6 +512,47 @@ fn follow_late_receipts(restarts: bool) {
     assert!(matches!(next, Some(Reply::Page(page)) if page.needs == 0));
 }
 
+/// The search has a time limit, which must not run while the archive can fetch nothing (Z160).
+#[test]
+fn an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards() {
+    for fault in 0..3 {
+        let mut cluster = an_archive_returns_without_its_holder();
+        assert!(cluster.run_until(30_000, is_level));
+        cluster.run(1_000);
+        match fault {
+            0 => cluster.isolate(3),
+            1 => cluster.pause(3, LONG_AWAY),
+            _ => cluster.cramp(3, DiskPressure::Full),
+        }
+        cluster.start(2);
+        cluster.run(LONG_AWAY);
+        cluster.heal();
+        cluster.cramp(3, DiskPressure::Normal);
+        assert_gets_each_receipt(&mut cluster);
+    }
+}
+
+/// What is left of Z160. A peer that is down looks just like a liar that will never answer.
+#[test]
+#[should_panic(expected = "the archive gave up")]
+fn and_waits_for_the_one_peer_that_has_its_receipts() {
+    let mut cluster = an_archive_returns_without_its_holder();
+    assert!(cluster.run_until(30_000, is_level));
+    cluster.run(LONG_AWAY);
+    cluster.start(2);
+    assert_gets_each_receipt(&mut cluster);
+}
+
+/// Longer than an archive searches.
+const LONG_AWAY: u64 = 660_000;
+
+fn assert_gets_each_receipt(cluster: &mut Cluster) {
+    cluster.run(100_000);
+    let all = Vec::from_iter(0..cluster.account(0, 0).next);
+    assert_eq!(exported(cluster, 2), all);
+    assert!(exported(cluster, 3) == all, "the archive gave up");
+}
+
 /// It has logged what it is missing, and not yet installed. It then restarts, reboots, or recovers on that disk (Z3).
 #[test]
 fn an_archive_that_is_killed_as_it_installs_gets_each_receipt() {

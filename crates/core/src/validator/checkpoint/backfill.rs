@@ -41,6 +41,7 @@ struct Round {
     peers: VecDeque<Source>,
     turn: Option<Turn>,
     ends: Instant,
+    ticked_at: Instant,
     /// While a checkpoint waits for this round: until when it may.
     holds_until: Option<Instant>,
     /// Whether the ledger is being compared with that checkpoint.
@@ -123,6 +124,9 @@ impl Backfill {
         if is_full {
             round.wait_for_room(now);
         }
+        // The faulty alone are too few to make it seem cut off.
+        let silent = replica.others().filter(|&peer| !net.reaches(peer, now));
+        round.pass_time(now, is_full || silent.count() > replica.network().faults());
 
         if let Some(turn) = &round.turn {
             if let Some((id, asked_at)) = turn.asked {
@@ -215,8 +219,18 @@ impl Round {
             peers: peers.map(source).collect(),
             turn: None,
             ends: replica.now().steady + LONGEST_BACKFILL,
+            ticked_at: replica.now().steady,
             holds_until: None,
             is_comparing: false,
+        }
+    }
+
+    /// Once the checkpoint is installed, the search is not charged for time in which it was hindered, or paused.
+    fn pass_time(&mut self, now: Instant, is_hindered: bool) {
+        let passed = Duration(now.0 - self.ticked_at.0);
+        self.ticked_at = now;
+        if self.holds_until.is_none() && (is_hindered || passed > FETCH_TIMEOUT) {
+            self.ends = self.ends + passed;
         }
     }
 
