@@ -30,7 +30,7 @@ These ways round were weighed, and none was built, since none escapes that count
 What is lost is the record, and not the money: the checkpoint still proves each balance, and a receipt that a wallet holds still verifies.
 
 **An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/core/src/validator/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
-If that takes over 15 s, or no peer in reach has them all, it installs the checkpoint, and [fetches the rest while it votes](Z3-a-liar-keeps-an-archive-waiting.md). It gives up once every peer has sent what it has, or after about ten minutes.
+If that takes over 15 s, or no peer in reach has them all, it installs the checkpoint, and [fetches the rest while it votes](Z3-a-liar-keeps-an-archive-waiting.md). It gives up once every peer has sent what it has, or after about ten minutes. The argument above does not excuse that limit, so it is a bug of its own: [Z160](Z160-an-archive-stops-looking.md).
 
 ## What the outside check finds
 
@@ -61,3 +61,5 @@ The merchant service's `/health` said ok until it had searched: [Z64](Z64-health
 
 That reviewer wrote the archive's export. A second attacked it in the simulator, and found [Z2](Z2-an-archive-stays-behind.md), [Z3](Z3-a-liar-keeps-an-archive-waiting.md) and [Z4](Z4-an-export-with-no-room.md).
 Beside one silent validator of four, an archive was level within 30 s, with or without its receipts, and signed the next checkpoints: `an_archive_that_returns_as_another_falls_silent…`.
+
+A third checked the argument that no fix is possible, and found it sound for a time in which every indexer and archive is down. It looked for losses outside that case, and found [Z160](Z160-an-archive-stops-looking.md).

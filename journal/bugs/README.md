@@ -235,6 +235,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Open |
 | [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
 | [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |
+| [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Partly fixed |
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
 | [Z179](Z179-a-stalled-link-counts-as-open.md) |  | A link that loses large packets, or is very slow, keeps a validator behind | Fixed |
 | [Z180](Z180-copies-make-a-disk-seem-full.md) |  | A liar's copies of one entry make a disk seem fuller than it is | Fixed |

@@ -1,6 +1,6 @@
 # Z21: An indexer never got the receipts that an archive fetched late
 
-> 2027-01-02, `08004e0`. **Fixed.**
+> 2027-01-02, `4f2ac97`. **Fixed.**
 
 ## How it showed
 

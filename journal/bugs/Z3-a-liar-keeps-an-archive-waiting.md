@@ -17,7 +17,7 @@ It waits 15 s at most. Then it installs the checkpoint, votes, and [goes on fetc
 
 - As it installs, it logs [which slots it has no receipt for](../../crates/core/src/validator/replica/missing.rs). That list is logged again at each checkpoint, as the locks are, so a kill loses nothing.
 - An exported entry is logged only if it strikes a slot off that list. [Indexers](Z21-late-receipts-not-listed.md) and clients can read it, but peers are not asked to follow it, and the ledger does not depend on it.
-- The search ends when the list is empty, when every peer has sent what it has, or after ten minutes. Receipts that come earn more time, so a peer that sends over 5,000 a second is never cut short. It now also waits for a peer that is down.
+- The search ends when the list is empty, when every peer has sent what it has, or after [ten minutes](Z160-an-archive-stops-looking.md). Receipts that come earn more time, so a peer that sends over 5,000 a second is never cut short. It now also waits for a peer that is down.
 
 ## What it cost
 

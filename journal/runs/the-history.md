@@ -85,3 +85,29 @@ Outside testing's cases ran from copies with other ports and the present default
 **An upgrade among kills.** Under a steady load, an indexer of `8fbde3f` was killed ten times, and then one of `8379158` eight times on the same database. That was done on SQLite, and on two ClickHouse shards.
 Neither reported damage. A follower of each got all 23,400 payments once, and was never restarted. Each statement had them all, and each indexer proved itself complete.
 By reading, a kill of the old build between a commit's proofs and its transfers leaves proofs that the new one takes for damage, which costs one survey. These kills did not meet that moment.
+
+## On `bbf38ff`, and with the fixes of Z21 and Z160
+
+Once each, on a machine with a load of 60 or more. Outside testing's cases ran against a release build of `bbf38ff`, from copies that were brought up to date as above. None showed its bug.
+
+| Case | Outcome |
+|---|---|
+| A clock that was a day fast | The follower is told `restarted`, and gets all three payments. |
+| A statement through nginx, broken off | The client gets an error. |
+| An indexer that is cut off | `following` is 0. `promtool` passes the tests of the alerts. |
+| An archive without its settings | It is refused, and its log is whole. |
+| The explorer, in Chromium | The overview says that the database is damaged. With holes, an account has a warning and no balance. |
+| The write-ahead log, beside searches | At most 124 MB was seen, over 294,586 transfers. |
+
+`lantern-lab history` made 45,000 payments among four validators, and killed the indexer once. ClickHouse was 18.16, with two shards. The nodes were development builds with the rest of [Z21's fix](../bugs/Z21-late-receipts-not-listed.md), and in the last two rows with [Z160's](../bugs/Z160-an-archive-stops-looking.md). No run broke a promise.
+
+| Database | Faults | Checkpoints | Missing | Repeated |
+|---|---|---|---|---|
+| SQLite | One liar | 0 | 0 | 0 |
+| ClickHouse | One liar | 0 | 0 | 0 |
+| SQLite | `--chaos 5` | 6 | 0 | 0 |
+| ClickHouse | `--chaos 6` | 10 | 0 | 0 |
+| SQLite | One liar | 7 | 0 | 0 |
+| ClickHouse, twice | One liar | 7 and 10 | 0 | 0 |
+
+In those last two runs on ClickHouse, the first proof after the kill came 16 s after the indexer was following again. Proofs had come about every 5 s before. That was not traced.
