@@ -1,6 +1,6 @@
 # Z160: An archive stops looking for receipts that a peer still has
 
-> 2027-01-02, `4f2ac97`. **Partly fixed.**
+> 2027-01-02, `6821ed3`. **Partly fixed.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Z21: An indexer never got the receipts that an archive fetched late
 
-> 2027-01-02, `4f2ac97`. **Fixed.**
+> 2027-01-02, `6bbca48`. **Fixed.**
 
 ## How it showed
 
