@@ -10,6 +10,7 @@ use crate::{
     books::{Filter, Listed, Loss},
     records::{DepositLink, Payment},
 };
+use lantern_protocol::Reference;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +22,7 @@ const POLL: Duration = Duration::from_millis(100);
 /// A record that callers ask about.
 pub trait Answered: Listed {
     const IS_PAYOUT: bool = false;
+    const IS_INVOICE: bool = false;
 
     /// Whether its status can never change again.
     fn has_ended(&self) -> bool {
@@ -43,6 +45,8 @@ impl Answered for Payment {}
 impl Answered for DepositLink {}
 
 impl Answered for Invoice {
+    const IS_INVOICE: bool = true;
+
     fn has_ended(&self) -> bool {
         self.status != Status::Open
     }
@@ -83,6 +87,7 @@ impl Merchant {
                 let loss = books.loss().await?;
                 match (books.get::<R>(id).await, loss) {
                     (Err(Error::NotFound(name)), Some(_)) => Err(Error::MayBeForgotten(name)),
+                    (Err(Error::NotFound(name)), None) => Err(self.denial::<R>(name, id).await?),
                     (Ok(found), Some(loss)) if found.is_unknown_after(&loss) => {
                         Err(Error::CatchingUp)
                     }
@@ -97,6 +102,29 @@ impl Merchant {
         } else {
             look().await
         }
+    }
+
+    /// What to say of an `id` that the books lack, and no loss was noted before they were read. The network may show one.
+    async fn denial<R: Answered>(&self, name: &'static str, id: &str) -> Result<Error, Error> {
+        let books = &self.books;
+        let standing = books.standing().await?;
+        let is_unsurveyed_halt = standing.treasury.halted.is_some() && !standing.is_surveyed;
+        if !standing.is_keyless() && (is_unsurveyed_halt || !standing.is_current()) {
+            return Ok(Error::CatchingUp);
+        }
+
+        // Anyone can pay with any reference, so that puts nothing in doubt but this one id.
+        let reference = id.parse::<Reference>().ok();
+        let mut is_paid = false;
+        if let Some(id) = reference.filter(|&id| R::IS_INVOICE && id != Reference::default()) {
+            let clause = "WHERE invoice IS NULL AND reference = $1 LIMIT 1";
+            let found: Vec<Payment> = books.select(clause, &[id.to_string().into()]).await?;
+            is_paid = found.iter().any(|payment| payment.customer.is_none());
+        }
+        Ok(match is_paid || books.loss().await?.is_some() {
+            true => Error::MayBeForgotten(name),
+            false => Error::NotFound(name),
+        })
     }
 
     /// One page of the records that `filter` picks.

@@ -12,7 +12,7 @@
 
 use crate::{
     Error, Invoice, Payout,
-    records::{DepositLink, Instance, PayoutBundle, Treasury},
+    records::{DepositLink, Instance, PayoutBundle, Totals, Treasury},
     tail::Echo,
     witness::{Verdict, Witness, Witnesses},
 };
@@ -87,6 +87,9 @@ pub struct Entry {
     /// Every instance, if that is news to the log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub instances: Option<Vec<String>>,
+    /// How much of the opening balance is also among the payments, if that has changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub opening: Option<Opening>,
     /// Whether signing was resumed anywhere in a stretch.
     #[serde(skip)]
     pub has_resumed: bool,
@@ -99,6 +102,27 @@ pub struct LoggedLink {
     /// Grows whenever its metadata is replaced, so that two logs can be copied back in either order.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+}
+
+/// Those two of the totals.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Opening {
+    pub balance: u128,
+    pub counted_twice: u128,
+}
+
+impl Opening {
+    pub fn of(totals: &Totals) -> Self {
+        Self {
+            balance: totals.opening_balance,
+            counted_twice: totals.counted_twice,
+        }
+    }
+
+    /// What was counted twice stays so under another `balance`, but for any part that this no longer has.
+    pub fn counted_twice_under(self, balance: u128) -> u128 {
+        (self.counted_twice).saturating_sub(self.balance.saturating_sub(balance))
+    }
 }
 
 /// The payments that one bundle brought.
@@ -126,7 +150,8 @@ impl Switch {
 
 impl Entry {
     pub fn is_empty(&self) -> bool {
-        !self.has_records() && self.switch.is_none() && !self.is_loss && self.instances.is_none()
+        let has_news = self.switch.is_some() || self.instances.is_some() || self.opening.is_some();
+        !self.has_records() && !has_news && !self.is_loss
     }
 
     /// Whether signing is halted for a loss afterwards, given whether it `was` before.
@@ -159,6 +184,7 @@ impl Entry {
         self.payout_bundles.extend(next.payout_bundles);
         self.switch = next.switch.or(self.switch);
         self.instances = next.instances.or(self.instances);
+        self.opening = next.opening.or(self.opening);
         self
     }
 }
@@ -182,6 +208,8 @@ pub struct SendLog {
     pub first_end: u64,
     /// Whether it was old, and its tail has brought back all that it had lost.
     pub is_mended: bool,
+    /// Whether that tail ended so long ago that the log may have gone on elsewhere.
+    pub may_have_moved: bool,
     /// Whether it has ever had a witness.
     pub was_witnessed: bool,
     witnesses: Witnesses,
@@ -241,6 +269,7 @@ impl SendLog {
             }
         }
         let after = witnesses.testimony(&instance);
+        let has_returned = folder.join(RETURNED).exists() || witnesses.has_returned(&instance);
         let mut log = Self {
             instance,
             folder: folder.into(),
@@ -252,11 +281,12 @@ impl SendLog {
             verdict: Verdict::Unknown,
             first_end: end,
             is_mended: false,
+            may_have_moved: false,
             was_witnessed,
             witnesses,
             witness: None,
             is_stranger: folder.join(STRANGER).exists(),
-            has_returned: folder.join(RETURNED).exists(),
+            has_returned,
             switch: None,
             instances: Vec::new(),
         };
@@ -314,6 +344,7 @@ impl SendLog {
             && reached == Some(self.end)
             && self.witnesses.ended_at(&self.instance, self.mark());
         if self.is_mended {
+            self.may_have_moved = !tail.is_fresh();
             replace(folder, MENDED, IN_FULL)?;
         } else if tail.add(&Echo::Break).is_err() {
             tail.clear();
@@ -466,9 +497,14 @@ impl SendLog {
     /// Makes it durable whether another instance may still take this one for absent.
     pub async fn set_returned(&mut self, has_returned: bool) -> Result<(), Error> {
         if self.has_returned != has_returned {
-            self.on_disk(move |folder| match has_returned {
-                true => replace(folder, RETURNED, &[]),
-                false => remove(folder, RETURNED),
+            let (witnesses, own) = (self.witnesses.clone(), self.instance.clone());
+            self.on_disk(move |folder| {
+                // As with the tail, a service that has no room for this still runs.
+                witnesses.note_return(&own, has_returned).ok();
+                match has_returned {
+                    true => replace(folder, RETURNED, &[]),
+                    false => remove(folder, RETURNED),
+                }
             })
             .await?;
             self.has_returned = has_returned;

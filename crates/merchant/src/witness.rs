@@ -154,6 +154,23 @@ impl Witnesses {
         io::read_to_string(file).ok()
     }
 
+    fn return_path(&self, instance: &str) -> PathBuf {
+        let name = format!("tail-returned-{}{instance}", self.prefix);
+        self.folder.join(name)
+    }
+
+    /// Notes whether another may still take `instance` for absent. Nor does that move its mark.
+    pub fn note_return(&self, instance: &str, has_returned: bool) -> io::Result<()> {
+        match has_returned {
+            true => open_private(&self.return_path(instance), true).map(drop),
+            false => fs::remove_file(self.return_path(instance)),
+        }
+    }
+
+    pub fn has_returned(&self, instance: &str) -> bool {
+        open_private(&self.return_path(instance), false).is_ok()
+    }
+
     /// What the witness of `instance` says, if it can be believed.
     pub fn testimony(&self, instance: &str) -> Option<Testimony> {
         let (file, seal) = self.open(instance, false).ok()?;

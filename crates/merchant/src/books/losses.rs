@@ -1,8 +1,8 @@
 //! Saying "I do not know" once a send log has been lost, or may have been.
 //!
 //! What the books and the log have both forgotten cannot be brought back. But the service need not deny it. So it
-//! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot or a copied
-//! log only makes it possible, and that ends when the operator resumes.
+//! notes the *loss*, which is certain if a witness showed it or an awaited instance was retired. A reboot, a copied log,
+//! a transfer that no log remembers or a tail that ended long ago only makes it possible, and that ends when the operator resumes.
 
 use super::{Books, Comparison, Write, sql};
 use crate::{
@@ -122,6 +122,12 @@ impl Write<'_> {
         };
         loss.noticed_at = time.unwrap_or(loss.noticed_at);
         loss.store(&mut self.db).await
+    }
+
+    /// Whether a loss has been noted since the operator last resumed.
+    pub(super) async fn is_halted_for_loss(&mut self) -> Result<bool, Error> {
+        let loss = Loss::read(&mut self.db).await?;
+        Ok(loss.is_some_and(|loss| loss.is_halted))
     }
 
     /// Notes that the operator has resumed.

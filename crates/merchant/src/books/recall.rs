@@ -53,8 +53,11 @@ const MENDED: &str = "The send log had gone back in time, and all that this mach
 
 const LACKING: &str = "The books lack entries that a send log has lost too.";
 
+pub(super) const UNREMEMBERED: &str = "The account sent a transfer that neither the books nor any send log remembers. \
+    Either both were restored from a backup, or the key is in use elsewhere.";
+
 /// Why signing halts when a send log may have gone back.
-const DOUBTS: [&str; 3] = [REBOOTED, OLD_DISK, COPIED];
+const DOUBTS: [&str; 4] = [REBOOTED, OLD_DISK, COPIED, UNREMEMBERED];
 
 /// An era's number grows by this much in a millisecond, which is more than the count of payments or events can.
 /// The numbers stay exact in JSON until the year 2255.
@@ -221,7 +224,7 @@ impl Books {
         let has_started = self.check_ins() == 0;
         let mut doubt = None;
         let (mut is_loss_new, mut is_loss_certain) = (false, false);
-        let mut mended = None;
+        let (mut mended, mut may_have_moved) = (None, false);
         for (log, held) in &logs {
             let has_shrunk = log.has_shrunk().await?;
             let is_mended = has_started && log.is_mended && *held <= log.first_end;
@@ -232,6 +235,7 @@ impl Books {
                 continue;
             }
             mended = mended.or(is_mended.then_some(MENDED));
+            may_have_moved |= is_mended && log.may_have_moved;
             let at_start = write.doubt_about(log).filter(|_| has_started && !is_mended);
             if at_start.is_some() && log.first_end < *held {
                 log.note_gap(*held).await?;
@@ -263,7 +267,7 @@ impl Books {
         write.restore(cancelled, &[]).await?;
         // A further restore may have taken the loss, or another instance resumed since it was noted.
         is_for_loss |= halt.as_deref().is_some_and(|halt| DOUBTS.contains(&halt));
-        if doubt.is_some() || is_for_loss || lacks_entries {
+        if doubt.is_some() || may_have_moved || is_for_loss || lacks_entries {
             write.inner.note_loss(true, lacks_entries).await?;
         }
         // Resuming after a mere reboot must not also end a halt that the operator has not seen the reason for.
@@ -323,6 +327,9 @@ impl Books {
         let invoices = stretch.invoices.iter().map(|invoice| invoice.created_at);
         let payouts = stretch.payouts.iter().map(|payout| payout.created_at);
         write.extend_loss(invoices.chain(payouts).max()).await?;
+        if let Some(opening) = stretch.opening {
+            write.restore_opening(opening);
+        }
         write.restore_instances(stretch.instances).await?;
         write.restore_invoices(stretch.invoices).await?;
         write.restore_links(stretch.links).await?;

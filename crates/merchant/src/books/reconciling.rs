@@ -21,6 +21,7 @@ use super::{Books, Write, sql};
 use crate::{
     Error, Hold, Invoice, Status,
     records::{HistoryCursor, Kind, Totals},
+    send_log::Opening,
 };
 use lantern_protocol::Millis;
 
@@ -74,6 +75,24 @@ impl Comparison {
 }
 
 impl Write<'_> {
+    /// Gives the books the opening balance of the settings. What was counted twice is kept: until it was measured
+    /// again, that sum would pass for payments that the books lack.
+    pub(super) fn take_opening_balance(&mut self) {
+        let (totals, balance) = (&mut self.totals, self.books.config.opening_balance);
+        let added = balance.saturating_sub(totals.opening_balance);
+        totals.counted_twice = Opening::of(totals).counted_twice_under(balance);
+        totals.opening_balance = balance;
+        // What was given up as missing must not be allowed for twice.
+        totals.missing = totals.missing.saturating_sub(added);
+    }
+
+    /// Brings back what a log says was counted twice, for the same reason.
+    pub(super) fn restore_opening(&mut self, logged: Opening) {
+        self.take_opening_balance();
+        let counted_twice = logged.counted_twice_under(self.totals.opening_balance);
+        self.totals.counted_twice = self.totals.counted_twice.max(counted_twice);
+    }
+
     /// Notes a sign of loss: later than the last one, and than every invoice, whatever any clock has said.
     pub(super) async fn doubt(&mut self) -> Result<(), Error> {
         let newest = "SELECT coalesce(max(created_at), 0) FROM invoices";
@@ -112,7 +131,11 @@ impl Books {
         let counted_twice = totals
             .counted_twice
             .max(comparison.counted_twice_before + surplus);
+        let known = totals.counted_twice;
         totals.counted_twice = counted_twice.min(totals.opening_balance);
+        if totals.counted_twice != known {
+            write.entry.opening = Some(Opening::of(totals));
+        }
 
         let missing = comparison.credited.saturating_sub(totals.explained());
         let is_news = missing > totals.missing;

@@ -142,11 +142,13 @@ pub async fn payout(
 ) -> Answer<Payout> {
     let deadline = options?.deadline();
     loop {
-        let loss = merchant.books.loss().await?;
+        // A loss may end while the look waits, or be noted.
+        let before = merchant.books.loss().await?;
         let payout: Payout = merchant.look_up(&id).await?;
+        let after = merchant.books.loss().await?;
         caller.needs(&[Scope::Read, scope_of(&payout)])?;
         // Lists and the dashboard still show it, since the operator needs them to cancel it again.
-        if loss.is_some_and(|loss| loss.may_have_revived(&payout)) {
+        if (before.iter().chain(&after)).any(|loss| loss.may_have_revived(&payout)) {
             return Err(Error::CatchingUp);
         }
         if !payout.is_pending() || deadline <= Instant::now() {

@@ -1591,3 +1591,232 @@ async fn an_old_disk_does_not_bring_back_an_absence() {
     shop.start_apart("a").await;
     shop.assert_nothing_waits().await;
 }
+
+impl Shop {
+    /// Restarts the service with another memory, from which it cannot reach the witness that is left behind. Gives
+    /// that memory's folder, and the setting that leads back to the first.
+    async fn start_elsewhere(&mut self) -> (tempfile::TempDir, Option<PathBuf>) {
+        self.stop().await;
+        let other = tempfile::tempdir().unwrap();
+        let first = self.config.witnesses.replace(other.path().into());
+        fs::write(self.send_log("a").join("witnessed"), "/nowhere").unwrap();
+        self.start().await;
+        (other, first)
+    }
+
+    /// A snapshot that holds all that this machine's witness knows of. The service stays stopped.
+    async fn last_snapshot(&mut self) -> Snapshot {
+        let backup = self.back_up().await;
+        self.stop().await;
+        (backup, self.read_send_log())
+    }
+}
+
+/// The other machine has paid a withdrawal, so the ledger shows that this one has missed something. The first
+/// machine's log is put back, or is just as it was left.
+#[tokio::test]
+async fn a_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
+    for is_put_back in [true, false] {
+        let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+        let backup = shop.back_up().await;
+        let snapshot = shop.last_snapshot().await;
+        if is_put_back {
+            shop.start().await;
+            shop.invoice(900).await;
+        }
+        let (_memory, first) = shop.start_elsewhere().await;
+        let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
+        shop.cancel(&payout).await;
+        shop.assert_resumes().await;
+
+        shop.roll_back(snapshot).await;
+        shop.config.witnesses = first;
+        shop.start().await;
+        if is_put_back {
+            assert_ne!(shop.get(&forgotten).await["code"], "not_found");
+        }
+        shop.treasury_once("halted").await;
+        assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+
+        // The log has noted that.
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        shop.treasury_once("halted").await;
+        assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+        assert_eq!(shop.get(&payout).await["code"], "catching_up");
+        shop.assert_halts_for(&payout).await;
+    }
+}
+
+/// The other machine sent nothing, but one of its invoices was paid.
+#[tokio::test]
+async fn an_invoice_that_a_payment_names_is_not_denied() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.last_snapshot().await;
+    let (_memory, first) = shop.start_elsewhere().await;
+    let id = shop.invoice(900).await;
+    shop.pay(&id, 1_000);
+
+    shop.roll_back(snapshot).await;
+    shop.config.witnesses = first;
+    shop.start().await;
+    shop.once("/v1/account", "received", "2000").await;
+    let code = async |id: &str| shop.get(&format!("/v1/invoices/{id}")).await["code"].clone();
+    assert_eq!(code(&id).await, "may_be_forgotten");
+
+    // A stranger could have made that payment, so it stops nothing.
+    shop.paid("new", 100).await;
+    assert_eq!(code(&"ab".repeat(16)).await, "not_found");
+    assert_eq!(code(NO_REFERENCE).await, "not_found");
+}
+
+/// The first machine last logged an hour ago, so there has been time for a move. The ledger shows nothing of it.
+#[tokio::test]
+async fn a_tail_that_ended_long_ago_does_not_vouch_for_the_time_since() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let snapshot = shop.snapshot().await;
+    let kept = shop.invoice(900).await;
+    shop.stop().await;
+    let tail = fs::File::open(shop.newer_tail()).unwrap();
+    let long_ago = std::time::SystemTime::now() - Duration::from_secs(3600);
+    let (_memory, first) = shop.start_elsewhere().await;
+    let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.cancel(&payout).await;
+
+    shop.roll_back(snapshot).await;
+    shop.config.witnesses = first;
+    tail.set_modified(long_ago).unwrap();
+    shop.fail_to_start().await;
+    shop.start().await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+    assert_eq!(shop.get(&payout).await["code"], "catching_up");
+    shop.invoice_once(&kept, "status", "open").await;
+
+    // Resuming says that it was used nowhere else, or that all is put right.
+    shop.assert_halts_for(&payout).await;
+    assert_eq!(shop.get(&forgotten).await["code"], "not_found");
+}
+
+/// A known issue: the service comes back to the machine that it had left, and to the log and the database as they
+/// were then. Nothing that it can read has changed: not its files, its memory or the ledger.
+#[tokio::test]
+#[should_panic(expected = "it denies an invoice that it made")]
+async fn a_log_that_was_left_behind_denies_nothing() {
+    let mut shop = Shop::funded(1_000).await;
+    let snapshot = shop.last_snapshot().await;
+    let witness = shop.witnesses("a-").remove(0);
+    let memory = [witness, shop.newer_tail()];
+    let state = |shop: &Shop| {
+        let mut files = shop.read_send_log();
+        files.extend(memory.clone().map(|path| (fs::read(&path).unwrap(), path)));
+        files.sort();
+        (files, shop.committee.ledger.borrow().clone())
+    };
+    let left = state(&shop);
+
+    let (_memory, first) = shop.start_elsewhere().await;
+    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.roll_back(snapshot).await;
+    shop.config.witnesses = first;
+    assert!(state(&shop) == left, "something shows the move");
+    shop.start().await;
+    let code = &shop.get(&path).await["code"];
+    assert_ne!(code, "not_found", "it denies an invoice that it made");
+}
+
+/// A known issue: for one run, the witnesses' folder is an empty one, as under another mount. Then the disk goes back
+/// to just before that run.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout was sent")]
+async fn a_witness_that_was_hidden_for_one_run_is_not_believed() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let [links, cover] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let alias = links.path().join("alias");
+    let usual = shop.config.witnesses.replace(alias.clone()).unwrap();
+    let lead_to = |target: &std::path::Path| {
+        fs::remove_file(&alias).ok();
+        std::os::unix::fs::symlink(target, &alias).unwrap();
+    };
+    lead_to(&usual);
+    shop.restart().await;
+    let snapshot = shop.last_snapshot().await;
+
+    lead_to(cover.path());
+    shop.start().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    lead_to(&usual);
+    shop.start().await;
+    shop.pay(NO_REFERENCE, 10_000);
+    let has_ended = async || {
+        let is_halted = shop.get("/v1/treasury").await["state"] == "halted";
+        (is_halted || !shop.sent().is_empty()).then_some(())
+    };
+    eventually(has_ended).await;
+    assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
+}
+
+/// The first instance has found that it was called absent, and the second's log still says so. An old disk takes away
+/// the first's note of that, and its tail brings back all else.
+#[tokio::test]
+async fn an_old_disk_does_not_forget_a_return() {
+    let Some((mut shop, _)) = Shop::with_a_survivor().await else {
+        return;
+    };
+    shop.stop().await;
+    let files = shop.read_send_log();
+    shop.start_apart("a").await;
+    shop.roll_back((shop.config.database.clone(), files)).await;
+
+    // The second would not wait for this after a revert of the database's memory.
+    shop.start_apart("a").await;
+    let request = json!({"customer": "ada"});
+    let link = shop.post("/v1/deposit-links", "k", request.clone()).await;
+    assert_eq!(link["code"], "catching_up");
+
+    // That ends once the second has checked in.
+    let first = shop.config.public_url.clone();
+    shop.start_apart("b").await;
+    shop.config.public_url = first;
+    let link = shop.insist("/v1/deposit-links", "k", request).await;
+    assert_eq!(link["customer"], "ada");
+}
+
+#[tokio::test]
+async fn resolving_does_not_revive_a_cancelled_payout() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&payout).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    shop.treasury_once("halted").await;
+
+    let path = format!("{payout}/resolve");
+    let resolve = async || (shop.post_as(&finance, &path, "k", json!({"paid": false}))).await;
+    assert_eq!(resolve().await["code"], "catching_up");
+    shop.cancel(&payout).await;
+    assert_eq!(resolve().await["status"], "cancelled");
+}
+
+/// The request waits for the lost instance, and its retirement ends that wait.
+#[tokio::test]
+async fn nor_does_a_look_that_began_before_the_loss_was_noted() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let backup = shop.back_up().await;
+    shop.cancel(&payout).await;
+    shop.go_back_to(backup).await;
+    shop.lose_outbox();
+    shop.start().await;
+    shop.treasury_once("awaiting_instances").await;
+
+    // A slow machine can only hide the bug.
+    let retire = async {
+        sleep(Duration::from_millis(300)).await;
+        shop.retire_the_absent().await;
+    };
+    let (answer, ()) = tokio::join!(shop.get(&payout), retire);
+    assert_eq!(answer["code"], "catching_up", "{answer}");
+    shop.assert_halts_for(&payout).await;
+}

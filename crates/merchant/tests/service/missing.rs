@@ -463,3 +463,52 @@ async fn a_new_opening_balance_does_not_expire_an_invoice_that_was_paid() {
     shop.show(&receipt);
     shop.invoice_once(&id, "status", "paid").await;
 }
+
+/// As that, but the books have forgotten that sum. The send log brings back the old payment.
+#[tokio::test]
+async fn nor_does_a_backup_from_before_the_feed_showed_the_opening_balance() {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    let backup = shop.back_up().await;
+    shop.show(&old);
+    shop.once("/v1/account", "counted_twice", "5000").await;
+    let (id, receipt) = paid_unseen(&mut shop).await;
+
+    // It must be overdue at the first read.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    let path = format!("/v1/invoices/{id}");
+    let is_overdue = |it: &serde_json::Value| it["status"] != "open" || !it["hold"].is_null();
+    let invoice = eventually(async || Some(shop.get(&path).await).filter(is_overdue)).await;
+    assert_eq!(invoice["status"], "open");
+    shop.show(&receipt);
+    shop.invoice_once(&id, "status", "paid").await;
+    shop.once("/v1/account", "missing", "0").await;
+    assert_eq!(shop.get("/v1/treasury").await["balance"], "6000");
+}
+
+/// A known issue: a feed shows a payment from before the shop opened only while a new one is missing.
+#[tokio::test]
+#[should_panic(expected = "an invoice that was paid in time expired")]
+async fn an_old_payment_does_not_stand_in_for_a_missing_one() {
+    let mut shop = Shop::open().await;
+    shop.stop().await;
+    let old = (shop.committee).certify(shop.transfer(NO_REFERENCE, 5000), now() - 1);
+    shop.config.opening_balance = 5000;
+    shop.config.opened_at = Some(now());
+    shop.start().await;
+    let (id, _) = paid_unseen(&mut shop).await;
+    shop.show(&old);
+    shop.start().await;
+    shop.once("/v1/account", "received", "5000").await;
+
+    let path = format!("/v1/invoices/{id}");
+    let is_overdue = |it: &serde_json::Value| it["status"] != "open" || !it["hold"].is_null();
+    let invoice = eventually(async || Some(shop.get(&path).await).filter(is_overdue)).await;
+    // A slow machine may have held it before the old payment came.
+    if invoice["status"] == "open" {
+        shop.linger().await;
+    }
+    let status = &shop.get(&path).await["status"];
+    assert_eq!(status, "open", "an invoice that was paid in time expired");
+}
