@@ -14,8 +14,9 @@ No loss is noted if all of these hold (`send_log.rs`):
 - From there it has no hole, and it ends just at the mark of this folder's witness.
 - No earlier loss lies in between. A start that finds one writes a break into the tail, since the lost positions may be used again.
 - No earlier start was killed while it copied, and the books hold no more of the log than that.
+- The tail was last written less than a minute ago. Otherwise the loss is noted as possible, until the operator resumes.
 
-The treasury still halts, with a reason of its own. One machine cannot tell whether the log was meanwhile moved to another and used there. That is open, as [Z118](Z118-a-log-that-was-used-elsewhere.md).
+The treasury still halts, with a reason of its own. One machine cannot tell whether the log was meanwhile moved to another and used there. The last condition is for that, and what is left is [Z118](Z118-a-log-that-was-used-elsewhere.md).
 
 ## What it cost
 Such a start reads the log's last 8 MiB once more.

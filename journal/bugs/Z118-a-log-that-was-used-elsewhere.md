@@ -1,26 +1,45 @@
-# Z118: A service that moved, and is restored on its old machine, denies what it did on the new one
+# Z118: A service that moved, and comes back to its old machine without its data, denies what it did on the new one
 
-> 2027-01-02, `65a2811`. **Open.**
+> 2027-01-02, `f38c1b5`. **Partly fixed.**
 
 ## How it showed
-A service is moved to another machine, and makes an invoice there. The first machine has not rebooted. It gets a backup of the send log and of the database from before the move. The treasury halts, but that invoice gets 404, and not `may_be_forgotten`.
-By reading, a payout that was cancelled there is shown as pending too, and is sent once the operator resumes.
+A service is moved to another machine, makes an invoice there, and cancels a payout. It comes back to the first machine, which has not rebooted, with a send log and a database from before the move.
+The invoice got 404, and not `may_be_forgotten`. The payout was shown as pending.
 
 ## The cause
-The first machine's witness and tail end where it last ran, and the tail brings the log back to just that point. So [Z113](Z113-doubt-with-nothing-lost.md) notes no loss.
+The first machine's witness and tail end where it last ran. A log that was left as it was is whole. An older one is brought back to just that point by the tail, so the treasury halts, but [Z113](Z113-doubt-with-nothing-lost.md) noted no loss.
+That halt is for the restore. It comes just the same if the service never moved.
 
 ## The fix
-There is none. That machine's disk, memory and database are exactly as if the service had been stopped and never moved, so it must answer both histories alike.
-Undoing Z113 would admit the loss in this case. But then every ordinary restore would again leave pending payouts unanswered until the resumption, and every unknown id in doubt for good, which the outside check counts as broken.
-Nor would that close it. If the log that was left behind is simply started again, beside a database that is as old, nothing on that machine has gone back at all.
+Three things can tell of the time elsewhere, and each is now used.
+
+| Evidence | What the service does |
+|---|---|
+| The account has sent a transfer that no log remembers | It halts, and notes a possible loss ([Z165](Z165-a-forgotten-transfer-is-no-loss.md)). |
+| A payment names an invoice that the books lack | That one id gets `may_be_forgotten` (`answers.rs`). Anyone can make such a payment, so it halts nothing. |
+| The log was restored, and its tail was last written over a minute ago, so there was time for a move | It notes a possible loss (`tail.rs`). |
+
+With a possible loss, unknown ids get `may_be_forgotten`, and older payouts `catching_up`, until the operator resumes.
+
+**What is left** needs the other machine to have sent no transfer, or only ones that the first has yet to read of:
+1. The log is started just as it was left. Nothing halts, and a payout that was cancelled elsewhere is sent.
+2. The log is restored, and the move, the work and the restore all fit in a minute, by the first machine's clock. It halts, but denies the invoice. Dropping that minute would bring back Z113 for the quickest restores too.
+
+**No fix is possible for the first.** Take two histories. In one the service is stopped for an hour. In the other its files are copied in that hour, and the copy makes an invoice that nobody pays, and cancels a payout.
+The service can read its disk, its memory, its clock, its database and the network. The copy writes to none of those: making an invoice and cancelling a payout send nothing. So it must act alike in both.
+To doubt in both is to halt after every restart, and the guide promises that a restart needs nobody. [Z50](Z50-snapshot-of-the-whole-machine.md) says why the copy cannot leave a mark on the network.
 
 The operator can close it: after a move, reboot the old machine or empty its witnesses' folder. Or keep the database as it is, since books that hold more than the log show the loss.
 
 ## What it cost
-Nothing.
+A restore of the send log that the tail mends now leaves older payouts unanswered until the resumption, as a reboot does, unless the service logged something in the minute before. A service without the key has no halt, so it gains only the second row.
+An unknown id costs up to five more small queries.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `what_was_done_on_another_machine_is_not_denied` is expected to fail.
+In `crates/merchant/tests/service/machines.rs`, `a_tail_that_ended_long_ago_does_not_vouch_for_the_time_since` and `an_invoice_that_a_payment_names_is_not_denied` failed without their rules, on both databases.
+`a_log_that_was_left_behind_denies_nothing` is expected to fail. It first checks that the log, the witness, the tail and the ledger are just as they were left. `what_was_done_on_another_machine_is_not_denied` is the second case, and is expected to fail too.
+
+With real processes on SQLite, and a second tmpfs for the other machine's memory, `bbf38ff` gave 404 after 61 s elsewhere. The fix gave `may_be_forgotten`, and `catching_up` for the payout. After a few seconds elsewhere it still gave 404.
 
 ## The independent attack
-There is no fix to attack. It was reproduced in the attack on Z113.
+Nobody has attacked it yet.

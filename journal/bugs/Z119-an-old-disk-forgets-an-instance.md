@@ -18,4 +18,4 @@ One empty file in memory for each instance that a log knows of.
 In `crates/merchant/tests/service/machines.rs`, `an_old_disk_does_not_forget_an_instance` failed before the fix, on PostgreSQL.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on Z113.
+On PostgreSQL, the second instance was retired before the old disk came back. It was awaited again, its invoice was not denied, and after a second retirement the service paid. It was found by the attack on Z113.

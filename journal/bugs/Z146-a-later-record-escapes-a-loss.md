@@ -18,4 +18,4 @@ If the database is restored again while a loss is still in doubt, records that w
 In `crates/merchant/tests/service/machines.rs`, `a_record_that_comes_back_after_a_loss_is_in_doubt_too` failed before the fix, on PostgreSQL. It moves the loss's date, and not the clock.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on Z108.
+On both databases, one instance's own log brought back a payout that was dated years ahead, to books from before it. It was in doubt until the resumption. It was found by the attack on Z108.

@@ -18,4 +18,4 @@ One small file in memory for each instance that a log has seen to be absent.
 In `crates/merchant/tests/service/machines.rs`, `an_old_disk_does_not_bring_back_an_absence` failed before the fix, on PostgreSQL. `the_last_instance_to_run_needs_nobody_after_a_pause_or_a_kill` shows that a true absence still spares the wait.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by reading, in the attack on [Z113](Z113-doubt-with-nothing-lost.md).
+On PostgreSQL, a note in memory that was emptied cost only a wait for the other instance, and one that was deleted cost nothing. The absent instance's own note had the same flaw, which is [Z166](Z166-an-old-disk-forgets-a-return.md). It was found by reading, in the attack on [Z113](Z113-doubt-with-nothing-lost.md).

@@ -22,7 +22,7 @@ The loss is now noticed before anything is signed. Each send log has a witness i
 The halt is logged, so it outlasts a further restore. A log that went back alone notes its gap, and books that later need those entries halt.
 
 Beside the witness is the log's *tail*: a second copy of its last 4 to 8 MiB, and of its runs (`tail.rs`). A start that finds the log shorter copies that back. So if the machine kept running, as when a folder or a volume is restored, the invoices, cancellations and signatures in it are not lost.
-The treasury halts all the same. But if the tail had everything, [nothing is in doubt](Z113-doubt-with-nothing-lost.md).
+The treasury halts all the same. But if the tail had everything, and is under a minute old, [nothing is in doubt](Z113-doubt-with-nothing-lost.md).
 
 **What is left, and why no fix is possible.** After a reboot, or beyond the tail, what both records forgot is gone. The service [says that it may have forgotten](Z103-denying-what-may-be-forgotten.md), but two things can still go back.
 A payout that was asked for and cancelled since the snapshot is opened anew if its request is sent again. And an invoice that was cancelled since is open again, once the books have every payment.

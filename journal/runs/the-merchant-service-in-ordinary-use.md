@@ -49,3 +49,11 @@ Two instances on PostgreSQL made 100 payouts, one at a time, while the server lo
 
 Z101's second look makes no statement unless the instance has been away. Z104's three statements every two seconds were not told apart from the rest.
 Z100's three system calls took 5.5 µs when timed alone, and a payout writes the witness about eight times. So together these fixes cost a lone payout about 1 ms.
+
+## The reproductions again, on `bbf38ff`
+Each ran once on the release binaries, in a network namespace of its own. None of the fifteen runs showed its bug:
+`clock-ahead`, `keyless`, `lost-machine`, `outage` with an indexer and without, `restore-under-service` with a failover and without, `database-vanishes`, `flood` of `/openapi.json` from 1,500 connections,
+`database-moves`, `paused`, `wrong-clock`, `small-chunks`, `power-cuts` with six cuts, and `slow-indexer`, to which `--unsynced-clickhouse` was added as before.
+
+The outside check then ran once with `-seed 1 -faulty dark -acts merchant-old-machine`, on the tests' build of the fixes for [Z118](../bugs/Z118-a-log-that-was-used-elsewhere.md) and Z165 to Z168.
+Of its 94 checks it broke only `P8/undecided`, which is J21, and which this run did not excuse.
