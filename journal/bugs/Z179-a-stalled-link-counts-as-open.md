@@ -10,6 +10,7 @@ That validator missed some payments and was started again, and another was kille
 | What the proxy did | Payments missed | `8fbde3f` | `bbf38ff` | With the fix |
 |---|---|---|---|---|
 | Passed nothing, or nothing in one direction | 120 | 3.3 to 3.5 s | 3.2 to 3.4 s | Not run |
+| Passed nothing | 3,000 | 3.2 s | Not run | 3.3 s |
 | Stalled each connection at its first write of over 1,400 bytes, as a path with a wrong MTU does | 120 | 3.5 s | **Not in 60 s** | 3.2 s |
 | Passed 1 KB of answers a second | 120 | 3.4 s | **Not in 60 s** | 4.9 s |
 | 5 KB a second | 3,000 | 3.3 s | 23 s, and **no read in 20 s** | 3.3 s |
@@ -26,10 +27,12 @@ A link counts as open only while a whole frame has come in the last 2 s ([`link.
 A link that reads nothing because our own queue is full still counts as open.
 
 Otherwise the rule is that of `8fbde3f`, which relays after 1.5 s without an answer. As there, a link that keeps bringing small answers promptly is not relayed around, whatever else it loses.
+A link that is slow only towards the peer still brings heartbeats, and so costs Z14's 10 s, maybe more than once. At 200 bytes a second the payment took 21 s, against 7 on `8fbde3f`. With a peer paused and not killed, both took 1.5 s.
 
 ## What it cost
 
-A peer that is so short of processor time that its heartbeats are a second late is relayed to again, as before Z14's fix. Relaying now begins 2 s after a cut or a pause, and not 4. No format changed.
+A peer that is so short of processor time that its heartbeats are a second late is relayed to again, as before Z14's fix. That is rare. With 24 validators on four cores, no link seemed stalled in 1.3 million looks. On two cores, offered five times what they carried, 173 of 1.4 million did.
+Relaying now begins 2 s after a cut or a pause, and not 4. No format changed.
 
 ## Tests
 
