@@ -198,6 +198,35 @@ pub async fn look_out(intake: &Intake) -> Result<Infallible, StoreError> {
     }
 }
 
+/// Checks each month whose rows have been replaced by a copy, without rests, since searches wait for it.
+pub async fn review(intake: &Intake) -> Result<Infallible, StoreError> {
+    let shared = intake.shared();
+    loop {
+        let store = intake.view().await.store;
+        let review = shared.insist(|| store.next_review()).await?;
+        let view = intake.view().await;
+        tracing::info!(
+            month = review.month,
+            "checking a month that has been moved or replaced"
+        );
+
+        // A commit never spans two months.
+        let last = review.window.last.min(view.head.last);
+        let mut first = review.window.first;
+        while let Some(rest) = Window::new(first, last) {
+            let piece = Piece::check(shared, &view, rest).await?;
+            if let Some(why) = piece.damage() {
+                shared.alarm.raise(why);
+                // The doubt stays until the survey takes it over.
+                return std::future::pending().await;
+            }
+            first = piece.window.last + 1;
+        }
+        tracing::info!(month = review.month, "the month is sound");
+        store.pass(review);
+    }
+}
+
 /// Checks the whole history, slowly and for ever. `through` is how far this round has got.
 pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallible, StoreError> {
     let shared = intake.shared();

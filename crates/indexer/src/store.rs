@@ -30,7 +30,7 @@ use crate::{
     shared::blocking,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use clickhouse::ClickHouse;
+use clickhouse::{ClickHouse, Review};
 use lantern_protocol::{
     Digest, Millis, Transfer, decode, encode,
     history::{Bucket, Order},
@@ -425,6 +425,29 @@ impl Store {
         match &self.engine {
             Engine::Sqlite(engine) => engine.is_intact(scope).await,
             Engine::ClickHouse(engine) => engine.is_intact().await,
+        }
+    }
+
+    /// Whether nothing in `scope` rests on a copy of a month that has not been read. Ask after [`Self::is_intact`].
+    pub fn trusts(&self, scope: &Scope) -> bool {
+        match &self.engine {
+            Engine::Sqlite(_) => true,
+            Engine::ClickHouse(engine) => engine.trusts(scope),
+        }
+    }
+
+    /// Waits until there is such a month.
+    pub async fn next_review(&self) -> Result<Review> {
+        match &self.engine {
+            Engine::Sqlite(_) => std::future::pending().await,
+            Engine::ClickHouse(engine) => engine.next_review().await,
+        }
+    }
+
+    /// Trusts a month that has been read, and found sound.
+    pub fn pass(&self, review: Review) {
+        if let Engine::ClickHouse(engine) = &self.engine {
+            engine.pass(review);
         }
     }
 

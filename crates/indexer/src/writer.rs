@@ -10,7 +10,7 @@ use crate::{
     follow::{Cursor, Followers},
     intake::{Intake, Taken},
     ledger::{Ledger, PARTS, Part, part_of},
-    mend::{Damage, Survey, look_out, scrub},
+    mend::{Damage, Survey, look_out, review, scrub},
     position::{self, PER_MILLISECOND, Position, Window},
     repair::Repair,
     shared::{Reach, Shared, View, blocking},
@@ -127,6 +127,7 @@ async fn session(
             Err(error) = auditor.run() => return Err(error),
             Err(error) = scrub(&intake, &scrubbed) => return Err(error),
             Err(error) = look_out(&intake) => return Err(error),
+            Err(error) = review(&intake) => return Err(error),
             () = shared.alarm.raised() => {}
         }
         sleep(shared.alarm.pause()).await;

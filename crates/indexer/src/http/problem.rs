@@ -85,6 +85,7 @@ impl From<SearchError> for Fault {
     fn from(error: SearchError) -> Self {
         match error {
             SearchError::Invalid(why) => Self::invalid(why),
+            SearchError::Unchecked => Self::unavailable(error),
             SearchError::Store(StoreError::Unavailable(why)) => {
                 // While it is down every query fails, so a warning for each would let any client flood the log.
                 tracing::debug!("a query failed: {why}");

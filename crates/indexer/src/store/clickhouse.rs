@@ -16,6 +16,7 @@
 
 mod block;
 mod lease;
+mod marks;
 mod shard;
 mod stock;
 
@@ -23,19 +24,21 @@ pub use lease::Term;
 
 use super::{
     Aside, Commit, Filter, Found, Head, KeyRow, Label, MAX_ENDS, Recovered, Result, Row,
-    SEARCH_TIME, StoreError, arrange, commit::Span,
+    SEARCH_TIME, Scope, StoreError, arrange, commit::Span,
 };
 use crate::{
     mend::Damage,
     position::{self, PER_DAY, PER_MILLISECOND, Position, Window},
 };
 use block::{Block, Columns};
+use borsh::BorshDeserialize as _;
 use futures_util::future::try_join_all;
 use lantern_protocol::{
     Address, Digest, Reference, Transfer, decode, encode,
     history::{Bucket, Order},
 };
 use lease::Lease;
+use marks::{Marks, Sight};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use shard::Shard;
@@ -45,7 +48,8 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use stock::Stock;
+use stock::{Stock, month_of};
+use tokio::sync::watch;
 
 /// The fewest positions that one step of a search is allowed to bring back from a server.
 const SAMPLE: usize = 1 << 15;
@@ -83,6 +87,15 @@ pub struct ClickHouse {
     stock: Mutex<Stock>,
     /// Held by whoever is changing that.
     restocking: tokio::sync::Mutex<()>,
+    /// They are saved behind the stock, in its note.
+    marks: watch::Sender<Marks>,
+}
+
+/// A month in doubt, as it was before its rows were read.
+pub struct Review {
+    pub month: u64,
+    pub window: Window,
+    sight: Sight,
 }
 
 #[derive(Default)]
@@ -176,8 +189,11 @@ impl ClickHouse {
             ));
         }
 
-        let saved = note(&shards[0], Stock::NOTE).await?;
-        let saved: Option<Stock> = saved.and_then(|bytes| decode(&bytes).ok());
+        let bytes = note(&shards[0], Stock::NOTE).await?.unwrap_or_default();
+        let mut bytes = &bytes[..];
+        let saved = Stock::deserialize(&mut bytes).ok();
+        // An older database has no marks, and gets them at the first look.
+        let marks = decode(bytes).unwrap_or_default();
         // Without this note, rows that have been stored again would be listed twice.
         if saved.as_ref().is_some_and(Stock::has_rows)
             && note(&shards[0], Aside::NOTE).await?.is_none()
@@ -187,7 +203,7 @@ impl ClickHouse {
         }
         let stock = match saved {
             Some(stock) => stock,
-            None => Stock::of(&shards).await?,
+            None => Stock::of(&shards).await?.0,
         };
         let writing = Mutex::default();
         Ok((
@@ -198,6 +214,7 @@ impl ClickHouse {
                 missed_keys: Mutex::default(),
                 stock: Mutex::new(stock),
                 restocking: tokio::sync::Mutex::default(),
+                marks: watch::Sender::new(marks),
             },
             label,
         ))
@@ -254,7 +271,7 @@ impl ClickHouse {
         }
 
         // Rows that a crash left behind must not make up for a later loss.
-        let now = Stock::of(&self.shards).await?;
+        let (now, _) = self.look().await?;
         if now.keeps(&self.stock.lock()) {
             self.set_stock(now).await?;
         }
@@ -306,11 +323,47 @@ impl ClickHouse {
         count_rows(&self.shards).await
     }
 
+    /// What the servers hold now. A month that has done anything but grow is in doubt from here on.
+    async fn look(&self) -> Result<(Stock, Sight)> {
+        loop {
+            let before = self.marks.borrow().clone();
+            let (stock, sight) = Stock::of(&self.shards).await?;
+            if (self.marks).send_if_modified(|marks| marks.see(&before, &sight)) {
+                return Ok((stock, sight));
+            }
+        }
+    }
+
+    pub fn trusts(&self, scope: &Scope) -> bool {
+        !self.marks.borrow().cast_doubt_on(scope)
+    }
+
+    pub async fn next_review(&self) -> Result<Review> {
+        let mut marks = self.marks.subscribe();
+        loop {
+            let month = marks.borrow_and_update().month_in_doubt();
+            if let Some(month) = month {
+                let (_, sight) = self.look().await?;
+                let window = marks::positions_of(month);
+                return Ok(Review {
+                    month,
+                    window,
+                    sight,
+                });
+            }
+            _ = marks.changed().await;
+        }
+    }
+
+    pub fn pass(&self, Review { month, sight, .. }: Review) {
+        (self.marks).send_modify(|marks| marks.renew(&sight, |place| place.1 == month));
+    }
+
     pub async fn is_intact(&self) -> Result<bool> {
         let due = self.stock.lock().clone();
         // Rows that are being moved between shards can slip between two shards' answers.
         for _ in 0..2 {
-            let now = Stock::of(&self.shards).await?;
+            let (now, _) = self.look().await?;
             if now.keeps(&due) {
                 self.stock.lock().see(now);
                 return Ok(true);
@@ -325,11 +378,18 @@ impl ClickHouse {
             // Some of its rows would be counted twice.
             return Err(StoreError::Unavailable("a commit is unfinished".into()));
         }
-        self.set_stock(Stock::of(&self.shards).await?).await
+        let (stock, sight) = Stock::of(&self.shards).await?;
+        (self.marks).send_modify(|marks| marks.renew(&sight, |_| true));
+        self.set_stock(stock).await
+    }
+
+    fn note_of(&self, stock: &Stock) -> Vec<u8> {
+        encode(&(stock, &*self.marks.borrow()))
     }
 
     async fn set_stock(&self, stock: Stock) -> Result<()> {
-        self.set_note(Stock::NOTE, encode(&stock).into()).await?;
+        self.set_note(Stock::NOTE, self.note_of(&stock).into())
+            .await?;
         *self.stock.lock() = stock;
         Ok(())
     }
@@ -349,6 +409,14 @@ impl ClickHouse {
             )));
         }
 
+        let month = month_of(added.last);
+        let has_mark = |table: &str| {
+            self.marks
+                .borrow()
+                .has(&(table.into(), month, number as u32))
+        };
+        let is_unmarked = is_retry || !["transfers", "keys", "spans"].into_iter().all(has_mark);
+
         let mut stock = self.stock.lock().clone();
         stock.add("transfers", commit.transfers.iter().map(|row| row.position));
         stock.add("keys", commit.keys.iter().map(|row| row.position));
@@ -356,7 +424,7 @@ impl ClickHouse {
         self.lease.check().await?;
         if shown == last {
             append(shard, commit, is_retry).await?;
-            set_note(&self.shards[0], Stock::NOTE, &encode(&stock)).await?;
+            set_note(&self.shards[0], Stock::NOTE, &self.note_of(&stock)).await?;
             self.lease.check().await?;
             insert_spans(shard, &commit.spans).await?;
         } else if shown != added.last {
@@ -368,6 +436,18 @@ impl ClickHouse {
         }
 
         stock.add("spans", commit.spans.iter().map(|span| span.head.last));
+        // A month's first commit on a shard must be marked at once, as no later one may come to save its marks.
+        if is_unmarked {
+            // Only this shard is asked, so that a cold one which is down holds up no commit.
+            let (_, sight) = Stock::of(std::slice::from_ref(shard)).await?;
+            let placed = sight
+                .into_iter()
+                .map(|((table, month, _), mark)| ((table, month, number as u32), mark));
+            self.marks
+                .send_modify(|marks| marks.add_new(placed.filter(|(it, _)| it.1 == month)));
+            self.set_note(Stock::NOTE, self.note_of(&stock).into())
+                .await?;
+        }
         *self.stock.lock() = stock;
 
         let mut writing = self.writing.lock();
@@ -520,7 +600,7 @@ impl ClickHouse {
         // A deletion counts as ended a little after its rows have gone.
         let pending = "SELECT count() FROM system.mutations WHERE database = currentDatabase() AND table = 'spans' AND NOT is_done";
         let others = self.digest_of_spans_outside(piece).await?;
-        let before = Stock::of(&self.shards).await?;
+        let (before, _) = self.look().await?;
         let mut replaced = 0;
         for shard in &self.shards {
             replaced += shard.number_after_inserts("spans", &left).await?;
@@ -542,12 +622,13 @@ impl ClickHouse {
 
         // Only our own deletion is excused. Any other change came too late for the survey, and must call for another.
         let mut stock = self.stock.lock().clone();
-        let after = Stock::of(&self.shards).await?;
+        let (after, sight) = Stock::of(&self.shards).await?;
         if before.keeps(&stock)
             && after.rows_of("spans") + replaced >= before.rows_of("spans")
             && self.digest_of_spans_outside(piece).await? == others
         {
             stock.accept("spans", after);
+            (self.marks).send_modify(|marks| marks.excuse("spans", &sight));
         }
 
         if let Some(shard) = self.shards.iter().find(|shard| !shard.is_cold)

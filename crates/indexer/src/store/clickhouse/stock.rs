@@ -3,9 +3,13 @@
 //! ClickHouse never changes a part, and checks each against its checksum. So a row can drop out of an answer only with
 //! its whole part, or by a mutation. Each server knows its count of rows and its mutations without reading any data.
 //! The indexer keeps a note of what those should be. Counts are added up over the shards, so a month may be moved.
+//! That its copy is faithful is for the [marks](super::marks) to ask.
 
-use super::{Result, Shard};
-use crate::position::{Position, time_of};
+use super::{
+    Result, Shard,
+    marks::{Mark, Sight},
+};
+use crate::position::{PER_DAY, Position, time_of};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use jiff::{Timestamp, tz::Offset};
@@ -21,6 +25,13 @@ const MUTATED_BY: &str = "toUInt64OrZero(splitByChar('_', name)[5])";
 const BY_THE_LIST: u64 = 0;
 const BY_THE_PARTS: u64 = 1;
 const UNFINISHED: u64 = 2;
+
+/// The partition that holds a position, such as 202701.
+pub fn month_of(position: Position) -> u64 {
+    let time = Timestamp::from_millisecond(time_of(position) as i64).unwrap_or(Timestamp::MAX);
+    let date = Offset::UTC.to_datetime(time);
+    date.year() as u64 * 100 + date.month() as u64
+}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Stock {
@@ -39,41 +50,60 @@ pub struct Stock {
 impl Stock {
     pub const NOTE: &str = "stock";
 
-    /// What the servers hold now.
-    pub async fn of(shards: &[Shard]) -> Result<Self> {
+    /// What the servers hold now, and in which blocks.
+    pub async fn of(shards: &[Shard]) -> Result<(Self, Sight)> {
+        let no_blocks = "toUInt64(0) AS lowest, toUInt64(0) AS highest";
         let sql = format!(
-            "SELECT table, toUInt64(partition) AS month, sum(rows) FROM system.parts WHERE active AND {TABLES} \
-             GROUP BY table, month UNION ALL \
+            "SELECT table, toUInt64(partition) AS month, sum(rows), \
+             toUInt64(minIf(min_block_number, rows > 0)) AS lowest, \
+             toUInt64(maxIf(max_block_number, rows > 0)) AS highest \
+             FROM system.parts WHERE active AND {TABLES} GROUP BY table, month UNION ALL \
              SELECT table, toUInt64({BY_THE_LIST}) AS month, \
-             toUInt64((toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) * 16384 - sum(parts_to_do)) \
+             toUInt64((toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) * 16384 - sum(parts_to_do)), \
+             {no_blocks} \
              FROM system.mutations WHERE {TABLES} GROUP BY table UNION ALL \
-             SELECT table, toUInt64({BY_THE_PARTS}) AS month, max({MUTATED_BY}) \
+             SELECT table, toUInt64({BY_THE_PARTS}) AS month, max({MUTATED_BY}), {no_blocks} \
              FROM system.parts WHERE active AND {TABLES} AND {MUTATED_BY} > 0 GROUP BY table UNION ALL \
-             SELECT '' AS name, toUInt64({UNFINISHED}) AS month, toUInt64(countIf(NOT is_done)) \
+             SELECT '' AS name, toUInt64({UNFINISHED}) AS month, toUInt64(countIf(NOT is_done)), {no_blocks} \
              FROM system.mutations WHERE {TABLES}"
         );
         let ask = |shard| {
             Shard::select(shard, &sql, |columns, row| {
                 let table = String::from_utf8(columns.bytes(0, row)?.to_vec()).ok()?;
-                Some((table, columns.number(1, row)?, columns.number(2, row)?))
+                let blocks = (columns.number(3, row)?, columns.number(4, row)?);
+                Some((
+                    table,
+                    columns.number(1, row)?,
+                    columns.number(2, row)?,
+                    blocks,
+                ))
             })
         };
         let answers = try_join_all(shards.iter().map(ask)).await?;
 
         let mut stock = Self::default();
+        let mut sight = Sight::new();
         for (answer, shard) in answers.into_iter().zip(0..) {
-            for (table, month, number) in answer {
+            for (table, month, number, (lowest, highest)) in answer {
                 if month == UNFINISHED {
                     stock.unfinished += number;
                 } else if matches!(month, BY_THE_LIST | BY_THE_PARTS) {
                     stock.mutations.insert((table, month, shard), number);
                 } else {
+                    if number > 0 {
+                        let mark = Mark {
+                            lowest,
+                            highest,
+                            rows: number,
+                        };
+                        sight.insert((table.clone(), month, shard), mark);
+                    }
                     stock.seen.insert((table.clone(), month, shard), number);
                     *stock.rows.entry((table, month)).or_default() += number;
                 }
             }
         }
-        Ok(stock)
+        Ok((stock, sight))
     }
 
     pub fn has_rows(&self) -> bool {
@@ -109,9 +139,7 @@ impl Stock {
         let mut days = BTreeMap::<u64, u64>::new();
         positions.for_each(|at| *days.entry(time_of(at) / 86_400_000).or_default() += 1);
         for (day, rows) in days {
-            let time = Timestamp::from_second(day as i64 * 86_400).unwrap_or(Timestamp::MAX);
-            let date = Offset::UTC.to_datetime(time);
-            let month = date.year() as u64 * 100 + date.month() as u64;
+            let month = month_of(day * PER_DAY);
             *self.rows.entry((table.into(), month)).or_default() += rows;
         }
     }
