@@ -67,6 +67,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             .queries
             .map_or(Config::DEFAULT_QUERIES, NonZeroUsize::get),
         allows_unsynced: args.unsynced_clickhouse,
+        all_keys_up_to: Config::ALL_KEYS_UP_TO,
     })?;
 
     let url = format!("http://{}", server.address());

@@ -11,6 +11,8 @@ use crate::{
 };
 use std::collections::BTreeMap;
 
+pub const SOME_ARE_HIDDEN: &str = "searches cannot find some transfers";
+
 /// What a piece holds, and what is wrong with it.
 pub struct Piece {
     /// It begins and ends with a commit.
@@ -25,6 +27,8 @@ pub struct Piece {
     pub is_hidden: bool,
     /// Whether the spans count other transfers than `rows`.
     pub is_miscounted: bool,
+    /// Whether only some of their keys were looked for.
+    pub is_sampled: bool,
 }
 
 impl Piece {
@@ -42,7 +46,7 @@ impl Piece {
         if !self.broken.is_empty() {
             Some("the receipts of some transfers cannot be rebuilt")
         } else if self.is_hidden {
-            Some("searches cannot find some transfers")
+            Some(SOME_ARE_HIDDEN)
         } else if self.is_miscounted {
             Some("some transfers are lost, or are counted twice")
         } else {
@@ -91,6 +95,7 @@ impl Piece {
             set_aside: entries_of(&set_aside),
             is_hidden: !has_keys || !wanted.iter().all(is_spanned),
             is_miscounted: stored != wanted,
+            is_sampled: view.store.samples_keys(view.head),
             rows,
         })
     }

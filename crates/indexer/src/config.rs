@@ -34,11 +34,17 @@ pub struct Config {
     pub queries: usize,
     /// Whether to accept a ClickHouse that never syncs its files, and so loses transfers in a power cut. For tests.
     pub allows_unsynced: bool,
+    /// On ClickHouse, how many transfers the history may have before the scrub looks up only a sample of the search
+    /// keys. Tests lower it.
+    pub all_keys_up_to: u64,
 }
 
 impl Config {
     /// Enough queries to keep a small database server busy, while leaving it time for inserts.
     pub const DEFAULT_QUERIES: usize = 8;
+
+    /// Keys are in order of hash, so finding all of a piece's reads every key of its parts. Up to here that is quick.
+    pub const ALL_KEYS_UP_TO: u64 = 1 << 22;
 
     /// The settings of an indexer that keeps a SQLite file in the folder `data`.
     pub fn new(network: impl Into<PathBuf>, data: impl Into<PathBuf>, listen: SocketAddr) -> Self {
@@ -51,6 +57,7 @@ impl Config {
             proxies: Vec::new(),
             queries: Self::DEFAULT_QUERIES,
             allows_unsynced: false,
+            all_keys_up_to: Self::ALL_KEYS_UP_TO,
         }
     }
 }

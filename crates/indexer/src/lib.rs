@@ -13,11 +13,12 @@
 //! - `intake` drops the transfers that the `ledger` of slots already has, and queues the rest.
 //! - `writer` commits that queue to the `store`, which is SQLite or ClickHouse.
 //! - `audit` compares what is stored with each checkpoint, and `repair` fills the holes that it finds.
-//! - `check` reads rows back with their receipts, and `mend` turns what is damaged into holes.
+//! - `check` reads rows back with their receipts, `census` makes sure of their keys, and `mend` turns what is damaged into holes.
 //!
 //! The database holds all of the state. So the process may be killed at any moment, or moved to another machine.
 
 mod audit;
+mod census;
 mod check;
 mod config;
 mod cursor;

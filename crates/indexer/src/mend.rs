@@ -8,7 +8,8 @@
 //! What is then missing is a hole like any other, and is fetched from a validator, an archive or a peer.
 
 use crate::{
-    check::Piece,
+    census::Census,
+    check::{Piece, SOME_ARE_HIDDEN},
     intake::Intake,
     ledger::Ledger,
     position::{Position, Window},
@@ -156,11 +157,22 @@ impl Survey {
             .await?;
         shared.insist(|| view.store.take_stock()).await?;
 
-        let mut survey = Self::default();
+        let (mut survey, mut census) = (Self::default(), Census::default());
+        let salt = view.store.salt;
         while let Some(rest) = Window::new(survey.through + 1, through) {
             let piece = Piece::check(shared, view, rest).await?;
-            survey = blocking(move || survey.and(&piece)).await;
+            (survey, census) = blocking(move || {
+                census.add(salt, &piece);
+                (survey.and(&piece), census)
+            })
+            .await;
         }
+
+        let lacking = census.lacking(shared, view, &survey.aside).await?;
+        survey.misled_followers |= !lacking.is_empty();
+        survey.to_index.extend(lacking);
+        survey.to_index.sort_by_key(|piece| piece.first);
+        survey.to_index.dedup();
         Ok(survey)
     }
 
@@ -210,21 +222,38 @@ pub async fn review(intake: &Intake) -> Result<Infallible, StoreError> {
             "checking a month that has been moved or replaced"
         );
 
-        // A commit never spans two months.
-        let last = review.window.last.min(view.head.last);
-        let mut first = review.window.first;
-        while let Some(rest) = Window::new(first, last) {
-            let piece = Piece::check(shared, &view, rest).await?;
-            if let Some(why) = piece.damage() {
-                shared.alarm.raise(why);
-                // The doubt stays until the survey takes it over.
-                return std::future::pending().await;
-            }
-            first = piece.window.last + 1;
+        if let Some(why) = damage_in(shared, &view, review.window).await? {
+            shared.alarm.raise(why);
+            // The doubt stays until the survey takes it over.
+            return std::future::pending().await;
         }
         tracing::info!(month = review.month, "the month is sound");
         store.pass(review);
     }
+}
+
+/// What is wrong with a month. No commit spans two.
+async fn damage_in(
+    shared: &Shared,
+    view: &View,
+    month: Window,
+) -> Result<Option<&'static str>, StoreError> {
+    let (mut first, last) = (month.first, month.last.min(view.head.last));
+    let (mut census, salt) = (Census::default(), view.store.salt);
+    while let Some(rest) = Window::new(first, last) {
+        let piece = Piece::check(shared, view, rest).await?;
+        if let Some(why) = piece.damage() {
+            return Ok(Some(why));
+        }
+        first = piece.window.last + 1;
+        census = blocking(move || {
+            census.add(salt, &piece);
+            census
+        })
+        .await;
+    }
+    let lacking = census.lacking(shared, view, &Aside::default()).await?;
+    Ok((!lacking.is_empty()).then_some(SOME_ARE_HIDDEN))
 }
 
 /// Checks the whole history, slowly and for ever. `through` is how far this round has got.

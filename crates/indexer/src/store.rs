@@ -36,7 +36,11 @@ use lantern_protocol::{
     history::{Bucket, Order},
 };
 use sqlite::Sqlite;
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 /// The version of the tables, and of what the proofs and notes hold.
 const FORMAT: u16 = 2;
@@ -245,6 +249,7 @@ enum Engine {
 pub struct Store {
     engine: Engine,
     pub salt: Salt,
+    all_keys_up_to: u64,
 }
 
 macro_rules! on_engine {
@@ -273,6 +278,7 @@ impl Store {
         Ok(Self {
             engine,
             salt: label.salt,
+            all_keys_up_to: config.all_keys_up_to,
         })
     }
 
@@ -373,13 +379,40 @@ impl Store {
     pub async fn has_keys(&self, window: Window, keys: Vec<KeyRow>, head: Head) -> Result<bool> {
         let (keys, mut found) = match &self.engine {
             Engine::Sqlite(engine) => (keys, engine.keys(window).await?),
-            Engine::ClickHouse(engine) => engine.keys(window, keys, head).await?,
+            Engine::ClickHouse(engine) => {
+                engine.keys(window, keys, self.samples_keys(head)).await?
+            }
         };
         let compare = move || {
             found.sort_unstable();
             keys.iter().all(|key| found.binary_search(key).is_ok())
         };
         Ok(blocking(compare).await)
+    }
+
+    /// Whether [`Self::has_keys`] looks for only some of them.
+    pub fn samples_keys(&self, head: Head) -> bool {
+        matches!(self.engine, Engine::ClickHouse(_)) && head.transfers > self.all_keys_up_to
+    }
+
+    /// Whether the table has each of a few `keys`, which are those of rows in `window`.
+    pub async fn has_each_key(&self, window: Window, keys: &[KeyRow]) -> Result<bool> {
+        let mut found = on_engine!(self.keys_among(window, keys))?;
+        found.sort_unstable();
+        Ok(keys.iter().all(|key| found.binary_search(key).is_ok()))
+    }
+
+    /// For a [census](crate::census), each minute's sum of these `keys` in `window`, unless that takes too long.
+    /// A minute may come in parts.
+    pub async fn key_sums(
+        &self,
+        keys: RangeInclusive<u64>,
+        window: Window,
+    ) -> Result<Option<Vec<(u64, u64)>>> {
+        match &self.engine {
+            Engine::Sqlite(_) => Ok(Some(Vec::new())),
+            Engine::ClickHouse(engine) => engine.key_sums(keys, window).await,
+        }
     }
 
     /// Those of `rows` that lack the key of their id. That key is a hash of the whole transfer, kept in another table

@@ -27,6 +27,7 @@ use super::{
     SEARCH_TIME, Scope, StoreError, arrange, commit::Span,
 };
 use crate::{
+    census::{PER_MINUTE, WEIGHT},
     mend::Damage,
     position::{self, PER_DAY, PER_MILLISECOND, Position, Window},
 };
@@ -44,7 +45,7 @@ use rand::seq::IndexedRandom as _;
 use shard::Shard;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -60,9 +61,7 @@ const LONG_NOTE: usize = 1 << 20;
 /// The note, on every server, that gives its number and how many there are.
 const PLACE_NOTE: &str = "shard";
 
-/// Keys are in order of hash, so finding all of a piece's reads every key of its parts. That is done while the history
-/// has up to this many transfers. Beyond that, this many keys are looked up, which shows if a part has been lost.
-const ALL_KEYS_UP_TO: u64 = 1 << 22;
+/// How many of a piece's keys are looked up in a large history. Only a [census](crate::census) is sure of the others.
 const KEYS_IN_A_SAMPLE: usize = 256;
 
 /// How often to look whether a deletion, which the server does in the background, has ended.
@@ -551,9 +550,9 @@ impl ClickHouse {
         &self,
         window: Window,
         wanted: Vec<KeyRow>,
-        head: Head,
+        is_sampled: bool,
     ) -> Result<(Vec<KeyRow>, Vec<KeyRow>)> {
-        if head.transfers <= ALL_KEYS_UP_TO || wanted.is_empty() {
+        if !is_sampled || wanted.is_empty() {
             return Ok((wanted, self.select_keys("keys", window).await?));
         }
         let sample = sample_of_keys(&wanted, &self.missed_keys.lock());
@@ -569,6 +568,24 @@ impl ClickHouse {
         let keys = list(keys.iter().map(|row| row.key));
         self.select_keys(&format!("keys PREWHERE key IN ({keys})"), window)
             .await
+    }
+
+    pub async fn key_sums(
+        &self,
+        keys: RangeInclusive<u64>,
+        window: Window,
+    ) -> Result<Option<Vec<(u64, u64)>>> {
+        let (low, high) = keys.into_inner();
+        let sql = format!(
+            "SELECT intDiv(position, {PER_MINUTE}) AS minute, sum({WEIGHT}) FROM keys \
+             WHERE key >= {low} AND key <= {high} AND {} GROUP BY minute",
+            within(window)
+        );
+        let sum = |columns: &Columns, row| columns.number(0, row).zip(columns.number(1, row));
+        match self.select(&sql, sum).await {
+            Err(error) if shard::took_too_long(&error) => Ok(None),
+            sums => sums.map(Some),
+        }
     }
 
     async fn select_keys(&self, source: &str, window: Window) -> Result<Vec<KeyRow>> {

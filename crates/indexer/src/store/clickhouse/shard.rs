@@ -200,6 +200,11 @@ impl Shard {
     }
 }
 
+/// Whether a server gave up a query at its time limit.
+pub fn took_too_long(error: &StoreError) -> bool {
+    error.to_string().contains("Code: 159")
+}
+
 /// Only the innermost cause of a failed request says anything useful.
 fn innermost(error: &dyn std::error::Error) -> String {
     error.source().map_or_else(|| error.to_string(), innermost)
