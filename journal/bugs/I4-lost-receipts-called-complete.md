@@ -18,7 +18,7 @@ Damage is kept in the notes until it is mended. A survey checks every row, sets 
 
 ## What it cost
 
-Each new row is read once more, and each batch is hashed and verified once more. The scrub takes up to a tenth of a core. A survey reads the whole history, and holds a second ledger meanwhile. That is measured below, but not at full load. Until the scrub reaches a damaged row, lists without proofs can be wrong about it. On ClickHouse, beyond four million transfers, keys are only sampled. The database is now version 2.
+Each new row is read once more, and each batch is hashed and verified once more. The scrub takes up to a tenth of a core. A survey reads the whole history, and holds a second ledger meanwhile. That is measured below, but not at full load. Until the scrub reaches a damaged row, lists without proofs can be wrong about it. On ClickHouse, beyond four million transfers, the scrub only samples the keys. The database is now version 2.
 
 ## Tests
 
@@ -32,7 +32,7 @@ Three things broke, and are mended. Each was seen before its fix.
   `a_follower_that_passed_hidden_rows_during_a_repair_starts_again_even_after_a_crash` tests that.
 - **Sampled keys.** On ClickHouse beyond four million transfers, the survey drew a new sample, and so could overlook the loss that had called for it. With that limit set to zero and 48 of 16,000 keys deleted, two indexers of three
   called themselves whole again without the keys. A key that was missed is now in every later sample, and four of four got them back. The indexer's tests also pass on two shards with that limit at zero. In CI there is only
-  `a_key_that_one_sample_missed_is_in_every_later_one`. A small loss can still take several scrubs to be found.
+  `a_key_that_one_sample_missed_is_in_every_later_one`. A survey now [makes sure of every key](Z155-a-survey-sampled-the-keys.md).
 - **A statement that nobody reads:** [Z60](Z60-a-statement-holds-up-a-repair.md).
 
 What is answered before damage is found is [Z61](Z61-damage-that-is-not-yet-found.md), which is partly fixed. Each test in `mending.rs` was seen to fail with a part of the fix taken out.

@@ -232,9 +232,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z127](Z127-a-stranger-stops-a-wallet-again.md) |  | The flood of C12 stops a wallet again | Fixed |
 | [Z145](Z145-a-new-opening-balance-expires-an-invoice.md) |  | Changing the opening balance expires an invoice that was paid in time | Fixed |
 | [Z146](Z146-a-later-record-escapes-a-loss.md) |  | A record that comes back after a loss is not in doubt, if the clock was behind | Fixed |
-| [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Open |
+| [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Fixed |
 | [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
 | [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |
+| [Z155](Z155-a-survey-sampled-the-keys.md) |  | On a large ClickHouse history, a survey overlooks a few lost keys | Fixed |
 | [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Partly fixed |
 | [Z165](Z165-a-forgotten-transfer-is-no-loss.md) |  | The service halts for a transfer that no log remembers, and still denies what it forgot | Fixed |
 | [Z166](Z166-an-old-disk-forgets-a-return.md) |  | An old disk forgets that its instance has come back from an absence | Fixed |

@@ -1,34 +1,34 @@
 # Z147: A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes
 
-> 2027-01-02, `65a2811`. **Open.**
+> 2027-01-02, `ae7719e`. **Fixed.**
 
 ## How it showed
 A month of `keys` was replaced by a copy with as many rows and wrong times, by `REPLACE PARTITION`. A statement had status 200, and lacked its transfer. That breaks D95.
-By reading, so does [a month that is mutated and then moved](Z83-a-killed-mutation.md) between two looks, or while the indexer is down.
+So did a month that was altered on its way to a cold shard.
 
 ## The cause
-[The stock](Z61-damage-that-is-not-yet-found.md) knows counts of rows, and mutations. A faithful copy, which is how a month is moved to a cold shard, has the same of both as an altered one.
+[The stock](Z61-damage-that-is-not-yet-found.md) knows counts of rows, and mutations. A faithful copy, which is how a month is moved, has the same of both as an altered one. Only reading the rows tells the two apart.
 
 ## The fix
-There is none yet, and none was built. Only reading the rows tells the two apart. The scrub does that, and then the damage is mended. No transfer is lost, and no altered row is shown.
-The stock could take every part that the indexer did not write for damage. Then each move of a month would bring a survey of the whole history, with status 503 meanwhile. It needs someone to rewrite the indexer's tables by hand, so we left it.
+Each insert takes a new block number, and a merge keeps the range of its parts' numbers. So the indexer also keeps [marks](../../crates/indexer/src/store/clickhouse/marks.rs): the lowest and highest number, and the count of rows, of each table in each month on each shard.
+While a month only grows, the lowest stays, and the highest rises just when the count does. After anything else, such as leaving its shard, the month is *in doubt*.
 
-## A fix left to try
-This is a design. None of it has been built or run.
+That is not yet damage. The indexer reads that month back at once, as a survey would, with [every key](Z155-a-survey-sampled-the-keys.md). Meanwhile an answer that crosses the month gets status 503. If the month is sound, it is marked afresh. If not, the usual repair begins.
+The marks are saved with each commit, so a month that is replaced while the indexer is down is read too.
 
-The smallest fix is to tell a part that was put in from one that the indexer wrote, and then to read only that month.
-1. A part's name holds the range of block numbers that it covers. A merge keeps those, but `REPLACE PARTITION`, `ATTACH` and a stray insert take new ones. So the stock (`store/clickhouse/stock.rs`) would also note the highest block number of each table and month on each shard. That is one more column of the query that it already makes.
-2. In a month that the indexer has not written to since its last look, a higher number means another's part. `keeps` fails, and answers get status 503, as for any damage. That alone ends the wrong answer for such months, at the cost of a whole survey after each move to a cold shard.
-3. To spare that, keep for each table and month a sum of its rows' hashes, which each commit adds to. When the number rises, have the server add up that month. If the sums agree, the copy is faithful, and the stock takes the new number.
-
-The hard part is the month that is being written, which is the one that the test replaces. The indexer's own inserts raise the number too, by amounts that it cannot foretell after a retry or a crash. There it would have to check that the month's *lowest* block number has not risen, which catches a replacement, but not a stray insert beside the loss of a later part.
-The stock's note would need a new version, and older databases their first sums. Block numbers must be tried on both versions of ClickHouse that CI uses, since a false alarm costs a survey. It was too much to land untried.
+Like any checksum, the marks miss faults that cancel. One is the loss of a later part of a month beside a larger stray insert, or in the month that is being written beside one of the same size, between two looks. Another is a table that is swapped for one with the very same block numbers. Both are by reading.
 
 ## What it cost
-Nothing.
+**Moving a month now brings status 503** for lookups that find nothing, and for lists and statements that cross that month, until it has been read. Other months are served, and new transfers are stored.
+The month is read again if more of it is dropped meanwhile, and from its start after a restart. Every receipt in it is verified, so for a large month that takes long. It was not measured. If `spans` are replaced, which the guide never does, every search waits.
+
+A month's first commit on a shard, and a commit that is retried, make one more query and write one more note. The marks follow the stock in its note. An older database gets them at its first start, as it is found.
 
 ## Tests
-`a_month_that_is_replaced_by_an_altered_copy_hides_nothing`, in `indexer/tests/indexer/clickhouse.rs`, is expected to fail. It runs with `scripts/test-clickhouse`.
+In `indexer/tests/indexer/clickhouse.rs`: `a_month_that_is_replaced_by_an_altered_copy_hides_nothing`, which was expected to fail, and `a_copy_of_a_month_is_read_before_it_is_trusted`. The second moves or replaces a month, faithfully or not, while the indexer runs or is down.
+Both fail without the marks, and passed on versions 18.16 and 26. On 26, which CI does not use for them, the second once ran out of time beside other tests on an overloaded machine. `marks.rs` has unit tests.
+
+By hand, on both versions, no month came into doubt in 72 commits beside forced merges and constant searches, with eight crashes, tables detached and attached, and a shard added. On 18.16 neither did one in the tests of failed and late inserts, or in upgrades of databases that `8fbde3f` and `bbf38ff` had written.
 
 ## The independent attack
-There is no fix to attack.
+Nobody has attacked it yet.

@@ -22,4 +22,4 @@ They remove the mutation's file, as operators of an old server do. On version 26
 It found that [an older mutation masks a killed one](Z86-an-older-mutation-masks.md), and that this fix took [a new shard for damage](Z87-a-new-shard-is-called-damage.md).
 
 By reading, a changed month that is copied to another shard, and dropped from its own, leaves no trace either. The indexer now [looks every five seconds](Z90-complete-until-the-round-ends.md).
-So the mutation, its killing, the copy and the drop must all fall between two looks, or while it is down. That is a stray insert and a loss that cancel, which no count can show. It is open, as [Z147](Z147-an-altered-copy-of-a-month.md).
+So the mutation, its killing, the copy and the drop must all fall between two looks, or while it is down. That is a stray insert and a loss that cancel, which no count can show. So a month that leaves its shard is now read again: [Z147](Z147-an-altered-copy-of-a-month.md).

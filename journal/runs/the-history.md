@@ -58,6 +58,9 @@ A second search did not find the cause either. The test of `8379158` ran 12 time
 The last five runs failed on status 429, [which the test took for a wrong answer](../replaced-tests.md#a-query-that-never-had-its-turn).
 Reading found one wait in a repair that had no end, [Z88](../bugs/Z88-a-repair-waits-for-ever.md). It needs a late insert or a killed deletion, and nothing shows that this was it.
 
+Nor did a third search, on the code of [Z147's fix](../bugs/Z147-an-altered-copy-of-a-month.md). The test ran 16 times, four at once on a machine with a load of 60, and took 20 to 33 s. Each of its 256 harms took one survey, so the pause that doubles between surveys played no part.
+Three runs on servers that held 500 other databases took 20 s each.
+
 ## On `8379158`
 
 Release builds, once each, on a machine with a load of several hundred. So the times say little.
