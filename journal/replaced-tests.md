@@ -1039,7 +1039,8 @@ By an independent reviewer, who wrote none of that code, and by reading. It cove
 It now exports the skipped stretch, as a real indexer does, and only if the page tells it to. The faults, the timing and the assertion are unchanged, and it fails without the fix. It also asserts that the next page does not say so again. The case without a restart still may not export.
 The indexer's scripted validators now set `needs` as real ones do, whatever checkpoint is claimed.
 
-Verdict: awaited (Z21).
+Verdict: the old stand-in was wrong, and the new one is as strict, says an independent reviewer, by reading. A real indexer has always exported what a feed skips. This one does so only when told, and only that stretch, so it is no help without the fix.
+Every receipt must still be had. The scripted validators withhold their entries in just the cases in which they did before.
 
 ## A liar whose cut came too soon
 `one_liar_cannot_make_an_audit_fail` could stall in its set-up, and fail after 90 s with "two signatures". With 24 copies on one core, two stalled. The liar delivered 1,000 transfers, and sent an empty cut in its next turn.
@@ -1048,4 +1049,5 @@ With the delivery aimed at 350 ms before the turn, all of 8 runs lost that turn,
 
 The liar now lets a whole turn pass before its cut. Load can only lengthen that wait. The aimed runs then passed 8 of 8, and those on one core 24 of 24, and none lost a turn. The limits, the audits and the assertions are unchanged.
 
-Verdict: awaited (I13).
+Verdict: the old set-up was wrong, and the new one is as strict, says an independent reviewer, by reading. It needed honest signers to take up a cut on an idle network with little new log, which nothing promises.
+Only the moment of the liar's cut moved, and that is before the fault under test begins. The liar must still get both signatures on a checkpoint that it alone holds, and every audit is judged as before.
