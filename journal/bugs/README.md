@@ -183,7 +183,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z64](Z64-healthy-before-it-knows.md) |  | The merchant service says that it is healthy before it knows | Fixed |
 | [Z65](Z65-a-mutation-under-way.md) |  | A slow mutation on ClickHouse hides transfers from a statement | Fixed |
-| [Z66](Z66-clocks-at-the-edge.md) |  | A validator whose clock was almost Δ slow did not come back from a reboot | Fixed |
+| [Z66](Z66-clocks-at-the-edge.md) |  | A validator whose clock is almost Δ slow does not come back from a reboot | Open |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
 | [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |
@@ -244,6 +244,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z169](Z169-a-hidden-witness.md) |  | A witness that was hidden for one run vouches for an old disk | Open |
 | [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Open |
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
+| [Z174](Z174-the-last-to-report.md) |  | After a reboot of all, two old disks spent twice with every honest voter in reach | Fixed |
+| [Z175](Z175-a-fence-that-fell-too-far.md) |  | The fix for Z66 let a fence fall below a forgotten vote | Fixed |
 | [Z179](Z179-a-stalled-link-counts-as-open.md) |  | A link that loses large packets, or is very slow, keeps a validator behind | Fixed |
 | [Z180](Z180-copies-make-a-disk-seem-full.md) |  | A liar's copies of one entry make a disk seem fuller than it is | Fixed |
 | [Z181](Z181-a-certificate-brings-its-batch.md) |  | A certificate or a receipt overruns the room by a whole batch | Fixed |

@@ -1,6 +1,6 @@
-# Z66: A validator whose clock was almost Δ slow did not come back from a reboot
+# Z66: A validator whose clock is almost Δ slow does not come back from a reboot
 
-> 2027-01-02, `f529ed8`. **Fixed.**
+> 2027-01-02, `d85ef45`. **Open.**
 
 ## How it showed
 
@@ -8,26 +8,30 @@ In the simulator, an independent reviewer rebooted four validators together, wit
 
 ## The cause
 
-A validator takes a [fence](../../docs/design.md#recovery) after a reboot, or counts one after a lost disk, only once `f + 1` peers show that their clocks are less than Δ ahead of its own.
-It cannot know when a peer read its clock, so it must assume that this was the moment at which it asked. A peer therefore seemed further ahead than it was, by the time that the question took to reach it.
+A validator takes a [fence](../../docs/design.md#recovery) after a reboot, or counts one after a lost disk, only once `f + 1` peers show that their clocks are less than Δ ahead of its own (`show_not_slow`, in [`clocks.rs`](../../crates/core/src/validator/replica/clocks.rs)).
+It cannot know when a peer read its clock, so it must assume that this was the moment at which it asked. A peer therefore seems further ahead than it is, by the time that the question took to reach it.
+
+So the true bound is Δ less that delay: 1 ms in the simulator, and by arithmetic a few hundred between continents. Each of the two slow validators has one peer that passes, and needs two. The fast two then lack a quorum.
+Nothing is lost, and no answer is wrong. They keep asking, and come back by themselves once the clocks are closer.
 
 ## The fix
 
-[A peer also passes](../../crates/core/src/validator/replica/clocks.rs) if the round trip can explain its excess over Δ, and the validator has since waited for longer than that excess. At most Δ is excused.
+One was made (`f529ed8`), and undone. A peer also passed if the round trip could explain its excess over Δ, and the validator had since waited for longer than that excess. The test below then passed.
+But on one route the same seconds counted as that wait and as the [3Δ of quarantine](../../crates/safety/src/recovery.rs), which is all spoken for, and money could be spent twice ([Z175](Z175-a-fence-that-fell-too-far.md)).
 
-Safety rests on the wait alone. The old rule made sure that the fence was past an honest peer's clock when the validator began to rejoin, which is after the 3Δ of quarantine. A fence that may be `d` lower, but is taken over `d` later, is past that same reading.
-The wait counts from that beginning, and starts again if a peer exposes an old disk.
+To count the wait afresh whenever a fence falls should close that route. But it was only a delay that the fix cured, and no time was left to attack another.
+
+Keep clocks within a second of each other, which any time service does, or choose a larger Δ in the genesis.
 
 ## What it cost
 
-Only a validator at the edge waits longer, until its next question about the time or so. One whose clock is beyond the bound by less than a message's delay may now join too. It refuses new batches as early, like any with a slow clock.
+Nothing.
 
 ## Tests
 
-`and_with_clocks_at_the_very_edge_of_the_bound`, in `traps/standstills.rs`, was expected to fail, and now passes. The next one has one validator alone, after a reboot or a lost disk, on links of up to 150 ms. It comes back from exactly Δ behind, and not from 2.4 s.
-`a_clock_that_may_be_too_slow_passes_only_once_it_has_waited_as_long`, in the replica's tests, holds the wait to the millisecond. No real process was run at the edge.
-With this fix and Z173's, 3,000 seeds with reboots, silent rollbacks and clock steps broke no promise.
+`and_with_clocks_at_the_very_edge_of_the_bound`, in `crates/sim/tests/traps/standstills.rs`, has clocks 1,999 ms apart, and is expected to fail. Before it does, it checks that all four vote again once the clocks are 100 ms closer.
+The test before it passes at 1,900 ms. With that comparison loosened by the simulator's 1 ms, as a trial, all four came back. That a lost disk, or one validator alone, waits in the same way is by reading.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer broke the fix, as above.

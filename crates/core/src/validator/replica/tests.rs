@@ -207,23 +207,3 @@ fn adopt(
         .adopt_report(peer, &report, report.position)
         .unwrap();
 }
-
-/// Every peer is 300 ms beyond the bound, and a slow answer hides that. Only a wait as long makes the fence high enough.
-#[test]
-fn a_clock_that_may_be_too_slow_passes_only_once_it_has_waited_as_long() {
-    let network = network();
-    let confirms = |beyond: u64, took: u64, waited: u64| {
-        let (skew, took) = (Duration(network.parameters().skew_ms), Duration(took));
-        let reading = NOW.wall + skew + Duration(beyond);
-        let ours = Now {
-            wall: NOW.wall + took,
-            steady: NOW.steady + took,
-        };
-        let mut clocks = PeerClocks::default();
-        (1..4).for_each(|peer| clocks.on_reading(&network, peer, reading, NOW.steady, ours));
-        clocks.show_not_slow(&network, ours, Duration(waited))
-    };
-    assert!(!confirms(300, 400, 300) && confirms(300, 400, 301));
-    // No wait excuses what no delay explains, or more than Δ.
-    assert!(!confirms(300, 200, 60_000) && !confirms(2_000, 3_000, 60_000));
-}

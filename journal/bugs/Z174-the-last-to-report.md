@@ -1,0 +1,31 @@
+# Z174: After a reboot of all, two old disks spent twice with every honest voter in reach
+
+> 2027-01-02, `d85ef45`. **Fixed.**
+
+## How it showed
+
+In the simulator, with seven validators, as a check of what [V1](V1-old-disk.md) said was left. Three honest validators and two liars certified a payment. All rebooted, and two of the three came back on old disks.
+The third had its lock, and no link was cut. It was only paused for 2 s. The two joined without the lock, and **the money was spent twice.** V1's limit had asked for that voter to be out of reach for ten seconds.
+
+## The cause
+
+Those ten seconds are a wait for *voters*, and after a reboot of all there are none. A validator then asked its peers in doubt, and joined on the first quorum of reports. So the one peer with the lock needed only to be last.
+
+## The fix
+
+Once it takes the word of peers in doubt, a validator [waits for all of them](../../crates/core/src/validator/rejoin.rs), for up to 3 s. That is as long as voters have. A peer that has not said that it doubts is not waited for. No message changed, and no rule was loosened.
+
+The wait must end, since a liar can say that it doubts and never report. So a voter that needs over 3 s is still missed, as one that is dark is. That is V1, whose row and [table](../../docs/design.md#the-limit-on-recovery) now say so.
+Their "ten seconds" was too much for a voter too: it is asked only in the last three.
+
+## What it cost
+
+A reboot of all waits for its slowest validator, by at most 3 s. A liar, or one that dies meanwhile, can make it the full 3 s. One that is dark throughout costs nothing.
+
+## Tests
+
+`nor_when_all_reboot_and_the_other_voter_is_merely_the_last_to_report`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled. The next one holds the cost to 3 s.
+
+## The independent attack
+
+Nobody has attacked it yet.
