@@ -1051,3 +1051,10 @@ The liar now lets a whole turn pass before its cut. Load can only lengthen that 
 
 Verdict: the old set-up was wrong, and the new one is as strict, says an independent reviewer, by reading. It needed honest signers to take up a cut on an idle network with little new log, which nothing promises.
 Only the moment of the liar's cut moved, and that is before the fault under test begins. The liar must still get both signatures on a checkpoint that it alone holds, and every audit is judged as before.
+
+## The overtaken download pays on for a validator that missed a checkpoint
+`a_download_that_is_overtaken…` failed once more in its set-up, on a loaded machine, with "this never happened: a checkpoint". Validator 1 signed a state, and began on its own later cut 0.7 s before the last signature came. So only validators 0 and 2 made that checkpoint.
+By design, one missed checkpoint is not downloaded, and an idle network makes no other. The test waited for it all the same. It now goes on paying while it waits for such a validator. Its goal, its limits, its faults and its assertion are unchanged.
+It passed once afterwards. The miss itself was not brought about again.
+
+Verdict: awaited (V5).
