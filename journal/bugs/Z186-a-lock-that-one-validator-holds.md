@@ -9,30 +9,35 @@ In 11 runs of 48 it signed a rival. Three of those ended `contested`, and in one
 
 ## The cause
 
-A wallet learns of such locks from account information, which a gateway gave once three of the four had replied. A read needs only three, too.
+A wallet learns of such locks from account information, which a gateway gave once three of the four had replied, or five of a larger committee. A read needs only a quorum.
 But the wallet's read makes the holder begin to finish its locks. So the old transfer and its rival reached the other validators together.
 
 ## The fix
 
-With up to seven validators a gateway asks them all. It now waits for each that has been answering within a second, until its first retry after 500 ms (`awaits_a_holder`, in [`quorum_calls.rs`](../../crates/core/src/gateway/quorum_calls.rs)).
-Every wallet gains by this, and so does the command when it speaks straight to the validators. In 96 more runs, each folder finished the old transfers first.
+A gateway now asks every validator, and waits for each that has been answering within a second, until its first retry after 500 ms (`awaits_a_holder`, in [`quorum_calls.rs`](../../crates/core/src/gateway/quorum_calls.rs)).
+Every wallet gains by this, and so does the command when it speaks straight to the validators. In 96 more runs with four validators, each folder finished the old transfers first.
+
+In a committee of over seven it asks the nearest seven first. It goes on to the rest (`widen`) unless most of those show over 16 locks, since 100 such answers could take 64 MB.
+A client is charged for each seven validators, so with 100 it can have no more questions put than before.
 
 ## What is left
 
-A lock that at most `f` validators hold is still missed if each of those is slow, away, or too busy for an answer with over 16 locks. No wallet can wait for them, since they may never answer: [K4](K4-a-restore-signs-a-rival.md) has the argument.
+A lock that at most `f` validators hold is still missed if each of those is away, takes over 500 ms, or is too busy to answer. No wait can cure that. A holder that is paused looks like one that is dead and holds nothing, and a wallet must pay with `f` dead.
+The holder may then wake just as the rival is sent, and the rest of [K4](K4-a-restore-signs-a-rival.md)'s argument applies.
 
-In a committee of over seven it is also missed unless one of the first five to reply holds it. That could be made rarer, and we have not built it. To ask everyone would let any stranger's question cost 100 answers of up to 640 KB.
-A read's hints would name the holders, but validators give those only for a read that is repeated, and has several queries.
+In a committee of over seven, it is also missed if most of the first to reply show over 16 locks of the account. Near liars can do that with its old transfers.
 
 ## What it cost
 
-With up to seven validators, account information takes as long as the farthest. It takes 500 ms while one has just fallen silent, or is a liar that withholds it. A wallet needs it only when it is new or behind.
+Account information takes as long as the farthest prompt validator, and with over seven, one near round trip more. It takes 500 ms while one has just fallen silent, or is a liar that withholds it, and up to a second if three of the nearest seven do.
+A wallet needs it only when it is new or behind. With 100 validators a client may ask for it 333 times a second, where it was 5,000.
 
 ## Tests
 
-In `core/tests/gateway/asking.rs`, `a_look_shows_a_lock_that_only_the_farthest_validator_holds` failed before the fix. It also shows that a silent validator only delays the answer.
-`and_so_it_does_in_a_larger_committee` is expected to fail.
+All are in `core/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
+Three more have 100 validators: with a third silent, with long answers, and under a flood. `a_look_shows_a_lock_whose_only_holder_is_paused` is expected to fail.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+The part for up to seven held. On real processes, one validator of four held the lock, another was paused, and a restored folder paid with a timeout of 15, 2 or 1 s. Each time it finished the old transfer first, within a second.
+The same reviewer wrote the part for larger committees, and saw the same with ten validators, in 12 runs of 12. Nobody else has attacked that part.

@@ -1,6 +1,9 @@
 //! What goes into a gateway, and what comes out.
 
-use super::{Cursor, SiblingId, SiblingMessage, tuning::cost};
+use super::{
+    Cursor, SiblingId, SiblingMessage,
+    tuning::{cost, quorum_calls::ACCOUNT_INFO_FANOUT},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed,
@@ -124,7 +127,7 @@ pub enum Call {
     Deliver(Verified<Receipt>),
     /// Find the receipt for a slot.
     Receipt(Slot),
-    /// Take a few validators' word on an account.
+    /// Take the validators' word on an account.
     AccountInfo(Address),
     /// Read an account from a quorum.
     Read(Query),
@@ -133,11 +136,11 @@ pub enum Call {
 }
 
 impl Call {
-    /// What it is charged, roughly in proportion to the work that it gives the committee.
-    pub(super) fn cost(&self) -> u64 {
+    /// What it is charged, roughly in proportion to the work that it gives a committee of this `size`.
+    pub(super) fn cost(&self, size: usize) -> u64 {
         match self {
             Self::Read(_) => cost::READ,
-            Self::AccountInfo(_) => cost::ACCOUNT_INFO,
+            Self::AccountInfo(_) => cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64,
             Self::Receipt(_) => cost::RECEIPT,
             Self::Undecided(_) => cost::UNDECIDED,
             Self::Deliver(receipt) => {

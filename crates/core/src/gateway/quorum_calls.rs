@@ -41,6 +41,8 @@ struct QuorumCall {
     /// Who has said that it is busy, since it was last asked. And whether more than `f` ever have.
     busy: BTreeSet<ValidatorId>,
     is_long: bool,
+    /// Whether it asks a large committee for account information, and has so far been put only to the nearest.
+    is_narrow: bool,
     /// How often it has been asked again.
     repeats: u32,
     replies: BTreeMap<ValidatorId, Reply>,
@@ -154,6 +156,7 @@ impl QuorumCalls {
             client,
             caller: Some((ticket, context.now)),
             bytes: tuning::OVERHEAD_BYTES + size(&request),
+            is_narrow: matches!(request, Request::AccountInfo(_)) && !is_small(context),
             request,
             started: context.now,
             asked_at: context.now,
@@ -190,6 +193,9 @@ impl QuorumCalls {
         call.bytes = call.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
+        if call.replies.len() >= tuning::ACCOUNT_INFO_REPLIES_NEEDED {
+            call.widen(context, id);
+        }
         self.finish_if_ready(context, id);
         self.make_room(context);
     }
@@ -278,7 +284,7 @@ impl QuorumCalls {
             .count();
         self.open.retain(|&id, call| {
             let wait = tuning::RETRY_BACKOFF.after(call.repeats.saturating_sub(1));
-            if !call.is_queued && now >= call.asked_at + wait {
+            if !call.is_queued && now >= call.asked_at + wait && !call.widen(context, id) {
                 call.repeats += 1;
                 if call.answer_if_ready(context) {
                     return false;
@@ -368,6 +374,11 @@ fn subject(request: &Request) -> Option<Subject> {
     }
 }
 
+/// Whether the whole committee is asked for account information at once.
+fn is_small(context: &Context) -> bool {
+    context.network.size() <= tuning::ACCOUNT_INFO_FANOUT
+}
+
 fn size(message: &impl borsh::BorshSerialize) -> usize {
     borsh::object_length(message).expect("a message's length fits in memory")
 }
@@ -393,6 +404,7 @@ impl QuorumCall {
         self.asked_at = context.now;
         self.first_sent.get_or_insert(context.now);
         self.busy.clear();
+        self.is_narrow = false;
         let silent = context
             .peers
             .up()
@@ -438,12 +450,29 @@ impl QuorumCall {
         }
     }
 
-    /// Whether a small committee has a prompt validator that has yet to give its account information. It alone may hold a
-    /// lock, and a restored wallet that is not shown that signs a rival. In a larger committee most are never asked.
+    /// Whether most of its replies are account information of a length that validators ration. To fetch that from all of a
+    /// large committee could take 64 MB.
+    fn is_mostly_long(&self) -> bool {
+        let is_long = |reply: &&Reply| matches!(reply, Reply::AccountInfo(info) if info.locks.len() > BASE_DEPTH as usize);
+        2 * self.replies.values().filter(is_long).count() > self.replies.len()
+    }
+
+    /// Asks the rest of a large committee for account information, unless the nearest have shown that it is long.
+    /// Returns whether it did.
+    fn widen(&mut self, context: &mut Context, id: RequestId) -> bool {
+        let is_due = self.is_narrow && !self.is_queued && !self.is_mostly_long();
+        if is_due {
+            self.ask_the_silent(context, id);
+        }
+        is_due
+    }
+
+    /// Whether a prompt validator has yet to give its account information. It alone may hold a lock, and a restored wallet
+    /// that is not shown that signs a rival.
     fn awaits_a_holder(&self, context: &Context) -> bool {
         let is_silent = |peer| !self.replies.contains_key(peer);
         !self.is_queued
-            && context.network.size() <= tuning::ACCOUNT_INFO_FANOUT
+            && (is_small(context) || !self.is_mostly_long())
             && context.peers.prompt(context.now).iter().any(is_silent)
     }
 

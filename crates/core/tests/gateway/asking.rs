@@ -10,8 +10,8 @@ use lantern_core::{
     gateway::{Call, Effect, Input, Response, Settings},
 };
 use lantern_protocol::{
-    Batch, Certificate, Digest, InclusionBuilder, MAX_RUN, Nonce, Query, Receipt, Slot, Transfer,
-    Verify, Vote,
+    Batch, Certificate, Digest, InclusionBuilder, MAX_RUN, Nonce, Query, Receipt, SignedTransfer,
+    Slot, Transfer, Verify, Vote,
     api::{Code, Delivered},
     encode,
     wire::{AccountInfo, Delivery, Reply, ReplyFrame, Request},
@@ -94,12 +94,98 @@ fn a_look_shows_a_lock_that_only_the_farthest_validator_holds() {
     }
 }
 
-/// What is left of Z186. Only seven are asked.
 #[test]
-#[should_panic(expected = "the lock was not shown")]
 fn and_so_it_does_in_a_larger_committee() {
     let (is_shown, _) = look_for_a_far_lock(10, Role::Honest);
     assert!(is_shown, "the lock was not shown");
+}
+
+/// A committee of 100, whose last validator is far away, and alone has locked the transfer.
+fn a_hundred_with_a_far_lock(round_trip: u64) -> (World, SignedTransfer) {
+    let mut world = World::new(100, 40);
+    world.round_trips[..7].fill(2);
+    world.round_trips[99] = round_trip;
+    world.run(5_000);
+    let stuck = world.transfer(1, 0, 2, 3);
+    world.validators[99].lock(stuck);
+    (world, stuck)
+}
+
+/// The transfers that account information shows pending, and how long that took, rounded up to 100 ms.
+fn look(world: &mut World) -> (Vec<SignedTransfer>, u64) {
+    let began = world.now;
+    let Ok(Response::AccountInfo(view)) = world.call(Call::AccountInfo(wallet(1).address())) else {
+        panic!("there was no account information")
+    };
+    (view.pending.clone(), world.now - began)
+}
+
+/// How many times a validator has been asked for account information.
+fn looks_sent(world: &World) -> usize {
+    let looks =
+        (world.requests()).filter(|(_, request)| matches!(request, Request::AccountInfo(_)));
+    looks.map(|(to, _)| to.len()).sum()
+}
+
+#[test]
+fn validators_that_fall_silent_only_delay_a_look_and_not_for_long() {
+    for (dark, limit) in [(0..0, 400), (40..73, 600), (0..3, 1_100), (0..33, 1_100)] {
+        let (mut world, stuck) = a_hundred_with_a_far_lock(300);
+        world.cast(dark, Role::Dark);
+        let (pending, took) = look(&mut world);
+        assert!(pending == [stuck] && took <= limit, "after {took} ms");
+
+        world.run(10_000);
+        let (pending, took) = look(&mut world);
+        assert!(pending == [stuck] && took <= 400, "after {took} ms");
+    }
+}
+
+#[test]
+fn long_account_information_is_not_fetched_from_all_of_a_large_committee() {
+    let (mut world, _) = a_hundred_with_a_far_lock(300);
+    let run: Vec<_> = (0..17).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+    for validator in &mut world.validators {
+        run.iter().for_each(|&signed| validator.lock(signed));
+    }
+    assert!(look(&mut world) == (run, 100));
+    assert_eq!(looks_sent(&world), 7);
+}
+
+/// When only seven were asked, one address could have 35,000 questions put in a burst.
+#[test]
+fn a_flood_of_looks_asks_no_more_of_a_large_committee_and_hides_no_lock() {
+    let (mut world, stuck) = a_hundred_with_a_far_lock(300);
+    world.cast(50..51, Role::Dark);
+    let mut ask = |client, ticket, account| {
+        let call = Call::AccountInfo(account);
+        world.input(
+            0,
+            Input::Call {
+                client,
+                ticket,
+                call,
+            },
+        );
+    };
+    let (ours, other) = (wallet(1).address(), wallet(2).address());
+    (1..6_000).for_each(|ticket| ask(77, ticket, other));
+    ask(0, 0, ours);
+    world.run(1_000);
+
+    let is_shown = |effect: &Effect| matches!(effect, Effect::Answered { ticket: 0, result: Ok(Response::AccountInfo(view)) } if view.pending == [stuck]);
+    assert!(world.effects.iter().any(is_shown));
+    let sent = looks_sent(&world);
+    assert!((30_000..=35_000).contains(&sent), "{sent} were sent");
+}
+
+/// What is left of Z186. A holder that is this slow cannot be told from one that will never answer.
+#[test]
+#[should_panic(expected = "the lock was not shown")]
+fn a_look_shows_a_lock_whose_only_holder_is_paused() {
+    let (mut world, stuck) = a_hundred_with_a_far_lock(300);
+    world.stall(99, 3_000);
+    assert!(look(&mut world).0 == [stuck], "the lock was not shown");
 }
 
 #[test]
