@@ -1041,6 +1041,7 @@ The indexer's scripted validators now set `needs` as real ones do, whatever chec
 
 Verdict: the old stand-in was wrong, and the new one is as strict, says an independent reviewer, by reading. A real indexer has always exported what a feed skips. This one does so only when told, and only that stretch, so it is no help without the fix.
 Every receipt must still be had. The scripted validators withhold their entries in just the cases in which they did before.
+A second reviewer agrees, and saw it fail with the validator's part of the fix undone.
 
 ## A liar whose cut came too soon
 `one_liar_cannot_make_an_audit_fail` could stall in its set-up, and fail after 90 s with "two signatures". With 24 copies on one core, two stalled. The liar delivered 1,000 transfers, and sent an empty cut in its next turn.
@@ -1051,6 +1052,8 @@ The liar now lets a whole turn pass before its cut. Load can only lengthen that 
 
 Verdict: the old set-up was wrong, and the new one is as strict, says an independent reviewer, by reading. It needed honest signers to take up a cut on an idle network with little new log, which nothing promises.
 Only the moment of the liar's cut moved, and that is before the fault under test begins. The liar must still get both signatures on a checkpoint that it alone holds, and every audit is judged as before.
+A second reviewer agrees. A liar can do the same to a real network, but gains only that one burst does not count towards the next checkpoint. `a_cut_that_brings_back_the_old_checkpoint_only_puts_off_the_next`, in the simulator's traps, does it to two signers and to all three. With the liar then silent, payments go on, and twelve of them bring a checkpoint that holds the burst.
+By reading, the same burst cannot be undone twice, and a disk that is short of room calls for a checkpoint whatever was counted.
 
 ## The overtaken download pays on for a validator that missed a checkpoint
 `a_download_that_is_overtaken…` failed once more in its set-up, on a loaded machine, with "this never happened: a checkpoint". Validator 1 signed a state, and began on its own later cut 0.7 s before the last signature came. So only validators 0 and 2 made that checkpoint.

@@ -252,9 +252,10 @@ fn records_keep_their_bytes() {
         Record::Extends(extension.into()),
         Record::Missing(vec![Default::default()], vec![stretch]),
         Record::Late(lantern_protocol::Entry::from(receipt).into()),
+        Record::StillMissing(LogIndex(7), LogIndex(9)),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing);
     pin_kinds(
         STORE,
         "records",

@@ -236,7 +236,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
 | [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |
 | [Z155](Z155-a-survey-sampled-the-keys.md) |  | On a large ClickHouse history, a survey overlooks a few lost keys | Fixed |
-| [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Partly fixed |
+| [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Fixed |
+| [Z161](Z161-three-lost-answers.md) |  | An archive gave up on a peer after three lost answers | Fixed |
 | [Z165](Z165-a-forgotten-transfer-is-no-loss.md) |  | The service halts for a transfer that no log remembers, and still denies what it forgot | Fixed |
 | [Z166](Z166-an-old-disk-forgets-a-return.md) |  | An old disk forgets that its instance has come back from an absence | Fixed |
 | [Z167](Z167-two-more-ways-to-revive-a-payout.md) |  | Resolving, or a look that had to wait, shows a cancelled payout as pending | Fixed |

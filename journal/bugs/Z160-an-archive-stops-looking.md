@@ -1,37 +1,37 @@
 # Z160: An archive stops looking for receipts that a peer still has
 
-> 2027-01-02, `6821ed3`. **Partly fixed.**
+> 2027-01-02, `6821ed3`. **Fixed.**
 
 ## How it showed
 
 A reviewer of [K3](K3-every-indexer-is-down.md) looked for losses that its argument does not excuse. In the simulator, an archive came back, installed a checkpoint, and [began to fetch its receipts](Z3-a-liar-keeps-an-archive-waiting.md).
-It was then cut off, paused or out of disk for eleven minutes. Afterwards it never fetched them, though a peer had them all. If no indexer has them either, they are lost once that peer prunes.
+It was then cut off, paused or out of disk for eleven minutes, or the one peer that had them was down for as long. Afterwards it never fetched them. If no indexer has them either, they are lost once that peer prunes.
 
 ## The cause
 
-The search ends after ten minutes, so that a liar cannot keep it going. That time ran even while the archive could fetch nothing.
+The search ended after ten minutes. A peer that is down looks just like one that is gone for good, and the list of what is missing was logged again at each checkpoint, in a log that is never pruned. So to wait would have let one dark validator fill the archive's disk.
 
 ## The fix
 
-[The search](../../crates/core/src/validator/checkpoint/backfill.rs) is not charged for time in which the disk is full, more than `f` peers are out of reach, or the process is paused. Liars alone are too few to cut it off.
+[The search](../../crates/core/src/validator/checkpoint/backfill.rs) has no time limit. It ends when nothing is missing, or when every peer has sent all that it has. A peer's turn grows to 48 s at most, unless it brings missing receipts, so a liar cannot keep the others waiting.
 
-## What is left
-
-If every peer that has the receipts is down for those ten minutes, and those are at most `f`, the archive still gives up. An indexer that runs when such a peer returns exports them from it.
-
-A fix was built, and not kept: the search went on for as long as any peer that had not sent its log was out of reach. The test below then got every receipt, and the suite's others passed.
-But a peer that is down looks just like one that is gone for good, and the list of what is missing is logged again at each checkpoint. With one peer down, it was still being logged an hour later, six times in six checkpoints.
-For 15 million accounts that is 720 MB each time, by arithmetic, in a log that is never pruned. So after any loss that nobody can fill, one dark validator could in time fill that archive's disk, which would lose far more.
-A list that is stored once, outside the log, would not cost that. It needs a new version of the store, and was not built.
+[The list](../../crates/core/src/validator/replica/missing.rs) is logged once after each start or install. After that, a checkpoint logs only where that copy is, in 17 bytes. If receipts have come since, it logs a new copy, as long as the copies weigh no more than the rest of the log and one checkpoint's worth. So a liar that gives up one receipt for each checkpoint can about double the log at most.
 
 ## What it cost
 
-The archive keeps its list for longer, by the time that it was hindered. No format changed.
+**The store is version 5,** for that kind of record.
+While some receipts are nowhere to be found and some peer never finishes its log, the search goes on. Nothing was measured, but by reading:
+
+- The list stays in memory, and after each restart the archive logs it once more and reads its peers' logs again from where they stood at the install.
+- A liar can keep it reading pages, one at a time.
+- If it restarts on a copy that was out of date, it logs some receipts twice. Indexers store each once.
+- After another absence it installs a checkpoint at once, without the wait of 15 s.
 
 ## Tests
 
-`an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards` is in `sim/tests/installing.rs`. Each of its three cases failed before. `and_waits_for_the_one_peer_that_has_its_receipts` is expected to fail. None of this ran with real processes.
+All are in `sim/tests/installing.rs`. `and_waits_for_the_one_peer_that_has_its_receipts` was expected to fail, and passes with the same body. `an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards` has the other cases.
+`a_peer_that_stays_down_does_not_fill_an_archives_log_with_lists` and `nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint` weigh the log, then restart the archive and bring the holder back. All failed before.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+A first fix only stopped the clock while the archive itself was hindered. An independent reviewer made a link flap every three seconds, which did no harm, and then lost the holder's answers, which found [Z161](Z161-three-lost-answers.md). That reviewer wrote the fix above. Nobody has attacked that yet.

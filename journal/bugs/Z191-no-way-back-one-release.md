@@ -8,7 +8,7 @@ D77 promises that an operator can go back one release. A build of `8fbde3f` refu
 
 ## The cause
 
-The fixes of [L6](L6-run-logged-by-its-square.md) and [Z3](Z3-a-liar-keeps-an-archive-waiting.md) log new kinds of record, so the store went from version 2 to 4. [The rule for formats](../../docs/releases.md#changing-a-format) asks for a release in between
+The fixes of [L6](L6-run-logged-by-its-square.md), [Z3](Z3-a-liar-keeps-an-archive-waiting.md) and [Z160](Z160-an-archive-stops-looking.md) log new kinds of record, so the store went from version 2 to 5. [The rule for formats](../../docs/releases.md#changing-a-format) asks for a release in between
 that reads them and does not write them. There was none.
 
 ## The fix

@@ -15,13 +15,13 @@ The fix for [K3](K3-every-indexer-is-down.md) made an archive wait for any peer 
 
 It waits 15 s at most. Then it installs the checkpoint, votes, and [goes on fetching](../../crates/core/src/validator/checkpoint/backfill.rs).
 
-- As it installs, it logs [which slots it has no receipt for](../../crates/core/src/validator/replica/missing.rs). That list is logged again at each checkpoint, as the locks are, so a kill loses nothing.
+- As it installs, it logs [which slots it has no receipt for](../../crates/core/src/validator/replica/missing.rs). Each checkpoint logs that list again, or points to it, so a kill loses nothing.
 - An exported entry is logged only if it strikes a slot off that list. [Indexers](Z21-late-receipts-not-listed.md) and clients can read it, but peers are not asked to follow it, and the ledger does not depend on it.
-- The search ends when the list is empty, when every peer has sent what it has, or after [ten minutes](Z160-an-archive-stops-looking.md). Receipts that come earn more time, so a peer that sends over 5,000 a second is never cut short. It now also waits for a peer that is down.
+- The search ends when the list is empty, or when every peer has sent what it has. It [waits for a peer that is down](Z160-an-archive-stops-looking.md).
 
 ## What it cost
 
-**The store is version 4,** for two new kinds of record. While it searches, the archive holds the list in memory, and logs 48 bytes at each checkpoint for each account that is on it. For 15 million accounts that is 720 MB, by arithmetic: nothing was run at that size.
+**The store became version 4,** for two new kinds of record. While it searches, the archive holds the list in memory, and each copy in its log takes 48 bytes for each account that is on it. For 15 million accounts that is 720 MB, by arithmetic: nothing was run at that size.
 One that would have had everything after more than 15 s now reloads its ledger, and reports a gap to its readers, though the receipts then follow.
 
 ## Tests

@@ -5,7 +5,7 @@ use lantern_core::{
     validator::{Disk, DiskPressure, Effect, Event, Input, Machine, Validator},
 };
 use lantern_protocol::{
-    Parameters, Position, ValidatorId,
+    Entry, Parameters, Position, ValidatorId,
     wire::{Reply, Request, RequestError},
 };
 use lantern_sim::{Cluster, Founding};
@@ -352,13 +352,15 @@ fn a_liar_that_drips_its_log_to_an_archive_stops_no_payment() {
 
 /// The sequences of account 0 that a validator exports, as often as it does.
 fn exported(cluster: &mut Cluster, validator: ValidatorId) -> Vec<u64> {
+    let sender = cluster.founding.transfer(0, 0, 0, 1).transfer.sender;
     let (mut from, mut sequences) = (Position::default(), Vec::new());
     loop {
         let Some(Reply::Export(page)) = cluster.ask(validator, Request::Export(from)) else {
             panic!("it exports")
         };
         let transfers = page.entries.iter().flat_map(|entry| entry.transfers());
-        sequences.extend(transfers.map(|transfer| transfer.sequence));
+        let own = transfers.filter(|transfer| transfer.sender == sender);
+        sequences.extend(own.map(|transfer| transfer.sequence));
         if page.until == page.end {
             sequences.sort();
             return sequences;
@@ -436,14 +438,26 @@ fn an_archive_gets_each_receipt_once_after_it_has_installed_whatever_comes_betwe
 
 /// An archive of four has just been started. Validators 0 and 1 drip, and only 2, which is down, would give it its receipts.
 fn an_archive_returns_without_its_holder() -> Cluster {
+    an_archive_returns_lacking(0)
+}
+
+/// The same, where so many more `senders` have paid once.
+fn an_archive_returns_lacking(senders: usize) -> Cluster {
     let parameters = Parameters {
         checkpoint_turn_ms: TURN,
         checkpoint_bytes: 6_000,
         ..Default::default()
     };
-    let mut cluster = Cluster::new(Founding::new(4, &[100; 20], parameters));
+    let mut cluster = Cluster::new(Founding::new(4, &vec![100; 20 + senders], parameters));
     (cluster.conditions.archives, cluster.conditions.pruning) = (true, None);
     cluster.crash(3);
+    if senders > 0 {
+        let transfer = |sender| cluster.founding.transfer(sender, 0, sender, 1);
+        let batch = cluster.batch(&Vec::from_iter((1..=senders).map(transfer)));
+        let certificate = cluster.collect(&batch, &[], &OTHERS);
+        let entry = Entry::Batch(batch.batch, certificate);
+        cluster.tell(cluster.client(), OTHERS, Request::Deliver(entry));
+    }
     make_checkpoints(&mut cluster, &OTHERS, 6);
     cluster.run(TURN);
     drip_from(&mut cluster, 0..2);
@@ -512,7 +526,7 @@ fn follow_late_receipts(restarts: bool) {
     assert!(matches!(next, Some(Reply::Page(page)) if page.needs == 0));
 }
 
-/// The search has a time limit, which must not run while the archive can fetch nothing (Z160).
+/// The search must not end while the archive can fetch nothing (Z160).
 #[test]
 fn an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards() {
     for fault in 0..3 {
@@ -532,9 +546,8 @@ fn an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards()
     }
 }
 
-/// What is left of Z160. A peer that is down looks just like a liar that will never answer.
+/// A peer that is down looks just like a liar that will never answer.
 #[test]
-#[should_panic(expected = "the archive gave up")]
 fn and_waits_for_the_one_peer_that_has_its_receipts() {
     let mut cluster = an_archive_returns_without_its_holder();
     assert!(cluster.run_until(30_000, is_level));
@@ -543,7 +556,169 @@ fn and_waits_for_the_one_peer_that_has_its_receipts() {
     assert_gets_each_receipt(&mut cluster);
 }
 
-/// Longer than an archive searches.
+/// Its first few pages of log are lost on the way.
+struct LosesExports {
+    inner: Box<dyn Machine>,
+    losses: u8,
+}
+
+impl Machine for LosesExports {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.inner.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        match self.inner.poll()? {
+            Effect::Reply(_, answer)
+                if self.losses > 0 && matches!(answer.reply, Reply::Export(_)) =>
+            {
+                self.losses -= 1;
+                self.poll()
+            }
+            effect => Some(effect),
+        }
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+/// Bug Z161.
+#[test]
+fn and_for_one_whose_answers_are_lost_three_times() {
+    let mut cluster = an_archive_returns_without_its_holder();
+    assert!(cluster.run_until(30_000, is_level));
+    cluster.start(2);
+    cluster.wrap(2, |inner| Box::new(LosesExports { inner, losses: 3 }));
+    cluster.run(400_000);
+    assert_gets_each_receipt(&mut cluster);
+}
+
+/// The archive lacks a receipt of each of so many `senders`, and its holder has long been down, while checkpoints went on.
+fn an_archive_waits_long_for(senders: usize) -> Cluster {
+    let mut cluster = an_archive_returns_lacking(senders);
+    assert!(cluster.run_until(30_000, is_level));
+    cluster.run(LONG_AWAY);
+    make_checkpoints(&mut cluster, &[0, 1, 3], 3);
+    cluster
+}
+
+/// The bytes of the archive's log that list what is missing, and the others.
+fn bytes_logged(cluster: &Cluster, from: u64) -> (usize, usize) {
+    use lantern_core::validator::Record;
+    let records = (from..).map_while(|index| cluster.disk(3).record(index));
+    records.fold(
+        (0, 0),
+        |(lists, rest), bytes| match lantern_protocol::decode(&bytes) {
+            Ok(Record::Missing(..)) => (lists + bytes.len(), rest),
+            _ => (lists, rest + bytes.len()),
+        },
+    )
+}
+
+fn restart_archive_and_holder(cluster: &mut Cluster) {
+    cluster.crash(3);
+    cluster.start(3);
+    cluster.start(2);
+}
+
+/// Each copy of this list weighs several checkpoints' worth of log.
+const MANY_SENDERS: usize = 1_000;
+
+#[test]
+fn a_peer_that_stays_down_does_not_fill_an_archives_log_with_lists() {
+    let mut cluster = an_archive_waits_long_for(MANY_SENDERS);
+    let from = cluster.disk(3).end();
+    make_checkpoints(&mut cluster, &[0, 1, 3], 6);
+    assert_eq!(bytes_logged(&cluster, from).0, 0);
+    restart_archive_and_holder(&mut cluster);
+    assert_gets_each_receipt(&mut cluster);
+    assert_has_the_others_receipts(&mut cluster);
+}
+
+fn assert_has_the_others_receipts(cluster: &mut Cluster) {
+    for sender in [1, MANY_SENDERS] {
+        let slot = cluster.founding.transfer(sender, 0, 0, 1).transfer.slot();
+        let receipt = cluster.ask(3, Request::Receipt(slot));
+        assert!(matches!(receipt, Some(Reply::Receipt(_))));
+    }
+}
+
+/// Exports only account 0's receipts, one more for each checkpoint that it makes, and always says that there are more.
+struct Teases {
+    inner: Box<dyn Machine>,
+    entries: Vec<Entry>,
+    checkpoint: u64,
+    index: u64,
+}
+
+impl Machine for Teases {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.inner.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.inner.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect
+            && let Reply::Export(page) = &mut answer.reply
+        {
+            let checkpoint = self.inner.validator().status().checkpoint;
+            let is_new = std::mem::replace(&mut self.checkpoint, checkpoint) != checkpoint;
+            page.entries = Vec::from_iter(self.entries.pop_if(|_| is_new));
+            self.index += 1;
+            (page.until.index, page.end.index) = (self.index, u64::MAX);
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+#[test]
+fn nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint() {
+    let mut cluster = an_archive_returns_lacking(MANY_SENDERS);
+    assert!(cluster.run_until(30_000, is_level));
+    let receipt = |sequence| {
+        let slot = cluster.founding.transfer(0, sequence, 0, 1).transfer.slot();
+        match cluster.ask(0, Request::Receipt(slot)) {
+            Some(Reply::Receipt(receipt)) => Entry::from(*receipt),
+            other => panic!("{other:?}"),
+        }
+    };
+    let entries = Vec::from_iter((0..12).map(receipt));
+    for liar in 0..2 {
+        let (entries, checkpoint, index) = (entries.clone(), 0, 0);
+        cluster.wrap(liar, |inner| {
+            Box::new(Teases {
+                inner,
+                entries,
+                checkpoint,
+                index,
+            })
+        });
+    }
+    let from = cluster.disk(3).end();
+    make_checkpoints(&mut cluster, &[0, 1, 3], 10);
+    assert!(exported(&mut cluster, 3).contains(&5), "the list shrinks");
+    // The first copy is always logged, and the one from the install counts as other log.
+    let (lists, rest) = bytes_logged(&cluster, from);
+    assert!(
+        lists <= rest + 2 * 48 * MANY_SENDERS,
+        "{lists} bytes of lists, and {rest} of the rest"
+    );
+
+    restart_archive_and_holder(&mut cluster);
+    cluster.run(100_000);
+    let mut all = exported(&mut cluster, 3);
+    all.dedup();
+    assert_eq!(all, Vec::from_iter(0..cluster.account(0, 0).next));
+    assert_has_the_others_receipts(&mut cluster);
+}
+
+/// Longer than an archive once searched.
 const LONG_AWAY: u64 = 660_000;
 
 fn assert_gets_each_receipt(cluster: &mut Cluster) {

@@ -233,6 +233,30 @@ async fn late_receipts_that_an_archive_no_longer_lists_are_exported() {
     indexer.assert_exact(&world).await;
 }
 
+/// Z21. Two validators name the checkpoint that they installed in every page, and a liar names one that nobody will ever make.
+#[tokio::test]
+async fn feeds_that_always_need_a_checkpoint_stop_neither_new_payments_nor_the_repair() {
+    let world = World::new().await;
+    world.add_archive();
+    (0..3).for_each(|_| drop(world.pay(10)));
+    world.prune();
+    for (feed, needs) in (world.script.lock().feeds.iter_mut()).zip([30, 30, 0, u64::MAX]) {
+        (feed.always_needs, feed.exports_nothing) = (needs, needs == 0);
+    }
+    let indexer = Indexer::start(&world);
+    for new in [0, 5, 10] {
+        let has_all_there_is = |it: &IndexerStatus| (it.transfers, it.missing) == (new, 30);
+        let status = indexer.wait_for("the holes", has_all_there_is).await;
+        assert!(status.complete.is_none());
+        world.pay(5);
+    }
+
+    world.script.lock().feeds[2].exports_nothing = false;
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    indexer.assert_exact(&world).await;
+}
+
 #[tokio::test]
 async fn a_checkpoint_that_only_a_liar_shows_stops_neither_the_repair_nor_the_audit() {
     let world = World::new().await;

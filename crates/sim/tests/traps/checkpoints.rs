@@ -55,6 +55,64 @@ fn no_cut_makes_a_signer_go_back_on_an_earlier_one() {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
+/// Signers undo a burst that comes just before the liar's cut, so they adopt their old state again, and do not count that
+/// burst towards the next. The liar then falls silent, so each payment and each checkpoint needs all of them.
+#[test]
+fn a_cut_that_brings_back_the_old_checkpoint_only_puts_off_the_next() {
+    for signers in [&[0, 1], HONEST] {
+        let mut cluster = cluster();
+        prune(&mut cluster, HONEST, 1);
+        let held = |cluster: &Cluster, id| cluster.validator(id).status().checkpoint;
+        // The first burst brings a checkpoint that holds every transfer.
+        let burst = |cluster: &mut Cluster| {
+            let next = cluster.account(0, BOB).next;
+            let transfer = |sequence| cluster.founding.transfer(BOB, sequence, BOB, 1);
+            let batch = cluster.batch(&Vec::from_iter((next..next + 100).map(transfer)));
+            let certificate = cluster.collect(&batch, HONEST, &[]);
+            let entry = lantern_protocol::Entry::Batch(batch.batch, certificate);
+            cluster.tell(LIAR, HONEST.iter().copied(), Request::Deliver(entry));
+            cluster.run(20);
+        };
+        burst(&mut cluster);
+        cluster.run(30_000);
+        let old = held(&cluster, 0);
+        assert_eq!(old, cluster.account(0, BOB).next);
+
+        let founding = cluster.founding.clone();
+        let now = cluster.time(LIAR).wall;
+        let mut turns = (now / 3_000 + 2..).map(|turn| turn * 3_000);
+        let time = turns.find(|&turn| founding.network.proposer(turn) == Some((LIAR, turn)));
+        let time = time.unwrap();
+        cluster.run(time - now - 100);
+        let adopted = cluster.count(0, Event::Checkpointed);
+        burst(&mut cluster);
+        cluster.run(time - cluster.time(LIAR).wall);
+        let cut = Cut {
+            time,
+            position: Position::default(),
+            entries: Vec::new(),
+            parked: Vec::new(),
+        };
+        let cut = Signed::new(&founding.network, LIAR, &founding.keys[3], cut);
+        cluster.tell(LIAR, signers.iter().copied(), Request::Propose(cut));
+        let mut claim = cluster.validator(0).snapshot().unwrap().checkpoint.claim;
+        claim.time = time;
+        let claim = Signed::new(&founding.network, LIAR, &founding.keys[3], claim);
+        cluster.tell(LIAR, signers.iter().copied(), Request::Endorse(claim));
+        cluster.run(2_000);
+        assert_eq!(cluster.count(0, Event::Checkpointed), adopted + 1);
+        assert_eq!(held(&cluster, 0), old, "the attack works");
+
+        // No more payments than it usually takes to make a checkpoint due.
+        for sequence in 0..12 {
+            cluster.pay(cluster.founding.transfer(ALICE, sequence, SHOP, 1), HONEST);
+        }
+        let has_moved = |it: &Cluster| HONEST.iter().all(|&id| held(it, id) >= old + 100);
+        assert!(cluster.run_until(30_000, has_moved), "checkpoints stall");
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
+}
+
 #[test]
 fn a_lock_and_a_withheld_receipt_outlive_pruning_and_installing() {
     let mut cluster = honest_cluster();

@@ -5,7 +5,8 @@
 //! the checkpoint, notes which receipts are missing (`replica/missing.rs`), and fetches those while it votes.
 //!
 //! No peer is trusted, and each entry proves itself. A peer whose turn runs out gets twice as long in its next, and missing
-//! receipts earn it more time. So a Byzantine peer cannot drip for ever, nor an honest one always be cut short.
+//! receipts earn it more time. So a Byzantine peer cannot keep the others waiting, nor an honest one always be cut short.
+//! After the install no peer is given up on: one that is silent, slow or down may be the only one that has the receipts.
 
 use crate::validator::{
     disk::DiskPressure,
@@ -16,6 +17,7 @@ use crate::validator::{
     tuning::{
         checkpoint::{
             BACKFILL_ASKS, BACKFILL_PER_MILLI, FIRST_TRY, LONGEST_BACKFILL, LONGEST_HOLD_BACK,
+            LONGEST_TURN,
         },
         follow::FETCH_TIMEOUT,
     },
@@ -40,8 +42,8 @@ struct Round {
     /// The peers that may have more.
     peers: VecDeque<Source>,
     turn: Option<Turn>,
+    /// When a checkpoint waits no longer for room.
     ends: Instant,
-    ticked_at: Instant,
     /// While a checkpoint waits for this round: until when it may.
     holds_until: Option<Instant>,
     /// Whether the ledger is being compared with that checkpoint.
@@ -124,19 +126,17 @@ impl Backfill {
         if is_full {
             round.wait_for_room(now);
         }
-        // The faulty alone are too few to make it seem cut off.
-        let silent = replica.others().filter(|&peer| !net.reaches(peer, now));
-        round.pass_time(now, is_full || silent.count() > replica.network().faults());
 
         if let Some(turn) = &round.turn {
             if let Some((id, asked_at)) = turn.asked {
                 let mut source = turn.source;
                 let patience = FETCH_TIMEOUT * (1 << source.misses);
                 if now >= asked_at + patience && !net.is_unread(source.peer, id) {
-                    source.misses += 1;
-                    (round.peers).extend((source.misses < BACKFILL_ASKS).then_some(source));
+                    let is_kept = round.holds_until.is_none() || source.misses + 1 < BACKFILL_ASKS;
+                    source.misses = (source.misses + 1).min(BACKFILL_ASKS);
+                    round.peers.extend(is_kept.then_some(source));
                 } else if now >= turn.ends || round.is_out_of_time(now) {
-                    source.turn_length = source.turn_length * 2;
+                    source.turn_length = (source.turn_length * 2).min(LONGEST_TURN);
                     round.peers.push_back(source);
                 } else {
                     return false;
@@ -219,18 +219,8 @@ impl Round {
             peers: peers.map(source).collect(),
             turn: None,
             ends: replica.now().steady + LONGEST_BACKFILL,
-            ticked_at: replica.now().steady,
             holds_until: None,
             is_comparing: false,
-        }
-    }
-
-    /// Once the checkpoint is installed, the search is not charged for time in which it was hindered, or paused.
-    fn pass_time(&mut self, now: Instant, is_hindered: bool) {
-        let passed = Duration(now.0 - self.ticked_at.0);
-        self.ticked_at = now;
-        if self.holds_until.is_none() && (is_hindered || passed > FETCH_TIMEOUT) {
-            self.ends = self.ends + passed;
         }
     }
 
@@ -239,8 +229,9 @@ impl Round {
         self.holds_until = self.holds_until.map(|_| now + LONGEST_HOLD_BACK);
     }
 
+    /// Only a round that holds back a checkpoint can be.
     fn is_out_of_time(&self, now: Instant) -> bool {
-        now >= self.ends || self.holds_until.is_some_and(|until| now >= until)
+        (self.holds_until).is_some_and(|until| now >= until.min(self.ends))
     }
 
     /// No checkpoint waits for peers that are out of reach.
