@@ -1060,4 +1060,16 @@ By reading, the same burst cannot be undone twice, and a disk that is short of r
 By design, one missed checkpoint is not downloaded, and an idle network makes no other. The test waited for it all the same. It now goes on paying while it waits for such a validator. Its goal, its limits, its faults and its assertion are unchanged.
 It passed once afterwards. The miss itself was not brought about again.
 
-Verdict: awaited (V5).
+Verdict: the old set-up was wrong, and the new one is as strict, says an independent reviewer, by reading. Nothing promises that every validator has each checkpoint of an idle network.
+The added payments all come before the paused validator is resumed, so they only leave it further behind. Every peer must still have moved on twice, and it must then catch up with no payment to help it.
+
+## The second audit, carried on to `50cf3db`
+By the same reviewer, and by reading. Three changed tests have their entries above. Nothing was weakened, and these had no entry:
+
+| Change | Verdict |
+|---|---|
+| Z66's fix was [undone](bugs/Z175-a-fence-that-fell-too-far.md). Two tests that came with it went too, and its own is expected to fail again | Sound. Those two tested only the wait that is gone. |
+| One test each of Z147, Z160 and Z186 is no longer expected to fail | Stricter. |
+| `exported`, in `sim/tests/installing.rs`, lists only account 0's sequences | As strict. Only a new test has other senders, whose sequences would pass for that account's. |
+| The planted bug `doubters-count-at-once` follows a renamed field | Mechanical. |
+| The two slow attacks in `exhaustion.rs` now run in CI, and `golden.rs` pins one more record | Stricter. |
