@@ -32,7 +32,7 @@ We counted each kind of message, its processor time and its wait, in the scenari
 
 ## The fix
 
-1. The process tells the rules which links are open (`Input::Linked`). A peer with an open link is out of reach only after 10 s. A link that has brought no whole frame for 2 s, not even a heartbeat, does not count as open ([Z179](Z179-a-stalled-link-counts-as-open.md)).
+1. The process tells the rules which links are open (`Input::Linked`). A peer with an open link is out of reach only after 10 s. A link that has brought no whole frame for 2 s, not even a heartbeat, does not count as open ([Z179](Z179-a-stalled-link-counts-as-open.md)). Nor does one that keeps breaking ([Z182](Z182-requests-that-never-arrive.md)).
 2. On an open link, a poll gets twice as long as the last one took, from 1 to 6 s.
 3. While validators have queues, batches that are not full leave further apart, up to 5 ms for each validator.
 4. A slow read passes on barriers no more often than a quarter of its age.

@@ -7,6 +7,7 @@ use lantern_protocol::time::Backoff;
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -24,6 +25,10 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// However busy the other side is, it sends a frame every second. If none has come whole in this time, the path is at fault.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+/// If what we send stops arriving, the other side's heartbeats still come, until it hangs up on our silence. So after a
+/// connection that lasted about that long, the next one does not count as up until it has outlived this range.
+const SUSPECT_LIFETIME: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(20);
 
 /// A link reads at most so many frames in each `PACE`, which is far more than an honest server sends. Tiny frames that
 /// are dropped at once fill no budget, and would otherwise let a Byzantine server keep a thread busy.
@@ -69,10 +74,15 @@ enum Pulse {
     Held,
 }
 
+struct Health {
+    pulse: Pulse,
+    doubted_until: Instant,
+}
+
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
     queue: SendQueue,
-    pulse: Arc<Mutex<Pulse>>,
+    health: Arc<Mutex<Health>>,
     task: JoinHandle<()>,
 }
 
@@ -86,16 +96,25 @@ impl Link {
     ) -> Self {
         let queue = SendQueue::new(limits.send_bytes);
         let budget = Budget::new(limits.receive_bytes, limits.receive_bytes);
-        let pulse = Arc::new(Mutex::new(Pulse::Down));
-        let task = keep_up(dialer, queue.clone(), budget, pulse.clone(), on_event);
+        let health = Arc::new(Mutex::new(Health {
+            pulse: Pulse::Down,
+            doubted_until: Instant::now(),
+        }));
+        let task = keep_up(dialer, queue.clone(), budget, health.clone(), on_event);
         let task = tokio::spawn(task);
-        Self { queue, pulse, task }
+        Self {
+            queue,
+            health,
+            task,
+        }
     }
 
     /// Whether it has a connection that has not stalled. One on which a frame only drips in stays open, and so in effect
     /// does one that is dialled again each time that a large packet is lost.
     pub fn is_up(&self) -> bool {
-        match *self.pulse.lock() {
+        let health = self.health.lock();
+        match health.pulse {
+            _ if Instant::now() < health.doubted_until => false,
             Pulse::Down => false,
             Pulse::Reading(since) => since.elapsed() < STALLED_AFTER,
             Pulse::Held => true,
@@ -128,10 +147,12 @@ async fn keep_up(
     dialer: Dialer,
     queue: SendQueue,
     budget: Budget,
-    pulse: Arc<Mutex<Pulse>>,
+    health: Arc<Mutex<Health>>,
     mut on_event: impl FnMut(LinkEvent),
 ) {
     let mut failures = 0;
+    // How long the last connection lasted, unless a dial has failed since, as it does if the other side restarts.
+    let mut lasted = None;
     loop {
         queue.drop_older_than(STALE_AFTER);
         let error = match dialer.connect().await {
@@ -141,22 +162,30 @@ async fn keep_up(
                 writer,
             }) => {
                 let opened = Instant::now();
-                *pulse.lock() = Pulse::Reading(opened);
+                let doubt = lasted.filter(|lasted| SUSPECT_LIFETIME.contains(lasted));
+                *health.lock() = Health {
+                    pulse: Pulse::Reading(opened),
+                    doubted_until: doubt.map_or(opened, |_| opened + SUSPECT_LIFETIME.end),
+                };
                 on_event(LinkEvent::Up);
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
-                    ended = receive(reader, &budget, Identity::key(key), &pulse, &mut on_event) => ended,
+                    ended = receive(reader, &budget, Identity::key(key), &health, &mut on_event) => ended,
                 };
+                lasted = Some(opened.elapsed());
                 // A server that accepts and hangs up at once must not be dialled in a tight loop.
                 if opened.elapsed() > RECONNECT.longest {
                     failures = 0;
                 }
                 error
             }
-            Err(error) => error,
+            Err(error) => {
+                lasted = None;
+                error
+            }
         };
 
-        *pulse.lock() = Pulse::Down;
+        health.lock().pulse = Pulse::Down;
         on_event(LinkEvent::Down(error));
 
         let pause = RECONNECT.after(failures);
@@ -169,15 +198,15 @@ async fn receive(
     mut reader: Reader,
     budget: &Budget,
     server: Identity,
-    pulse: &Mutex<Pulse>,
+    health: &Mutex<Health>,
     on_event: &mut impl FnMut(LinkEvent),
 ) -> Result<Infallible, Error> {
-    let beat = || *pulse.lock() = Pulse::Reading(Instant::now());
+    let beat = || health.lock().pulse = Pulse::Reading(Instant::now());
     loop {
         let began = Instant::now();
         for _ in 0..FRAMES_PER_PACE {
             let length = reader.length_noting(beat).await?;
-            *pulse.lock() = Pulse::Held;
+            health.lock().pulse = Pulse::Held;
             let share = budget.take(server, length).await;
             beat();
             let bytes = reader.body(length).await?;

@@ -282,3 +282,28 @@ async fn but_it_is_while_its_own_messages_are_held() {
     tokio::time::sleep(std::time::Duration::from_millis(2_500)).await;
     assert!(events.is_empty() && link.is_up());
 }
+
+/// Bug Z182. The server hangs up when it hears nothing, and has sent heartbeats all the while.
+#[tokio::test]
+async fn a_link_is_not_up_at_once_after_its_server_has_given_up_on_it() {
+    let (listener, dialer) = pair(1).await;
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
+        drop(sender.send(event))
+    });
+    let connection = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    let (nothing, silence) = (SendQueue::new(100), std::time::Duration::from_secs(4));
+    let heartbeats = tokio::time::timeout(silence, connection.writer.drain(&nothing));
+    assert!(heartbeats.await.is_err());
+    drop(connection.reader);
+    assert!(matches!(events.recv().await, Some(LinkEvent::Down(_))));
+
+    let mut connection = accept(&listener).await.unwrap();
+    assert!(matches!(events.recv().await, Some(LinkEvent::Up)));
+    assert!(!link.is_up(), "it still counts as up");
+
+    // It is used all the same.
+    link.send(Frame::new(&7_u8));
+    assert_eq!(connection.reader.next().await.unwrap(), [7]);
+}
