@@ -57,3 +57,10 @@ Each ran once on the release binaries, in a network namespace of its own. None o
 
 The outside check then ran once with `-seed 1 -faulty dark -acts merchant-old-machine`, on the tests' build of the fixes for [Z118](../bugs/Z118-a-log-that-was-used-elsewhere.md) and Z165 to Z168.
 Of its 94 checks it broke only `P8/undecided`, which is J21, and which this run did not excuse.
+
+## The default run and an upgrade, on `d85ef45`
+The outside check ran once on the release binaries, on a busy machine, with `-seed 95 -excuse P8/undecided,P3/signed-twice-after-loss`. It **passed** in 256 s, and broke only those two checks, 238 and 9 times.
+D2, D3, D58 to D65, D67 and D68 held. It has no check for D66. The service was killed seven times, paused twice and given an old database twice. Its slowest answer took 22 s, and all that took over 10 s overlapped two acts in which it was killed.
+
+Services of `8fbde3f` were then upgraded in place, on SQLite and on PostgreSQL, one signing and one halted on each. They had paid and open invoices, and confirmed, cancelled and waiting payouts.
+Each kept them all, also when the backup that was taken under `8fbde3f` was restored afterwards, and then paid a new withdrawal.

@@ -1648,6 +1648,32 @@ async fn a_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
     }
 }
 
+/// As that, but the receipt has been pruned, so the operator writes the transfer off.
+#[tokio::test]
+async fn so_does_such_a_transfer_that_is_written_off() {
+    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let snapshot = shop.last_snapshot().await;
+    let (_memory, first) = shop.start_elsewhere().await;
+    let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.cancel(&payout).await;
+    shop.assert_resumes().await;
+
+    shop.roll_back(snapshot).await;
+    shop.config.witnesses = first;
+    shop.committee.pruned_below.send_replace(1);
+    shop.start().await;
+    let write_off = async || {
+        let treasury = shop.act("/v1/treasury", "write-off").await;
+        treasury["halted"].as_str().map(drop)
+    };
+    eventually(write_off).await;
+    shop.treasury_once("halted").await;
+    assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
+    assert_eq!(shop.get(&payout).await["code"], "catching_up");
+    shop.assert_halts_for(&payout).await;
+    assert_eq!(shop.get(&forgotten).await["code"], "not_found");
+}
+
 /// The other machine sent nothing, but one of its invoices was paid.
 #[tokio::test]
 async fn an_invoice_that_a_payment_names_is_not_denied() {

@@ -1,0 +1,22 @@
+# Z171: After writing off a transfer that no log remembers, the service denies what it forgot
+
+> 2027-01-02, `d85ef45`. **Fixed.**
+
+## How it showed
+A service ran on another machine, where it made an invoice, cancelled a payout and paid another. It came back to the first machine, with its old data, after that transfer's receipt had been pruned.
+The operator wrote the transfer off, and the treasury halted. But the invoice got 404.
+
+## The cause
+[Z165](Z165-a-forgotten-transfer-is-no-loss.md) notes a loss when it reads such a transfer's receipt. A write-off reads none.
+
+## The fix
+A write-off notes a possible loss if the account has sent more than any log remembers, and an instance holds the key (`books/standing.rs`). Resuming ends it.
+
+## What it cost
+From such a write-off until the resumption, unknown ids get `may_be_forgotten`, and older payouts `catching_up`, even if the transfers were made by hand. So do open invoices, until the books are proved to hold every payment. The list of pending payouts still works, and so does cancelling.
+
+## Tests
+In `crates/merchant/tests/service/machines.rs`, `so_does_such_a_transfer_that_is_written_off` failed before the fix, on SQLite. It passes on both databases.
+
+## The independent attack
+Nobody has attacked it yet. It was found by the attack on Z165.
