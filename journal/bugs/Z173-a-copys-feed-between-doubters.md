@@ -19,7 +19,7 @@ A copy that is still running after those ten seconds, or is put in after the rep
 
 ## What it cost
 
-When validators reboot together, each polls each doubter again for every page of its report, from where that one's pages were last signed. The tests that allow such a reboot 11 s still pass. It was not measured on real processes.
+When validators reboot together, each polls each doubter again for every page of its report, from where that one's pages were last signed. The tests that allow such a reboot 11 s still pass. The attack below has measurements.
 
 ## Tests
 
@@ -31,4 +31,8 @@ In 800 more, copies came at any time, but each for under 2 s, which is too short
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer found no stall. In the simulator four validators rebooted together, each with over 20,000 locks, which is six pages, on links of up to 1, 150 and 400 ms. They voted after 10.8, 13.4 and 18.4 s, and without the fix after 13.3, 12.6 and 21.6 s.
+With one of them 3,000 entries behind, at 150 ms, it was 18.3 s against 16.5 s. Each is one run, and a real process first waits 6 s.
+Seven real processes, of a debug build with Z174's fix, all rebooted under the outside check's load (`-acts reboot-all`, seeds 43, 68 and 72). The last voted after 18.0, 19.9 and 17.3 s, and only J21's flagged reads were found. Their load was light, so no report there was long.
+
+But V1's limit, to which the 36 runs above were put down, was wider than it said. The other honest voter could be in reach, and merely last: see [Z174](Z174-the-last-to-report.md). Those runs were not repeated. By reading, no route needs only one old disk.

@@ -1,6 +1,6 @@
 # Z175: The fix for Z66 let a fence fall below a forgotten vote
 
-> 2027-01-02, `d85ef45`. **Fixed.**
+> 2027-01-02, `6984430`. **Fixed.**
 
 ## How it showed
 

@@ -28,8 +28,18 @@ To note every third rival mends this, and was tried. But then one frozen account
 A second fix was built, and not kept. It remembered whom the dropped rivals pay, and flagged reads of only those accounts. The open test and that one then both passed.
 But it was all in memory, so one kill after the reboot brought the stale read back. To be whole it must be logged, and reported to peers that recover, which changes the store and the wire. It would also let each liar add two transfers to every contested slot.
 
-Peers' reports as they are cannot tell the two cases apart: the only thing in one that is about the asker is the last position that it signed. Two other ways were not built. A peer could log each fence that a validator asked of it, and report that.
-Or a new incarnation could withhold its votes until `2f` peers had logged a position that it signed. That needs no new format, but adds a phase to every start.
+Peers' reports as they are cannot tell the two cases apart: the only thing in one that is about the asker is the last position that it signed.
+
+A third fix was built, and not kept. After each start, a validator that had ever recovered or rebooted withheld its votes until `2f` peers' reports showed a position of its present incarnation. A peer logged that position before it reported.
+An honest one of those is then in any later quorum, and exposes an older disk. No format changed, and the open test passed. But it costs every recovery and reboot another round, of about 0.2 s at best, and two fault tests failed:
+
+- `a_whole_cluster_reboots_by_itself_with_fewer_than_f_dark` took 11,044 ms, where 11,000 are allowed.
+- In seed 29 of `reboots_silent_rollbacks_and_clock_steps_break_no_promise`, payments stopped for the whole 30 s in which gateways reached every validator and no validator reached another (P5). The cause was not traced.
+
+Five more tests of seeds failed only until the simulator was taught when such a recovery ends. No real process was run. By reading it would not be whole either: that honest peer may lose its own disk meanwhile, and the position with it.
+
+One way was not built. A peer could log each fence that a validator asked of it, and report that. By reading, that needs no further round, since the reports already wait for a fence's record. But the request must be signed, or a liar could have every reboot flag reads,
+so the store and the wire both change. And it has the same gap, of a peer that loses its disk. No other change has made it needless: the open test still fails.
 
 ## What it cost
 

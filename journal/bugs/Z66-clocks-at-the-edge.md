@@ -1,6 +1,6 @@
 # Z66: A validator whose clock is almost Δ slow does not come back from a reboot
 
-> 2027-01-02, `d85ef45`. **Open.**
+> 2027-01-02, `6984430`. **Open.**
 
 ## How it showed
 
