@@ -236,6 +236,10 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
 | [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |
 | [Z155](Z155-a-survey-sampled-the-keys.md) |  | On a large ClickHouse history, a survey overlooks a few lost keys | Fixed |
+| [Z156](Z156-a-faithful-move-taken-for-damage.md) |  | On ClickHouse, a faithful move is taken for damage, and a merge holds up every search | Fixed |
+| [Z157](Z157-a-lookalike-table.md) |  | A ClickHouse table that is swapped for a lookalike misleads searches | Fixed |
+| [Z158](Z158-unseen-changes-on-an-old-clickhouse.md) |  | On ClickHouse 18.16, a cleared column or a lookalike table misleads searches until the scrub comes | Open |
+| [Z159](Z159-a-stray-insert-hides-a-loss.md) |  | On ClickHouse, a stray insert hides a lost part until the scrub comes | Open |
 | [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Fixed |
 | [Z161](Z161-three-lost-answers.md) |  | An archive gave up on a peer after three lost answers | Fixed |
 | [Z165](Z165-a-forgotten-transfer-is-no-loss.md) |  | The service halts for a transfer that no log remembers, and still denies what it forgot | Fixed |

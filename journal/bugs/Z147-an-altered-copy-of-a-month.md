@@ -16,19 +16,19 @@ While a month only grows, the lowest stays, and the highest rises just when the 
 That is not yet damage. The indexer reads that month back at once, as a survey would, with [every key](Z155-a-survey-sampled-the-keys.md). Meanwhile an answer that crosses the month gets status 503. If the month is sound, it is marked afresh. If not, the usual repair begins.
 The marks are saved with each commit, so a month that is replaced while the indexer is down is read too.
 
-Like any checksum, the marks miss faults that cancel. One is the loss of a later part of a month beside a larger stray insert, or in the month that is being written beside one of the same size, between two looks. Another is a table that is swapped for one with the very same block numbers. Both are by reading.
+A current server's marks also tell [one table from another](Z157-a-lookalike-table.md). They miss [a lost part beside a stray insert](Z159-a-stray-insert-hides-a-loss.md), and [two changes on version 18.16](Z158-unseen-changes-on-an-old-clickhouse.md).
 
 ## What it cost
 **Moving a month now brings status 503** for lookups that find nothing, and for lists and statements that cross that month, until it has been read. Other months are served, and new transfers are stored.
-The month is read again if more of it is dropped meanwhile, and from its start after a restart. Every receipt in it is verified, so for a large month that takes long. It was not measured. If `spans` are replaced, which the guide never does, every search waits.
+The reading starts again if more of the month is dropped meanwhile, or after a restart. Every receipt in it is verified, so for a large month that takes long. It was not measured. If `spans` are replaced, which the guide never does, every search waits.
 
 A month's first commit on a shard, and a commit that is retried, make one more query and write one more note. The marks follow the stock in its note. An older database gets them at its first start, as it is found.
 
 ## Tests
 In `indexer/tests/indexer/clickhouse.rs`: `a_month_that_is_replaced_by_an_altered_copy_hides_nothing`, which was expected to fail, and `a_copy_of_a_month_is_read_before_it_is_trusted`. The second moves or replaces a month, faithfully or not, while the indexer runs or is down.
-Both fail without the marks, and passed on versions 18.16 and 26. On 26, which CI does not use for them, the second once ran out of time beside other tests on an overloaded machine. `marks.rs` has unit tests.
+Both fail without the marks, and passed on versions 18.16 and 26. The tests' server of version 26 runs one query at a time, and on an overloaded machine many indexers starve each other there before any harm is done. CI does not use it for these two. `marks.rs` has unit tests.
 
 By hand, on both versions, no month came into doubt in 72 commits beside forced merges and constant searches, with eight crashes, tables detached and attached, and a shard added. On 18.16 neither did one in the tests of failed and late inserts, or in upgrades of databases that `8fbde3f` and `bbf38ff` had written.
 
 ## The independent attack
-Nobody has attacked it yet.
+An independent reviewer found [false alarms and wasted checks](Z156-a-faithful-move-taken-for-damage.md), which are fixed, and reproduced Z157, Z158 and Z159.

@@ -22,7 +22,7 @@ Answers trusted the tables. Only the scrub, an audit or a request for a proof ch
 
 If they differ, the answer is status 503 and the repair begins. The survey first takes the counts afresh, so that the alarm ends.
 
-Like any checksum, this misses two faults that cancel. On ClickHouse that is a stray insert and a loss, in one table and month, that fall between two looks or while the indexer is down. A month that is replaced or moved whole [is noticed](Z147-an-altered-copy-of-a-month.md). An older database is counted as it is found, and then checked in full by its first audit.
+Like any checksum, this misses two faults that cancel. On ClickHouse that is [a stray insert and a loss](Z159-a-stray-insert-hides-a-loss.md), in one table and month, that fall between two looks or while the indexer is down. A month that is replaced or moved whole [is noticed](Z147-an-altered-copy-of-a-month.md). An older database is counted as it is found, and then checked in full by its first audit.
 
 ## What it cost
 

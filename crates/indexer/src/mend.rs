@@ -222,7 +222,12 @@ pub async fn review(intake: &Intake) -> Result<Infallible, StoreError> {
             "checking a month that has been moved or replaced"
         );
 
-        if let Some(why) = damage_in(shared, &view, review.window).await? {
+        // A move is several drops. A check that began before the last is of no use, and may be very slow.
+        let damage = tokio::select! {
+            damage = damage_in(shared, &view, review.window) => damage?,
+            () = store.outdated(&review) => continue,
+        };
+        if let Some(why) = damage {
             shared.alarm.raise(why);
             // The doubt stays until the survey takes it over.
             return std::future::pending().await;

@@ -477,6 +477,14 @@ impl Store {
         }
     }
 
+    /// Waits until more of that month has been moved or replaced, so that it must be read from its start again.
+    pub async fn outdated(&self, review: &Review) {
+        match &self.engine {
+            Engine::Sqlite(_) => std::future::pending().await,
+            Engine::ClickHouse(engine) => engine.outdated(review).await,
+        }
+    }
+
     /// Trusts a month that has been read, and found sound.
     pub fn pass(&self, review: Review) {
         if let Engine::ClickHouse(engine) = &self.engine {

@@ -95,6 +95,7 @@ pub struct Review {
     pub month: u64,
     pub window: Window,
     sight: Sight,
+    doubts: usize,
 }
 
 #[derive(Default)]
@@ -348,10 +349,16 @@ impl ClickHouse {
                     month,
                     window,
                     sight,
+                    doubts: self.marks.borrow().doubts_about(month),
                 });
             }
             _ = marks.changed().await;
         }
+    }
+
+    pub async fn outdated(&self, review: &Review) {
+        let has_more = |marks: &Marks| marks.doubts_about(review.month) > review.doubts;
+        _ = self.marks.subscribe().wait_for(has_more).await;
     }
 
     pub fn pass(&self, Review { month, sight, .. }: Review) {

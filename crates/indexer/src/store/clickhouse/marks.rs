@@ -11,24 +11,37 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::{ToSpan as _, civil::Date, tz::Offset};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// A table, a month such as 202701, and the number of a shard.
 pub type Place = (String, u64, u32);
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
+    /// Of the parts that have rows.
     pub lowest: u64,
     pub highest: u64,
     pub rows: u64,
+    /// The same two of all parts. A deletion leaves empty ones, which a merge may take in, or the server may drop.
+    pub outermost: (u64, u64),
+    /// A hash of the table's UUID, since another table can have the same numbers. Old servers have none.
+    pub table: u64,
 }
 
 impl Mark {
     fn follows(self, earlier: Self) -> bool {
-        let growth = self.rows.cmp(&earlier.rows);
-        self.lowest == earlier.lowest
-            && growth.is_ge()
-            && growth == self.highest.cmp(&earlier.highest)
+        let (floor, ceiling) = earlier.outermost;
+        let ends_rightly = match self.rows.cmp(&earlier.rows) {
+            Ordering::Less => false,
+            Ordering::Equal => (earlier.highest..=ceiling).contains(&self.highest),
+            Ordering::Greater => self.highest > earlier.highest,
+        };
+        self.table == earlier.table
+            && (floor..=earlier.lowest).contains(&self.lowest)
+            && ends_rightly
     }
 }
 
@@ -92,6 +105,11 @@ impl Marks {
         self.doubted.iter().map(|&(_, month, _)| month).max()
     }
 
+    /// How many places of `month` are in doubt. That only rises, until the month is renewed.
+    pub fn doubts_about(&self, month: u64) -> usize {
+        self.doubted.iter().filter(|it| it.1 == month).count()
+    }
+
     /// Whether a month in doubt could have hidden something in `scope`. The spans lead to every row.
     pub fn cast_doubt_on(&self, scope: &Scope) -> bool {
         let windows = match scope {
@@ -133,6 +151,8 @@ mod tests {
                 lowest,
                 highest,
                 rows,
+                outermost: (lowest, highest),
+                table: 0,
             };
             (("keys".to_owned(), month, shard), mark)
         };
@@ -163,6 +183,20 @@ mod tests {
             let marks = after(&[first.clone(), sight(&[(202701, shard, mark)])]);
             assert_eq!(marks.month_in_doubt().is_some(), is_doubted, "{mark:?}");
         }
+    }
+
+    #[test]
+    fn empty_parts_may_be_merged_in_but_the_table_may_not_be_another() {
+        let mark = |lowest, highest, table| Mark {
+            lowest,
+            highest,
+            rows: 40,
+            outermost: (2, 7),
+            table,
+        };
+        let follows = |lowest, highest, table| mark(lowest, highest, table).follows(mark(3, 5, 0));
+        assert!(follows(3, 5, 0) && follows(2, 5, 0) && follows(2, 7, 0));
+        assert!(!follows(1, 5, 0) && !follows(3, 8, 0) && !follows(4, 5, 0) && !follows(3, 5, 1));
     }
 
     #[test]

@@ -21,6 +21,9 @@ const TABLES: &str = "database = currentDatabase() AND table IN ('transfers', 'k
 /// The last mutation that a part has been through, or 0. It outlasts the server's record of a mutation that is killed.
 const MUTATED_BY: &str = "toUInt64OrZero(splitByChar('_', name)[5])";
 
+/// The UUID of a part's table. An old server has no such column, and gives an empty string for this.
+const UUID: &str = "extract(path, '/store/[0-9a-f]{3}/([0-9a-f-]{36})/')";
+
 /// What a server's answer has in place of a month, beside a number that is no count of rows.
 const BY_THE_LIST: u64 = 0;
 const BY_THE_PARTS: u64 = 1;
@@ -52,11 +55,14 @@ impl Stock {
 
     /// What the servers hold now, and in which blocks.
     pub async fn of(shards: &[Shard]) -> Result<(Self, Sight)> {
-        let no_blocks = "toUInt64(0) AS lowest, toUInt64(0) AS highest";
+        let no_blocks = "toUInt64(0) AS lowest, toUInt64(0) AS highest, \
+                         toUInt64(0) AS bottom, toUInt64(0) AS top, toUInt64(0) AS identity";
         let sql = format!(
             "SELECT table, toUInt64(partition) AS month, sum(rows), \
              toUInt64(minIf(min_block_number, rows > 0)) AS lowest, \
-             toUInt64(maxIf(max_block_number, rows > 0)) AS highest \
+             toUInt64(maxIf(max_block_number, rows > 0)) AS highest, \
+             toUInt64(min(min_block_number)) AS bottom, toUInt64(max(max_block_number)) AS top, \
+             max(cityHash64({UUID})) AS identity \
              FROM system.parts WHERE active AND {TABLES} GROUP BY table, month UNION ALL \
              SELECT table, toUInt64({BY_THE_LIST}) AS month, \
              toUInt64((toUInt64(max(create_time)) * 1024 + count() + sum(is_done)) * 16384 - sum(parts_to_do)), \
@@ -70,13 +76,15 @@ impl Stock {
         let ask = |shard| {
             Shard::select(shard, &sql, |columns, row| {
                 let table = String::from_utf8(columns.bytes(0, row)?.to_vec()).ok()?;
-                let blocks = (columns.number(3, row)?, columns.number(4, row)?);
-                Some((
-                    table,
-                    columns.number(1, row)?,
-                    columns.number(2, row)?,
-                    blocks,
-                ))
+                let number = |column| columns.number(column, row);
+                let mark = Mark {
+                    rows: number(2)?,
+                    lowest: number(3)?,
+                    highest: number(4)?,
+                    outermost: (number(5)?, number(6)?),
+                    table: number(7)?,
+                };
+                Some((table, number(1)?, number(2)?, mark))
             })
         };
         let answers = try_join_all(shards.iter().map(ask)).await?;
@@ -84,21 +92,17 @@ impl Stock {
         let mut stock = Self::default();
         let mut sight = Sight::new();
         for (answer, shard) in answers.into_iter().zip(0..) {
-            for (table, month, number, (lowest, highest)) in answer {
+            for (table, month, number, mark) in answer {
                 if month == UNFINISHED {
                     stock.unfinished += number;
                 } else if matches!(month, BY_THE_LIST | BY_THE_PARTS) {
                     stock.mutations.insert((table, month, shard), number);
                 } else {
+                    // A current server shows a month that has been dropped as empty parts, until it has cleaned up.
                     if number > 0 {
-                        let mark = Mark {
-                            lowest,
-                            highest,
-                            rows: number,
-                        };
                         sight.insert((table.clone(), month, shard), mark);
+                        stock.seen.insert((table.clone(), month, shard), number);
                     }
-                    stock.seen.insert((table.clone(), month, shard), number);
                     *stock.rows.entry((table, month)).or_default() += number;
                 }
             }
