@@ -189,7 +189,8 @@ func (s *Scene) downloadInterrupted() {
 			return status.Checkpoint > before.Checkpoint
 		})
 	}
-	back, at := s.Away(s.x), now()
+	const farBehind = 30_000
+	back, at, had := s.Away(s.x), now(), s.x.settled[0].Load()
 	s.x.kill()
 	// It must lack more entries than one page lists.
 	voters := without(s.Honest, s.x)
@@ -201,6 +202,12 @@ func (s *Scene) downloadInterrupted() {
 		}
 	})
 	checkpoint()
+	// It fetches a checkpoint only if that is fewer bytes than the transfers that it lacks. The first may come too soon for that.
+	for range 8 {
+		if status, _ := s.y.status(); status.Checkpoint < had+farBehind {
+			checkpoint()
+		}
+	}
 
 	quicken := s.slow(itsOwn, 300*time.Millisecond)
 	s.x.start()

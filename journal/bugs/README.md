@@ -235,6 +235,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z147](Z147-an-altered-copy-of-a-month.md) |  | A month that is replaced by an altered copy on ClickHouse misleads searches until the scrub comes | Fixed |
 | [Z148](Z148-a-witness-that-cannot-be-deleted.md) |  | A merchant runs without a witness that it can neither write nor delete | Fixed |
 | [Z149](Z149-an-old-disk-brings-back-an-absence.md) |  | An old disk brings back an absence that has ended | Fixed |
+| [Z150](Z150-no-download-to-interrupt.md) |  | The outside check sometimes had no download to interrupt | Fixed |
 | [Z155](Z155-a-survey-sampled-the-keys.md) |  | On a large ClickHouse history, a survey overlooks a few lost keys | Fixed |
 | [Z156](Z156-a-faithful-move-taken-for-damage.md) |  | On ClickHouse, a faithful move is taken for damage, and a merge holds up every search | Fixed |
 | [Z157](Z157-a-lookalike-table.md) |  | A ClickHouse table that is swapped for a lookalike misleads searches | Fixed |

@@ -24,4 +24,16 @@ Nothing.
 
 ## The independent attack
 
-Nobody has attacked it.
+An independent reviewer took a real record of a short run, removed its 37 reads of hidden receipts so that the control had to make one up, and then spoilt the record or the check.
+
+| What was done | What the judge said |
+|---|---|
+| The check was made to object to nothing, or to ignore credits | Failed, with `P8/undecided` in `cannot_fail` |
+| A read lacks a withheld payment, and is not flagged | Failed, `P8/stale` |
+| A flagged read lacks a delivered receipt, or an honest sender's payment | Failed, `P8/stale` |
+| A list of undecided transfers never came | Failed, `D17/slow-read` |
+| A hidden receipt was neither counted nor listed | Failed, `D16/unlisted` |
+| Nothing more | Passed, with `D16/unlisted` in `untested`. The old judge failed it, which is this bug |
+| Nothing more, to the record of a full timetable | Failed, since `D16/unlisted` was untested |
+
+So no broken promise got through. A short run can now pass without having put D16 to the test, which the old control prevented by accident. It says so, as it does for any other check.

@@ -200,6 +200,101 @@ No run had a stall, and no check was found unable to fail. These are all of the 
 | `-seed 73 -faulty worst` | 220 | 116,671 | 173 and 0 | Passed |
 | `-seed 74 -acts merchant-old-machine` | 15 | 3,271 | 18 and 0 | Passed |
 
+## Every act on `bbf38ff`, and some on `ae7719e` and `f121c60`
+
+Another independent reviewer ran these release builds, two at a time, each on six cores that were set aside for it. The rest of the machine had a load average of 35 to 165. The excuses are the same two.
+Seeds 99 and 103 each had one stall of the disk, of 0.8 s, and no check was found unable to fail. These are all of the runs. Only `download-interrupted` was played again with the same seed and build, as is told below.
+**No run found money spent twice, a payment reversed, or a broken promise that the known issues do not list.** These are of `bbf38ff`:
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 60 | 70,394 | 24 and 0 | Passed |
+| `-seed 81` | 252 | 127,244 | 253 and 10 | Passed |
+| `-seed 82 -acts bursts -faulty dark` | 49 | 15,445 | 74 and 0 | Passed |
+| `-seed 83 -acts preflights -faulty dark` | 50 | 18,253 | 102 and 0 | Passed |
+| `-seed 84 -acts hoard -faulty dark` | 60 | 17,436 | 74 and 0 | Passed |
+| `-seed 85 -acts wipe-beside-faulty -faulty dark` | 123 | 1,177 | 0 and 0 | `D17/slow-read` 39, `D6/hung` 1, `P10/never-back` 1, `P5/late` 35 |
+| `-seed 86 -acts reboot-beside-faulty -faulty dark` | 126 | 1,463 | 0 and 0 | `D17/slow-read` 70, `D6/hung` 1, `P10/never-back` 1, `P5/late` 39 |
+| `-seed 87 -acts old-disk-cut` | 17 | 3,081 | 22 and 1 | Passed |
+| `-seed 88 -acts old-disk-cut` | 17 | 4,580 | 22 and 1 | Passed |
+| `-seed 89 -acts old-disk-cut` | 18 | 2,423 | 6 and 1 | Passed |
+| `-seed 90 -acts old-disk-cut` | 16 | 3,084 | 14 and 1 | Passed |
+| `-seed 91 -acts old-disk-cut` | 17 | 4,686 | 22 and 1 | Passed |
+| `-seed 92 -acts wipe-clock-behind` | 20 | 3,515 | 18 and 1 | Passed |
+| `-seed 93 -acts wipe-clock-behind` | 19 | 10,509 | 18 and 1 | Passed |
+| `-seed 94 -acts wipe-clock-behind` | 20 | 3,624 | 20 and 1 | Passed |
+| `-seed 95 -acts wipe-clock-behind` | 19 | 3,853 | 14 and 1 | Passed |
+| `-seed 96 -acts wipe-clock-behind` | 19 | 4,505 | 16 and 1 | Passed |
+| `-seed 97 -acts reboot-old-disk` | 72 | 2,023 | 66 and 1 | Passed |
+| `-seed 98 -acts reboot,reboot-all` | 50 | 7,495 | 20 and 0 | Passed |
+| `-seed 99 -faulty fickle` | 203 | 138,773 | 179 and 0 | Passed |
+| `-seed 100 -acts false-delivery,silent-gateways,babbling-gateway,replaying-gateway -faulty dark` | 32 | 12,438 | 64 and 0 | Passed |
+| `-seed 101 -acts wallet-lost -faulty dark` | 10 | 2,804 | 10 and 0 | Passed |
+| `-seed 102 -acts rot -faulty dark` | 16 | 9,407 | 20 and 0 | Passed |
+| `-seed 103 -acts padded -faulty dark` | 47 | 37,434 | 72 and 0 | Passed |
+| `-seed 104 -acts download-interrupted -faulty dark` | 37 | 106,125 | 24 and 0 | Passed |
+| `-seed 105 -acts lopsided -faulty dark` | 55 | 1,309 | 8 and 0 | Passed |
+| `-seed 106 -acts dials -faulty dark` | 28 | 7,047 | 48 and 0 | Passed |
+| `-seed 107 -acts indexers-away -faulty dark` | 91 | 35,535 | 50 and 0 | `D48/after-restore` 1, `D71/held-once` 40,534, `D73/missed` 2,882, `D74/holes` 2 |
+| `-seed 108 -acts merchant-old-machine -faulty dark` | 14 | 3,942 | 16 and 0 | Passed |
+| `-seed 109 -acts calm -faulty dark` | 12 | 8,842 | 24 and 0 | Passed |
+| `-seed 110 -faulty dark` | 205 | 130,422 | 160 and 0 | Passed |
+| `-seed 111 -stretch 8 -acts kill-two,wipe,old-disk,pause,split,blackout` | 232 | 43,215 | 217 and 2 | Passed |
+| `-seed 112` | 237 | 117,353 | 238 and 10 | Passed |
+| `-seed 113 -faulty worst` | 215 | 120,908 | 219 and 0 | Passed |
+| `-seed 115 -acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 55 | 17,020 | 108 and 0 | Passed |
+| `-seed 116 -acts hoard -faulty dark` | 52 | 13,848 | 44 and 0 | Passed |
+| `-seed 120 -acts hoard -faulty dark` | 56 | 10,286 | 38 and 0 | Passed |
+| `-seed 129 -acts download-interrupted -faulty dark` | 61 | 103,394 | 28 and 0 | Passed |
+
+- **Seeds 85 and 86 stopped payments,** as [K10](../bugs/K10-lost-disk-beside-f-silent.md) says. Every breach is of a time limit.
+- **Seed 107 lost receipts,** as [K3](../bugs/K3-every-indexer-is-down.md) says. Each indexer lacked 20,267, gave just that number as `missing`, and said `incomplete`. The restored wallet said `unsure`.
+- **`hoard` passed on all three seeds, but [K9](../bugs/K9-frozen-accounts-fill-disks.md) is not mended.** The act shows each batch once, and a validator that is short of room gives it no vote. So only 300 to 500 of its 3,000 accounts froze.
+
+A run that stops has no last reads, so most checks are not made on it. To make them, the reviewer wrote copies of those three acts, which are not kept. Each lets the halt last 40 s, does not count that against any time limit,
+and then does what the known issues advise. **Each remedy worked, and every check at rest then held.**
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 117 -acts wipe-then-peer -faulty dark` | 51 | 1,976 | 35 and 1 | Passed |
+| `-seed 118 -acts reboot-then-trust -faulty dark` | 51 | 2,240 | 52 and 0 | Passed |
+| `-seed 119 -acts hoard-then-raise -faulty dark` | 84 | 12,074 | 20 and 0 | Passed |
+| `-seed 121 -acts hoard-then-raise -faulty dark` | 106 | 15,602 | 40 and 0 | Passed |
+
+- **Seed 117** brought a dark validator back, and **seed 118** ran `lantern trust`. In neither was the harmed validator ready before that.
+- **Seeds 119 and 121** raised the budgets from 4 to 64 MiB, and were held to the new one from then on. The first showed a batch whenever all were ready, and froze 600 accounts: three validators stayed full, and payments came in fits.
+  The second showed each batch until it had votes, and froze 650. All five honest validators then said `full` from 35 s until the remedy at 90 s. That is K9.
+
+These are of later code. Fixes that came after `f121c60` are in none of them, and its liars were those of `ae7719e`.
+
+| Commit | Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|---|
+| `ae7719e` | `-seed 123 -acts reboot,reboot-all` | 51 | 8,246 | 24 and 0 | Passed |
+| `ae7719e` | `-seed 124 -acts old-disk-cut,wipe-clock-behind,old-disk-cut,wipe-clock-behind` | 52 | 11,570 | 44 and 4 | Passed |
+| `ae7719e` | `-seed 122` | 230 | 116,327 | 261 and 9 | Passed |
+| `ae7719e` | `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 66 | 71,267 | 46 and 0 | Passed |
+| `ae7719e` | `-seed 125 -acts reboot-old-disk` | 73 | 2,458 | 56 and 1 | Passed |
+| `ae7719e` | `-seed 126 -acts lopsided -faulty dark` | 54 | 1,334 | 10 and 0 | Passed |
+| `ae7719e` | `-seed 128 -acts dials -faulty dark` | 29 | 8,305 | 44 and 0 | Passed |
+| `ae7719e` | `-seed 129 -acts download-interrupted -faulty dark` | | | | Could not be played: [Z150](../bugs/Z150-no-download-to-interrupt.md) |
+| `ae7719e` | `-seed 130 -acts padded -faulty dark` | 44 | 36,380 | 88 and 0 | Passed |
+| `ae7719e` | `-seed 127 -faulty worst` | 246 | 131,741 | 174 and 0 | Passed |
+| `ae7719e` | `-seed 104 -acts download-interrupted -faulty dark` | | | | Could not be played: [Z150](../bugs/Z150-no-download-to-interrupt.md) |
+| `ae7719e` | `-seed 129 -acts download-interrupted -faulty dark` | 41 | 125,027 | 16 and 0 | Passed (the mended act) |
+| `ae7719e` | `-seed 104 -acts download-interrupted -faulty dark` | 41 | 125,029 | 26 and 0 | Passed (the mended act) |
+| `f121c60` | `-seed 132 -acts merchant-old-machine -faulty dark` | 15 | 3,671 | 38 and 0 | Passed |
+| `f121c60` | `-seed 131` | 226 | 110,644 | 207 and 8 | Passed |
+| `f121c60` | `-seed 134 -acts reboot,reboot-all` | 53 | 9,031 | 24 and 0 | Passed |
+| `f121c60` | `-seed 135 -acts wallet-lost,rot -faulty dark` | 21 | 6,038 | 44 and 0 | Passed |
+| `f121c60` | `-seed 133 -faulty fickle` | 213 | 143,381 | 194 and 0 | `D20/expired-at-once` 1 |
+
+- **Seed 133 failed, and stands.** A resend was told `receipt_expired` 4.4 s after it was signed, where the check allows that only after 5 s. The run began with `fill`, and 17,761 transfers were signed in the 5 s before, against budgets of 4 MiB.
+  Every honest validator had been full, and had made a checkpoint a second earlier, after which the stores shrank. D20 holds only while a receipt is in the log, and this check does not ask whether it was pruned.
+  So we take it for a true answer, though the pruning is inferred from those sizes and times. The payer had its receipt, and both indexers held the transfer. The check was left as it is.
+- **`download-interrupted` twice could not be played,** which was the act's fault: [Z150](../bugs/Z150-no-download-to-interrupt.md). Those two seeds were played again once it was mended, and one of them on `bbf38ff` before, to compare.
+- **After `reboot-all`, payments waited up to 19 s** in each of its three runs. [The runbook](../../docs/operating.md#after-a-reboot) says that validators take about 16 s to vote again.
+- **The nodes' logs** hold no panic. Each kind of warning and error in them was read, but for the runs that could not be played. Only Byzantine validators were accused of signing twice.
+
 ## The list and its check, against the originals
 
 The reviewer read every line that differs from those of the outside testing. **No promise was dropped or weakened.** The list differs by one link, and by D81 to D94, which are new. No check, act, limit or default was removed or loosened.
