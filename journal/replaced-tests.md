@@ -1074,8 +1074,6 @@ By the same reviewer, and by reading. Three changed tests have their entries abo
 | The planted bug `doubters-count-at-once` follows a renamed field | Mechanical. |
 | The two slow attacks in `exhaustion.rs` now run in CI, and `golden.rs` pins one more record | Stricter. |
 
-Verdict: awaited (V5).
-
 ## The interrupted download waits until there is one
 [The reasons](bugs/Z150-no-download-to-interrupt.md). The outside check's act `download-interrupted` could not be played if the first checkpoint was too small to be worth fetching. It now pays on until a checkpoint is 30,000 transfers ahead of the laggard.
 It still refuses to go on unless a download is under way. The fault, the limits and the checks are unchanged.
