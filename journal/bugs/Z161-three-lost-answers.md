@@ -1,6 +1,6 @@
 # Z161: An archive gave up on a peer after three lost answers
 
-> 2027-01-02, `6821ed3`. **Fixed.**
+> 2027-01-02, `50cf3db`. **Fixed.**
 
 ## How it showed
 
