@@ -25,6 +25,7 @@ While some receipts are nowhere to be found and some peer never finishes its log
 - The list stays in memory, and after each restart the archive logs it once more and reads its peers' logs again from where they stood at the install.
 - A liar can keep it reading pages, one at a time.
 - If it restarts on a copy that was out of date, it logs some receipts twice. Indexers store each once.
+- If the disk damages the copy that is pointed to, the archive still starts, and no longer looks for the receipts that it listed.
 - After another absence it installs a checkpoint at once, without the wait of 15 s.
 
 ## Tests
