@@ -26,9 +26,11 @@ A month's first commit on a shard, and a commit that is retried, make one more q
 
 ## Tests
 In `indexer/tests/indexer/clickhouse.rs`: `a_month_that_is_replaced_by_an_altered_copy_hides_nothing`, which was expected to fail, and `a_copy_of_a_month_is_read_before_it_is_trusted`. The second moves or replaces a month, faithfully or not, while the indexer runs or is down.
-Both fail without the marks, and passed on versions 18.16 and 26. The tests' server of version 26 runs one query at a time, and on an overloaded machine many indexers starve each other there before any harm is done. CI does not use it for these two. `marks.rs` has unit tests.
+Both fail without the marks, and passed on versions 18.16 and 26. The tests' server of version 26 runs one query at a time, and on an overloaded machine many indexers starve each other there before any harm is done. CI does not use it for these two, and runs at most two tests at once there. `marks.rs` has unit tests.
 
 By hand, on both versions, no month came into doubt in 72 commits beside forced merges and constant searches, with eight crashes, tables detached and attached, and a shard added. On 18.16 neither did one in the tests of failed and late inserts, or in upgrades of databases that `8fbde3f` and `bbf38ff` had written.
 
 ## The independent attack
 An independent reviewer found [false alarms and wasted checks](Z156-a-faithful-move-taken-for-damage.md), which are fixed, and reproduced Z157, Z158 and Z159.
+With those fixes, `lantern-lab history --chaos` ran twice on two shards of 18.16, for 120 s at 500 transfers a second, with the clocks set so that a month ended meanwhile. Each run kills the indexer once.
+In the second, the old month was moved from one shard to the other, and merges were then forced for a minute. Its check began twice, and found it sound 9 s after it first began. Neither run raised an alarm, or lost or repeated a transfer.
