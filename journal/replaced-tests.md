@@ -1078,4 +1078,9 @@ By the same reviewer, and by reading. Three changed tests have their entries abo
 [The reasons](bugs/Z150-no-download-to-interrupt.md). The outside check's act `download-interrupted` could not be played if the first checkpoint was too small to be worth fetching. It now pays on until a checkpoint is 30,000 transfers ahead of the laggard.
 It still refuses to go on unless a download is under way. The fault, the limits and the checks are unchanged.
 
-Verdict: awaited (Z150).
+Verdict: the old act was wrong, and the new one is as strict, says an independent reviewer, by reading. It stopped before its fault, when the laggard rightly began no download. The laggard is now further behind, and all that follows its start is the same.
+
+## Fewer tests at once on the current ClickHouse engine
+`scripts/test-clickhouse` runs two of the searches' tests at once on that engine, where it ran eight. It takes one query at a time, so on a loaded machine the tests starved each other.
+
+Verdict: as strict, says an independent reviewer, by reading. Each test has its own indexer and database, and keeps its load, limits and assertions. The two real servers still take eight at once, and the current engine now runs more tests.
