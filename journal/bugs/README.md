@@ -257,6 +257,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z180](Z180-copies-make-a-disk-seem-full.md) |  | A liar's copies of one entry make a disk seem fuller than it is | Fixed |
 | [Z181](Z181-a-certificate-brings-its-batch.md) |  | A certificate or a receipt overruns the room by a whole batch | Fixed |
 | [Z182](Z182-requests-that-never-arrive.md) |  | A link that loses large requests keeps a validator behind | Fixed |
+| [Z183](Z183-requests-that-trickle.md) |  | A link that is very slow only towards the peer keeps a validator behind | Open |
 | [Z185](Z185-a-loss-from-a-strangers-place.md) |  | A loss was recorded from a stranger's place, and the cursor skipped a payment | Fixed |
 | [Z186](Z186-a-lock-that-one-validator-holds.md) |  | A restored wallet missed a lock that one validator held, and froze its account | Partly fixed |
 | [Z191](Z191-no-way-back-one-release.md) |  | A validator cannot go back one release with its store | Open |

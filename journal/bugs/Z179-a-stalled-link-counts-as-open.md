@@ -27,7 +27,7 @@ A link counts as open only while a whole frame has come in the last 2 s ([`link.
 A link that reads nothing because our own queue is full still counts as open.
 
 Otherwise the rule is that of `8fbde3f`, which relays after 1.5 s without an answer. As there, a link that keeps bringing small answers promptly is not relayed around, whatever else it loses.
-A link that is slow only towards the peer still brings heartbeats, and so costs Z14's 10 s, maybe more than once. At 200 bytes a second the payment took 21 s, against 7 on `8fbde3f`. With a peer paused and not killed, both took 1.5 s.
+A link that is slow only towards the peer still brings heartbeats, and so is not relayed around ([Z183](Z183-requests-that-trickle.md)). At 200 bytes a second the payment took 21 s, against 7 on `8fbde3f`. With a peer paused and not killed, both took 1.5 s.
 
 ## What it cost
 
@@ -40,7 +40,7 @@ Relaying now begins 2 s after a cut or a pause, and not 4. No format changed.
 
 ## The independent attack
 
-An independent reviewer stalled links only towards the peer, with real processes. That could still keep a validator behind for over a minute, which is [Z182](Z182-requests-that-never-arrive.md), and is fixed.
+An independent reviewer stalled links only towards the peer, with real processes. That could still keep a validator behind for over a minute, which is [Z182](Z182-requests-that-never-arrive.md), and is fixed. So could a link that is very slow that way, which is [Z183](Z183-requests-that-trickle.md), and is open.
 
 Peers of `8fbde3f` send heartbeats and pieces just as this build does. Among them, the payment took 2.0 s on good links. With answers at 20 KB/s it took 4.9 s, as on `8fbde3f`, and at 10 KB/s, where one piece takes over 2 s, 7.5 s.
 By reading, heartbeats wait for neither the rules nor the disk. The reviewer did not run a starved committee.

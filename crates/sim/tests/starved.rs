@@ -5,7 +5,7 @@ use lantern_core::{
     validator::{DiskPressure, Effect, Event, Input, Machine, Source, Validator},
 };
 use lantern_protocol::{
-    Certificate, Entry, Millis, Parameters,
+    Certificate, Entry, Millis, Parameters, encode,
     wire::{MAX_PAGE, Reply, Request},
 };
 use lantern_sim::{Cluster, Founding};
@@ -280,4 +280,81 @@ fn nor_is_a_busy_peer_sent_each_poll_several_times() {
     // Twelve links, each with time for ten polls.
     let polls = polls.load(Relaxed);
     assert!((96..=132).contains(&polls), "{polls} polls");
+}
+
+/// A validator that the laggard's requests reach at 100 bytes a second.
+struct Trickle {
+    inner: Box<dyn Machine>,
+    waiting: VecDeque<(Millis, Input)>,
+}
+
+impl Machine for Trickle {
+    fn handle(&mut self, now: Time, input: Input) {
+        match &input {
+            Input::Request(caller, frame) if caller.source == Source::Validator(LAGGARD) => {
+                let free_at = self.waiting.back().map_or(now.steady, |(due, _)| *due);
+                let takes = 10 * encode(&frame.request).len() as Millis;
+                self.waiting.push_back((free_at + takes, input));
+            }
+            _ => self.inner.handle(now, input),
+        }
+        while let Some((_, request)) = self.waiting.pop_front_if(|(due, _)| *due <= now.steady) {
+            self.inner.handle(now, request);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.inner.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+/// Checks that a laggard whose requests only trickle out catches up, or else turns to a gateway.
+fn turns_to_a_gateway(are_links_open: bool) {
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
+    cluster.list(cluster.client());
+    cluster.isolate(LAGGARD);
+    for sequence in 0..400 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
+    }
+    for peer in 1..4 {
+        cluster.wrap(peer, |inner| {
+            let waiting = VecDeque::new();
+            Box::new(Trickle { inner, waiting })
+        });
+    }
+    if are_links_open {
+        cluster.wrap(LAGGARD, |inner| {
+            Box::new(Linked {
+                inner,
+                delay: 0,
+                waiting: VecDeque::new(),
+                polls: Arc::default(),
+            })
+        });
+    }
+    cluster.heal();
+    cluster.run(3_000);
+
+    offer_relays_for(&mut cluster, 30_000);
+    let settled = cluster.validator(LAGGARD).status().settled;
+    assert!(
+        settled == 400 || cluster.count(LAGGARD, Event::Relayed) > 0,
+        "it asked no gateway, and has settled {settled} of 400"
+    );
+}
+
+#[test]
+fn a_laggard_whose_requests_trickle_out_turns_to_a_gateway() {
+    turns_to_a_gateway(false);
+}
+
+/// Bug Z183, which is open. Heartbeats still come, so the links count as open.
+#[test]
+#[should_panic(expected = "it asked no gateway")]
+fn even_if_its_trickling_links_are_open() {
+    turns_to_a_gateway(true);
 }
