@@ -20,7 +20,7 @@ Twice a second, the released queries of all others are also tried together.
 **What is left.** An attacker that brings a new address and a new slow account several times a second is never known in time, and holds up each of those reads. Only the sorted reads then get through.
 
 To find the liars instead was thought through, and not built. They withhold their barriers from every slow read, but so does an honest validator at which the attacker keeps locks. With one such, a gateway could try each absentee in turn, and the test would pass.
-With several it would have to try subsets. The cure is for a validator to sign a barrier for just the queries that are ready. That changes the protocol, and the argument that a read is fresh.
+With several it would have to try subsets. The cure is for a validator to sign a barrier for just the queries that are ready. That changes the protocol, and the argument that a read is fresh. So a fix is possible, and has not been tried. What is left fails reads, and gives no wrong answer.
 
 ## What it cost
 

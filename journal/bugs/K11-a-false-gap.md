@@ -26,9 +26,13 @@ An audit follows each new loss at once, and is judged every half second. While `
 **What is left.** An audit takes up to about 3 s, and a loss may be found 2 s late. If a quorum lose unread stretches within that time, or too few others answer meanwhile, a gap is still reported. A reboot no longer loses anything ([Z33](Z33-a-reboot-was-a-gap.md)).
 Faster audits would narrow this, and cannot close it. Validators settle in different orders, so one payment could lie in all those stretches, and the other `f` could be hiding it. To hold the gap back until that is known would be to hold it for ever, also when a payment was missed.
 
-**Comparing totals would hide true gaps,** so it was not built. A gateway does not know what a subscriber was shown before it came. A liar can show an old receipt again, for the amount of a payment that was missed, and the totals then agree.
+**Comparing totals was built, and hid a true gap,** so it was not kept. A gateway does not know what a subscriber was shown before it came. A liar can show an old receipt again, for the amount of a payment that was missed, and the totals then agree.
 `an_old_receipt_for_the_same_amount_does_not_hide_a_gap` plays that. Only the subscriber, who has all its receipts, can compare.
-A gateway could count only receipts that were issued after an earlier read of the total. That was thought through, and not built: it needs such a read for every subscriber, and a wrong clock would then hide a true gap.
+So the attempt read `credited` when a subscriber began, and added up only receipts that were issued after that. It held a gap back for 3 s, read again, and dropped the losses if the totals agreed. Against four scripted validators:
+
+- It spared a subscriber that had begun 3 s before its first payment. The feed's other tests still passed.
+- `losses_in_quick_succession_do_not_add_up_to_a_gap` still failed. Its first payment is issued during the first read, and nothing tells on which side of that read it falls.
+- With the gateway's clock 5 s behind, a liar's old receipt for 7 was counted as new. A payment of 7 was then missed, **and no gap was reported**. That is worse than a false one.
 
 **Validators could keep the names of what they have just pruned,** for a few seconds. That would spare seed 32's subscriber only if it had been shown all of those, and does nothing for lost disks. It was not built: it matters only where a budget holds seconds of log.
 

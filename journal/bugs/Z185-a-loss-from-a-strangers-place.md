@@ -26,4 +26,6 @@ Nothing. A cursor goes back no further than what its subscriber has yet to be sh
 
 ## The independent attack
 
-Nobody has attacked it yet.
+A reviewer read every other place that records a loss, and found none that takes a stranger's position. The test fails again with the fix taken out.
+In 1,500 random runs, the only validator that could show a payment swapped disks and pruned, while strangers invented cursors and the subscriber paused and changed gateways. None missed a payment without a gap, and 1,291 had no gap.
+That is weak evidence, since the same runs did not find this bug with the fix taken out.

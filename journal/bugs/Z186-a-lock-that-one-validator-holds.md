@@ -26,11 +26,13 @@ A lock that at most `f` validators hold is still missed if each of those is away
 The holder may then wake just as the rival is sent, and the rest of [K4](K4-a-restore-signs-a-rival.md)'s argument applies.
 
 In a committee of over seven, it is also missed if most of the first to reply show over 16 locks of the account. Near liars can do that with its old transfers.
+And a wallet gives its gateways a quarter of its timeout to answer. So with a timeout of 4 s or less, while a validator is newly silent, it may hear only a gateway that hides the lock. Both come from reading the code.
 
 ## What it cost
 
 Account information takes as long as the farthest prompt validator, and with over seven, one near round trip more. It takes 500 ms while one has just fallen silent, or is a liar that withholds it, and up to a second if three of the nearest seven do.
-A wallet needs it only when it is new or behind. With 100 validators a client may ask for it 333 times a second, where it was 5,000.
+A wallet needs it only when it is new or behind. Just after a validator was paused, the TypeScript SDK got it with a timeout of 1 s, and said `unreachable` with one of 600 ms.
+With 100 validators a client may ask for it 333 times a second, where it was 5,000.
 
 ## Tests
 
@@ -40,4 +42,5 @@ Three more have 100 validators: with a third silent, with long answers, and unde
 ## The independent attack
 
 The part for up to seven held. On real processes, one validator of four held the lock, another was paused, and a restored folder paid with a timeout of 15, 2 or 1 s. Each time it finished the old transfer first, within a second.
-The same reviewer wrote the part for larger committees, and saw the same with ten validators, in 12 runs of 12. Nobody else has attacked that part.
+The same reviewer wrote the part for larger committees, and saw the same with ten validators, in 12 runs of 12. For 20 s, 3,000 connections from 20 addresses then asked that committee's gateway 7,700 times a second, while a validator was paused again and again.
+The gateway held at most 233 MiB, and `curl` at another address was always answered within 0.9 s. Nobody else has attacked that part, and it has run with 100 validators only against scripted ones.
