@@ -253,6 +253,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
 | [Z174](Z174-the-last-to-report.md) |  | After a reboot of all, two old disks spent twice with every honest voter in reach | Fixed |
 | [Z175](Z175-a-fence-that-fell-too-far.md) |  | The fix for Z66 let a fence fall below a forgotten vote | Fixed |
+| [Z176](Z176-a-voter-whose-clock-is-behind.md) |  | Two old disks did not wait for a voter whose clock was a little behind | Fixed |
 | [Z179](Z179-a-stalled-link-counts-as-open.md) |  | A link that loses large packets, or is very slow, keeps a validator behind | Fixed |
 | [Z180](Z180-copies-make-a-disk-seem-full.md) |  | A liar's copies of one entry make a disk seem fuller than it is | Fixed |
 | [Z181](Z181-a-certificate-brings-its-batch.md) |  | A certificate or a receipt overruns the room by a whole batch | Fixed |

@@ -13,10 +13,9 @@ Those ten seconds are a wait for *voters*, and after a reboot of all there are n
 
 ## The fix
 
-Once it takes the word of peers in doubt, a validator [waits for all of them](../../crates/core/src/validator/rejoin.rs), for up to 3 s. That is as long as voters have. A peer that has not said that it doubts is not waited for. No message changed, and no rule was loosened.
+Once it takes the word of peers in doubt, a validator [waits for all of them](../../crates/core/src/validator/rejoin.rs), for up to 3 s. Since [Z176](Z176-a-voter-whose-clock-is-behind.md) it waits so for every peer that it has heard from. No message changed, and no rule was loosened.
 
 The wait must end, since a liar can say that it doubts and never report. So a voter that needs over 3 s is still missed, as one that is dark is. That is V1, whose row and [table](../../docs/design.md#the-limit-on-recovery) now say so.
-Their "ten seconds" was too much for a voter too: it is asked only in the last three.
 
 ## What it cost
 
@@ -28,4 +27,11 @@ A reboot of all waits for its slowest validator, by at most 3 s. A liar, or one 
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer ran about 70 cases in the simulator, with seven validators, one run each. A real process first waits 6 s more. Each rule's planted bug is caught, as is Z173's.
+
+- **No stall.** The wait begins once for each fence, and no peer can move its end. A peer that rebooted every 1.5 s, or first appeared during the wait and then died, made a reboot of all take 13.1 s.
+  A validator that was killed during the wait, or exposed as an old disk, began again, and voted 7 s later. With boots 0.5 to 12 s apart, in four orders, the four that were watched voted within 7.4 s of the last boot.
+- **No second receipt** when the holder of the lock booted up to 10.2 s late, was killed and restarted at once, or had a clock 1.9 s out. Nor when the two old disks were themselves paused for the whole wait.
+- **One new route,** through a holder that never stopped voting: [Z176](Z176-a-voter-whose-clock-is-behind.md).
+- **A second receipt, within what is left of V1,** when the holder booted 10.6 s late or more, or booted with a clock 5 s slow or a day fast.
+  So too when an attacker had filled its report with 12 pages of other locks (49,152), on links of up to 150 ms. Eight pages were not enough. That needs no control of the network, only stakes. V1's row and the table now name these causes.
