@@ -47,3 +47,6 @@ Each time it halted, kept every record, and doubted only unknown ids and the wai
 
 A stranger's payment made that one id `may_be_forgotten`, for good, and held up no payout. With 300,000 unmatched payments, an unknown id still used an index and took under 15 ms.
 The first row had a twin, [Z171](Z171-a-write-off-is-no-loss.md).
+
+Another reviewer found the argument for the first case sound, and tried the second with the minute dropped. Of 77 tests of machines and restores, on SQLite, two changed. The second case no longer denied its invoice.
+But in Z113's test a service that had lost nothing gave 503 for a waiting payout. So that case is a choice between the two bugs, and is not impossible to close. The minute was kept.

@@ -14,6 +14,18 @@ There is none. One was built and run, and is not in the code: a payment whose ba
 But `opened_at` comes from the clock of the machine that ran `init`. With it an hour ahead, a new payment of 3.00 was taken for old. The balance left it out, it was called missing, and `/health` failed. Nothing would lower that sum again.
 A wrong clock is likelier than this bug. Nor would that rule cover the last minute before `init`, or a payment whose search was given up.
 
+An independent reviewer asked whether the network's time would do. A quorum read carries none, so `init` would have to take a gateway's word. That was not built.
+Instead the rule was built again, only for payments that name no invoice or deposit link, and given the exact time of the opening, which is the best that any source could give. On SQLite:
+
+| A payment counts as old if it is dated | An old one, from a day before | An old one, from just before | A new one, dated 5 s before and certified after |
+|---|---|---|---|
+| Never, as in the code | The invoice expired | It expired | Counted rightly |
+| Before the opening | It was held | It was held | **Called missing, and `/health` failed** |
+| Over a minute before | It was held | **It expired** | Counted rightly |
+
+Validators vote on a batch that is up to a minute old, so no date parts the old payments from the new, however right the clock. That takes a read that names payments, as in [Z194](Z194-every-gateway-hides-a-payment.md).
+The last row would narrow the bug to that minute, if `init` had a time that it could trust. It was not kept, since `init` has none.
+
 ## What it cost
 Nothing.
 

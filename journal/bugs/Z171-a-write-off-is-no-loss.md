@@ -19,4 +19,13 @@ From such a write-off until the resumption, unknown ids get `may_be_forgotten`, 
 In `crates/merchant/tests/service/machines.rs`, `so_does_such_a_transfer_that_is_written_off` failed before the fix, on SQLite. It passes on both databases.
 
 ## The independent attack
-Nobody has attacked it yet. It was found by the attack on Z165.
+It was found by the attack on Z165. An independent reviewer then ran these in the tests' harness, on both databases, and got no wrong answer. They are not in CI.
+
+| What was done | What happened |
+|---|---|
+| The invoice and the payout were asked for before the write-off | Neither was denied or shown as pending. |
+| The database was restored after the write-off | The halt came back, and the invoice was not denied. |
+| It was restored after the resumption too | The payout stayed cancelled. |
+| On PostgreSQL, a second instance took the write-off and stopped, with and without a restore | The first doubted both records until it was resumed. |
+
+A restore does not bring the write-off itself back. The treasury is `learning` again until the operator repeats it, and the statement then counts the sum once.

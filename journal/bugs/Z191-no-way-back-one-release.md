@@ -13,7 +13,12 @@ that reads them and does not write them. There was none.
 
 ## The fix
 
-None was tried. A build that did not write those records would have both bugs again, and a released build cannot be taught to read them. We kept the fixes.
+There is none. A build that did not write those records would have all three bugs again, and a released build cannot be taught to read them. We kept the fixes.
+
+An independent reviewer tried keeping the old label, by putting it back by hand on a store that `d85ef45` had run for three payments. `8fbde3f` opened that store, voted, and carried a payment that needed its vote.
+So raising the label only at the first new record would let some stores go back. But any sender can cause such a record, with a long run, so that would not keep D77. **Do not change a label by hand:** by its code, the old build takes such a record for damage, and empties the store.
+A tool that rewrites the log in the old records could keep the promise. It was not built, so this is open, and not impossible.
+
 The way back is [to move the store aside, and recover](../../docs/operating.md#upgrade). With a right clock, no vote and no money is lost by that, but the receipts in that log stay behind.
 
 ## What it cost

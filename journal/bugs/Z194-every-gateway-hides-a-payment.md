@@ -29,4 +29,4 @@ Expected to fail: `an_invoice_does_not_expire_when_every_gateway_hides_its_payme
 
 ## The independent attack
 
-There is no fix to attack.
+There is no fix to attack. An independent reviewer read the attempt, and agrees that a sum cannot tell a hidden payment from one in flight. Leaving out payments that are dated after the read might narrow it, and was not built. It could not close it, since a gateway can date a batch up to a minute back.
