@@ -718,6 +718,74 @@ fn nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint() {
     assert_has_the_others_receipts(&mut cluster);
 }
 
+/// Bug Z162. The latest checkpoints only point to that copy.
+#[test]
+#[should_panic(expected = "the archive gave up")]
+fn an_archive_gets_each_receipt_though_its_list_is_damaged() {
+    use lantern_core::validator::Record;
+    let mut cluster = an_archive_waits_long_for(0);
+    cluster.crash(3);
+    let is_list = |index: &u64| {
+        let bytes = cluster.disk(3).record(*index).unwrap();
+        matches!(lantern_protocol::decode(&bytes), Ok(Record::Missing(..)))
+    };
+    let copy = (0..cluster.disk(3).end()).rfind(is_list).unwrap();
+    cluster.spoil_record(3, copy);
+    restart_archive_and_holder(&mut cluster);
+    assert!(cluster.run_until(30_000, is_level));
+    assert_gets_each_receipt(&mut cluster);
+}
+
+/// Says of each page that it is the last.
+struct EndsExports(Box<dyn Machine>);
+
+impl Machine for EndsExports {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.0.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect
+            && let Reply::Export(page) = &mut answer.reply
+        {
+            (page.until.index, page.end.index) = (u64::MAX, u64::MAX);
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Bug Z163. The honest peers had sent all that they had before its second absence, and only the liar was still awaited.
+#[test]
+fn an_old_search_that_ends_during_an_install_does_not_end_the_new_one() {
+    let mut cluster = an_archive_returns_to_a_drip();
+    assert!(cluster.run_until(30_000, is_level));
+    cluster.run(60_000);
+    cluster.conditions.pruning = None;
+    cluster.isolate(3);
+    let first = cluster.account(0, 0).next;
+    make_checkpoints(&mut cluster, &OTHERS, 6);
+    cluster.run(TURN);
+
+    let from = cluster.disk(3).end();
+    cluster.conditions.job = 500;
+    cluster.heal();
+    assert!(cluster.run_until(60_000, |it| bytes_logged(it, from).0 > 0));
+    assert_eq!(cluster.count(3, Event::Installed), 1);
+    cluster.wrap(1, |inner| Box::new(EndsExports(inner)));
+    cluster.run(100_000);
+
+    assert_eq!(cluster.count(3, Event::Installed), 2);
+    let mut all = exported(&mut cluster, 3);
+    all.retain(|&sequence| sequence >= first);
+    let missed = Vec::from_iter(first..cluster.account(0, 0).next);
+    assert!(all == missed, "the archive gave up");
+}
+
 /// Longer than an archive once searched.
 const LONG_AWAY: u64 = 660_000;
 

@@ -90,7 +90,8 @@ impl Backfill {
             }
         }
 
-        if is_first {
+        // A peer that has sent all that it had may have more now. The end of the old round must not end the new list.
+        if is_first || !ahead.is_empty() {
             self.round = None;
         }
         if !ahead.is_empty() {
