@@ -1079,8 +1079,15 @@ By the same reviewer, and by reading. Three changed tests have their entries abo
 It still refuses to go on unless a download is under way. The fault, the limits and the checks are unchanged.
 
 Verdict: the old act was wrong, and the new one is as strict, says an independent reviewer, by reading. It stopped before its fault, when the laggard rightly began no download. The laggard is now further behind, and all that follows its start is the same.
+A second reviewer agrees, by reading. The new loop only adds payments before the fault, and has a bound. If it runs out and no download begins, the act still fails.
 
 ## Fewer tests at once on the current ClickHouse engine
 `scripts/test-clickhouse` runs two of the searches' tests at once on that engine, where it ran eight. It takes one query at a time, so on a loaded machine the tests starved each other.
 
 Verdict: as strict, says an independent reviewer, by reading. Each test has its own indexer and database, and keeps its load, limits and assertions. The two real servers still take eight at once, and the current engine now runs more tests.
+
+## `exported` lists one account, and the store has one more record
+`50cf3db` changed two older tests for [Z160](bugs/Z160-an-archive-stops-looking.md). The function `exported`, in `sim/tests/installing.rs`, now leaves out every sender but account 0. `records_keep_their_bytes`, in `golden.rs`, has a sample of `StillMissing`.
+
+Verdict: both are as strict, says an independent reviewer. In each older test that calls `exported`, only account 0 pays, so the filter drops nothing, and repeats are still counted. The new tests ask for the first and the last of the other senders' receipts by slot.
+The files of `store-5` differ from those of `store-4` only by the new record's line, and no older file changed.

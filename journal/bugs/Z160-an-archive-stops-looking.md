@@ -25,7 +25,7 @@ While some receipts are nowhere to be found and some peer never finishes its log
 - The list stays in memory, and after each restart the archive logs it once more and reads its peers' logs again from where they stood at the install.
 - A liar can keep it reading pages, one at a time.
 - If it restarts on a copy that was out of date, it logs some receipts twice. Indexers store each once.
-- If the disk damages the copy that is pointed to, the archive still starts, and no longer looks for the receipts that it listed.
+- If the disk damages the copy that is pointed to, the archive still starts, and no longer looks for the receipts that it listed. That is [Z162](Z162-a-damaged-list.md).
 - After another absence it installs a checkpoint at once, without the wait of 15 s.
 
 ## Tests
@@ -36,4 +36,16 @@ Once by hand with real processes, an archive was killed after three such checkpo
 
 ## The independent attack
 
-A first fix only stopped the clock while the archive itself was hindered. An independent reviewer made a link flap every three seconds, which did no harm, and then lost the holder's answers, which found [Z161](Z161-three-lost-answers.md). That reviewer wrote the fix above. Nobody has attacked that yet.
+A first fix only stopped the clock while the archive itself was hindered. An independent reviewer made a link flap every three seconds, which did no harm, and then lost the holder's answers, which found [Z161](Z161-three-lost-answers.md). That reviewer wrote the fix above.
+
+Another attacked that fix, and found [Z162](Z162-a-damaged-list.md) and [Z163](Z163-an-old-search-ends-a-new-one.md). These runs are not in CI. The first five had four real validators of `f595b9b`, and new indexers counted the receipts.
+
+| What was done | What happened |
+|---|---|
+| Stores of `bbf38ff` were upgraded in place, with an archive's search under way | Nothing was lost. After ten pointers and a kill, the archive got all 58,001 receipts once the holder was back. |
+| Stores of `8fbde3f` were upgraded in place, two of them archives | Nothing was lost, and an indexer got all 38,001. An archive does not look for what it had skipped under that build, which kept no list. |
+| Both old builds' `validator`, `recover` and `init`, on the upgraded stores | Each refused, and changed no byte. |
+| A second absence and install during the search | It got all 102,001. |
+| The archive was switched to `archive = false`, and its list was pruned | It started four times, and voted. Indexers counted what they lacked, and stayed incomplete. |
+| In the simulator, 40 power cuts around checkpoints, beside a liar that shrinks the list | It got all 1,660, and logged 10 of them twice. Each start added one copy of the list. |
+| In the simulator, a liar sent 18,831 pages of old receipts in 800 s | After the first of them the log did not grow. Payments that needed the archive's vote took under 140 ms. The simulator does not charge for checking those pages. |

@@ -24,4 +24,4 @@ A peer that is in reach and never answers holds up each round by 16 s at most. T
 
 ## The independent attack
 
-Nobody has attacked it yet.
+It was attacked with [Z160's fix](Z160-an-archive-stops-looking.md#the-independent-attack), though no more answers were lost in those runs.
