@@ -1,6 +1,6 @@
 # Z163: The end of an archive's old search could end its new one
 
-> 2027-01-02, `f595b9b`. **Fixed.**
+> 2027-01-02, `63b6c81`. **Fixed.**
 
 ## How it showed
 
