@@ -25,8 +25,8 @@ A client is charged for each seven validators, so with 100 it can have no more q
 A lock that at most `f` validators hold is still missed if each of those is away, takes over 500 ms, or is too busy to answer. No wait can cure that. A holder that is paused looks like one that is dead and holds nothing, and a wallet must pay with `f` dead.
 The holder may then wake just as the rival is sent, and the rest of [K4](K4-a-restore-signs-a-rival.md)'s argument applies.
 
-In a committee of over seven, it is also missed if most of the first to reply show over 16 locks of the account. Near liars can do that with its old transfers.
-And a wallet gives its gateways a quarter of its timeout to answer. So with a timeout of 4 s or less, while a validator is newly silent, it may hear only a gateway that hides the lock. Both come from reading the code.
+In a committee of over seven, it is also missed if most of the first to reply show over 16 locks of the account. Three near liars can do that with its old transfers.
+And a wallet gives its gateways a quarter of its timeout to answer, and at most 2 s (5 s in TypeScript). So with a timeout of 4 s or less, while a validator is newly silent, it may hear only a gateway that hides the lock. Each has a test, and no fix has been tried for either.
 
 ## What it cost
 
@@ -34,13 +34,20 @@ Account information takes as long as the farthest prompt validator, and with ove
 A wallet needs it only when it is new or behind. Just after a validator was paused, the TypeScript SDK got it with a timeout of 1 s, and said `unreachable` with one of 600 ms.
 With 100 validators a client may ask for it 333 times a second, where it was 5,000.
 
+Each question now makes 14 times the work there, so a far smaller flood reaches that limit. It shows where the 100 share a machine. With 900 connections from five addresses, another client waited 0.6 to 4.7 s, or in two runs of three once got status 503. Before, it waited under 0.8 s.
+Payments still went through, in 1.7 to 4.6 s against 1.3 to 2.0 s. The validators took 4 cores, and the gateway a sixth of one. A wallet may then hear no honest gateway in time, and by reading, a merchant instance may miss its heartbeats. We keep the fix, since its bug froze accounts.
+
 ## Tests
 
-All are in `core/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
-Three more have 100 validators: with a third silent, with long answers, and under a flood. `a_look_shows_a_lock_whose_only_holder_is_paused` is expected to fail.
+Most are in `core/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
+Three more have 100 validators: with a third silent, with long answers, and under a flood. `a_look_shows_a_lock_whose_only_holder_is_paused` and `nor_do_three` are expected to fail.
+So is `a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock`, in `client/tests/sdk/wallet.rs`.
 
 ## The independent attack
 
 The part for up to seven held. On real processes, one validator of four held the lock, another was paused, and a restored folder paid with a timeout of 15, 2 or 1 s. Each time it finished the old transfer first, within a second.
 The same reviewer wrote the part for larger committees, and saw the same with ten validators, in 12 runs of 12. For 20 s, 3,000 connections from 20 addresses then asked that committee's gateway 7,700 times a second, while a validator was paused again and again.
-The gateway held at most 233 MiB, and `curl` at another address was always answered within 0.9 s. Nobody else has attacked that part, and it has run with 100 validators only against scripted ones.
+The gateway held at most 233 MiB, and `curl` at another address was always answered within 0.9 s.
+
+Another reviewer ran 100 real validators, on eleven cores that other work shared. With 33 paused, account information took 1 s once, and then at most 0.65 s. The gateway held at most 220 MiB, even after a flood.
+That flood did harm, as "What it cost" says. By reading, the merchant service asks about once a second, far below the new rate. A flood about an account with many locks was not run.

@@ -358,3 +358,60 @@ fn a_laggard_whose_requests_trickle_out_turns_to_a_gateway() {
 fn even_if_its_trickling_links_are_open() {
     turns_to_a_gateway(true);
 }
+
+/// A validator that only the laggard's requests of up to so many bytes reach.
+struct Sieve(Box<dyn Machine>, usize);
+
+impl Machine for Sieve {
+    fn handle(&mut self, now: Time, input: Input) {
+        match &input {
+            Input::Request(caller, frame)
+                if caller.source == Source::Validator(LAGGARD)
+                    && encode(&frame.request).len() > self.1 => {}
+            _ => self.0.handle(now, input),
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.0.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Checks that a laggard whose requests are lost if over `longest` bytes catches up, or else turns to a gateway.
+fn catches_up_through_a_sieve(longest: usize) {
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
+    cluster.list(cluster.client());
+    cluster.isolate(LAGGARD);
+    for sequence in 0..40 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
+    }
+    for peer in 1..4 {
+        cluster.wrap(peer, move |inner| Box::new(Sieve(inner, longest)));
+    }
+    cluster.heal();
+    cluster.run(3_000);
+
+    offer_relays_for(&mut cluster, 30_000);
+    let settled = cluster.validator(LAGGARD).status().settled;
+    let relayed = cluster.count(LAGGARD, Event::Relayed);
+    assert!(
+        settled == 40 || relayed > 0,
+        "it asked no gateway, and has settled {settled} of 40"
+    );
+}
+
+#[test]
+fn a_laggard_whose_requests_are_all_lost_turns_to_a_gateway() {
+    catches_up_through_a_sieve(0);
+}
+
+/// Bug Z205, which is open. Its polls are answered, so its peers seem to be in reach.
+#[test]
+#[should_panic(expected = "it asked no gateway")]
+fn even_if_only_its_longer_requests_are() {
+    catches_up_through_a_sieve(90);
+}

@@ -81,6 +81,8 @@ pub struct Ledger {
     pub settled: BTreeMap<Slot, Transfer>,
     /// Locks that only a look shows.
     pub locks: Vec<SignedTransfer>,
+    /// How long an honest gateway takes over a look.
+    pub look_takes: Duration,
     /// Whether receipts can no longer be fetched.
     pub pruned: bool,
     /// Whether requests for receipts get no answer.
@@ -396,6 +398,10 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
 
 async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
     let pending = if fake.manner == Manner::Honest {
+        let wait = fake.ledger().look_takes;
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
         fake.ledger().locks.clone()
     } else {
         Vec::new()

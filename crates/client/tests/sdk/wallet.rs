@@ -573,6 +573,21 @@ async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on()
     scene.assert_never_signed_twice();
 }
 
+/// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. One gateway hides a lock, and the other is
+/// slow to show it. A new folder gives them five hedges to answer. That is 1 s here, as it is with a timeout of 4 s.
+#[tokio::test]
+#[should_panic(expected = "a slot was signed twice")]
+async fn a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock() {
+    let scene = Scene::new();
+    scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
+    scene.fake.ledger().look_takes = Duration::from_millis(1_900);
+    let client = scene.fake.client(&[Forges, Honest]).await;
+    let client = client.with_hedge(Duration::from_millis(200));
+    let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    _ = wallet.pay(payment(200, "b")).await;
+    scene.assert_never_signed_twice();
+}
+
 #[tokio::test]
 async fn a_pending_row_with_a_reference_of_its_own_does_not_repeat_another_copys_payment() {
     let scene = Scene::new();

@@ -188,6 +188,35 @@ fn a_look_shows_a_lock_whose_only_holder_is_paused() {
     assert!(look(&mut world).0 == [stuck], "the lock was not shown");
 }
 
+/// Only the farthest of 100 has locked wallet 1's next transfer. So many of the nearest show 17 others that it has
+/// signed. Says whether account information shows the far one.
+fn is_shown_beside_many_locks(liars: usize) -> bool {
+    let mut world = World::new(100, 40);
+    world.round_trips[..7].fill(2);
+    world.round_trips[..liars].fill(1);
+    world.round_trips[99] = 300;
+    let others: Vec<_> = (1..18).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+    world.run(5_000);
+    for liar in &mut world.validators[..liars] {
+        others.iter().for_each(|&signed| liar.lock(signed));
+    }
+    let stuck = world.transfer(1, 0, 2, 3);
+    world.validators[99].lock(stuck);
+    look(&mut world).0.contains(&stuck)
+}
+
+#[test]
+fn two_near_liars_with_many_locks_hide_no_far_one() {
+    assert!(is_shown_beside_many_locks(2));
+}
+
+/// Also left of Z186. The three pass for most of the committee, and the rest are not asked.
+#[test]
+#[should_panic(expected = "the lock was not shown")]
+fn nor_do_three() {
+    assert!(is_shown_beside_many_locks(3), "the lock was not shown");
+}
+
 #[test]
 fn a_delivery_reports_what_a_quorum_has_reached() {
     let mut world = paid();
