@@ -15,10 +15,24 @@ Later checkpoints only point to one copy of the list, and [a start](../../crates
 
 ## The fix
 
-There is none. It was found too late for a change to how a validator starts, and none was built.
+There is none in the code. Two things were tried.
 
-The reviewer tried what it would mean to take this for damage to the whole store, by changing that byte in the log's open segment, where it is so taken. The archive gave up its log and began to recover. With the holder down, it was still not ready after a minute, so only two of four could vote. That is worse.
-The list could be worked out again from the archive's whole log, or be logged twice. So this is open, and not impossible.
+**Falling back to an earlier copy** was built, in about ten lines of `restore.rs`. If any part of the copy cannot be read, the start reads its log backwards until it finds the copy before, and adds what that lists. There should always be one, since an install logs a copy and the first checkpoint after it logs another. It was run only in the simulator:
+
+| What was damaged | Receipts that the archive had, without it | With it |
+|---|---|---|
+| The latest copy, as in the test below | 46 of 159 | All |
+| The same, in a list of 1,000 senders | 44 of the 141 that were counted | All |
+| A copy logged after 10 more checkpoints and a restart | 263 of 376 | All |
+| The same, after 40 | 744 of 857 | All |
+| Both copies | 46 of 159 | 46 of 159 |
+
+The other tests in `installing.rs` passed. It was left out because nothing bounds that reading. The copy before may be as old as the previous start: it was 485 records back after 10 checkpoints, and 1,572 after 40. A real archive could read days of log, one record at a time, and would not vote meanwhile.
+There was no time to measure that on a real store, or to have it attacked. A pointer that named both copies would need no search, but changes the store's format, and was not built.
+
+**Giving up the store.** The reviewer tried what it would mean to take this for damage to the whole store, by changing that byte in the log's open segment, where it is so taken. The archive gave up its log and began to recover. With the holder down, it was still not ready after a minute, so only two of four could vote. That is worse.
+
+So this is open, and not impossible.
 
 ## What it cost
 

@@ -25,4 +25,6 @@ Nothing. The load that follows began it anew in any case.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer found nothing, in 30 runs of the simulator that are not in CI. The liar ended its log 0, 0.2 or 2 s into the second install, and the archive's disk jobs took 0.5 or 3 s.
+Each was run with no other fault, with the install stalled for 40 s, with both honest peers cut off for 30 s, with a full disk for 30 s, and with a power cut.
+The archive got all 94 receipts each time, and none twice. With the fix taken out, it had only 2 of them in 12 of those runs. No real processes were run.

@@ -25,4 +25,16 @@ A peer that is in reach and cannot report, as while it recovers, now also holds 
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer tried to make the wait endless, or to have it repeated, and could not. By reading, its start is set once for each fence, and nothing that a peer says can move it.
+These runs of the simulator are not in CI. Seven validators took part, and with no fault all voted 10.7 s after rebooting together. Most faults were tried at five moments, from 5 to 12.9 s after the reboot. No real processes were run, and no new double spend was sought.
+
+| Beside the reboot | When the other six voted |
+|---|---|
+| One had lost its disk, and was recovering | After 13.1 s |
+| The same, on a clock a day ahead that was put right during the wait, so that it had to lower its fence | By 13.2 s, and that one by 19.2 s |
+| One was recovering, and another's clock jumped a day ahead for a second, or 1.9 s back | By 14.1 s |
+| One was recovering, and another was paused for 5 s, or rebooted again | By 17.9 s, and by 20 s |
+| One rebooted every second, or its link came and went twice a second | By 13.1 s |
+| One liar, of each of the 15 kinds | By 13.1 s |
+
+With one wiped and another down before they had reported, the other five did not vote until the one that was down came back. That is not this wait: each needs five reports, and only four peers could give one.
