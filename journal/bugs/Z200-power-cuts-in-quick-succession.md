@@ -1,0 +1,64 @@
+# Z200: Power cuts in quick succession leave no time to pay
+
+> 2027-01-02, `f595b9b`. **Open.** The fix of [V1](V1-old-disk.md) caused it, and is kept.
+
+## How it showed
+
+[`scenarios/power-cuts.toml`](../../docs/one-machine.md) passed on `8fbde3f`, where the slowest payment took 6.7 s. On `f595b9b` it **fails: payments waited up to 148 s, and reads 143 s, against a limit of 30.**
+All 396,021 payments were confirmed in the end. P1 to P4, P6, P7, P9 and P10 held, and so did the checker's bounds on 2,969 reads.
+
+Nobody could pay from second 4 to about 37, nor in this stretch, which holds the 148 s. A quorum is seven of ten, and one of the ten lies.
+
+| Second | What the logs show |
+|---|---|
+| 65 to 90 | All nine honest validators lose power three times, and are up for 8.3 and 7.8 s in between. None votes |
+| 90 to 122 | Validators 0 to 3 are cut again after 12.6 s, and again after 11 s. The other five vote from 115, which is too few |
+| 122 to 144 | Validators 1 and 2 get wrong clocks and are cut. So validator 0 has only six to ask. Then all nine are cut |
+| 144 to 187 | Validators 3 and 4 are cut at 158, and 0 and 6 stop at 164 and are cut at 168. Three vote by 175, and six by 187 |
+| 187 to 193 | Their budgets of 32 MiB are full. The first checkpoint since 63 comes at 189, and payments resume |
+| 193 to 216 | A backlog of 248,000 drains |
+
+So 122 s had no quorum of voters, and the rest is the backlog. Two things made it somewhat worse. The five voters filled their budgets with votes on a backlog that could not be certified, and no checkpoint can free them without a quorum.
+A full validator then also catches up late ([Z12](Z12-leeway-beyond-the-budget.md)). And validator 3, which had lost its disk at 45, had not recovered by 65. It then gave no report until 192, since a recovery counts only voters.
+The logs also showed [Z201](Z201-each-install-begins-the-doubt-again.md).
+
+The run has two more complaints:
+
+- **`P8 a withheld transfer is counted or listed`.** The sender had split the votes, and the read was flagged as undecided, as it must be ([J21](J21-split-vote-read.md)). The request for the list then got no answer, for lack of a quorum.
+  A second read also gave 0. The lab does not print that one's flag, so the record shows no wrong answer, and cannot rule one out there.
+- **The witness of `skew` at 127 saw 25 looks of 26.** Its first look, at 127.4, fell in the victims' wait after their start at 121.5. `/status` then answers 503, which the script counts as not seen. Every run below did the like.
+
+## The cause
+
+After a reboot, a validator [doubts its disk](../../docs/design.md#old-disks). It waits 3Δ, takes a fence, and 2Δ + W later asks voters for their locks. After 3 s it also asks others in doubt, and waits up to 3 s for them.
+By default that is 13 s, or 16 to 19 s if most reboot together. Each new cut begins it again, since nothing on a disk in doubt can show that the wait was served.
+
+## The fix
+
+There is none. Two were built, and the unchanged scenario was run on each, on cores that other work also loaded. Neither was kept.
+
+| Build | A reboot of all | Result |
+|---|---|---|
+| Skip the wait for voters once every peer has reported, doubts or recovers | 13 s by the sum. The first took 17 s in place of 19, with two cut off | Fails: 141 s |
+| Also, if over `f` doubt, they report to each other as soon as their clocks pass the fence | 8.9 s at best | Fails: reads took 87 s, and nobody was paid from 66 to 99. It also gives up the wait for voters, which weakens V1's fix, and broke one trap |
+| `f595b9b` with `trust_disk = true`, as a diagnosis | 16 s, since it counts itself only after the same wait | Fails: reads took 136 s |
+
+The safety promises held in all three. In the last two, 20,691 and 55,293 payments still had no receipt when the clients stopped, though many of those had settled. In the last the cores were saturated.
+Such small budgets may have pruned the receipts first. **That was not traced.**
+
+**Shorter waits cannot pass this timetable.** [The safety argument](../../crates/safety/src/recovery.rs) needs 3Δ before the fence, and Δ more for clocks to pass it. That is 8 s from each start, before any work.
+A payment of second 64.65 is due by 94.65. Until then the validators are up for 8.32, 7.79 and 4.89 s. So loading, catching up, all reports and thousands of payments would have to fit into 0.32 s.
+This does not show that no fix is possible. A smaller Δ would shorten the wait, but asks more of clocks. A hardware counter that no snapshot holds would remove the doubt. Neither was tried.
+
+## What it cost
+
+V1's fix stays because the old bug was worse: one old disk and `f` liars spent money twice, in eight runs of eight. This one only delays, and ends by itself when the cuts do.
+
+## Tests
+
+`power_cuts_in_quick_succession_leave_time_to_pay`, in `crates/sim/tests/traps/reboots.rs`, is expected to fail. All four validators are up for 40 s in all, and nobody is paid.
+Before it fails, it checks that they come back and settle the payment once the cuts stop. The same timetable with kills passes. CI does not run the scenario, which needs root.
+
+## The independent attack
+
+There is no fix to attack.
