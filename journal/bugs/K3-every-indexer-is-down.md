@@ -40,7 +40,7 @@ If that takes over 15 s, or no peer in reach has them all, it installs the check
 |---|---|
 | D71, D74 | Both indexers lack the pruned transfers. Each counts them in `missing`, says `incomplete`, and has no `complete`. |
 | D73 | A follower never sees those. The check does not count a page's `incomplete` as notice. |
-| D48 | A restored wallet cannot learn what it paid. It signs nothing, and says `unsure`. |
+| D48 | A restored wallet cannot learn what it paid. It signs nothing, and says `unsure`. If that meets a new payout, [the check counts it under P5](../runs/checking-every-promise-again.md#on-dce7b7c). |
 
 With one archive, all four hold. If the merchant service is down as well, it reports the exact sum that it lacks, fails `/health`, and holds the invoices open.
 

@@ -290,10 +290,95 @@ These are of later code. Fixes that came after `f121c60` are in none of them, an
 
 - **Seed 133 failed, and stands.** A resend was told `receipt_expired` 4.4 s after it was signed, where the check allows that only after 5 s. The run began with `fill`, and 17,761 transfers were signed in the 5 s before, against budgets of 4 MiB.
   Every honest validator had been full, and had made a checkpoint a second earlier, after which the stores shrank. D20 holds only while a receipt is in the log, and this check does not ask whether it was pruned.
-  So we take it for a true answer, though the pruning is inferred from those sizes and times. The payer had its receipt, and both indexers held the transfer. The check was left as it is.
+  So we take it for a true answer, though the pruning is inferred from those sizes and times. The payer had its receipt, and both indexers held the transfer. The check was left as it is. [Later runs watched the pruning](#a-receipt-that-expires-within-five-seconds).
 - **`download-interrupted` twice could not be played,** which was the act's fault: [Z150](../bugs/Z150-no-download-to-interrupt.md). Those two seeds were played again once it was mended, and one of them on `bbf38ff` before, to compare.
 - **After `reboot-all`, payments waited up to 19 s** in each of its three runs. [The runbook](../../docs/operating.md#after-a-reboot) says that validators take about 16 s to vote again.
 - **The nodes' logs** hold no panic. Each kind of warning and error in them was read, but for the runs that could not be played. Only Byzantine validators were accused of signing twice.
+
+## On `dce7b7c`
+
+This is a release build, made after the last fix. Another independent reviewer played every act on it, two runs at a time, each on five cores that were set aside for it. The excuses are the same two.
+No run had a stall, and no check was found unable to fail. These are all 55 runs, and none was repeated. 51 passed. **No run found money spent twice, or a payment reversed.**
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 202` | 239 | 109,023 | 255 and 9 | Passed |
+| `-seed 201` | 255 | 120,184 | 270 and 9 | Passed |
+| `-seed 203` | 230 | 110,654 | 278 and 8 | Passed |
+| `-seed 204` | 229 | 120,921 | 222 and 10 | Passed |
+| `-seed 205` | 219 | 114,246 | 266 and 7 | Passed |
+| `-seed 206 -faulty dark` | 189 | 126,019 | 209 and 0 | Passed |
+| `-seed 207 -faulty worst` | 213 | 123,670 | 250 and 0 | Passed |
+| `-seed 208 -faulty fickle` | 216 | 135,071 | 206 and 0 | Passed |
+| `-seed 209 -acts reboot,reboot-all` | 49 | 8,190 | 20 and 0 | Passed |
+| `-seed 210 -acts old-disk-cut` | 16 | 10,178 | 12 and 0 | Passed |
+| `-seed 211 -acts old-disk-cut` | 18 | 5,133 | 14 and 1 | Passed |
+| `-seed 212 -acts old-disk-cut` | 18 | 5,068 | 20 and 1 | Passed |
+| `-seed 213 -acts old-disk-cut` | 18 | 3,924 | 10 and 1 | Passed |
+| `-seed 214 -acts old-disk-cut` | 17 | 2,211 | 18 and 1 | Passed |
+| `-seed 215 -acts wipe-clock-behind` | 18 | 4,469 | 30 and 1 | Passed |
+| `-seed 216 -acts wipe-clock-behind` | 22 | 4,563 | 26 and 1 | Passed |
+| `-seed 217 -acts wipe-clock-behind` | 18 | 5,468 | 12 and 1 | Passed |
+| `-seed 218 -acts wipe-clock-behind` | 19 | 5,667 | 16 and 1 | Passed |
+| `-seed 219 -acts wipe-clock-behind` | 19 | 4,424 | 16 and 1 | Passed |
+| `-seed 9 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 59 | 70,879 | 46 and 0 | Passed |
+| `-seed 220 -acts reboot-old-disk` | 72 | 1,977 | 55 and 1 | Passed |
+| `-seed 221 -acts merchant-old-machine -faulty dark` | 15 | 3,231 | 30 and 0 | Passed |
+| `-seed 222 -acts wallet-lost -faulty dark` | 11 | 1,860 | 22 and 0 | Passed |
+| `-seed 223 -acts rot -faulty dark` | 15 | 10,675 | 18 and 0 | Passed |
+| `-seed 224 -acts calm -faulty dark` | 12 | 8,940 | 30 and 0 | Passed |
+| `-seed 225 -acts lopsided -faulty dark` | 52 | 1,523 | 6 and 0 | Passed |
+| `-seed 226 -acts padded -faulty dark` | 49 | 37,712 | 70 and 0 | Passed |
+| `-seed 227 -acts download-interrupted -faulty dark` | 44 | 116,602 | 22 and 0 | Passed |
+| `-seed 228 -acts dials -faulty dark` | 30 | 7,667 | 48 and 0 | Passed |
+| `-seed 229 -acts silent-gateways -faulty dark` | 18 | 4,248 | 24 and 0 | Passed |
+| `-seed 230 -acts replaying-gateway -faulty dark` | 19 | 4,771 | 24 and 0 | Passed |
+| `-seed 231 -acts babbling-gateway -faulty dark` | 15 | 5,187 | 26 and 0 | Passed |
+| `-seed 232 -acts false-delivery -faulty dark` | 11 | 1,232 | 6 and 0 | Passed |
+| `-seed 233 -acts preflights -faulty dark` | 58 | 17,746 | 106 and 0 | Passed |
+| `-seed 234 -acts bursts -faulty dark` | 59 | 18,287 | 114 and 0 | Passed |
+| `-seed 235 -acts indexers-away -faulty dark` | 80 | 32,930 | 70 and 0 | `D71/held-once` 38,096, `D73/missed` 2,546, `D74/holes` 2, `P5/late` 1 |
+| `-seed 236 -acts hoard -faulty dark` | 55 | 12,245 | 48 and 0 | Passed |
+| `-seed 237 -acts wipe-beside-faulty -faulty dark` | 123 | 1,360 | 0 and 0 | `D17/slow-read` 43, `D6/hung` 1, `P10/never-back` 1, `P5/late` 32 |
+| `-seed 238 -acts reboot-beside-faulty -faulty dark` | 127 | 2,441 | 0 and 0 | `D17/slow-read` 61, `D6/hung` 1, `P10/never-back` 1, `P5/late` 39 |
+| `-seed 239 -acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 68 | 21,853 | 120 and 0 | Passed |
+| `-seed 240 -faulty fickle -acts fill,fill` | 61 | 72,933 | 38 and 0 | Passed |
+| `-seed 241 -faulty fickle -acts fill,fill` | 44 | 72,713 | 32 and 0 | `D20/expired-at-once` 1 |
+| `-seed 242 -faulty fickle -acts fill,fill` | 47 | 76,871 | 40 and 0 | Passed |
+| `-seed 243 -faulty fickle -acts fill,fill` | 46 | 72,114 | 44 and 0 | Passed |
+| `-seed 250 -faulty fickle -acts fill,fill` | 41 | 70,877 | 36 and 0 | Passed |
+| `-seed 251 -faulty fickle -acts fill,fill` | 59 | 74,141 | 34 and 0 | Passed |
+| `-seed 252 -faulty fickle -acts fill,fill` | 42 | 76,361 | 32 and 0 | Passed |
+| `-seed 253 -faulty fickle -acts fill,fill` | 58 | 71,647 | 42 and 0 | Passed |
+| `-seed 254 -faulty fickle -acts fill,fill` | 47 | 77,036 | 50 and 0 | Passed |
+| `-seed 255 -faulty fickle -acts fill,fill` | 44 | 71,501 | 40 and 0 | Passed |
+| `-seed 256 -faulty fickle -acts fill,fill` | 45 | 73,774 | 26 and 0 | Passed |
+| `-seed 257 -faulty fickle -acts fill,fill` | 50 | 71,193 | 48 and 0 | Passed |
+| `-seed 258 -faulty fickle -acts fill,fill` | 52 | 73,287 | 48 and 0 | Passed |
+| `-seed 259 -faulty fickle -acts fill,fill` | 39 | 70,701 | 26 and 0 | Passed |
+| `-seed 260 -faulty fickle -acts fill,fill` | 49 | 72,170 | 42 and 0 | Passed |
+
+- **Seeds 237 and 238 stopped payments,** as [K10](../bugs/K10-lost-disk-beside-f-silent.md) says. The harmed validator logged that it was recovering, or doubting, and waited for a quorum of peers. A run that stops has no last reads, so most checks were not made on these.
+- **Seed 235 lost receipts,** as [K3](../bugs/K3-every-indexer-is-down.md) says, and both indexers reported holes. Its `P5/late` is new in that act, but has the cause of the earlier runs' `D48/after-restore`.
+  A wallet was put back to a copy that lacked slots 60 to 79, and neither indexer had those. It then answered `unsure`, and signed nothing. This time that met a new payout, and not a repeated one.
+- **Seed 236 does not clear [K9](../bugs/K9-frozen-accounts-fill-disks.md).** Every honest validator was full at times, but `hoard` shows each batch only once, and none stayed full.
+- **Seed 241 failed, and stands.** See [below](#a-receipt-that-expires-within-five-seconds).
+- **In seed 209, payments waited up to 17 s** for validators that had rebooted. No act reboots them all in quick succession, so none shows [Z200](../bugs/Z200-power-cuts-in-quick-succession.md).
+- **The nodes' logs** hold no panic. Each kind of warning and error in them was read, and fits a fault that was played. Only Byzantine validators were accused of signing twice, or of sending an invalid message.
+
+### A receipt that expires within five seconds
+
+Seeds 240 to 243 were chosen to bring back seed 133's failure, and 241 did. A resend was told `receipt_expired` 3.7 s after it was signed. Over 9,000 later transfers had been confirmed by then, and a checkpoint had come 1.4 s before.
+The payer had its receipt, and both indexers held the transfer. D20 is broken only if the logs were not pruned, and `D20/expired-at-once` assumes that none is pruned within 5 s.
+
+The check deletes the stores even of a run that fails, and they would have been pruned again by its end. So in seeds 250 to 260 a watcher, which is not kept, held each segment of each log open, and noted when it was deleted.
+We then sought transfers in those segments by their references.
+
+- **The check's assumption is false in these runs.** Of 3,965 payments that we sampled, 981 were gone from all five honest validators' logs within 5 s of being signed. The quickest took 2.4 s.
+- **Each `receipt_expired` came after the pruning.** There were 174 for slots with one signed transfer. Before each, every honest validator had deleted the segment in which it first logged that transfer.
+  Some transfers were in later segments too. We took those copies for resends of a settled slot, and did not decode them.
+
+None of the 174 was a resend within 5 s, so **the pruning in seeds 133 and 241 themselves was not observed.** We hold both for false alarms of the check, which was left as it is. Expect one now and then where `fill` meets fickle validators.
 
 ## The list and its check, against the originals
 
