@@ -298,7 +298,7 @@ These are of later code. Fixes that came after `f121c60` are in none of them, an
 ## On `dce7b7c`
 
 This is a release build, made after the last fix. Another independent reviewer played every act on it, two runs at a time, each on five cores that were set aside for it. The excuses are the same two.
-No run had a stall, and no check was found unable to fail. These are all 55 runs, and none was repeated. 51 passed. **No run found money spent twice, or a payment reversed.**
+No run had a stall, and no check was found unable to fail. These are all 55 runs, but for [34 later ones](#a-receipt-that-expires-within-five-seconds), and none was repeated. 51 passed. **No run found money spent twice, or a payment reversed.**
 
 | Flags | Seconds | Certified | Excused | Broken, and how often |
 |---|---|---|---|---|
@@ -378,7 +378,25 @@ We then sought transfers in those segments by their references.
 - **Each `receipt_expired` came after the pruning.** There were 174 for slots with one signed transfer. Before each, every honest validator had deleted the segment in which it first logged that transfer.
   Some transfers were in later segments too. We took those copies for resends of a settled slot, and did not decode them.
 
-None of the 174 was a resend within 5 s, so **the pruning in seeds 133 and 241 themselves was not observed.** We hold both for false alarms of the check, which was left as it is. Expect one now and then where `fill` meets fickle validators.
+None of the 174 was a resend within 5 s. So another independent reviewer made 34 more watched runs of `-faulty fickle -acts fill,fill` on `dce7b7c`, three at a time on ten cores, with the same two excuses. None was repeated, and 28 passed.
+Seeds 300 to 322 used the check as it is, and **none of those 23 brought the failure back.** Seeds 350 to 360 used a copy, which is not kept. It differed only in resending payments that were confirmed 2.5 to 4.8 s before, and not those of any age. These six failed:
+
+| Seed | Check | Broken, and how often | Why |
+|---|---|---|---|
+| 300 | As it is | `D6/exit` 1 | The reviewer's mistake. A paused gateway died of `SIGHUP` at the moment when we ended the shell that had started the run |
+| 308 | As it is | `D27/over-budget` 1 | A store was 11% over its 4 MiB |
+| 352 | The copy | `D20/expired-at-once` 5 | Three transfers, 3.4 to 4.0 s old |
+| 358 | The copy | `D27/over-budget` 5 | At most 2% over |
+| 359 | The copy | `D27/over-budget` 1 | 14% over |
+| 360 | The copy | `D20/expired-at-once` 1 | One transfer, 4.6 s old |
+
+Each store that was over its budget had just logged `settling beyond the budget`, which is [Z12](../bugs/Z12-leeway-beyond-the-budget.md). For seeds 352 and 360, we decoded every record that the five honest validators had logged, and counted each certificate's votes for the transfer.
+
+- **All six answers were true.** Each honest validator had deleted the entry that certified the transfer, or that entry's batch, 0.76 to 1.72 s before the client had the answer. Two ways of aligning the watcher's clock with the check's agreed within 0.04 s.
+- **No later copy was a receipt.** Resends had put all four transfers in later batches, which were logged. But no certificate of those had the five votes for that transfer that a receipt needs.
+
+So it is shown that `D20/expired-at-once` raises false alarms under these flags, and in no watched run was it right. **The pruning in seeds 133 and 241 themselves was not observed,** and cannot be now.
+We hold both for false alarms too, but that is by likeness. The check was left as it is. Expect one now and then where `fill` meets fickle validators.
 
 ## The list and its check, against the originals
 
