@@ -4,7 +4,8 @@
 
 ## How it showed
 
-These are the project's own figures, of older code. None was measured again.
+These are the project's own figures, of older code. [On the final code](../runs/scenarios-on-the-final-code.md), one run each of `freeze`, `freeze-far-gateways` and `partition` missed too, at 89%, 78% and 88%, on a busy machine.
+The second is lower than any earlier run of `freeze`. We did not find whether the fixes or the other load made it so.
 
 | Run | Its limit | What was seen |
 |---|---|---|

@@ -44,7 +44,8 @@ There is none. Two were built, and the unchanged scenario was run on each, on co
 | `f595b9b` with `trust_disk = true`, as a diagnosis | 16 s, since it counts itself only after the same wait | Fails: reads took 136 s |
 
 The safety promises held in all three. In the last two, 20,691 and 55,293 payments still had no receipt when the clients stopped, though many of those had settled. In the last the cores were saturated.
-Such small budgets may have pruned the receipts first. **That was not traced.**
+Such small budgets may have pruned the receipts first. In the second run, one validator's log shows a full budget and three checkpoints in 8 s, while 75,000 transfers settled.
+The scenario has no indexer, and the lab's load sends a payment again whatever it is told, even `receipt_expired`. But it does not record what it was told, so **that was not proved.**
 
 **Shorter waits cannot pass this timetable.** [The safety argument](../../crates/safety/src/recovery.rs) needs 3Δ before the fence, and Δ more for clocks to pass it. That is 8 s from each start, before any work.
 A payment of second 64.65 is due by 94.65. Until then the validators are up for 8.32, 7.79 and 4.89 s. So loading, catching up, all reports and thousands of payments would have to fit into 0.32 s.

@@ -55,4 +55,23 @@ They were made a third time of `b06349c`, which has the fixes of rank 3 and [Z14
 **Among a hundred validators that share a machine, the median payment takes 26% longer, and the median read 31%.** Gateways now send busy validators fewer batches, which should explain the first. In the new code's first and third runs the machine also waited 23 and 10 s
 for its host's processors, and in no other over 3 s. In its second run the two costs were 6% and 14%. Among ten validators, processor time is 4% higher. The other medians are within the old range, or below it.
 
+Last, all three were made of `dce7b7c`, which is the code that ships. Every payment was confirmed, and no run broke a promise.
+
+| | `8fbde3f` | `dce7b7c` |
+|---|---|---|
+| One validator at 150,000 a second: p99, ms | 122, 107, 108 | 106, 108, 112 |
+| Its processor time for a transfer, µs | 28.3, 26.8, 25.6 | 27.9, 27.0, 25.9 |
+| Ten validators, three dark, at 70,000 a second: p50, ms | 101, 86, 87 | 91, 86, 90 |
+| p99, ms | 516, 203, 219 | 217, 287, 361 |
+| p99 of a read, ms | 795, 279, 311 | 307, 369, 500 |
+| A validator's processor time for a transfer, µs | 30.6, 28.4, 29.1 | 29.3, 28.2, 28.5 |
+| A hundred validators at 2,000 a second: p50, ms | 967, 225, 225 | 328, 197, 199 |
+| p99, ms | 2,425, 516, 402 | 614, 352, 344 |
+| p50 of a read, ms | 1,999, 533, 541 | 672, 508, 496 |
+| A validator's processor time for a transfer, µs | 116, 118, 116 | 110, 119, 119 |
+| How long the machine waited for its host's processors, s | 98, 30, 31 | 71, 3, 3 |
+
+This time it was the old code that waited more for the host, and among a hundred validators it was the slower. So that figure follows the host's load, and **these runs do not show that the cost has gone.**
+The quiet runs of the two sets are the fairest to compare, though they were on different machines. Their median payments took 174 to 186 ms before the fixes, and 184 to 199 after. Reads took 410 to 430 ms, and 475 to 508.
+
 What the fixes cost in availability is larger, and is on [each bug's page](../bugs/README.md). Above all, a validator now needs about 13 s and a quorum of the others [after a reboot](../bugs/V1-old-disk.md).
