@@ -59,3 +59,35 @@ test("the overview shows damage, and an empty list is then not taken to mean no 
   assert.match(doubted, /damaged: rows are lost/);
   assert.doesNotMatch(doubted, /No payments\./);
 });
+
+test("a reference's page shows the payments that the indexer learns of after it was opened", async (t) => {
+  const row = (sequence: number, amount: string) => {
+    const paid = { ...transfer, sequence, amount };
+    return { id: transferId(paid), transfer: paid, issued: 0 };
+  };
+  const [first, second] = [row(0, "1250"), row(1, "400")];
+  let known: object[] = [];
+  let failures = 0;
+  const url = await serve(t, async (request, response) => {
+    const { pathname } = new URL(request.url!, "http://indexer");
+    if (pathname === "/v1/network") return response.end(JSON.stringify(network.genesis));
+    if (pathname === "/v1/transfers") {
+      if (failures-- > 0) return response.writeHead(503).end();
+      return response.end(JSON.stringify({ transfers: known, cursor: "0", more: false }));
+    }
+    const file = pathname === "/" ? "/index.html" : pathname;
+    const body = await readFile(new URL(`../../../crates/indexer/explorer${file}`, import.meta.url));
+    return response.setHeader("content-type", TYPES[extname(file)]!).end(body);
+  });
+  const page = await (await launch(t)).newPage();
+  page.setDefaultTimeout(90_000);
+
+  await page.goto(`${url}/#/reference/${transfer.reference}`);
+  await page.getByText("No payments.").waitFor();
+  known = [first];
+  await page.getByRole("link", { name: /12\.50/ }).waitFor();
+  // The rest of a part payment shows too, though the indexer fails once in between.
+  [known, failures] = [[second, first], 1];
+  await page.getByRole("link", { name: /4\.00/ }).waitFor();
+  assert.equal(await page.getByRole("listitem").count(), 2);
+});

@@ -7,7 +7,7 @@ import type { Network } from "../../src/network.ts";
 import { h, money, Plain, short } from "../../wallet/src/dom.ts";
 
 /** How many rows are fetched at a time. */
-const PAGE = 25;
+export const PAGE = 25;
 /** An indexer bounds its work for one page, so a page can be empty. This many are tried before a person is asked. */
 const EMPTY_PAGES = 20;
 

@@ -1,9 +1,14 @@
 // One payment. All that this page shows comes from its receipt, and only once that has verified.
 
 import { hex } from "../../src/bytes.ts";
+import { sleep } from "../../src/time.ts";
 import { NO_REFERENCE, transferId, type Slot } from "../../src/transfer.ts";
 import { button, card, facts, h, money, saveReceipt, title } from "../../wallet/src/dom.ts";
-import { addressLink, moment, paymentList, type Site } from "./parts.ts";
+import { addressLink, moment, PAGE, paymentList, type Site } from "./parts.ts";
+
+/** How long a reference's page waits before it looks again: at first, and at most. */
+const FIRST_LOOK_MS = 250;
+const SLOWEST_LOOK_MS = 8000;
 
 export async function paymentPage({ network, indexer }: Site, wanted: string | Slot): Promise<HTMLElement> {
   const receipt = await indexer.receipt(wanted);
@@ -60,16 +65,36 @@ export async function paymentPage({ network, indexer }: Site, wanted: string | S
   return page;
 }
 
+/** A shop links here as soon as it is paid, which may be before the indexer knows. So this page keeps looking. */
 export async function referencePage(site: Site, reference: string): Promise<HTMLElement> {
   hex(reference, 16);
-  const results = paymentList(site, { reference });
-  await results.loaded;
+  const results = h("div");
+  const rows = (list: HTMLElement) => list.querySelectorAll("li").length;
+
+  const look = async () => {
+    const { loaded, element } = paymentList(site, { reference });
+    await loaded;
+    // A failure takes no payment away, and an answer with no news leaves the reader's focus where it is.
+    const isNews = rows(element) >= rows(results) && element.textContent !== results.textContent;
+    if (isNews) results.replaceChildren(element);
+  };
+  const keepLooking = async () => {
+    for (let wait = FIRST_LOOK_MS; rows(results) < PAGE; wait = Math.min(2 * wait, SLOWEST_LOOK_MS)) {
+      await sleep(wait);
+      if (!results.isConnected) return;
+      await look();
+    }
+  };
+  await look();
+  void keepLooking();
+
   return h(
     "section",
     { className: "card payment" },
     title("Reference"),
     h("code", {}, reference),
     h("small", {}, "Anyone can put any reference on a payment, so open each and check whom it paid."),
-    results.element,
+    results,
+    h("small", {}, "A new payment can take a few seconds to appear."),
   );
 }
