@@ -31,4 +31,20 @@ The test that CI failed is unchanged. A copy of it that pauses the indexer passe
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer looked for other causes of the same timeout, mostly with copies of the demo's test.
+
+| What was forced | What happened |
+|---|---|
+| Validator 0 was killed or paused 0 to 500 ms after a new indexer was started, in ten networks | The indexer listed each of 40 payments within 0.5 s |
+| Validator 0 was paused, was paused and then killed, or was killed during the payment | The test passed |
+| The indexer was paused during the payment, once for 20 s longer; its database was locked; the first three searches failed | The test passed |
+| The link led to port 10080, which a local network could choose | The same timeout. That is [Z241](Z241-a-port-that-browsers-refuse.md), now fixed. At one chance in 22,768, it is unlikely to be what CI met |
+| The page's first request, for the genesis, failed | The same timeout. The page says to reload, and was left so: the indexer listens before it opens its database, and that route needs none |
+
+The demo reports any server that stops, and CI's log names only the validator. So the indexer had not died.
+
+In Chromium, the page recovered from unreadable answers and from errors, kept what "Show more" had added to a list of 30, and stopped looking when it was left. Ten repeated searches left one loop running.
+But news took the keyboard's focus away, which is [Z242](Z242-the-explorer-drops-the-focus.md), now fixed.
+One limit is left: an answer with fewer rows than are shown is ignored. So if the first page was short and the reader pressed "Show more", a new payment may need a reload.
+
+From reading the code: the wallet's history already keeps looking, and the merchant's dashboard has no link to the explorer.

@@ -11,8 +11,8 @@ use std::{
     ops::Range,
 };
 
-/// Lower ports are likely to be some other service's.
-const USABLE: Range<u16> = 10_000..u16::MAX;
+/// Lower ports are likely to be some other service's, and browsers and `fetch` refuse some of them, up to 10,080.
+const USABLE: Range<u16> = 10_100..u16::MAX;
 
 /// Linux's default. Other systems' ranges lie within it, or above.
 const USUAL_EPHEMERAL: Range<u16> = 32_768..61_000;
@@ -77,8 +77,8 @@ fn outside(ephemeral: Range<u16>) -> Range<u16> {
 
 #[test]
 fn ports_are_chosen_outside_the_ephemeral_range_if_there_is_room() {
-    assert_eq!(outside(USUAL_EPHEMERAL), 10_000..32_768);
-    assert_eq!(outside(16_000..u16::MAX), 10_000..16_000);
+    assert_eq!(outside(USUAL_EPHEMERAL), 10_100..32_768);
+    assert_eq!(outside(16_000..u16::MAX), 10_100..16_000);
     assert_eq!(outside(1_024..61_000), 61_000..u16::MAX);
     assert_eq!(outside(1_024..u16::MAX), USABLE);
 }
@@ -90,5 +90,12 @@ fn a_reserved_port_is_free_to_its_server_and_to_no_other_reservation() {
     for _restart in 0..2 {
         assert!(bind_alone(port).is_err());
         std::net::TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap();
+    }
+}
+
+#[test]
+fn no_port_is_chosen_that_browsers_refuse() {
+    for ephemeral in [USUAL_EPHEMERAL, 16_000..u16::MAX, 1_024..u16::MAX] {
+        assert!(outside(ephemeral).start > 10_080);
     }
 }

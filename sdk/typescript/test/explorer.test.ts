@@ -85,9 +85,12 @@ test("a reference's page shows the payments that the indexer learns of after it 
   await page.goto(`${url}/#/reference/${transfer.reference}`);
   await page.getByText("No payments.").waitFor();
   known = [first];
-  await page.getByRole("link", { name: /12\.50/ }).waitFor();
+  await page.getByRole("link", { name: /12\.50/ }).focus();
   // The rest of a part payment shows too, though the indexer fails once in between.
   [known, failures] = [[second, first], 1];
   await page.getByRole("link", { name: /4\.00/ }).waitFor();
   assert.equal(await page.getByRole("listitem").count(), 2);
+  // Whoever uses the keyboard is still on the payment that they had chosen.
+  const focused = await page.evaluate(() => document.activeElement!.getAttribute("href"));
+  assert.equal(focused, `#/payment/${first.id}`);
 });

@@ -70,13 +70,19 @@ export async function referencePage(site: Site, reference: string): Promise<HTML
   hex(reference, 16);
   const results = h("div");
   const rows = (list: HTMLElement) => list.querySelectorAll("li").length;
+  const links = (list: HTMLElement) => Array.from(list.querySelectorAll("a"));
 
   const look = async () => {
     const { loaded, element } = paymentList(site, { reference });
     await loaded;
-    // A failure takes no payment away, and an answer with no news leaves the reader's focus where it is.
+    // A failure takes no payment away, and the payment that has the focus keeps it.
     const isNews = rows(element) >= rows(results) && element.textContent !== results.textContent;
-    if (isNews) results.replaceChildren(element);
+    if (!isNews) return;
+    const chosen = links(results).find((link) => link === document.activeElement)?.href;
+    results.replaceChildren(element);
+    links(results)
+      .find((link) => link.href === chosen)
+      ?.focus({ preventScroll: true });
   };
   const keepLooking = async () => {
     for (let wait = FIRST_LOOK_MS; rows(results) < PAGE; wait = Math.min(2 * wait, SLOWEST_LOOK_MS)) {

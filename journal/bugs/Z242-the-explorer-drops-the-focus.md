@@ -1,0 +1,28 @@
+# Z242: A reference's page lost the keyboard's focus when a payment came
+
+> 2027-01-03, `2e87725`. **Fixed.**
+
+## How it showed
+
+In Chromium, a payment on the page had the focus. A second payment came, or the indexer began to call itself incomplete, and then nothing had it.
+
+## The cause
+
+The fix of [Z240](Z240-the-explorer-looks-only-once.md) replaces the whole list when there is news.
+
+## The fix
+
+[The page](../../sdk/typescript/explorer/src/payment.ts) gives the focus to the same payment in the new list.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a reference's page shows the payments that the indexer learns of after it was opened`, in `sdk/typescript/test/explorer.test.ts`, now also checks the focus.
+It failed without the fix, and passed 20 times of 20 with it, on a loaded machine.
+
+## The independent attack
+
+Nobody has attacked it yet.
