@@ -249,8 +249,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z166](Z166-an-old-disk-forgets-a-return.md) |  | An old disk forgets that its instance has come back from an absence | Fixed |
 | [Z167](Z167-two-more-ways-to-revive-a-payout.md) |  | Resolving, or a look that had to wait, shows a cancelled payout as pending | Fixed |
 | [Z168](Z168-a-restore-forgets-what-was-counted-twice.md) |  | A restore forgets what was counted twice, and expires an invoice that was paid in time | Fixed |
-| [Z169](Z169-a-hidden-witness.md) |  | A witness that was hidden for one run vouches for an old disk | Open |
-| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Open |
+| [Z169](Z169-a-hidden-witness.md) |  | A witness that was hidden for one run vouches for an old disk | Partly fixed |
+| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Partly fixed |
 | [Z171](Z171-a-write-off-is-no-loss.md) |  | After writing off a transfer that no log remembers, the service denies what it forgot | Fixed |
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
 | [Z174](Z174-the-last-to-report.md) |  | After a reboot of all, two old disks spent twice with every honest voter in reach | Fixed |

@@ -1,6 +1,6 @@
 # Z169: A witness that was hidden for one run vouches for an old disk
 
-> 2027-01-02, `f38c1b5`. **Open.**
+> 2027-01-03, `3287250`. **Partly fixed.**
 
 ## How it showed
 The service was stopped, and a snapshot taken. Another tmpfs was mounted over the witnesses' folder. The service started, halted as after a reboot, and a payout was cancelled.
@@ -10,32 +10,35 @@ Then the mount was taken away, and the snapshot put back. The service did not ha
 The hidden witness never heard of that run, and the snapshot is just as it remembers.
 
 ## The fix
-There is none in the code. The last start cannot tell: its disk, its memory and the ledger are exactly as if the run had never been, as in [Z118](Z118-a-log-that-was-used-elsewhere.md).
+Only a link is dealt with. The log now notes the witness's real path, through no link (`real_path` in `witness.rs`). So if the folder is a link that has come to lead elsewhere, the start deletes the old witness, as after any change of folder.
+
+A mount still hides it. The last start cannot tell: its disk, its memory and the ledger are exactly as if the run had never been, as in [Z118](Z118-a-log-that-was-used-elsewhere.md).
 So only the hidden run could act. It cannot reach the witness to [delete it](Z148-a-witness-that-cannot-be-deleted.md), so it would have to refuse to start, or to cancel.
 To refuse whenever the witness is missing within one boot would also stop a container that is made anew, or a unit whose folder was cleared.
 
-An independent reviewer built a narrower rule. The log notes the boot, and the folder's path and device. A start with no witness refuses if that path is now on another device, while `/proc/self/mountinfo` still lists the old one beneath it.
-It was run in the tests' harness on SQLite, with real mounts:
+Two narrower rules were built. In the first, the log notes the boot and the folder's device, and a start with no witness refuses if `/proc/self/mountinfo` still lists that device beneath the folder.
+In the second it notes the mount itself. A start refuses if that is covered, and deletes the witness if the mount is now somewhere else.
+They were run in the tests' harness with real mounts, the first on SQLite and the second on both databases:
 
-| For one run | With that rule |
-|---|---|
-| A tmpfs covers the folder | It refused to start, and paid once that was taken away. Without the rule, the cancelled payout was sent. |
-| A folder of the same device is bound over it | **The cancelled payout was sent.** |
-| The folder is a link that leads elsewhere, as in the test | **It was sent.** |
-| The old tmpfs is moved away, and a new one takes its place | **It was sent.** |
-| The old tmpfs is gone for good, as in a container that is made anew | It started, as it must. |
-| The folder is emptied, and rightly given a tmpfs of its own | **It refused to start,** though nothing was hidden. |
+| For one run | As in the code | Noting the device | Noting the mount |
+|---|---|---|---|
+| A tmpfs covers the folder | **The cancelled payout was sent** | It refused to start, and paid once that was taken away | The same |
+| A folder of the same device is bound over it | **Sent** | **Sent** | It refused, and paid afterwards |
+| The old tmpfs is moved away, and a new one takes its place | **Sent** | **Sent** | It started, and the payout was never sent |
+| The old tmpfs is gone for good, as in a container that is made anew | It started | It started | It started |
+| The folder is emptied, and rightly given a tmpfs of its own | It started | **It refused to start** | **It refused to start** |
 
-So it closed one route of four, and stopped an honest start. It was not kept. Noting the mount and the link's target too might close two more, and was not built.
+Neither was kept. Both stop that honest start, since a process cannot see whether anything lies beneath a mount. The deleting alone would stop none, but needs a new file in the send log, for the least likely route.
 No such rule closes a mount that is out of the process's sight: that looks just like a container that is made anew.
 
 Z118's rules cover the cases near it. If the run sent a transfer, or the snapshot is older than the witness and a minute has passed, the service halts and says what it may have forgotten. Both were run with a real mount.
 
 ## What it cost
-Nothing.
+If a link is changed and the witness at its old target cannot be deleted, the service does not start, as after any change of folder.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `a_witness_that_was_hidden_for_one_run_is_not_believed` is expected to fail, on both databases. A link stands for the mount.
+In `crates/merchant/tests/service/machines.rs`, `a_witness_that_was_hidden_for_one_run_is_not_believed` changes a link, and failed before the fix.
+`nor_is_one_that_was_out_of_reach_for_one_run` is expected to fail, on both databases. A folder that is moved aside stands for the mount.
 
 ## The independent attack
-There is no fix to attack. It was shown by the attack on Z148.
+Nobody has attacked it yet. The bug was shown by the attack on Z148.

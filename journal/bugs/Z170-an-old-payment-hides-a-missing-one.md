@@ -1,6 +1,6 @@
 # Z170: A payment from before the shop opened can hide a missing one
 
-> 2027-01-02, `f38c1b5`. **Open.**
+> 2027-01-03, `3287250`. **Partly fixed.**
 
 ## How it showed
 A shop opened with 50.00. An invoice was paid in time, and no feed had its receipt. Only then did a feed show the old payment of 50.00. The invoice expired, and was not held.
@@ -10,27 +10,39 @@ A quorum read gives only a sum. The books take an old payment for a new one unti
 A feed usually shows old payments at the first start, before there is an invoice, and an indexer is asked only for those since `opened_at`.
 
 ## The fix
-There is none. One was built and run, and is not in the code: a payment whose batch is dated before `opened_at` was counted as old at once. The invoice was then held, on both databases.
-But `opened_at` comes from the clock of the machine that ran `init`. With it an hour ahead, a new payment of 3.00 was taken for old. The balance left it out, it was called missing, and `/health` failed. Nothing would lower that sum again.
-A wrong clock is likelier than this bug. Nor would that rule cover the last minute before `init`, or a payment whose search was given up.
+A payment is *early* if it names no invoice or deposit link, and its batch is dated before `opened_at`. The books keep the sum of those among their cursors, and a restore works it out again from the send log's receipts.
+What of that sum no read has shown to be counted twice may be covering a loss (`books/reconciling.rs`). If the books are in doubt, as after a restart, a gap or a search, they then stay so.
+The invoices that were open at the time are held if it could have paid them, and the search goes on. Once no such invoice is open, the sum is dropped.
 
-An independent reviewer asked whether the network's time would do. A quorum read carries none, so `init` would have to take a gateway's word. That was not built.
-Instead the rule was built again, only for payments that name no invoice or deposit link, and given the exact time of the opening, which is the best that any source could give. On SQLite:
+The date moves no balance, calls nothing missing and begins no doubt. Two earlier attempts counted an early payment as old outright, and were not kept: with the clock an hour ahead at `init`, a new payment was called missing, and `/health` failed for good.
 
-| A payment counts as old if it is dated | An old one, from a day before | An old one, from just before | A new one, dated 5 s before and certified after |
-|---|---|---|---|
-| Never, as in the code | The invoice expired | It expired | Counted rightly |
-| Before the opening | It was held | It was held | **Called missing, and `/health` failed** |
-| Over a minute before | It was held | **It expired** | Counted rightly |
+These were run in the tests' harness, on both databases:
 
-Validators vote on a batch that is up to a minute old, so no date parts the old payments from the new, however right the clock. That takes a read that names payments, as in [Z194](Z194-every-gateway-hides-a-payment.md).
-The last row would narrow the bug to that minute, if `init` had a time that it could trust. It was not kept, since `init` has none.
+| Case | The invoice |
+|---|---|
+| Paid in time. An old payment, of the same amount or more, comes at a restart, after a restore, or while the loss is reported | Was held. Its receipt made it `paid`, and an unpaid one beside it then expired |
+| Unpaid. An old payment comes at a restart, in a busy shop, or as a second instance starts (PostgreSQL only) | Expired |
+| Unpaid. After an old payment come a restore, an empty database, and a raised and a lowered opening balance | Expired each time |
+| Unpaid, with `opened_at` an hour ahead. A payment that names no invoice comes before it is opened, or while the service runs | Expired |
+| As that, but the payment comes while the service is stopped | **Was held until it was cancelled.** Nothing was called missing, and a later invoice expired |
+
+## What is left
+- **The old payment is not early.** `init` sets `opened_at` a minute back, since validators vote on a batch that is that old. So no date parts that minute's old payments from the new. A payment whose search was given up is not early either.
+  Nor does the sum have those that an older build recorded, or dust that a restore brought back.
+- **Nothing puts the books in doubt:** every gateway hides the new payment and admits no gap, and an old one covers it before the next read. The invoice then expired, as in [Z194](Z194-every-gateway-hides-a-payment.md).
+- A covered payment raises no `payment.missing`. So one that was for no invoice, such as a deposit, goes unreported.
+
+Ways that need no clock were considered, and not built. A read names no checkpoint or place in a feed, and a feed's cursor is only a gateway's word.
+To suspect every payment that names no invoice would hold unpaid invoices in any shop that is topped up during a restart. An exact remedy takes a read that names payments, which is a new message.
 
 ## What it cost
-Nothing.
+Two more look-ups in the database at each comparison, and the last row of the table. That needs a clock that was over a minute ahead at `init`, a payment that names no invoice before the true time has reached `opened_at`, and a doubt just then.
+The held invoice keeps that doubt alive until it is cancelled, so a further restart meanwhile can hold others.
 
 ## Tests
-In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in_for_a_missing_one` is expected to fail.
+In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in_for_a_missing_one` and `nor_for_one_of_the_same_amount_after_a_restore` fail without the fix.
+`an_old_payment_and_a_new_one_that_name_no_invoice_let_an_unpaid_one_expire` and `a_wrong_opening_time_calls_nothing_missing_and_leaves_no_doubt` show honest cases.
+`a_payment_from_just_before_the_opening_does_not_stand_in_for_a_missing_one` is expected to fail.
 
 ## The independent attack
-There is no fix to attack. It was found by the attack on [Z117](Z117-an-opening-balance-counted-twice.md).
+Nobody has attacked it yet. The bug was found by the attack on [Z117](Z117-an-opening-balance-counted-twice.md).

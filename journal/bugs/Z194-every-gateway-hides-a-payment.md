@@ -1,6 +1,6 @@
 # Z194: If every gateway hides a payment from a busy shop, its invoice expires
 
-> 2027-01-02, `cee337b`. **Open.**
+> 2027-01-03, `3287250`. **Open.**
 
 ## How it showed
 
@@ -17,7 +17,22 @@ None shipped. We tried holding every overdue invoice that could have been paid b
 The hidden payment's invoice was then held in ten tries of ten, and the older tests in `missing.rs` and `payments.rs` passed.
 
 But honest payments in flight look just the same. With honest gateways, and one payment in flight at each read, an unpaid invoice was still held 17 s after its deadline, and nothing would have ended that. Without the change it expired.
-A held invoice tells its payer not to pay, and fails `/health`. So every busy shop would suffer for good, to guard one that has no honest gateway. An exact remedy needs a read that names payments, which is a new message.
+A held invoice tells its payer not to pay, and fails `/health`. So every busy shop would suffer for good, to guard one that has no honest gateway.
+
+We then tried leaving out payments that are dated after the read, when the service waits for its books to reach the read's sum. If they do not, it doubts them and searches, as for any shortfall.
+It was run in the tests' harness, with 20 payments of 10.00 a second, each shown 150 ms after it was certified. This is the invoice 42 s after its deadline:
+
+| The invoice, and the payers' gateway | As in the code | Leaving out what is dated after the read | Only what is dated over 1 s after |
+|---|---|---|---|
+| Its payment is hidden. Batches are certified at once | Expired | Open | **Expired** |
+| Hidden. A batch takes 200 ms | Expired | **Expired** | **Expired** |
+| Hidden. That gateway's clock is 1 s behind the shop's | Expired | **Expired** | **Expired** |
+| Unpaid, and nobody lies. The clocks agree | Expired | Expired | Expired |
+| Unpaid, and nobody lies. That clock is 300 ms ahead | Expired | **Still open, and the service kept searching** | Expired |
+
+The middle column was the same on both databases, and on SQLite when counted from the read's start. The others were run on SQLite. The test below still failed with that rule.
+Payments that are dated before a read and certified after it cover the hidden one, and a clock that is a little ahead makes honest ones look missing. A margin that spares those catches nothing. So it was not kept.
+An exact remedy needs a read that names payments, which is a new message.
 
 ## What it cost
 
@@ -29,4 +44,4 @@ Expected to fail: `an_invoice_does_not_expire_when_every_gateway_hides_its_payme
 
 ## The independent attack
 
-There is no fix to attack. An independent reviewer read the attempt, and agrees that a sum cannot tell a hidden payment from one in flight. Leaving out payments that are dated after the read might narrow it, and was not built. It could not close it, since a gateway can date a batch up to a minute back.
+There is no fix to attack. An independent reviewer read the first attempt, and agrees that a sum cannot tell a hidden payment from one in flight.

@@ -75,7 +75,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     let mut search = None;
     loop {
         // In this order: whatever the books hold now was certified before the read begins.
-        let before = books.totals().await?;
+        let (before, suspect_before) = books.totals_and_suspect().await?;
         let began = now();
         let counters = client.read(config.account).await?.counters;
         let credited = counters.credited;
@@ -104,6 +104,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             credited,
             explained_before: before.explained(),
             counted_twice_before: before.counted_twice,
+            suspect_before,
             doubted_before: before.doubted_at,
             reconciled_before: before.reconciled_at,
             era: before.era,
@@ -119,7 +120,8 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
                 "a quorum says that {missing} more was paid than any gateway has shown"
             );
         }
-        search = (missing > 0).then(|| search.unwrap_or_else(start_search));
+        let is_wanted = missing > 0 || comparison.may_be_covered();
+        search = is_wanted.then(|| search.unwrap_or_else(start_search));
 
         books.close_overdue_invoices(&comparison).await?;
         books.reconcile_loss(&comparison).await?;

@@ -328,7 +328,7 @@ pub(crate) struct LastEntry {
 }
 
 /// Where one indexer's history resumes, or a payment feed other than the first. Its table also has the notes of
-/// `books/absences.rs` and `books/losses.rs`.
+/// `books/absences.rs`, `books/losses.rs` and `books/reconciling.rs`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HistoryCursor {
     /// The indexer's URL, or the feed's name.

@@ -411,7 +411,7 @@ impl SendLog {
         }
         let (witnesses, instance) = (self.witnesses.clone(), self.instance.clone());
         self.on_disk(move |folder| {
-            let place = witnesses.path(&instance).into_os_string().into_vec();
+            let place = witnesses.real_path(&instance).into_os_string().into_vec();
             let earlier = read_if_there(&folder.join(WITNESSED))?;
             if earlier.as_ref() != Some(&place) {
                 let earlier = OsString::from_vec(earlier.unwrap_or_default());

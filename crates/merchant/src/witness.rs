@@ -103,6 +103,14 @@ impl Witnesses {
         std::path::absolute(&path).unwrap_or(path)
     }
 
+    /// As [`Self::path`], through no link. A link may lead elsewhere at the next start.
+    pub fn real_path(&self, instance: &str) -> PathBuf {
+        match fs::canonicalize(&self.folder) {
+            Ok(folder) => folder.join(format!("{}{instance}", self.prefix)),
+            Err(_) => self.path(instance),
+        }
+    }
+
     /// Where the tail of the log of `instance` is. A copy of that log in another folder has a tail of its own.
     pub fn tail(&self, instance: &str) -> Tail {
         let path = |age| {

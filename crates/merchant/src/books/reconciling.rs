@@ -14,6 +14,10 @@
 //! pruning expires an invoice that was paid in time. An invoice opened after the last sign of loss, or with
 //! more due than could be lacking, expires as usual. So one lost receipt, or lost dust, holds few.
 //!
+//! A payment from before the shop opened is in the opening balance already, and would cover a missing one. So the
+//! second bound leaves out *early* payments: those that name no invoice or link, and are dated before `opened_at`. That
+//! time is one clock's word, so it moves no sum and begins no doubt. It only keeps a doubt alive for the invoices that are in it.
+//!
 //! The limit: if every gateway that is followed leaves a payment out and admits no gap, and new payments hide the shortfall until
 //! its invoice is overdue, that invoice expires. Its receipt then marks it as overlooked.
 
@@ -24,6 +28,7 @@ use crate::{
     send_log::Opening,
 };
 use lantern_protocol::Millis;
+use sqlx::AnyConnection;
 
 /// A page at a time, so that payments do not wait long behind it.
 const OVERDUE: &str = "WHERE status = 'open' AND expires_at < $1 AND (expires_at, id) > ($2, $3) \
@@ -31,6 +36,20 @@ const OVERDUE: &str = "WHERE status = 'open' AND expires_at < $1 AND (expires_at
 
 /// The name under which the books keep what the last read said was credited, among the cursors.
 const CREDITED: &str = "credited";
+
+/// The name under which they keep the sum of the early payments.
+const EARLY: &str = "early";
+
+/// The sum that is kept under `name`.
+async fn noted(db: &mut AnyConnection, name: &str) -> Result<Option<u128>, Error> {
+    let mut found = sql::find::<HistoryCursor>(db, "id", &[name]).await?;
+    Ok(found.pop().and_then(|row| row.cursor.parse().ok()))
+}
+
+async fn note(db: &mut AnyConnection, name: &str, sum: u128) -> Result<(), Error> {
+    let (id, cursor) = (name.into(), sum.to_string());
+    Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
+}
 
 /// One quorum read, beside the books as they were just before it.
 pub struct Comparison {
@@ -42,6 +61,8 @@ pub struct Comparison {
     pub explained_before: u128,
     /// How much of the opening balance they counted twice then.
     pub counted_twice_before: u128,
+    /// How much more of it they may have counted twice, to judge by the dates of payments.
+    pub suspect_before: u128,
     /// Their last sign of loss then.
     pub doubted_before: Option<Millis>,
     /// When the read began that they had last been compared with then.
@@ -56,7 +77,13 @@ pub struct Comparison {
 impl Comparison {
     /// The most that the books can have lacked when the read began.
     pub(super) fn most_lacking(&self) -> u128 {
-        self.credited.saturating_sub(self.explained_before)
+        let surely_explained = self.explained_before.saturating_sub(self.suspect_before);
+        self.credited.saturating_sub(surely_explained)
+    }
+
+    /// Whether an early payment may be covering one that the books lack.
+    pub fn may_be_covered(&self) -> bool {
+        self.suspect_before > 0 && self.most_lacking() > 0
     }
 
     /// Why the overdue `invoice` must stay open, if it must.
@@ -91,6 +118,38 @@ impl Write<'_> {
         self.take_opening_balance();
         let counted_twice = logged.counted_twice_under(self.totals.opening_balance);
         self.totals.counted_twice = self.totals.counted_twice.max(counted_twice);
+    }
+
+    /// Notes that early payments of `amount` in all have been recorded.
+    pub(super) async fn add_early(&mut self, amount: u128) -> Result<(), Error> {
+        if amount == 0 {
+            return Ok(());
+        }
+        let early = noted(&mut self.db, EARLY).await?.unwrap_or(0);
+        note(&mut self.db, EARLY, early + amount).await
+    }
+
+    /// Takes the payments that were suspect before `comparison` for new, if no open invoice is in doubt. Otherwise
+    /// a wrong `opened_at` would keep the books in doubt for ever.
+    async fn clear_suspects(&mut self, comparison: &Comparison) -> Result<(), Error> {
+        if comparison.suspect_before == 0 || self.awaits_instances() {
+            return Ok(());
+        }
+        if let Some(doubted_at) = self.totals.doubted_at {
+            let in_doubt = "WHERE status = 'open' AND created_at <= $1 LIMIT 1";
+            let found =
+                sql::select::<Invoice>(&mut self.db, in_doubt, &[doubted_at.into()]).await?;
+            if !found.is_empty() {
+                return Ok(());
+            }
+        }
+        // The read says nothing of any that have come since.
+        let early = noted(&mut self.db, EARLY).await?.unwrap_or(0);
+        let compared = comparison.counted_twice_before + comparison.suspect_before;
+        if early.min(self.totals.opening_balance) > compared {
+            return Ok(());
+        }
+        note(&mut self.db, EARLY, early.min(self.totals.counted_twice)).await
     }
 
     /// Notes a sign of loss: later than the last one, and than every invoice, whatever any clock has said.
@@ -148,17 +207,30 @@ impl Books {
         } else if comparison.most_lacking() == 0 && totals.doubted_at == comparison.doubted_before {
             totals.doubted_at = None;
         }
-        let (id, cursor) = (CREDITED.into(), comparison.credited.to_string());
-        sql::put(&mut write.db, &[HistoryCursor { id, cursor }]).await?;
+        write.clear_suspects(comparison).await?;
+        note(&mut write.db, CREDITED, comparison.credited).await?;
         write.commit().await?;
         Ok(missing)
     }
 
     /// What the account had been credited, by the last read that was compared with the books.
     pub async fn last_credited(&self) -> Result<Option<u128>, Error> {
+        noted(&mut *self.readers.acquire().await?, CREDITED).await
+    }
+
+    /// The totals, and how much more of the opening balance they count twice if every early payment is old.
+    pub async fn totals_and_suspect(&self) -> Result<(Totals, u128), Error> {
         let mut db = self.readers.acquire().await?;
-        let mut found = sql::find::<HistoryCursor>(&mut db, "id", &[CREDITED]).await?;
-        Ok(found.pop().and_then(|row| row.cursor.parse().ok()))
+        loop {
+            let early = noted(&mut db, EARLY).await?;
+            let totals: Totals = sql::only(&mut db).await?;
+            // Both must be of one moment.
+            if noted(&mut db, EARLY).await? == early {
+                let early = early.unwrap_or(0).min(totals.opening_balance);
+                let suspect = early.saturating_sub(totals.counted_twice);
+                return Ok((totals, suspect));
+            }
+        }
     }
 
     /// Expires or holds each open invoice whose deadline had passed when the read began.

@@ -1751,10 +1751,8 @@ async fn a_log_that_was_left_behind_denies_nothing() {
     assert_ne!(code, "not_found", "it denies an invoice that it made");
 }
 
-/// A known issue: for one run, the witnesses' folder is an empty one, as under another mount. Then the disk goes back
-/// to just before that run.
+/// For one run, the link to the witnesses' folder leads to an empty one. Then the disk goes back to just before that run.
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout was sent")]
 async fn a_witness_that_was_hidden_for_one_run_is_not_believed() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let [links, cover] = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -1773,6 +1771,39 @@ async fn a_witness_that_was_hidden_for_one_run_is_not_believed() {
     shop.cancel(&path).await;
     shop.roll_back(snapshot).await;
     lead_to(&usual);
+    shop.start().await;
+    shop.pay(NO_REFERENCE, 10_000);
+    let has_ended = async || {
+        let is_halted = shop.get("/v1/treasury").await["state"] == "halted";
+        (is_halted || !shop.sent().is_empty()).then_some(())
+    };
+    eventually(has_ended).await;
+    assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
+}
+
+/// A known issue (Z169): as that, but no path that the log knows leads to the witness, as under another mount.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout was sent")]
+async fn nor_is_one_that_was_out_of_reach_for_one_run() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let memory = tempfile::tempdir().unwrap();
+    let [usual, aside] = ["usual", "aside"].map(|name| memory.path().join(name));
+    fs::create_dir(&usual).unwrap();
+    shop.stop().await;
+    shop.config.witnesses = Some(usual.clone());
+    shop.start().await;
+    // The change of folder counts as a reboot.
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.treasury_once("signing").await;
+    let snapshot = shop.last_snapshot().await;
+
+    fs::rename(&usual, &aside).unwrap();
+    fs::create_dir(&usual).unwrap();
+    shop.start().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    fs::rename(&usual, memory.path().join("cover")).unwrap();
+    fs::rename(&aside, &usual).unwrap();
     shop.start().await;
     shop.pay(NO_REFERENCE, 10_000);
     let has_ended = async || {

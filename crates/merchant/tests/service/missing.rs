@@ -487,9 +487,8 @@ async fn nor_does_a_backup_from_before_the_feed_showed_the_opening_balance() {
     assert_eq!(shop.get("/v1/treasury").await["balance"], "6000");
 }
 
-/// A known issue: a feed shows a payment from before the shop opened only while a new one is missing.
+/// A feed shows a payment from before the shop opened only while a new one is missing.
 #[tokio::test]
-#[should_panic(expected = "an invoice that was paid in time expired")]
 async fn an_old_payment_does_not_stand_in_for_a_missing_one() {
     let mut shop = Shop::open().await;
     shop.stop().await;
@@ -511,4 +510,92 @@ async fn an_old_payment_does_not_stand_in_for_a_missing_one() {
     }
     let status = &shop.get(&path).await["status"];
     assert_eq!(status, "open", "an invoice that was paid in time expired");
+}
+
+impl Shop {
+    /// A shop whose `opened_at` is `lead` after the date of an old payment of 10.00, and the receipt of that, which no
+    /// feed has shown yet. The other 40.00 of its opening balance are never shown.
+    async fn opened_after_a_payment(lead: i64) -> (Self, Receipt) {
+        let mut shop = Self::open().await;
+        shop.stop().await;
+        let date = now() - 1_000;
+        let [_, old] = [4000, 1000]
+            .map(|amount| (shop.committee).certify(shop.transfer(NO_REFERENCE, amount), date));
+        shop.config.opening_balance = 5000;
+        shop.config.opened_at = date.checked_add_signed(lead);
+        shop.start().await;
+        (shop, old)
+    }
+
+    /// Checks that the invoice is open after a round that found it overdue, with `received` in the books.
+    async fn assert_held(&self, id: &str, received: &str) {
+        self.once("/v1/account", "received", received).await;
+        let overdue = self.created_at(id).await + 3000;
+        self.reconciled_after(now().max(overdue)).await;
+        let status = &self.get(&format!("/v1/invoices/{id}")).await["status"];
+        assert_eq!(status, "open", "an invoice that was paid in time expired");
+    }
+}
+
+/// The two payments are equal, so no sum shows anything. The old one comes back from the send log, after a restore.
+#[tokio::test]
+async fn nor_for_one_of_the_same_amount_after_a_restore() {
+    let (mut shop, old) = Shop::opened_after_a_payment(1).await;
+    let backup = shop.back_up().await;
+    let (id, receipt) = paid_unseen(&mut shop).await;
+    shop.show(&old);
+    shop.start().await;
+    shop.once("/v1/account", "received", "1000").await;
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    shop.assert_held(&id, "1000").await;
+
+    shop.post("/v1/receipts", "k", json!(receipt)).await;
+    shop.invoice_once(&id, "status", "paid").await;
+    shop.once("/v1/account", "counted_twice", "1000").await;
+}
+
+#[tokio::test]
+async fn an_old_payment_and_a_new_one_that_name_no_invoice_let_an_unpaid_one_expire() {
+    let (mut shop, old) = Shop::opened_after_a_payment(1).await;
+    let id = shop.invoice(3).await;
+    shop.stop().await;
+    shop.show(&old);
+    shop.pay(NO_REFERENCE, 2000);
+    shop.start().await;
+    shop.invoice_once(&id, "status", "expired").await;
+    eventually(async || (shop.text("/health").await == "ok\n").then_some(())).await;
+}
+
+/// The clock was an hour ahead at `init`, so every new payment is dated before `opened_at`.
+#[tokio::test]
+async fn a_wrong_opening_time_calls_nothing_missing_and_leaves_no_doubt() {
+    let (mut shop, _) = Shop::opened_after_a_payment(3_600_000).await;
+    shop.pay(NO_REFERENCE, 2000);
+    shop.once("/v1/account", "received", "2000").await;
+    shop.linger().await;
+    eventually(async || (shop.get("/v1/account").await["doubted_at"].is_null()).then_some(()))
+        .await;
+
+    let [unpaid, paid] = [shop.invoice(3).await, shop.invoice(900).await];
+    shop.stop().await;
+    shop.pay(&paid, 1000);
+    shop.start().await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+    eventually(async || (shop.text("/health").await == "ok\n").then_some(())).await;
+    assert_eq!(shop.get("/v1/account").await["counted_twice"], "0");
+}
+
+/// A known issue (Z170): `init` sets `opened_at` a minute back, and the old payment is from that minute.
+#[tokio::test]
+#[should_panic(expected = "an invoice that was paid in time expired")]
+async fn a_payment_from_just_before_the_opening_does_not_stand_in_for_a_missing_one() {
+    let (mut shop, old) = Shop::opened_after_a_payment(-59_000).await;
+    let (id, _) = paid_unseen(&mut shop).await;
+    shop.show(&old);
+    shop.start().await;
+    // A round that began before the old payment came may hold it.
+    shop.once("/v1/account", "received", "1000").await;
+    shop.linger().await;
+    shop.assert_held(&id, "1000").await;
 }
