@@ -1091,3 +1091,17 @@ Verdict: as strict, says an independent reviewer, by reading. Each test has its 
 
 Verdict: both are as strict, says an independent reviewer. In each older test that calls `exported`, only account 0 pays, so the filter drops nothing, and repeats are still counted. The new tests ask for the first and the last of the other senders' receipts by slot.
 The files of `store-5` differ from those of `store-4` only by the new record's line, and no older file changed.
+
+## Tests of the demo and of the browser wallet wait for what lags
+[The reasons](bugs/Z217-tests-that-look-too-soon.md). No assertion, limit or fault was changed or removed.
+
+| Where | Change |
+|---|---|
+| The demo's `browser.js` | `look` waits until the page has loaded, and then measures it. |
+| The demo's `dashboard.test.js` | Its service is killed, and has ended, before its folder is removed. |
+| The demo's `explorer.test.js` | After the payment, and after each 1,000 that follow, it waits until the indexer holds exactly as many as were sent, and doubts nothing. It still pays until the receipt is pruned. |
+| `docs/exchanges.md`, which is run as a test | It waits for the third payment before it prints the statement. |
+| The SDK's `browser.test.ts` | The test with an indexer waits for the row of its last payment, and then for "Complete". |
+| `scripts/lib.sh` | `free_port` prefers ports above the ephemeral range. |
+
+Verdict: awaited (Z217).

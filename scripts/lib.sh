@@ -16,17 +16,20 @@ apt_install() {
 }
 
 # Prints a port that nothing listens on. It lies outside the range from which the kernel gives ports to outgoing
-# connections, if that leaves room.
+# connections, if that leaves room. Above is better: the Rust tests, which may be running, reserve theirs below, and
+# nothing listens on those while a server is down. The last 300 are left for a caller that counts on from its port.
 free_port() {
   local port low=32768 high=60999 first=20000 count=10000
   [ ! -r /proc/sys/net/ipv4/ip_local_port_range ] || read -r low high <<<"$(</proc/sys/net/ipv4/ip_local_port_range)"
-  if ((low >= 14000)); then
+  if ((high <= 61535)); then
+    first=$((high + 1)) count=$((65235 - high))
+  elif ((low >= 14000)); then
     first=10000 count=$((low - 10000))
-  elif ((high <= 61535)); then
-    first=$((high + 1)) count=$((65535 - high))
   fi
 
-  while port=$((first + RANDOM % count)) && (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
+  # Each `$(free_port)` is a new process, so calls in a row differ, even if no server listens yet.
+  port=$((first + ${BASHPID:-$RANDOM} % count))
+  while (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do port=$((first + RANDOM % count)); done
   echo "$port"
 }
 

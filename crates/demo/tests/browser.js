@@ -31,6 +31,8 @@ export async function visit(t, browser, device, url) {
 
 /** Checks that the page fits its screen, and keeps a picture if asked to. */
 export async function look(page, name) {
+  // A page's text can be found before its stylesheet has come.
+  await page.waitForLoadState();
   assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= page.viewportSize().width);
   const folder = process.env.SCREENSHOTS;
   if (folder) await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true, animations: "disabled" });

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -12,6 +13,9 @@ import { freePort, startDemo } from "./demo.js";
 const WIDE = { viewport: { width: 1280, height: 800 } };
 
 test("the dashboard", { timeout: 600_000 }, async (t) => {
+  // Hooks run in the order of their making, and the service must have stopped before the demo's folder is removed.
+  let stopService;
+  t.after(() => stopService?.());
   const { folder: cwd } = await startDemo(t);
   const lantern = (...words) => JSON.parse(execFileSync(process.env.LANTERN, [...words, "--json"], { cwd }));
   const alice = ["--wallet", "localnet/wallets/alice"];
@@ -24,7 +28,8 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   const keyWith = (name, scopes) => lantern("merchant", "key", name, "--scopes", scopes).api_key;
   const [till, manager] = [keyWith("till", "invoices"), keyWith("manager", "read,refunds,approve,operate")];
   const service = spawn(process.env.LANTERN, ["merchant"], { cwd, stdio: "ignore" });
-  t.after(() => service.kill());
+  const exit = once(service, "exit");
+  stopService = () => (service.kill("SIGKILL"), exit);
   while (!(await fetch(`${url}/health`).catch(() => null))?.ok) await sleep(100);
 
   async function api(path, body) {

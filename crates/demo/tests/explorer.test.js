@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { DESKTOP, launch, look, PHONE, visit } from "./browser.js";
 import { startDemo } from "./demo.js";
 
@@ -20,6 +21,15 @@ function shrinkDisks(folder) {
   }
 }
 
+/** Waits until the indexer holds `count` payments, and doubts nothing. It hears of each some time after the payer does. */
+async function indexed(demo, count) {
+  for (const deadline = Date.now() + 90_000; ; await sleep(100)) {
+    const status = await fetch(`${demo.explorer}/v1/status`).then((it) => it.json(), String);
+    if (status.transfers === count && !status.incomplete) return;
+    assert.ok(Date.now() < deadline, `the indexer should hold ${count} payments: ${JSON.stringify(status)}`);
+  }
+}
+
 test("a payment that validators have pruned", { timeout: 600_000 }, async (t) => {
   const demo = await startDemo(t, { prepare: shrinkDisks });
   const address = (name) => demo.lantern("address", "--wallet", `localnet/wallets/${name}`).address;
@@ -29,10 +39,13 @@ test("a payment that validators have pruned", { timeout: 600_000 }, async (t) =>
   const atGateway = `${demo.peers.gateways[0]}/v1/accounts/${alice}/receipts/${paid.inclusion.transfer.sequence}`;
   const isPruned = async () => (await (await fetch(atGateway)).json()).code === "receipt_expired";
   assert.equal(await isPruned(), false);
+  const byAlice = paid.inclusion.transfer.sequence + 1;
+  await indexed(demo, byAlice);
   writeFileSync(join(demo.folder, "filler.csv"), `${address("faucet")},0.01\n`.repeat(1000));
   for (let round = 0; !(await isPruned()); round++) {
     assert.ok(round < 100, "the validators still have the receipt");
     demo.lantern("payout", "filler.csv", "--id", `${round}`, "--wallet", "localnet/wallets/faucet");
+    await indexed(demo, byAlice + demo.lantern("balance", "--wallet", "localnet/wallets/faucet").next);
   }
 
   const browser = await launch(t);

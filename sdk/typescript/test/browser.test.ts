@@ -334,6 +334,8 @@ test("with an indexer, a restored wallet shows all its history, and never follow
   await press(page, "Pay 3.00");
   await page.getByLabel("Your name for this address").fill("Carol");
   await press(page, "Done");
+  // Until the wallet has read its balance again, it shows the list from before that payment, which was complete too.
+  await page.getByText("−3.00").waitFor();
   await page.getByText("Complete: these payments add up").waitFor();
   await press(page, "Pay");
   await page.getByRole("button", { name: "Carol" }).waitFor();
