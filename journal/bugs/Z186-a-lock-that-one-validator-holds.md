@@ -1,6 +1,6 @@
 # Z186: A restored wallet missed a lock that one validator held, and froze its account
 
-> 2027-01-02, `f38c1b5`. **Partly fixed.**
+> 2027-01-03, `3287250`. **Partly fixed.**
 
 ## How it showed
 
@@ -17,31 +17,48 @@ But the wallet's read makes the holder begin to finish its locks. So the old tra
 A gateway now asks every validator, and waits for each that has been answering within a second, until its first retry after 500 ms (`awaits_a_holder`, in [`quorum_calls.rs`](../../crates/core/src/gateway/quorum_calls.rs)).
 Every wallet gains by this, and so does the command when it speaks straight to the validators. In 96 more runs with four validators, each folder finished the old transfers first.
 
-In a committee of over seven it asks the nearest seven first. It goes on to the rest (`widen`) unless most of those show over 16 locks, since 100 such answers could take 64 MB.
+In a committee of over seven it asks the nearest seven first. It goes on to the rest (`widen`) unless all seven show over 16 locks, since 100 such answers could take 64 MB. It also stops waiting once more than `f` have shown that many.
+Fewer prove nothing, since a liar can show the account's old transfers.
 A client is charged for each seven validators, so with 100 it can have no more questions put than before.
+
+A wallet asks all its gateways, since one may hide a lock. In both SDKs it gives them a quarter of its timeout, but at least 2 s and at most 5 s (`account_info_from_all` and `locks`). If its time ends first, it signs nothing.
+An honest gateway may wait a second for silent validators, and gives up after five. Rust used to wait at most 2 s, and neither SDK had a least wait.
+By default the wait is 5 s, but 3.75 s in the command and 2.5 s in the browser wallet. The command's first payment after a restore has only a third of the timeout for the gateways, and so waits 2 s.
 
 ## What is left
 
 A lock that at most `f` validators hold is still missed if each of those is away, takes over 500 ms, or is too busy to answer. No wait can cure that. A holder that is paused looks like one that is dead and holds nothing, and a wallet must pay with `f` dead.
 The holder may then wake just as the rival is sent, and the rest of [K4](K4-a-restore-signs-a-rival.md)'s argument applies.
 
-In a committee of over seven, it is also missed if most of the first to reply show over 16 locks of the account. Three near liars can do that with its old transfers.
-And a wallet gives its gateways a quarter of its timeout to answer, and at most 2 s (5 s in TypeScript). So with a timeout of 4 s or less, while a validator is newly silent, it may hear only a gateway that hides the lock. Each has a test, and no fix has been tried for either.
+The same holds of gateways. A wallet misses a lock that one hides, if every other takes longer than that wait, or by reading, refuses the question.
+No wait can cure that either. The wallet sees one gateway that shows nothing, and others that say nothing. It sees just that when one is honest and the rest are hostile, and then it must pay.
+
+With 22 validators or more, a lock is also missed if the nearest seven all lie, and show over 16 locks. We tried dropping that exception, so that only more than `f` long answers count.
+The lock was then shown, but `long_account_information_is_not_fetched_from_all_of_a_large_committee` failed. The gateway hears the same seven answers in both cases, so it cannot pass both tests. We kept the limit, which spares it up to 64 MB a question.
+
+By reading, in a committee of over seven a gateway also stops early if an honest validator truly holds over 16 locks, and `f` others say the same. A question that [waits for a turn](J8-questions-about-a-frozen-account.md) ends after five replies, in any committee.
 
 ## What it cost
 
 Account information takes as long as the farthest prompt validator, and with over seven, one near round trip more. It takes 500 ms while one has just fallen silent, or is a liar that withholds it, and up to a second if three of the nearest seven do.
 A wallet needs it only when it is new or behind. Just after a validator was paused, the TypeScript SDK got it with a timeout of 1 s, and said `unreachable` with one of 600 ms.
+One near validator that shows fewer locks, or is silent, now has all the rest asked for a long answer. The gateway keeps at most `f + 1` of those.
 With 100 validators a client may ask for it 333 times a second, where it was 5,000.
 
 Each question now makes 14 times the work there, so a far smaller flood reaches that limit. It shows where the 100 share a machine. With 900 connections from five addresses, another client waited 0.6 to 4.7 s, or in two runs of three once got status 503. Before, it waited under 0.8 s.
 Payments still went through, in 1.7 to 4.6 s against 1.3 to 2.0 s. The validators took 4 cores, and the gateway a sixth of one. A wallet may then hear no honest gateway in time, and by reading, a merchant instance may miss its heartbeats. We keep the fix, since its bug froze accounts.
 
+A silent gateway costs a new folder more, and by reading, also a merchant instance that has just checked in. On real processes, behind one silent gateway, the command paid in 4.8 s where it took 3.0 s. Behind seven it took 8.9 s, up from 7.1 s.
+Behind one, it paid with a timeout of 4 s, and with 2 s it ended `unanswered`, where it used to pay. Each was run once, on a loaded machine, and the newer binary was a debug build.
+
 ## Tests
 
 Most are in `core/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
-Three more have 100 validators: with a third silent, with long answers, and under a flood. `a_look_shows_a_lock_whose_only_holder_is_paused` and `nor_do_three` are expected to fail.
-So is `a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock`, in `client/tests/sdk/wallet.rs`.
+Three more have 100 validators: with a third silent, with long answers, and under a flood. `nor_do_three` failed while three long answers of five stopped the gateway. `nor_do_a_third_of_the_committee_unless_the_nearest_seven_all_lie` has up to `f` liars, among 10, 21 and 100.
+
+`a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock` and `a_short_timeout_does_not_cut_that_wait_short`, in `client/tests/sdk/wallet.rs`, each signed a rival before the wallet's part. So did the latter's twin in TypeScript's `timeouts.test.ts`.
+
+Three are expected to fail: `a_look_shows_a_lock_whose_only_holder_is_paused`, `nor_do_the_nearest_seven` and `a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_paused_gateway_would_show`.
 
 ## The independent attack
 
@@ -51,3 +68,5 @@ The gateway held at most 233 MiB, and `curl` at another address was always answe
 
 Another reviewer ran 100 real validators, on eleven cores that other work shared. With 33 paused, account information took 1 s once, and then at most 0.65 s. The gateway held at most 220 MiB, even after a flood.
 That flood did harm, as "What it cost" says. By reading, the merchant service asks about once a second, far below the new rate. A flood about an account with many locks was not run.
+
+Nobody has yet attacked the count of long answers, or the wallet's longer wait.

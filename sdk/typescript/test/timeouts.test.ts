@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test, type TestContext } from "node:test";
-import { Client, Wallet, type ClientOptions } from "../src/index.ts";
+import { Client, signTransfer, Wallet, type ClientOptions } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { sleep } from "../src/time.ts";
 import { gateway, indexer, inOrderFor, Ledger } from "./support/fake.ts";
@@ -49,6 +49,34 @@ describe("a wallet's calls", { concurrency: true }, () => {
     const wallet = open(t, inOrderFor(alice.address, [...seven, await gateway(t, ledger)]), {});
     await Promise.race([wallet.pay(order(1)), sleep(20_000, t.signal)]);
     assert.deepEqual(amounts(ledger), [1]);
+  });
+
+  test("do not let a short timeout hide a lock that only the slower gateway shows", async (t) => {
+    const [ledger, folder] = [new Ledger(), scratch(t)];
+    ledger.stalled = true;
+    ledger.submit(
+      signTransfer(network, alice, { ...order(1), amount: "1", sender: alice.address, sequence: 0 }),
+    );
+    ledger.stalled = false;
+    const hider = await gateway(t, ledger, (answer) => (answer.pending ? { pending: [] } : answer));
+    const slow = await gateway(t, ledger, (answer) => sleep(answer.pending ? 600 : 0).then(() => answer));
+
+    // It may run out of time, but must not sign on the word of the quicker gateway alone.
+    await open(t, [hider, slow], { timeoutMs: 1600 }, folder)
+      .pay(order(2))
+      .catch(() => {});
+    await open(t, [slow], { timeoutMs: 120_000 }, folder).pay(order(2));
+    assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2], 0]);
+  });
+
+  test("do not wait for the locks of a gateway that has failed, however little time is left", async (t) => {
+    const ledger = new Ledger();
+    const urls = [await gateway(t, ledger, () => "invalid"), await gateway(t, ledger)];
+    const look = () => new Client(network, urls, { timeoutMs: 1900 }).locks(alice.address);
+    // A loaded machine may need several tries.
+    let locks;
+    for (let tries = 0; tries < 30 && !locks; tries++) locks = await look().catch(() => undefined);
+    assert.deepEqual(locks, []);
   });
 
   test("leave a restored wallet time to pay behind a silent indexer", async (t) => {

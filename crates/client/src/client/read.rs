@@ -13,8 +13,18 @@ use lantern_protocol::{
     UndecidedPage, Verify as _,
     api::{AccountView, UndecidedQuery},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::timeout;
+
+/// How long every gateway has to show an account's locks, if that is at most a quarter of the timeout. A gateway itself
+/// waits no longer for its validators.
+const LOOK: Duration = Duration::from_secs(5);
+
+/// What it has however short the timeout. An honest gateway may wait a second for validators that have fallen silent.
+const LEAST_LOOK: Duration = Duration::from_secs(2);
 
 /// A stretch of an account's undecided transfers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -147,10 +157,7 @@ impl Client {
     /// signed.
     pub async fn account_info_from_all(&self, account: Address) -> Result<Vec<AccountView>, Error> {
         // A look that the time cuts short must not pass for a whole one, so it is never less than this.
-        let look = match self.began {
-            Some(_) => (5 * self.hedge).min(self.timeout / 4),
-            None => (5 * self.hedge).min(self.timeout),
-        };
+        let look = (self.timeout / 4).clamp(LEAST_LOOK, LOOK.max(5 * self.hedge));
         let others = self
             .gateways
             .iter()

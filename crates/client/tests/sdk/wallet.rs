@@ -573,10 +573,8 @@ async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on()
     scene.assert_never_signed_twice();
 }
 
-/// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. One gateway hides a lock, and the other is
-/// slow to show it. A new folder gives them five hedges to answer. That is 1 s here, as it is with a timeout of 4 s.
+/// Z186. One gateway hides a lock, and the other takes over five hedges to show it.
 #[tokio::test]
-#[should_panic(expected = "a slot was signed twice")]
 async fn a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock() {
     let scene = Scene::new();
     scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
@@ -584,6 +582,41 @@ async fn a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock() {
     let client = scene.fake.client(&[Forges, Honest]).await;
     let client = client.with_hedge(Duration::from_millis(200));
     let wallet = Wallet::open(scene.folder.path(), client).unwrap();
+    _ = wallet.pay(payment(200, "b")).await;
+    scene.assert_never_signed_twice();
+}
+
+/// A wallet of a key that has a lock, which only the second of its gateways shows, after `look_takes`.
+async fn beside_a_hidden_lock(scene: &Scene, look_takes: Duration, timeout: Duration) -> Wallet {
+    scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
+    scene.fake.ledger().look_takes = look_takes;
+    let client = scene.fake.client(&[Forges, Honest]).await;
+    let wallet = Wallet::open(scene.folder.path(), client.with_timeout(timeout));
+    wallet.unwrap().not_paid_before()
+}
+
+/// The first call may run out of time, but must not sign on the word of the quicker gateway alone.
+#[tokio::test]
+async fn a_short_timeout_does_not_cut_that_wait_short() {
+    let scene = Scene::new();
+    let look_takes = Duration::from_millis(600);
+    let hurried = beside_a_hidden_lock(&scene, look_takes, Duration::from_millis(1_600)).await;
+    _ = hurried.pay(payment(200, "b")).await;
+    scene.assert_never_signed_twice();
+
+    let patient = scene.open(&[Honest]).await.not_paid_before();
+    let receipt = patient.pay(payment(200, "b")).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 1);
+}
+
+/// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. A gateway that is this slow cannot be told
+/// from one that will never answer.
+#[tokio::test]
+#[should_panic(expected = "a slot was signed twice")]
+async fn a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_paused_gateway_would_show() {
+    let scene = Scene::new();
+    let [look_takes, timeout] = [600, 120].map(Duration::from_secs);
+    let wallet = beside_a_hidden_lock(&scene, look_takes, timeout).await;
     _ = wallet.pay(payment(200, "b")).await;
     scene.assert_never_signed_twice();
 }

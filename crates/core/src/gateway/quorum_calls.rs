@@ -193,7 +193,9 @@ impl QuorumCalls {
         call.bytes = call.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
-        if call.replies.len() >= tuning::ACCOUNT_INFO_REPLIES_NEEDED {
+        // While every reply is long, the last of the nearest may yet spare the rest.
+        let replies = call.replies.len();
+        if replies >= tuning::ACCOUNT_INFO_REPLIES_NEEDED && call.long_replies() < replies {
             call.widen(context, id);
         }
         self.finish_if_ready(context, id);
@@ -450,17 +452,23 @@ impl QuorumCall {
         }
     }
 
-    /// Whether most of its replies are account information of a length that validators ration. To fetch that from all of a
-    /// large committee could take 64 MB.
-    fn is_mostly_long(&self) -> bool {
+    /// How many of its replies are account information of a length that validators ration.
+    fn long_replies(&self) -> usize {
         let is_long = |reply: &&Reply| matches!(reply, Reply::AccountInfo(info) if info.locks.len() > BASE_DEPTH as usize);
-        2 * self.replies.values().filter(is_long).count() > self.replies.len()
+        self.replies.values().filter(is_long).count()
+    }
+
+    /// Whether more than `f` have shown long account information, or all of the nearest. To fetch that from all of a large
+    /// committee could take 64 MB. Fewer prove nothing, since a liar can show the account's old transfers.
+    fn is_shown_long(&self, context: &Context) -> bool {
+        let long = self.long_replies();
+        long > context.network.faults() || (self.is_narrow && long >= tuning::ACCOUNT_INFO_FANOUT)
     }
 
     /// Asks the rest of a large committee for account information, unless the nearest have shown that it is long.
     /// Returns whether it did.
     fn widen(&mut self, context: &mut Context, id: RequestId) -> bool {
-        let is_due = self.is_narrow && !self.is_queued && !self.is_mostly_long();
+        let is_due = self.is_narrow && !self.is_queued && !self.is_shown_long(context);
         if is_due {
             self.ask_the_silent(context, id);
         }
@@ -472,7 +480,7 @@ impl QuorumCall {
     fn awaits_a_holder(&self, context: &Context) -> bool {
         let is_silent = |peer| !self.replies.contains_key(peer);
         !self.is_queued
-            && (is_small(context) || !self.is_mostly_long())
+            && (is_small(context) || !self.is_shown_long(context))
             && context.peers.prompt(context.now).iter().any(is_silent)
     }
 

@@ -210,11 +210,61 @@ fn two_near_liars_with_many_locks_hide_no_far_one() {
     assert!(is_shown_beside_many_locks(2));
 }
 
-/// Also left of Z186. The three pass for most of the committee, and the rest are not asked.
 #[test]
-#[should_panic(expected = "the lock was not shown")]
 fn nor_do_three() {
     assert!(is_shown_beside_many_locks(3), "the lock was not shown");
+}
+
+/// As above, in a committee of `size`, where the first seven are the nearest. Those that `lie` answer before others that
+/// are as near.
+fn is_shown_beside_liars(size: u16, lie: impl Iterator<Item = usize>) -> bool {
+    let mut world = World::new(size, 40);
+    let liars: Vec<_> = lie.collect();
+    let farthest = usize::from(size) - 1;
+    world.round_trips[..7].fill(4);
+    world.round_trips[farthest] = 300;
+    for &liar in &liars {
+        world.round_trips[liar] /= 2;
+    }
+    let others: Vec<_> = (1..18).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+    world.run(5_000);
+    for liar in liars {
+        (others.iter()).for_each(|&signed| world.validators[liar].lock(signed));
+    }
+    let stuck = world.transfer(1, 0, 2, 3);
+    world.validators[farthest].lock(stuck);
+    look(&mut world).0.contains(&stuck)
+}
+
+#[test]
+fn nor_do_a_third_of_the_committee_unless_the_nearest_seven_all_lie() {
+    assert!(is_shown_beside_liars(10, 0..3));
+    assert!(is_shown_beside_liars(21, 0..6));
+    assert!(is_shown_beside_liars(100, 7..40));
+    assert!(is_shown_beside_liars(100, (0..6).chain(7..34)));
+}
+
+/// Also left of Z186. Their answers are those of seven honest validators, after which the rest are not asked.
+#[test]
+#[should_panic(expected = "the lock was not shown")]
+fn nor_do_the_nearest_seven() {
+    let is_shown = is_shown_beside_liars(100, 0..7);
+    assert!(is_shown, "the lock was not shown");
+}
+
+/// One near validator hides the locks, or is silent, so the rest are asked. The gateway must not keep all their answers.
+#[test]
+fn long_account_information_is_given_once_more_than_a_third_have_shown_it() {
+    for (role, limit) in [(Role::Honest, 100), (Role::Dark, 600)] {
+        let (mut world, _) = a_hundred_with_a_far_lock(300);
+        let run: Vec<_> = (0..17).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+        for validator in &mut world.validators[1..] {
+            run.iter().for_each(|&signed| validator.lock(signed));
+        }
+        world.cast(0..1, role);
+        let (pending, took) = look(&mut world);
+        assert!(pending == run && took <= limit, "after {took} ms");
+    }
 }
 
 #[test]
