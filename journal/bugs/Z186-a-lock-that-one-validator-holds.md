@@ -1,6 +1,6 @@
 # Z186: A restored wallet missed a lock that one validator held, and froze its account
 
-> 2027-01-03, `3287250`. **Partly fixed.**
+> 2027-01-03, `ab8ca85`. **Partly fixed.**
 
 ## How it showed
 
