@@ -243,7 +243,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z159](Z159-a-stray-insert-hides-a-loss.md) |  | On ClickHouse, a stray insert hides a lost part until the scrub comes | Open |
 | [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Fixed |
 | [Z161](Z161-three-lost-answers.md) |  | An archive gave up on a peer after three lost answers | Fixed |
-| [Z162](Z162-a-damaged-list.md) |  | Damage to an archive's list ends its search | Open |
+| [Z162](Z162-a-damaged-list.md) |  | Damage to an archive's list ends its search | Fixed |
 | [Z163](Z163-an-old-search-ends-a-new-one.md) |  | The end of an archive's old search could end its new one | Fixed |
 | [Z165](Z165-a-forgotten-transfer-is-no-loss.md) |  | The service halts for a transfer that no log remembers, and still denies what it forgot | Fixed |
 | [Z166](Z166-an-old-disk-forgets-a-return.md) |  | An old disk forgets that its instance has come back from an absence | Fixed |

@@ -15,17 +15,17 @@ The search ended after ten minutes. A peer that is down looks just like one that
 
 [The search](../../crates/core/src/validator/checkpoint/backfill.rs) has no time limit. It ends when nothing is missing, or when every peer has sent all that it has. A peer's turn grows to 48 s at most, unless it brings missing receipts, so a liar cannot keep the others waiting.
 
-[The list](../../crates/core/src/validator/replica/missing.rs) is logged once after each start or install. After that, a checkpoint logs only where that copy is, in 17 bytes. If receipts have come since, it logs a new copy, as long as the copies weigh no more than the rest of the log and one checkpoint's worth. So a liar that gives up one receipt for each checkpoint can about double the log at most.
+[The list](../../crates/core/src/validator/replica/missing.rs) is logged twice after each start or install. After that, a checkpoint logs only where those copies are, in 34 bytes. If receipts have come since, it logs a new copy, as long as the copies weigh no more than the rest of the log and one checkpoint's worth. So a liar that gives up one receipt for each checkpoint can about double the log at most.
 
 ## What it cost
 
 **The store is version 5,** for that kind of record.
 While some receipts are nowhere to be found and some peer never finishes its log, the search goes on. Nothing was measured, but by reading:
 
-- The list stays in memory, and after each restart the archive logs it once more and reads its peers' logs again from where they stood at the install.
+- The list stays in memory, and after each restart the archive logs it twice more and reads its peers' logs again from where they stood at the install.
 - A liar can keep it reading pages, one at a time.
 - If it restarts on a copy that was out of date, it logs some receipts twice. Indexers store each once.
-- If the disk damages the copy that is pointed to, the archive still starts, and no longer looks for the receipts that it listed. That is [Z162](Z162-a-damaged-list.md).
+- Damage to the list once ended the search. [Z162](Z162-a-damaged-list.md) says what it costs now.
 - After another absence it installs a checkpoint at once, without the wait of 15 s.
 
 ## Tests

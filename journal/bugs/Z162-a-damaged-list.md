@@ -1,6 +1,6 @@
 # Z162: Damage to an archive's list ends its search
 
-> 2027-01-02, `f595b9b`. **Open.**
+> 2027-01-03, `3287250`. **Fixed.**
 
 ## How it showed
 
@@ -11,37 +11,38 @@ Nothing gave a wrong answer. A new indexer that reached only the archive said th
 
 ## The cause
 
-Later checkpoints only point to one copy of the list, and [a start](../../crates/core/src/validator/restore.rs) passes over a copy that it cannot read.
+Later checkpoints pointed to only one copy of the list, and a start passed over a copy that it could not read.
 
 ## The fix
 
-There is none in the code. Two things were tried.
+[The list](../../crates/core/src/validator/replica/missing.rs) is logged at two checkpoints, and each later one points to the last two copies. That is two records of the kind that there was one of, so the store's format is the same.
+[A start](../../crates/core/src/validator/restore.rs) takes the newer copy, or the older if any part of that is damaged. It searches for nothing, and the next two checkpoints log new copies.
 
-**Falling back to an earlier copy** was built, in about ten lines of `restore.rs`. If any part of the copy cannot be read, the start reads its log backwards until it finds the copy before, and adds what that lists. There should always be one, since an install logs a copy and the first checkpoint after it logs another. It was run only in the simulator:
+If neither is whole, the archive cannot tell which receipts it has. So it lists every settled slot as missing, as it would with an empty store, and reads its peers' logs from their beginnings while it votes.
 
-| What was damaged | Receipts that the archive had, without it | With it |
-|---|---|---|
-| The latest copy, as in the test below | 46 of 159 | All |
-| The same, in a list of 1,000 senders | 44 of the 141 that were counted | All |
-| A copy logged after 10 more checkpoints and a restart | 263 of 376 | All |
-| The same, after 40 | 744 of 857 | All |
-| Both copies | 46 of 159 | 46 of 159 |
-
-The other tests in `installing.rs` passed. It was left out because nothing bounds that reading. The copy before may be as old as the previous start: it was 485 records back after 10 checkpoints, and 1,572 after 40. A real archive could read days of log, one record at a time, and would not vote meanwhile.
-There was no time to measure that on a real store, or to have it attacked. A pointer that named both copies would need no search, but changes the store's format, and was not built.
-
-**Giving up the store.** The reviewer tried what it would mean to take this for damage to the whole store, by changing that byte in the log's open segment, where it is so taken. The archive gave up its log and began to recover. With the holder down, it was still not ready after a minute, so only two of four could vote. That is worse.
-
-So this is open, and not impossible.
+Two other ways were tried first. Reading the log backwards for an earlier copy had no bound, and failed if that was damaged too. Giving up the whole store left the archive unable to vote while the holder was down.
 
 ## What it cost
 
-Nothing.
+- While receipts are missing, each start or install logs one more copy of the list, at 48 bytes for each sender.
+- If the older copy is used, receipts that came between the two are logged twice.
+- **If both are damaged, all that its peers still keep is logged again.** Beside another archive, that doubles its log. Indexers store each receipt once.
+  The list then has every account that has ever paid. A separate program that built the same map for ten million took 750 MB, and 4.4 s of processor time. A start pays that before it votes. It was not run on a store of that size.
 
 ## Tests
 
-Expected to fail: `an_archive_gets_each_receipt_though_its_list_is_damaged`, in `sim/tests/installing.rs`.
+Both are in `sim/tests/installing.rs`. `an_archive_gets_each_receipt_though_its_list_is_damaged` was expected to fail, and passes with the same body. `and_though_every_copy_of_it_is` fails without the last resort.
+
+The first case was run again by hand, with four real validators on a busy machine. Two pruned, and the holder was an archive. A new indexer that reached only the damaged archive counted its receipts.
+
+| Build | What was damaged | It voted after | Receipts | Its log, and the holder's |
+|---|---|---|---|---|
+| `dce7b7c` | The copy | 0.3 s | 34,559 of 82,201 | 7 and 19 MiB |
+| Fixed | Nothing | 0.3 s | All 80,201 | 14 and 18 MiB |
+| Fixed | The newer copy | 0.2 s | All 82,201 | 14 and 18 MiB |
+| Fixed | Every copy, and it was killed again some checkpoints later | 0.2 s | All 90,201 | 21 and 19 MiB |
+| Fixed, on a store of `dce7b7c` | The one copy that was pointed to | 0.1 s | All 84,201 | 20 and 18 MiB |
 
 ## The independent attack
 
-There is no fix to attack.
+Nobody has attacked it yet.

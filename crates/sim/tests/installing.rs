@@ -718,9 +718,8 @@ fn nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint() {
     assert_has_the_others_receipts(&mut cluster);
 }
 
-/// Bug Z162. The latest checkpoints only point to that copy.
+/// Bug Z162. The latest checkpoints only point to that copy, and the one before.
 #[test]
-#[should_panic(expected = "the archive gave up")]
 fn an_archive_gets_each_receipt_though_its_list_is_damaged() {
     use lantern_core::validator::Record;
     let mut cluster = an_archive_waits_long_for(0);
@@ -734,6 +733,44 @@ fn an_archive_gets_each_receipt_though_its_list_is_damaged() {
     restart_archive_and_holder(&mut cluster);
     assert!(cluster.run_until(30_000, is_level));
     assert_gets_each_receipt(&mut cluster);
+}
+
+/// It then fetches all that its peers have, and goes on with that after checkpoints and a restart.
+#[test]
+fn and_though_every_copy_of_it_is() {
+    use lantern_core::validator::Record;
+    for checkpoints in [0, 4] {
+        let mut cluster = an_archive_returns_lacking(30);
+        assert!(cluster.run_until(30_000, is_level));
+        make_checkpoints(&mut cluster, &[0, 1, 3], 4);
+        cluster.crash(3);
+        for index in 0..cluster.disk(3).end() {
+            let bytes = cluster.disk(3).record(index).unwrap();
+            if let Ok(Record::Missing(..)) = lantern_protocol::decode(&bytes) {
+                cluster.spoil_record(3, index);
+            }
+        }
+        cluster.start(3);
+        assert!(cluster.run_until(10_000, is_level));
+        make_checkpoints(&mut cluster, &[0, 1, 3], checkpoints);
+        assert!(!exported(&mut cluster, 3).contains(&0));
+        restart_archive_and_holder(&mut cluster);
+        cluster.run(100_000);
+        // Another start does not fetch the same again.
+        cluster.crash(3);
+        cluster.start(3);
+        cluster.run(60_000);
+
+        let mut all = exported(&mut cluster, 3);
+        assert!(all.chunk_by(u64::eq).all(|copies| copies.len() <= 2));
+        all.dedup();
+        let settled = Vec::from_iter(0..cluster.account(0, 0).next);
+        assert!(all == settled, "the archive gave up");
+        let slot = cluster.founding.transfer(30, 0, 0, 1).transfer.slot();
+        let receipt = cluster.ask(3, Request::Receipt(slot));
+        assert!(matches!(receipt, Some(Reply::Receipt(_))));
+        assert_eq!(cluster.violations(), [""; 0]);
+    }
 }
 
 /// Says of each page that it is the last.
