@@ -48,7 +48,7 @@ A backup of both that is copied back in place within 2 s of its last write is su
 
 ## What it cost
 
-- **Power cuts in quick succession stop payments,** and `scenarios/power-cuts.toml` now fails ([Z200](Z200-power-cuts-in-quick-succession.md)). Very frequent checkpoints can keep a validator in doubt ([Z201](Z201-each-install-begins-the-doubt-again.md)).
+- **Power cuts in quick succession stop payments,** and `scenarios/power-cuts.toml` now fails ([Z200](Z200-power-cuts-in-quick-succession.md)).
 - A kill costs nothing more. A reboot takes 3Δ from the start, and then 2Δ + W: 13 s by default, or 16 s if most reboot together ([19 s](Z174-the-last-to-report.md) if one of those is slow or lies). These are the sums of the waits, and the simulator's times agree.
 - **A reboot beside `f` silent validators stops payments** until one returns or the operator speaks ([K10](K10-lost-disk-beside-f-silent.md)).
 - **So does a reboot between `init` and the first start,** or an `init` on another machine, by another user or by an older build. Beside `f` dark, that first start needs `lantern trust`.

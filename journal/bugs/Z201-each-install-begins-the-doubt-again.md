@@ -1,34 +1,48 @@
 # Z201: With checkpoints every few seconds, a rebooted validator may never vote
 
-> 2027-01-02, `f595b9b`. **Open.**
+> 2027-01-03, `3287250`. **Fixed.**
 
 ## How it showed
 
 In the run of [Z200](Z200-power-cuts-in-quick-succession.md), checkpoints came every 4 s. Validator 0 started at second 41, installed five of them, and still doubted at 65, when it lost power again.
-Its last start took 34 s to vote. In the simulator, with a checkpoint every 3 s, it still doubts after 30 s. Nothing is lost, and no answer is wrong, but meanwhile it counts as one of the `f`.
+Its last start took 34 s to vote. In the simulator, with a checkpoint every 3 s, it still doubted after 30 s. Nothing was lost, and no answer was wrong, but meanwhile it counted as one of the `f`.
 
 ## The cause
 
 A validator in doubt takes no part in checkpoints, so it downloads its peers' when its log grows large. If it lacks any transfer of one, it installs that and loads again. That forgets the fence of its doubt.
 It takes a new one, and must wait 2Δ + W, which is 7 s by default, before it may ask for reports. If the next install comes sooner, it never asks.
 
-By default, checkpoints are 30 s apart or more. By reading, an install then costs those 7 s once.
+Real processes showed a second way there. It gets no certificates from gateways, so it fetches each entry a moment late. If the state is small, even that lag makes it seem far enough behind to download.
 
 ## The fix
 
-There is none yet. In a trial, a validator that had fenced in doubt did not download merely because its log was large. The test below then passed, and so did the other 40 in its file.
-It was not kept: it lets the log of a long doubt grow until the disk is nearly full, and no time was left to run that on real processes or to have it attacked. To carry the fence across the load may be better.
+Only [when a download starts](../../crates/core/src/validator/checkpoint/install.rs) has changed, and no rule of doubt, fences or recovery.
+A doubt gets 2Δ + W + 9 s from its load, and as long again from its fence. That is 16 s each by default. In that time a large log is no reason to download. Nor is being far behind, once it has fenced, since it had caught up by then.
+It still downloads at once if its disk is nearly full, or if its peers have pruned what it needs.
 
-Keep `checkpoint_turn_ms` in the genesis well above 2Δ + W, as it is by default.
+After that time it downloads as before. So a doubt that cannot end still prunes its log.
 
 ## What it cost
 
-Nothing.
+- In a doubt, a download may start up to 32 s later, and the log grows meanwhile.
+- A download that was put off may start just after the validator has joined, and stop its votes for one load.
+- A doubt that outlasts that time can still be begun again by an install, which costs it another 7 s.
 
 ## Tests
 
-`a_reboot_ends_though_checkpoints_come_every_few_seconds`, in `crates/sim/tests/traps/reboots.rs`, is expected to fail. Before it does, it checks that the validator votes once the payments stop.
+All are in `crates/sim/tests/traps/reboots.rs`. `a_reboot_ends_though_checkpoints_come_every_few_seconds` was expected to fail, and passes with the same body.
+`and_though_it_seems_far_behind_each` fails if only the large log is put off. `and_the_log_of_a_long_doubt_stays_bounded` fails without the time limit.
+
+By hand, four real validators made a checkpoint every 2 s under load, on a busy machine. One was killed, and started again without its witness. The scenario of Z200 was not run again.
+
+| Build | It voted after |
+|---|---|
+| `dce7b7c` | 19 s once. Twice it had not after 45 s, and 13 or 14 installs. |
+| With only the large log put off | 17 s twice. Once it had not after 45 s, and 15 installs. |
+| Fixed | 14 to 17 s, all six times |
+
+The simulator ran 3,000 seeds with `--reboots`, 500 more with `--cramped` too, and 300 with `--worst --sluggish`. None had a violation.
 
 ## The independent attack
 
-There is no fix to attack.
+Nobody has attacked it yet.
