@@ -1105,3 +1105,15 @@ The files of `store-5` differ from those of `store-4` only by the new record's l
 | `scripts/lib.sh` | `free_port` prefers ports above the ephemeral range. |
 
 Verdict: awaited (Z217).
+
+## Four faults of set-ups that showed only now and then
+[The reasons](bugs/Z222-tests-that-failed-now-and-then.md). No limit, seed, workload or assertion changed.
+
+| Test | Change |
+|---|---|
+| `a_history_is_not_complete_while_a_receipt_is_lost_and_an_archive_mends_it` | Validator 2 is a busy archive from the start, and not only from the restart. It still gives nothing until the last step. |
+| `a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt` | If a voter refuses the run for its rival, the set-up is begun again on a new network. That is before any disk is lost, and nothing later is tried twice. |
+| The merchant's `Shop::funded` | It also waits until its payment is in the send log. |
+| Two in the lab's `machines.rs`, one in its `scenario.rs`, and `siblings.rs` | They reserve their ports. |
+
+Verdict: awaited (Z222).

@@ -2,28 +2,22 @@
 
 mod harness;
 
-use harness::{Net, PATIENCE, Server, eventually};
+use harness::{Net, PATIENCE, Server, eventually, reserve_address};
 use lantern_client::Client;
 use lantern_gateway::{Config, Sibling};
 use lantern_net::{Connection, Dialer, Frame, KeyFile};
 use lantern_protocol::{SecretKey, SignedTransfer};
 use std::{
     fs,
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{SocketAddr, TcpStream},
 };
 use tokio::time::timeout;
-
-/// A free port, below the range from which the kernel gives ports to outgoing connections.
-fn hold_a_port() -> TcpListener {
-    let bind = || TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
-    std::iter::repeat_with(bind).flatten().next().unwrap()
-}
 
 /// Makes the two gateways siblings, and gives the first wrong addresses for every validator. Returns their
 /// keys, and where the second listens for siblings.
 fn start_siblings(net: &mut Net) -> ([SecretKey; 2], SocketAddr) {
     let keys = [(); 2].map(|()| KeyFile::generate(true));
-    let addresses = [hold_a_port(), hold_a_port()].map(|listener| listener.local_addr().unwrap());
+    let addresses = [reserve_address(), reserve_address()];
 
     let mut nowhere = net.folder.clone();
     nowhere.peers.validators.fill("127.0.0.1:1".into());

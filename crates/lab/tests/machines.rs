@@ -27,7 +27,7 @@ fn machines_that_share_nothing_make_one_checked_run() {
     let folder = folder.0.path();
     let validators = HOSTS[..2].join(",");
     let gateways = HOSTS[2..].join(",");
-    let port = rand::random_range(10_000..30_000);
+    let port = lantern_net::reserve_ports(18).unwrap();
     let prepare = |host| {
         let network = format!("--validators 4 --wallets 5000 --seed 1 --port {port}");
         let hosts =
@@ -102,7 +102,7 @@ fn the_examining_clients_find_nothing_wrong_across_a_lost_disk() {
     let folder = Machines(tempfile::tempdir().unwrap());
     let folder = folder.0.path();
     let host = HOSTS[0];
-    let port = rand::random_range(10_000..30_000);
+    let port = lantern_net::reserve_ports(18).unwrap();
     let network = format!(
         "--validators 4 --wallets 5000 --reserve 0 --seed 1 --port {port} --dir net --cache cache"
     );

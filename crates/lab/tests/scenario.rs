@@ -181,7 +181,7 @@ fn the_printed_steps_play_the_same_scenario_on_two_machines() {
 
     everywhere(&format!(
         "{prepare} --port={}",
-        rand::random_range(10_000..30_000)
+        lantern_net::reserve_ports(18).unwrap()
     ));
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 12;
     let _up = HOSTS.map(|host| Running(on(host, up, start).spawn().unwrap()));

@@ -94,8 +94,8 @@ async fn answer_in_turn(socket: TcpStream, reports: [Report; 3]) -> Option<()> {
 }
 
 /// Certifies a run to two shops with the votes of validators 0 and 1 and the liar. Validator 2 holds a rival, so nobody
-/// can finish it. Returns the receipt of its last transfer.
-async fn pocket_a_run(cluster: &Cluster) -> Receipt {
+/// can finish it. Returns the receipt of its last transfer, unless the rival was overdue and got to a voter first.
+async fn pocket_a_run(cluster: &Cluster) -> Option<Receipt> {
     let shop = |sequence: u64| wallet([SHOP, OTHER_SHOP][sequence as usize % 2]).address();
     let run: Vec<_> = (1..=DEPTH)
         .map(|sequence| pay(cluster, sequence, shop(sequence), 100))
@@ -108,7 +108,12 @@ async fn pocket_a_run(cluster: &Cluster) -> Receipt {
     let header = signed.batch.header();
     let mut votes = Vec::new();
     for id in [0, 1] {
-        votes.push(cluster.vote(id, &signed).await.unwrap().0);
+        let (vote, refusals) = cluster.vote(id, &signed).await.unwrap();
+        let is_beaten = |it: &_| matches!(it, VoteRefusal::Conflict(_) | VoteRefusal::Settled);
+        if refusals.iter().any(is_beaten) {
+            return None;
+        }
+        votes.push(vote);
     }
 
     votes.push(Vote::new(
@@ -125,10 +130,10 @@ async fn pocket_a_run(cluster: &Cluster) -> Receipt {
         .iter()
         .position(|other| *other == run[run.len() - 1].transfer);
     let inclusion = InclusionBuilder::new(&signed.batch).inclusion(last.unwrap());
-    Receipt {
+    Some(Receipt {
         inclusion,
         certificate: Certificate { header, votes },
-    }
+    })
 }
 
 /// Starts `victim`, and has it hear the liar before its honest peers, which are down until then.
@@ -156,8 +161,8 @@ async fn list(cluster: &Cluster, id: ValidatorId, account: u8) -> UndecidedPage 
     }
 }
 
-#[tokio::test]
-async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
+/// A network with a pocketed run, and a backup of validator 1 from before it.
+async fn set_up() -> Option<(Cluster, Receipt)> {
     let mut cluster = Cluster::with_reserve(RESERVE, u64::MAX, |_| {}).await;
     cluster.kill(&[LIAR]);
     lie_to_recoveries(&cluster);
@@ -181,7 +186,13 @@ async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
         .status();
     assert!(copy.unwrap().success());
     cluster.restart(&[1]).await;
-    let receipt = pocket_a_run(&cluster).await;
+    let receipt = pocket_a_run(&cluster).await?;
+    Some((cluster, receipt))
+}
+
+#[tokio::test]
+async fn a_pocketed_run_binds_and_then_pays_every_recipient_with_a_receipt() {
+    let (mut cluster, receipt) = eventually("a pocketed run", set_up).await;
 
     // One honest voter loses its disk, and then the other is rolled back.
     cluster.kill(&HONEST);
