@@ -409,9 +409,89 @@ fn a_laggard_whose_requests_are_all_lost_turns_to_a_gateway() {
     catches_up_through_a_sieve(0);
 }
 
-/// Bug Z205, which is open. Its polls are answered, so its peers seem to be in reach.
+/// Z205. Its polls are answered, so its peers seem to be in reach.
 #[test]
-#[should_panic(expected = "it asked no gateway")]
 fn even_if_only_its_longer_requests_are() {
     catches_up_through_a_sieve(90);
+}
+
+/// What is left of Z205. Its shortest fetches arrive, and each of those is followed by a longer one that does not.
+#[test]
+#[should_panic(expected = "it asked no gateway")]
+fn and_even_if_its_shortest_fetches_arrive() {
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
+    cluster.list(cluster.client());
+    cluster.isolate(LAGGARD);
+    for sequence in 0..400 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
+    }
+    for peer in 1..4 {
+        cluster.wrap(peer, |inner| Box::new(Sieve(inner, 200)));
+    }
+    cluster.heal();
+    cluster.run(3_000);
+
+    offer_relays_for(&mut cluster, 30_000);
+    let settled = cluster.validator(LAGGARD).status().settled;
+    assert!(settled > 0, "no fetch arrived");
+    assert!(
+        settled == 400 || cluster.count(LAGGARD, Event::Relayed) > 0,
+        "it asked no gateway, and has settled {settled} of 400"
+    );
+}
+
+/// Only the first 40 entries need a gateway. Once its links carry fetches again, it asks none.
+#[test]
+fn it_catches_up_through_that_gateway_and_then_lets_it_go() {
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
+    let gateway = cluster.client();
+    cluster.list(gateway);
+    cluster.isolate(LAGGARD);
+    for sequence in 0..40 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
+    }
+    for peer in 1..4 {
+        cluster.wrap(peer, |inner| Box::new(Sieve(inner, 30)));
+    }
+    cluster.heal();
+    cluster.run(3_000);
+
+    let end = cluster.now() + 20_000;
+    let mut ids = vec![];
+    while cluster.validator(LAGGARD).status().settled < 40 {
+        assert!(cluster.now() < end, "it is still behind");
+        ids.push(cluster.tell(gateway, [LAGGARD], cluster.offer_to_relay()));
+        for id in ids.clone() {
+            while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(id, cluster.now()) {
+                ids.push(cluster.tell(gateway, [relayed.statement.to], Request::Relayed(relayed)));
+            }
+        }
+        cluster.run(100);
+    }
+
+    for peer in 1..4 {
+        cluster.crash(peer);
+        cluster.start(peer);
+    }
+    assert!(cluster.run_until(30_000, |cluster| (1..4).all(|id| cluster.is_voting(id))));
+    let before = cluster.count(LAGGARD, Event::Relayed);
+    for sequence in 40..60 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
+        offer_relays_for(&mut cluster, 2_000);
+    }
+    assert_eq!(cluster.validator(LAGGARD).status().settled, 60);
+    let relayed = cluster.count(LAGGARD, Event::Relayed) - before;
+    assert!(relayed <= 3, "{relayed} more, from three peers");
+}
+
+/// Z14. Every fetch times out, and many are answered only after the next has left.
+#[test]
+fn but_no_fetch_is_relayed_to_a_peer_that_answers_them_late() {
+    let (mut cluster, _) = linked(5_000);
+    for sequence in 0..30 {
+        cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
+        offer_relays_for(&mut cluster, 2_000);
+    }
+    assert!(cluster.count(LAGGARD, Event::Stalled) > 3);
+    assert_eq!(cluster.count(LAGGARD, Event::Relayed), 0);
 }
