@@ -20,8 +20,18 @@ The connection is closed only if the bytes are still held a second later, which 
 **What is left.** The tables of such a connection never shrink, and are charged to the proxy. By default they have 96 MB, and strangers can fill that with 1,024 requests at once on each of about 80 connections. One is then closed, whoever else it carries.
 Not to charge them would leave memory unbounded. A proxy that keeps at most 32 such connections cannot get that far, nor can one that speaks HTTP/1.1.
 
-Two more remedies were thought through, and not built. To allow later connections fewer streams only makes the proxy open more, and strangers' broken streams and dripped bodies still grow their tables.
-To let a connection drain before it is closed keeps its memory meanwhile, and a feed never ends. The library frees those tables only with the connection, and only the proxy chooses who shares one.
+**To let such a connection drain was built, and not kept.** It got a `GOAWAY` and 10 s to finish, and at most 32 did so at once, which is up to 96 MB more. We gave a server tables for six full connections, and ample memory for requests.
+Each connection carried one feed, and then 1,023 requests that took 3 s. Each figure is of one run.
+
+| Connections | Requests lost now | With draining | Feeds cut now | With draining |
+|---|---|---|---|---|
+| 12 | 6,138 | 0 | 6 | 6 |
+| 50 | 45,012 | 12,276 | 44 | 44 |
+
+So it saves short requests, but only until strangers fill 32 more connections, and it saves no feed. The library frees those tables only with the connection, and only the proxy chooses who shares one.
+To allow later connections fewer streams was not built: the proxy would only open more, and strangers' broken streams and dripped bodies still grow their tables.
+
+Whoever mends this must also raise `bytes` in the open test. With the default its requests never all run at once, and it times out even if tables are not charged at all. With 4 GiB it still failed as it does now, and passed with draining.
 
 ## What it cost
 

@@ -19,8 +19,20 @@ Twice a second, the released queries of all others are also tried together.
 
 **What is left.** An attacker that brings a new address and a new slow account several times a second is never known in time, and holds up each of those reads. Only the sorted reads then get through.
 
-To find the liars instead was thought through, and not built. They withhold their barriers from every slow read, but so does an honest validator at which the attacker keeps locks. With one such, a gateway could try each absentee in turn, and the test would pass.
-With several it would have to try subsets. The cure is for a validator to sign a barrier for just the queries that are ready. That changes the protocol, and the argument that a read is fresh. So a fix is possible, and has not been tried. What is left fails reads, and gives no wrong answer.
+**To find the liars was built, and not kept.** The gateway doubted any validator that had said that it waited for a query which then proved quick, and began afresh once it doubted over `f`.
+The reads that are tried together took only queries for which none but the doubted waited. The open test then passed, and so did the other 55 in `starving.rs` and `asking.rs`.
+But an attacker can have an honest validator doubted, by letting a slow account become quick just after its hint. Among 31 validators, with ten liars, so many of 500 quick reads failed:
+
+| The attack | Now | With that change |
+|---|---|---|
+| The open test's | 408 | 0 |
+| With locks at five honest validators by turns | 412 | 0 |
+| As the first, but every seventh slow account becomes quick | 411 | 0 |
+| The same, and only eight of the liars split the queries | 371 | **388** |
+
+In the last, the doubted need never be over `f`, so the honest one stays among them. The change would pass the test and leave the attack open.
+
+The cure is for a validator to sign a barrier for just the queries that are ready. That changes the protocol, and the argument that a read is fresh, and has not been tried. What is left fails reads, and gives no wrong answer.
 
 ## What it cost
 

@@ -269,7 +269,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Open |
 | [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Open |
 | [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Fixed |
-| [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Open |
+| [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Partly fixed |
 | [Z217](Z217-tests-that-look-too-soon.md) |  | Tests of the demo and of the browser wallet looked too soon | Fixed |
 | [Z222](Z222-tests-that-failed-now-and-then.md) |  | Some tests' set-ups could fail now and then | Fixed |
 | [Z240](Z240-the-explorer-looks-only-once.md) |  | The explorer said that a paid order had no payments, and never looked again | Fixed |

@@ -40,6 +40,6 @@ An independent reviewer ran four real validators, with one's links behind a prox
 - **Stalls:** at the first write of over 120 or 200 bytes, the payment took 5 to 8 s. It took 7.6 s if the peer's hanging up was hidden too.
 - **Links that break every 5 or every 22 s:** over 50 payments each needed that validator. The first took about 2 s, and no other over 1.1 s. Nothing was relayed.
 - **A peer that is killed, or paused for 5 s, again and again:** no payment of 59 took over 0.7 s, and the other three relayed nothing.
-- **A link that is closed at each longer request** is not mended. That is [Z205](Z205-a-link-that-closes-at-long-requests.md), which `8fbde3f` has too.
+- **A link that is closed at each longer request** is not mended by this. That is [Z205](Z205-a-link-that-closes-at-long-requests.md), which `8fbde3f` has too.
 
 By reading, a liar that hangs up puts only its own link in doubt, and could always get as many relays by being silent. A large committee that is short of processor time was not run.

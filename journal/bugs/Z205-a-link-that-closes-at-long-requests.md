@@ -1,6 +1,6 @@
 # Z205: A link that is closed at each longer request keeps a validator behind
 
-> 2027-01-02, `f595b9b`. **Open.**
+> 2027-01-03, `3287250`. **Partly fixed.**
 
 ## How it showed
 
@@ -22,18 +22,34 @@ Each new connection answers a short request before it is closed. Any answer show
 
 ## The fix
 
-There is none, and none was tried: it was found too late for a safe change. A fetch that keeps failing should be relayed even while its peer answers polls. That must not bring back [Z14](Z14-late-among-a-hundred.md), where a busy peer looks the same.
+Once a peer has answered no fetch on its own link for 10 s, each further fetch is also relayed, whatever else it answers ([`net/mod.rs`](../../crates/core/src/validator/net/mod.rs)).
+Any answer to a fetch on that link ends this, however late it is. So a peer that is only busy is not relayed to, as [Z14](Z14-late-among-a-hundred.md) requires. No other request is relayed sooner than before.
 
-Until then, block such a link altogether. A closed link is relayed around within seconds.
+We ran the case again with a new proxy, on a loaded machine. The 120 payments were made one at a time, and the fix was a test build. These figures cannot be compared with those above.
+
+| The connection is closed | `dce7b7c` | With the fix |
+|---|---|---|
+| At a write of over 120 bytes | **Not in 45 s** | 15.6 s |
+| A second after one | **Not in 45 s** | 15.6 s |
+| At a write of over 200 bytes, two runs | 35 and 38 s | 33 and 37 s |
+| A second after one, two runs and three | 34 and 35 s | 34 to 38 s |
+
+## What is left
+
+A link that carries the shortest fetch, of four entries, and loses the next, of eight, is not relayed around. Each short one is answered, and each long one is waited for. The validator catches up by about four entries a second.
+To relay after any one lost fetch should mend that. It was not built, since a busy peer drops some too, and there was no time to run a committee of 100.
+
+Block such a link altogether. A closed link is relayed around within seconds.
 
 ## What it cost
 
-Nothing was changed.
+After a fetch is lost, as in a peer's crash, the next one to that peer may be relayed needlessly. A liar that answers no fetch gets relayed copies, as it always could by silence. No format changed.
 
 ## Tests
 
-`even_if_only_its_longer_requests_are`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. It loses the longer requests, and has no connections to close. The one before it passes, with all requests lost.
+In [`starved.rs`](../../crates/sim/tests/starved.rs), `even_if_only_its_longer_requests_are` and `it_catches_up_through_that_gateway_and_then_lets_it_go` fail without the fix.
+`but_no_fetch_is_relayed_to_a_peer_that_answers_them_late` guards Z14's. `and_even_if_its_shortest_fetches_arrive` shows what is left, and is expected to fail.
 
 ## The independent attack
 
-There is no fix to attack.
+Nobody has attacked it yet.

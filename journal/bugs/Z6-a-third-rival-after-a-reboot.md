@@ -38,8 +38,27 @@ An honest one of those is then in any later quorum, and exposes an older disk. N
 
 Five more tests of seeds failed only until the simulator was taught when such a recovery ends. No real process was run. By reading it would not be whole either: that honest peer may lose its own disk meanwhile, and the position with it.
 
-One way was not built. A peer could log each fence that a validator asked of it, and report that. By reading, that needs no further round, since the reports already wait for a fence's record. But the request must be signed, or a liar could have every reboot flag reads,
-so the store and the wire both change. And it has the same gap, of a peer that loses its disk. No other change has made it needless: the open test still fails.
+A fourth fix was built on `3287250`, and works in the simulator. It was not kept, because it changes the store and the wire, and came too late for that. It is about 170 lines, in three steps:
+
+1. **A peer logs each request for a fence, and reports it.** The asker signs where its log ended, and the incarnation that it will join as. A peer keeps each validator's latest two, from different logs.
+   A start in doubt that is shown one which its own log cannot have made asks everyone afresh, and notes every third rival. Other starts need no further round.
+2. **Whoever rejoins also logs the requests about others** that it finds in reports, as it adopts their locks.
+3. **A report is dropped, and asked for again,** if another shows that its author has since begun to rejoin.
+
+The gap to try was a peer that loses its disk too. So we played the open case among seven validators, of which two hide all requests and positions. Three honest peers report to the first recovery.
+
+| The read is right, or flagged | No fix | Step 1 | Steps 1 and 2 | All three |
+|---|---|---|---|---|
+| The open test, among four | **No** | Yes | Yes | Yes |
+| Among seven, and no peer loses a disk | **No** | Yes | Yes | Yes |
+| One of the three then loses its disk, and recovers | **No** | Yes | Yes | Yes |
+| Two do, one after the other | **No** | **No** | Yes | Yes |
+| Two do, each before the next is asked | **No** | **No** | **No** | Yes |
+
+So the gap is real, and steps 2 and 3 closed both forms that we tried. In all three versions, the 251 tests of `traps` and the 10 of `seeds` passed, with those that earlier fixes failed. They were changed only to fill in the new fields.
+Step 3 at first dropped a peer's report every time, and recoveries never ended in 22 of 250 seeds. It now drops one only once for each request.
+
+Not done: real processes, an upgrade, the model, liars that attack the new messages, and a proof. Steps 1 and 3 order requests by incarnation, which a wrong clock may upset.
 
 ## What it cost
 
