@@ -1,6 +1,6 @@
 # Z162: Damage to an archive's list ends its search
 
-> 2027-01-03, `3287250`. **Fixed.**
+> 2027-01-03, `ac3bf4c`. **Fixed.**
 
 ## How it showed
 

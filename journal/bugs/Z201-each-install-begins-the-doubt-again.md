@@ -1,6 +1,6 @@
 # Z201: With checkpoints every few seconds, a rebooted validator may never vote
 
-> 2027-01-03, `3287250`. **Fixed.**
+> 2027-01-03, `5dae763`. **Fixed.**
 
 ## How it showed
 
@@ -41,7 +41,7 @@ By hand, four real validators made a checkpoint every 2 s under load, on a busy 
 | With only the large log put off | 17 s twice. Once it had not after 45 s, and 15 installs. |
 | Fixed | 14 to 17 s, all six times |
 
-The simulator ran 3,000 seeds with `--reboots`, 500 more with `--cramped` too, and 300 with `--worst --sluggish`. None had a violation.
+The simulator ran 9,000 seeds with `--reboots`, 500 more with `--cramped` too, and 300 with `--worst --sluggish`. None had a violation.
 
 ## The independent attack
 
