@@ -1117,3 +1117,8 @@ Verdict: awaited (Z217).
 | Two in the lab's `machines.rs`, one in its `scenario.rs`, and `siblings.rs` | They reserve their ports. |
 
 Verdict: awaited (Z222).
+
+## The SDK's live test waits until paused validators have stopped
+[The reasons](bugs/Z217-tests-that-look-too-soon.md). "A restored wallet finishes a transfer that no quorum has signed" sends `SIGSTOP` to two validators, as before. On Linux it now waits, for up to 20 s, until the kernel says that both have stopped, and then submits. Its limits and assertions are unchanged.
+
+Verdict: awaited (Z217).

@@ -17,7 +17,7 @@ import {
 } from "../../src/index.ts";
 import { fileStore } from "../../src/node.ts";
 import { reference, scratch } from "../support/harness.ts";
-import { localnet } from "../support/localnet.ts";
+import { localnet, pause } from "../support/localnet.ts";
 import { balance, create, heading, openWallet, press } from "../support/page.ts";
 import { runPayers } from "../support/payers.ts";
 import { carol } from "../support/vectors.ts";
@@ -129,7 +129,7 @@ test("a restored wallet finishes a transfer that no quorum has signed", async (t
     amount: "300",
     reference: NO_REFERENCE,
   });
-  pids.slice(0, 2).forEach((pid) => process.kill(pid, "SIGSTOP"));
+  await Promise.all(pids.slice(0, 2).map(pause));
   try {
     await assert.rejects(new Client(network, gateways, { timeoutMs: 3000 }).submit(signed), {
       code: "pending",

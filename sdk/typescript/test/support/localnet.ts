@@ -11,9 +11,18 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Client, Key, Network, newPhrase, Wallet } from "../../src/index.ts";
 import { fileStore } from "../../src/node.ts";
+import { sleep } from "../../src/time.ts";
 
 export const LANTERN =
   process.env.LANTERN ?? fileURLToPath(new URL("../../../../target/debug/lantern", import.meta.url));
+
+/** A process stops only once the thread that gets the signal has run. Until then its other threads can vote. */
+export async function pause(pid: number): Promise<void> {
+  process.kill(pid, "SIGSTOP");
+  const isRunning = () =>
+    process.platform === "linux" && !/\) T /.test(readFileSync(`/proc/${pid}/stat`, "utf8"));
+  for (let tries = 0; tries < 2000 && isRunning(); tries++) await sleep(10);
+}
 
 /** Unless `options` name a reserve there is none, so that an account can spend all that it holds. */
 export async function localnet(t: TestContext, ...options: string[]) {
