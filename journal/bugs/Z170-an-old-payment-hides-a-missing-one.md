@@ -10,7 +10,7 @@ A quorum read gives only a sum. The books take an old payment for a new one unti
 A feed usually shows old payments at the first start, before there is an invoice, and an indexer is asked only for those since `opened_at`.
 
 ## The fix
-A payment is *early* if it names no invoice or deposit link, and its batch is dated before `opened_at`. The books keep the sum of those among their cursors, and a restore works it out again from the send log's receipts.
+A payment is *early* if it names no invoice or deposit link, and its batch is dated before an `opened_at` that has passed. The books keep the sum of those among their cursors, and a restore works it out again from the send log's receipts.
 What of that sum no read has shown to be counted twice may be covering a loss (`books/reconciling.rs`). If the books are in doubt, as after a restart, a gap or a search, they then stay so.
 The invoices that were open at the time are held if it could have paid them, and the search goes on. Once no such invoice is open, the sum is dropped.
 
@@ -24,7 +24,7 @@ These were run in the tests' harness, on both databases:
 | Unpaid. An old payment comes at a restart, in a busy shop, or as a second instance starts (PostgreSQL only) | Expired |
 | Unpaid. After an old payment come a restore, an empty database, and a raised and a lowered opening balance | Expired each time |
 | Unpaid, with `opened_at` an hour ahead. A payment that names no invoice comes before it is opened, or while the service runs | Expired |
-| As that, but the payment comes while the service is stopped | **Was held until it was cancelled.** Nothing was called missing, and a later invoice expired |
+| As that, but the payment comes while the service is stopped | Was held until it was cancelled. Since the fix of [Z244](Z244-a-wrong-opening-time-holds-invoices.md), it expires |
 
 ## What is left
 - **The old payment is not early.** `init` sets `opened_at` a minute back, since validators vote on a batch that is that old. So no date parts that minute's old payments from the new. A payment whose search was given up is not early either.
@@ -36,8 +36,7 @@ Ways that need no clock were considered, and not built. A read names no checkpoi
 To suspect every payment that names no invoice would hold unpaid invoices in any shop that is topped up during a restart. An exact remedy takes a read that names payments, which is a new message.
 
 ## What it cost
-Two more look-ups in the database at each comparison, and the last row of the table. That needs a clock that was over a minute ahead at `init`, a payment that names no invoice before the true time has reached `opened_at`, and a doubt just then.
-The held invoice keeps that doubt alive until it is cancelled, so a further restart meanwhile can hold others.
+Two more look-ups in the database at each comparison. And an `opened_at` that is too late can hold unpaid invoices until they are cancelled, which is [Z244](Z244-a-wrong-opening-time-holds-invoices.md).
 
 ## Tests
 In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in_for_a_missing_one` and `nor_for_one_of_the_same_amount_after_a_restore` fail without the fix.
@@ -45,4 +44,11 @@ In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in
 `a_payment_from_just_before_the_opening_does_not_stand_in_for_a_missing_one` is expected to fail.
 
 ## The independent attack
-Nobody has attacked it yet. The bug was found by the attack on [Z117](Z117-an-opening-balance-counted-twice.md).
+An independent reviewer ran honest cases with real processes, on SQLite, with four validators and two gateways. In each of these an unpaid invoice expired, nothing was called missing, and no doubt was left:
+- An account that was paid without a stop from over a minute before `init`, through its first start and a kill.
+- A database and a send log of `8fbde3f`, and of `dce7b7c`, with old payments, upgraded in place while a top-up and an invoice's payment came. Then a kill, a restored backup and an empty database.
+
+With a wrong `opened_at`, unpaid invoices were held, and each restart held more: [Z244](Z244-a-wrong-opening-time-holds-invoices.md), whose page says why this fix stays.
+Two instances were run only by `scripts/test-postgres`, which passed.
+
+The bug was found by the attack on [Z117](Z117-an-opening-balance-counted-twice.md).

@@ -527,12 +527,35 @@ impl Shop {
         (shop, old)
     }
 
-    /// Checks that the invoice is open after a round that found it overdue, with `received` in the books.
-    async fn assert_held(&self, id: &str, received: &str) {
+    /// Opens an invoice that nobody pays. Then 20.00 that name no invoice come during a restart, dated `issued`.
+    async fn unpaid_beside_a_top_up(&mut self, issued: u64) -> String {
+        // With no read, it cannot expire before the restart, however slow the machine is.
+        self.hold_all_reads(true);
+        let id = self.invoice(3).await;
+        self.stop().await;
+        let top_up = (self.committee).certify(self.transfer(NO_REFERENCE, 2000), issued);
+        self.show(&top_up);
+        self.hold_all_reads(false);
+        self.start().await;
+        id
+    }
+
+    fn hold_all_reads(&self, holds: bool) {
+        for gateway in &self.gateways {
+            gateway.holds_reads.send_replace(holds);
+        }
+    }
+
+    /// The invoice's status after a round that found it overdue, with `received` in the books.
+    async fn status_when_overdue(&self, id: &str, received: &str) -> serde_json::Value {
         self.once("/v1/account", "received", received).await;
         let overdue = self.created_at(id).await + 3000;
         self.reconciled_after(now().max(overdue)).await;
-        let status = &self.get(&format!("/v1/invoices/{id}")).await["status"];
+        self.get(&format!("/v1/invoices/{id}")).await["status"].take()
+    }
+
+    async fn assert_held(&self, id: &str, received: &str) {
+        let status = self.status_when_overdue(id, received).await;
         assert_eq!(status, "open", "an invoice that was paid in time expired");
     }
 }
@@ -584,6 +607,38 @@ async fn a_wrong_opening_time_calls_nothing_missing_and_leaves_no_doubt() {
     shop.invoice_once(&unpaid, "status", "expired").await;
     eventually(async || (shop.text("/health").await == "ok\n").then_some(())).await;
     assert_eq!(shop.get("/v1/account").await["counted_twice"], "0");
+}
+
+/// The clock was an hour ahead at `init`, and has been put right. A top-up comes while the service is stopped.
+#[tokio::test]
+async fn an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice() {
+    let (mut shop, _) = Shop::opened_after_a_payment(3_600_000).await;
+    let id = shop.unpaid_beside_a_top_up(now()).await;
+    let status = shop.status_when_overdue(&id, "2000").await;
+    assert_eq!(status, "expired", "an unpaid invoice is held");
+}
+
+/// A known issue (Z244): as that, but the service returns only when `opened_at` has passed.
+#[tokio::test]
+#[should_panic(expected = "an unpaid invoice is held")]
+async fn nor_does_one_that_has_passed_meanwhile() {
+    let (mut shop, _) = Shop::opened_after_a_payment(1).await;
+    let date = shop.config.opened_at.unwrap() - 1;
+    let id = shop.unpaid_beside_a_top_up(date).await;
+    let status = shop.status_when_overdue(&id, "2000").await;
+    assert_eq!(status, "expired", "an unpaid invoice is held");
+}
+
+#[tokio::test]
+async fn cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt() {
+    let (mut shop, _) = Shop::opened_after_a_payment(1).await;
+    let date = shop.config.opened_at.unwrap() - 1;
+    let id = shop.unpaid_beside_a_top_up(date).await;
+    shop.once("/v1/account", "received", "2000").await;
+    let cancel = format!("/v1/invoices/{id}/cancel");
+    shop.insist(&cancel, "k", json!({})).await;
+    eventually(async || (shop.get("/v1/account").await["doubted_at"].is_null()).then_some(()))
+        .await;
 }
 
 /// A known issue (Z170): `init` sets `opened_at` a minute back, and the old payment is from that minute.

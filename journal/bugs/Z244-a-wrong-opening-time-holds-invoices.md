@@ -1,0 +1,31 @@
+# Z244: A wrong `opened_at` holds invoices that nobody paid
+
+> 2027-01-03, `68700c7`. **Partly fixed.**
+
+## How it showed
+This was run with real processes. An account had an opening balance that no feed showed in full, and `opened_at` was an hour ahead, as if the clock had been at `init`.
+An invoice was opened, the service was killed, and a payment that named no invoice came. After the restart, the unpaid invoice was held as `unreconciled`.
+That kept the books in doubt, so a second restart, with no payment at all, held the next unpaid invoice too. No sum was wrong.
+
+## The cause
+The fix of [Z170](Z170-an-old-payment-hides-a-missing-one.md) takes a payment that is dated before `opened_at` for an old one, which may be covering one that is missing.
+
+## The fix
+A payment is not suspected if `opened_at` has yet to come when it is recorded (`books/payments.rs`). `init` writes a time that has passed, so one of the two clocks is wrong. With that, the same run of real processes let every unpaid invoice expire.
+
+## What is left
+The invoice can still be held if the payment is dated before `opened_at`, and is recorded after it. The clock may still be ahead, or the service was down until then, or `opened_at` is later than the time of `opening_balance`.
+Cancelling the held invoices ends the doubt. Later ones expire as usual, unless another restart or gap comes first.
+
+The books then see just what they see in Z170: the same sums, and the same dates. There, the invoice was paid. So any rule that expires the one expires the other, until a read can name payments.
+The fix of Z170 stays, because the old bug was worse: it told a customer who had paid that the invoice had expired. A hold says only that the service does not know, and it needs a wrong setting.
+
+## What it cost
+While the service's own clock is behind `opened_at`, Z170 is as it was before its fix.
+
+## Tests
+In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` fails without the fix.
+`nor_does_one_that_has_passed_meanwhile` is expected to fail. `cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt` shows the way out.
+
+## The independent attack
+Nobody has attacked it yet. It was confirmed by the attack on Z170.
