@@ -1122,3 +1122,9 @@ Verdict: awaited (Z222).
 [The reasons](bugs/Z217-tests-that-look-too-soon.md). "A restored wallet finishes a transfer that no quorum has signed" sends `SIGSTOP` to two validators, as before. On Linux it now waits, for up to 20 s, until the kernel says that both have stopped, and then submits. Its limits and assertions are unchanged.
 
 Verdict: awaited (Z217).
+
+## The overtaken download no longer needs a fast disk
+[The reasons](bugs/Z223-a-test-that-needed-a-fast-disk.md). In `a_download_that_is_overtaken_by_newer_checkpoints_moves_on_to_them`, the three validators that make the checkpoints are first restarted with syncs that return at once.
+Its first wait for a checkpoint looks at all three, and not only at validator 0. Each must still hold one beyond the goal before the test goes on. The payments, the turns, the pause and the last assertion are unchanged, and so is the validator under test.
+
+Verdict: awaited (Z223).
