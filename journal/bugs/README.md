@@ -277,3 +277,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z241](Z241-a-port-that-browsers-refuse.md) |  | A test network could take a port that browsers refuse | Fixed |
 | [Z242](Z242-the-explorer-drops-the-focus.md) |  | A reference's page lost the keyboard's focus when a payment came | Fixed |
 | [Z244](Z244-a-wrong-opening-time-holds-invoices.md) |  | A wrong `opened_at` holds invoices that nobody paid | Partly fixed |
+| [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Fixed |

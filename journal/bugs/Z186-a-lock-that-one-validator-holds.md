@@ -23,20 +23,21 @@ A client is charged for each seven validators, so with 100 it can have no more q
 
 A wallet asks all its gateways, since one may hide a lock. In both SDKs it gives them a quarter of its timeout, but at least 2 s and at most 5 s (`account_info_from_all` and `locks`). If its time ends first, it signs nothing.
 An honest gateway may wait a second for silent validators, and gives up after five. Rust used to wait at most 2 s, and neither SDK had a least wait.
-By default the wait is 5 s, but 3.75 s in the command and 2.5 s in the browser wallet. The command's first payment after a restore has only a third of the timeout for the gateways, and so waits 2 s.
+By default the wait is 5 s, but 3.75 s in the command and 2.5 s in the browser wallet. The command's first payment after a restore has only a third of the timeout for the gateways, and so waits 2 s. If that third ends first, it [keeps what was shown](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md), and asks the validators itself.
 
 ## What is left
 
 A lock that at most `f` validators hold is still missed if each of those is away, takes over 500 ms, or is too busy to answer. No wait can cure that. A holder that is paused looks like one that is dead and holds nothing, and a wallet must pay with `f` dead.
 The holder may then wake just as the rival is sent, and the rest of [K4](K4-a-restore-signs-a-rival.md)'s argument applies.
 
-The same holds of gateways. A wallet misses a lock that one hides, if every other takes longer than that wait, or by reading, refuses the question.
-No wait can cure that either. The wallet sees one gateway that shows nothing, and others that say nothing. It sees just that when one is honest and the rest are hostile, and then it must pay.
+The same holds of gateways. A wallet misses a lock that one hides, if every other takes longer than that wait, or refuses the question. A refusal is not tried again once another gateway has answered. To do so would help only with a brief overload.
+No wait can cure the rest. The wallet sees one gateway that shows nothing, and others that say nothing. It sees just that when one is honest and the rest are hostile, and then it must pay.
 
 With 22 validators or more, a lock is also missed if the nearest seven all lie, and show over 16 locks. We tried dropping that exception, so that only more than `f` long answers count.
 The lock was then shown, but `long_account_information_is_not_fetched_from_all_of_a_large_committee` failed. The gateway hears the same seven answers in both cases, so it cannot pass both tests. We kept the limit, which spares it up to 64 MB a question.
 
-By reading, in a committee of over seven a gateway also stops early if an honest validator truly holds over 16 locks, and `f` others say the same. A question that [waits for a turn](J8-questions-about-a-frozen-account.md) ends after five replies, in any committee.
+In a committee of over seven a gateway also stops early if an honest validator truly holds over 16 locks, and `f` others say the same. A question that [waits for a turn](J8-questions-about-a-frozen-account.md) ends after five replies, in any committee, and that needs no liar.
+Both need an account that truly has over 16 locks. No fix was tried for either.
 
 ## What it cost
 
@@ -48,7 +49,7 @@ With 100 validators a client may ask for it 333 times a second, where it was 5,0
 Each question now makes 14 times the work there, so a far smaller flood reaches that limit. It shows where the 100 share a machine. With 900 connections from five addresses, another client waited 0.6 to 4.7 s, or in two runs of three once got status 503. Before, it waited under 0.8 s.
 Payments still went through, in 1.7 to 4.6 s against 1.3 to 2.0 s. The validators took 4 cores, and the gateway a sixth of one. A wallet may then hear no honest gateway in time, and by reading, a merchant instance may miss its heartbeats. We keep the fix, since its bug froze accounts.
 
-A silent gateway costs a new folder more, and by reading, also a merchant instance that has just checked in. On real processes, behind one silent gateway, the command paid in 4.8 s where it took 3.0 s. Behind seven it took 8.9 s, up from 7.1 s.
+A silent gateway costs a new folder more, and also a merchant instance that has just checked in. On real processes, behind one silent gateway, the command paid in 4.8 s where it took 3.0 s. Behind seven it took 8.9 s, up from 7.1 s.
 Behind one, it paid with a timeout of 4 s, and with 2 s it ended `unanswered`, where it used to pay. Each was run once, on a loaded machine, and the newer binary was a debug build.
 
 ## Tests
@@ -58,7 +59,8 @@ Three more have 100 validators: with a third silent, with long answers, and unde
 
 `a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock` and `a_short_timeout_does_not_cut_that_wait_short`, in `client/tests/sdk/wallet.rs`, each signed a rival before the wallet's part. So did the latter's twin in TypeScript's `timeouts.test.ts`.
 
-Three are expected to fail: `a_look_shows_a_lock_whose_only_holder_is_paused`, `nor_do_the_nearest_seven` and `a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_paused_gateway_would_show`.
+Six are expected to fail. In `asking.rs` they are `a_look_shows_a_lock_whose_only_holder_is_paused`, `nor_do_the_nearest_seven`, `nor_does_one_honest_long_answer_beside_the_liars` and `a_look_that_waited_for_a_turn_shows_a_far_lock`.
+In `wallet.rs` they are `a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_paused_gateway_would_show`, and its twin for a busy gateway.
 
 ## The independent attack
 
@@ -69,4 +71,11 @@ The gateway held at most 233 MiB, and `curl` at another address was always answe
 Another reviewer ran 100 real validators, on eleven cores that other work shared. With 33 paused, account information took 1 s once, and then at most 0.65 s. The gateway held at most 220 MiB, even after a flood.
 That flood did harm, as "What it cost" says. By reading, the merchant service asks about once a second, far below the new rate. A flood about an account with many locks was not run.
 
-Nobody has yet attacked the count of long answers, or the wallet's longer wait.
+A third attacked the count of long answers and the wallet's longer wait, and found [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). The routes by a refusal, by one honest long answer and by a turn each proved real, and got their tests.
+Each of the following was run once, on a loaded machine, and compared with a build from before those changes where both are given:
+
+- Behind one silent gateway and behind seven, the command paid from a new folder and from a restored one, with the validators in reach or not, with timeouts of 15 s and 6 s. The slowest took 10.1 s of 15, before and after.
+- The TypeScript SDK paid in those cases too, against its fake ledger, with timeouts of 20 s, 10 s (the browser wallet's) and 6 s. With 4 s, a new wallet ended `pending`.
+- Behind seven, a merchant service was `learning` for about 5 s after its start, up from 3 s.
+- With 45 real validators, of which 37 held 4,000 locks of one account, 150 questions about it from ten addresses were all answered. The gateway held at most 188 MiB, where it held 204, and used 4.0 s of processor time, where it used 2.3.
+  That was not run with 100.

@@ -156,22 +156,30 @@ impl Client {
     /// Asks every gateway about `account`, since any one of them may hide a transfer that it has
     /// signed.
     pub async fn account_info_from_all(&self, account: Address) -> Result<Vec<AccountView>, Error> {
+        let (views, is_whole) = self.look_at_all(account).await;
+        is_whole.map(|()| views)
+    }
+
+    /// What the gateways showed of `account`, and an error unless one answered and all had their time to.
+    pub(crate) async fn look_at_all(
+        &self,
+        account: Address,
+    ) -> (Vec<AccountView>, Result<(), Error>) {
         // A look that the time cuts short must not pass for a whole one, so it is never less than this.
         let look = (self.timeout / 4).clamp(LEAST_LOOK, LOOK.max(5 * self.hedge));
-        let others = self
-            .gateways
-            .iter()
-            .map(|gateway| timeout(look, self.account_info_at(gateway, account)));
-        let others = timeout(self.time_left(), join_all(others));
+        let left = self.time_left();
+        let ask = |gateway| timeout(left, timeout(look, self.account_info_at(gateway, account)));
+        let others = join_all(self.gateways.iter().map(ask));
         let (first, others) = tokio::join!(self.account_info(account), others);
-        let late = |_| Error::Unanswered(self.gateways[0].miss("it did not answer in time").hint);
-        Ok(others
-            .map_err(late)?
-            .into_iter()
-            .flatten()
-            .flatten()
-            .chain([first?])
-            .collect())
+
+        let is_late = others.iter().any(Result::is_err);
+        let mut views: Vec<_> = others.into_iter().flatten().flatten().flatten().collect();
+        let is_answered = first.map(|view| views.push(view));
+        if is_late {
+            let hint = self.gateways[0].miss("it did not answer in time").hint;
+            return (views, Err(Error::Unanswered(hint)));
+        }
+        (views, is_answered)
     }
 
     /// What the gateways that answer soon say of `account`. That may be none, and this leaves most of the time.

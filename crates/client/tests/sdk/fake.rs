@@ -83,6 +83,8 @@ pub struct Ledger {
     pub locks: Vec<SignedTransfer>,
     /// How long an honest gateway takes over a look.
     pub look_takes: Duration,
+    /// Whether it says instead that it is overloaded.
+    pub refuses_looks: bool,
     /// Whether receipts can no longer be fetched.
     pub pruned: bool,
     /// Whether requests for receipts get no answer.
@@ -396,8 +398,11 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
     })
 }
 
-async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) -> Json<AccountView> {
+async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) -> Response {
     let pending = if fake.manner == Manner::Honest {
+        if fake.ledger().refuses_looks {
+            return respond(Err(Code::Overloaded));
+        }
         let wait = fake.ledger().look_takes;
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
@@ -416,6 +421,7 @@ async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) ->
         pending,
         proof: None,
     })
+    .into_response()
 }
 
 async fn page(

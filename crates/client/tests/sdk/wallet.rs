@@ -609,6 +609,38 @@ async fn a_short_timeout_does_not_cut_that_wait_short() {
     assert_eq!(receipt.transfer().sequence, 1);
 }
 
+/// Z248. After a restore, the command gives the gateways a third of its time, and then pays without them.
+#[tokio::test]
+async fn a_silent_gateway_does_not_make_a_wallet_forget_a_lock_that_another_showed() {
+    let scene = Scene::new();
+    scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
+    let client = scene.fake.client(&[Honest, Silent]).await;
+    let client = client.with_timeout(Duration::from_millis(1_500));
+    let hurried = Wallet::open(scene.folder.path(), client).unwrap();
+    // A loaded machine may need several tries.
+    for _ in 0..20 {
+        if hurried.sent(1).await.unwrap().is_empty() {
+            assert!(hurried.finish().await.is_err());
+        }
+    }
+
+    scene.fake.ledger().locks.clear();
+    let wallet = scene.open(&[Honest]).await.not_paid_before();
+    let receipt = wallet.pay(payment(200, "b")).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 1, "it signed a rival");
+}
+
+/// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. The honest gateway is overloaded.
+#[tokio::test]
+#[should_panic(expected = "a slot was signed twice")]
+async fn a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_busy_gateway_would_show() {
+    let scene = Scene::new();
+    scene.fake.ledger().refuses_looks = true;
+    let wallet = beside_a_hidden_lock(&scene, Duration::ZERO, Duration::from_secs(120)).await;
+    _ = wallet.pay(payment(200, "b")).await;
+    scene.assert_never_signed_twice();
+}
+
 /// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. A gateway that is this slow cannot be told
 /// from one that will never answer.
 #[tokio::test]

@@ -252,6 +252,40 @@ fn nor_do_the_nearest_seven() {
     assert!(is_shown, "the lock was not shown");
 }
 
+/// Also left of Z186. One honest validator of ten has 17 locks, and three liars say the same. The farthest has one more.
+#[test]
+#[should_panic(expected = "the lock was not shown")]
+fn nor_does_one_honest_long_answer_beside_the_liars() {
+    let mut world = World::new(10, 40);
+    world.round_trips[9] = 300;
+    world.run(5_000);
+    let run: Vec<_> = (0..18).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+    for (id, count) in [(0, 17), (1, 17), (2, 17), (3, 17), (9, 18)] {
+        (run[..count].iter()).for_each(|&signed| world.validators[id].lock(signed));
+    }
+    let (pending, _) = look(&mut world);
+    assert!(pending.starts_with(&run[..17]));
+    assert!(pending == run, "the lock was not shown");
+}
+
+/// Also left of Z186, with no liar. All seven have 17 locks, and the farthest has one more. A second question soon after
+/// the first finds their allowance spent, and so waits for a turn.
+#[test]
+#[should_panic(expected = "the lock was not shown")]
+fn a_look_that_waited_for_a_turn_shows_a_far_lock() {
+    let mut world = World::new(7, 40);
+    world.round_trips[6] = 300;
+    world.run(5_000);
+    let run: Vec<_> = (0..18).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+    for validator in &mut world.validators {
+        run[..17].iter().for_each(|&signed| validator.lock(signed));
+        validator.long.insert(wallet(1).address(), 1_000);
+    }
+    world.validators[6].lock(run[17]);
+    assert!(look(&mut world).0 == run);
+    assert!(look(&mut world).0 == run, "the lock was not shown");
+}
+
 /// One near validator hides the locks, or is silent, so the rest are asked. The gateway must not keep all their answers.
 #[test]
 fn long_account_information_is_given_once_more_than_a_third_have_shown_it() {
