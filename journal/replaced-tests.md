@@ -1128,3 +1128,15 @@ Verdict: awaited (Z217).
 Its first wait for a checkpoint looks at all three, and not only at validator 0. Each must still hold one beyond the goal before the test goes on. The payments, the turns, the pause and the last assertion are unchanged, and so is the validator under test.
 
 Verdict: awaited (Z223).
+
+## G4's open test could not have passed
+
+`strangers_cannot_have_a_proxys_http2_connections_closed_for_their_tables`, in `http/tests/serving.rs`, answers its 7,168 requests only once all are under way. The default `bytes`, 64 MiB, never lets so many in. So no fix of [G4](bugs/G4-evicted-behind-a-proxy.md) could have made it pass.
+It now has 1 GiB, which gives the tables no more room. Its requests, its assertion and the message that it is expected to fail with are unchanged. Each result is of one run.
+
+| `bytes` | The code as it is | Tables not charged | Connections drain |
+|---|---|---|---|
+| 64 MiB | Hung up on | Timed out | Hung up on, after 10 s |
+| 256 MiB, 512 MiB, 1 GiB, 4 GiB | Hung up on | Passed | Passed |
+
+Verdict: awaited (G4).

@@ -31,7 +31,7 @@ Each connection carried one feed, and then 1,023 requests that took 3 s. Each fi
 So it saves short requests, but only until strangers fill 32 more connections, and it saves no feed. The library frees those tables only with the connection, and only the proxy chooses who shares one.
 To allow later connections fewer streams was not built: the proxy would only open more, and strangers' broken streams and dripped bodies still grow their tables.
 
-Whoever mends this must also raise `bytes` in the open test. With the default its requests never all run at once, and it times out even if tables are not charged at all. With 4 GiB it still failed as it does now, and passed with draining.
+The open test passes with draining, or if tables are not charged at all. At first it could not, and so it was [replaced](../replaced-tests.md).
 
 ## What it cost
 

@@ -52,4 +52,11 @@ In [`starved.rs`](../../crates/sim/tests/starved.rs), `even_if_only_its_longer_r
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer switched the fix off and on, and found no harm in it. Its two tests fail without it. With real processes and the limit of 120 bytes, the payment took 15.6 s, and was not made in 45 s without it.
+The rest was in the simulator, with a gateway that always offered to relay, and one payment a second that had to be fetched. Each figure is of one run.
+
+- **Busy peers.** Among 16 validators, nothing was relayed if fetches took 5 or 9 s. At 15 s there were 9 copies in two minutes. At 40 s there were 83, for 205 fetches, at a steady 17 to 27 each half minute. They ended once the peers were quick.
+- **Liars that answer polls and no fetch.** Of 100 validators, 33 did so, and one was cut off from all the rest. In 34 s the liars drew 2.4 kB of relayed copies, where 328 kB a second are allowed. It caught up as it did without the fix. Among 31, silent liars drew eleven times as much as such ones.
+- **Lost fetches.** A loss is remembered until that peer answers another fetch, however long that takes. After 16 were lost, one of the next 241 was relayed needlessly.
+
+It also found [Z255](Z255-fetches-that-take-over-ten-seconds.md), which this fix did not cause. It ran no large committee of real processes.

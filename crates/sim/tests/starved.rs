@@ -495,3 +495,60 @@ fn but_no_fetch_is_relayed_to_a_peer_that_answers_them_late() {
     assert!(cluster.count(LAGGARD, Event::Stalled) > 3);
     assert_eq!(cluster.count(LAGGARD, Event::Relayed), 0);
 }
+
+/// A validator that answers polls at once, and fetches only after a `delay`, as if its disk were slow to read.
+struct SlowToFetch {
+    inner: Box<dyn Machine>,
+    delay: Millis,
+    waiting: VecDeque<(Millis, Input)>,
+}
+
+impl Machine for SlowToFetch {
+    fn handle(&mut self, now: Time, input: Input) {
+        match &input {
+            Input::Request(_, frame) if matches!(frame.request, Request::Fetch(_)) => {
+                self.waiting.push_back((now.steady + self.delay, input));
+            }
+            _ => self.inner.handle(now, input),
+        }
+        while let Some((_, request)) = self.waiting.pop_front_if(|(due, _)| *due <= now.steady) {
+            self.inner.handle(now, request);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.inner.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
+}
+
+fn catches_up_from_fetches_that_take(delay: Millis) {
+    let mut cluster = Cluster::new(Founding::new(4, &[100], Parameters::default()));
+    for peer in 1..4 {
+        cluster.wrap(peer, move |inner| {
+            Box::new(SlowToFetch {
+                inner,
+                delay,
+                waiting: VecDeque::new(),
+            })
+        });
+    }
+    cluster.pay(cluster.founding.transfer(0, 0, 0, 1), &[1, 2, 3]);
+    let has_it = |cluster: &Cluster| cluster.validator(LAGGARD).status().settled == 1;
+    assert!(cluster.run_until(120_000, has_it), "it is still behind");
+}
+
+#[test]
+fn a_laggard_catches_up_though_every_fetch_takes_nine_seconds() {
+    catches_up_from_fetches_that_take(9_000);
+}
+
+/// Bug Z255, which is open. Each answer comes after the next fetch has left, and is dropped.
+#[test]
+#[should_panic(expected = "it is still behind")]
+fn or_even_fifteen() {
+    catches_up_from_fetches_that_take(15_000);
+}
