@@ -1,0 +1,36 @@
+# Z252: Two old disks did without a report that needed a checkpoint
+
+> 2027-01-03, `5dae763`. **Fixed.**
+
+## How it showed
+
+In the simulator, with seven validators and the default waits, in an attack on the fix of [Z201](Z201-each-install-begins-the-doubt-again.md). Three honest validators and two liars certified a payment, and two of the three rebooted on old disks.
+The third had the lock, was in their reach, and reported at once. But it had restarted since a checkpoint that they lacked. They joined without its lock after 13 s, and **the money was spent twice.**
+
+Without the fix of Z201 that happened only if they had missed little, since a large log made them download. With it, it happened with a large log too.
+
+## The cause
+
+A report counts only once its sender's feed has been followed, and this feed began at that checkpoint. A validator does not download for one peer's sake while it can follow a quorum, until it has waited for a third of a turn.
+That came at 17 s. By then it had made up its quorum with the other old disk.
+
+## The fix
+
+Once a validator [takes the word of peers in doubt](../../crates/core/src/validator/rejoin.rs), it downloads a checkpoint that any peer's feed needs. The 3 s that it [waits for every peer](Z174-the-last-to-report.md) begin again for as long as that download is sure to succeed.
+No message changed, and no rule was loosened. A reboot that a quorum of voters answers in time is as before.
+
+A checkpoint that no more than `f` peers show may be a liar's, so it gets only the 3 s. That remains part of [V1](V1-old-disk.md).
+
+## What it cost
+
+A doubt that lasts 10 s may now also wait for a download, and begin again if that has to be installed. A liar can ask for that, once for each new checkpoint.
+In twelve simulated reboots beside such a liar, a first form of this fix changed no time to vote.
+
+## Tests
+
+`nor_when_they_need_a_checkpoint_to_follow_the_other_voter`, in `traps/reboots.rs`, gave a second receipt before the fix. With the download and not the longer wait, it gave one on a slow disk. It ends with the first payment settled.
+The case was not run on real processes.
+
+## The independent attack
+
+Nobody has attacked it yet.
