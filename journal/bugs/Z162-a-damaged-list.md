@@ -49,5 +49,7 @@ An independent reviewer lost no receipt.
 
 - In the simulator, records were cut to 8 senders, so that each copy had four. One record was damaged in either copy, or in both, at the same place or at different ones. The refetch met 60 kills, or a disk that was full for a minute. Once the archive missed six more checkpoints first. In all nine cases it exported every receipt of the busy account, and served one for each of the 30 other senders.
 - With real processes, both copies were damaged in a store of `dce7b7c`. The archive was killed nine times before and during the refetch. A new indexer that reached only it counted exactly the 90,201 transfers of the ledger.
+- So it did on stores of `9bf3a0d`, with its one copy damaged, and of `bbf38ff` (version 4), with none. That last archive did not take its list for lost: its log stayed smaller than the holder's.
+- Both tests fail with the fix taken out.
 - By reading, the refetch stops only when the disk is full. So an archive whose disk is over half full can fill it, if both copies are lost and a peer is an archive too.
 - By reading, a kill between the two pointers does no harm: the snapshot has not moved yet, so the earlier list is replayed. That moment was not aimed at. No list of over 16,384 senders was run.

@@ -49,4 +49,5 @@ An independent reviewer found **one double spend that this fix made easier to re
 
 - In the simulator, with seven validators and a checkpoint every 2 s, one, two, three or all were rebooted. They voted within 11 s. A disk that was full, or nearly, just after the fence made that 8.6 s for one. A pause there of 3, 8 or 20 s cost its own length, and under a second more than the 7.7 s of a plain reboot.
 - Beside a liar that claims to have pruned, two that rebooted together took 23 s and one install.
-- With four real processes, before the fix of Z252, a reboot of all took 17 s, and of two 16 s. One that was paused for 8 s just after its fence took 24 s, and the audit then passed.
+- With four real processes, before the fix of Z252, a reboot of all took 17 s, and of two 16 s. One that was paused for 8 s just after its fence took 24 s, and the audit then passed. With that fix, each took within a second of the same.
+- The first two tests fail with the fix taken out.
