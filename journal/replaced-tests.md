@@ -1140,3 +1140,8 @@ It now has 1 GiB, which gives the tables no more room. Its requests, its asserti
 | 256 MiB, 512 MiB, 1 GiB, 4 GiB | Hung up on | Passed | Passed |
 
 Verdict: awaited (G4).
+
+## No turn begins during the tests that must have no checkpoint
+[The reasons](bugs/Z224-a-test-that-failed-on-the-hour.md). Three tests in `cli/tests/validator/budget.rs` had turns of exactly an hour. Theirs are now up to a few milliseconds shorter, so that the present one has half an hour left. Nothing else changed.
+
+Verdict: awaited (Z224).

@@ -273,6 +273,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z217](Z217-tests-that-look-too-soon.md) |  | Tests of the demo and of the browser wallet looked too soon | Fixed |
 | [Z222](Z222-tests-that-failed-now-and-then.md) |  | Some tests' set-ups could fail now and then | Fixed |
 | [Z223](Z223-a-test-that-needed-a-fast-disk.md) |  | The test of an overtaken download needed a fast disk | Fixed |
+| [Z224](Z224-a-test-that-failed-on-the-hour.md) |  | A test failed if it ran across the full hour | Fixed |
 | [Z240](Z240-the-explorer-looks-only-once.md) |  | The explorer said that a paid order had no payments, and never looked again | Fixed |
 | [Z241](Z241-a-port-that-browsers-refuse.md) |  | A test network could take a port that browsers refuse | Fixed |
 | [Z242](Z242-the-explorer-drops-the-focus.md) |  | A reference's page lost the keyboard's focus when a payment came | Fixed |
