@@ -1104,7 +1104,8 @@ The files of `store-5` differ from those of `store-4` only by the new record's l
 | The SDK's `browser.test.ts` | The test with an indexer waits for the row of its last payment, and then for "Complete". |
 | `scripts/lib.sh` | `free_port` prefers ports above the ephemeral range. |
 
-Verdict: awaited (Z217).
+Verdict: as strict, says an independent reviewer, by reading. Each old test looked once at something that no document says is immediate, and each assertion still follows its wait. No step is tried twice.
+The explorer's test now lets the indexer keep pace with pruning, which it never set out to race, and also demands an exact count.
 
 ## Four faults of set-ups that showed only now and then
 [The reasons](bugs/Z222-tests-that-failed-now-and-then.md). No limit, seed, workload or assertion changed.
@@ -1116,18 +1117,20 @@ Verdict: awaited (Z217).
 | The merchant's `Shop::funded` | It also waits until its payment is in the send log. |
 | Two in the lab's `machines.rs`, one in its `scenario.rs`, and `siblings.rs` | They reserve their ports. |
 
-Verdict: awaited (Z222).
+Verdict: as strict, says an independent reviewer, by reading. The indexer's old test had a validator get back, at the same indexes, what it had pruned. A loss with no archive at all is still in `rows_whose_proof_is_put_back_by_hand_are_taken_in_again`.
+The pocketed run's set-up is repeated only if a voter refuses for a rival or a settled slot, which is right once the rival has spread. It gives up after 90 s, and the faults and all their assertions run once. The other two only add a wait or a reservation.
 
 ## The SDK's live test waits until paused validators have stopped
 [The reasons](bugs/Z217-tests-that-look-too-soon.md). "A restored wallet finishes a transfer that no quorum has signed" sends `SIGSTOP` to two validators, as before. On Linux it now waits, for up to 20 s, until the kernel says that both have stopped, and then submits. Its limits and assertions are unchanged.
 
-Verdict: awaited (Z217).
+Verdict: as strict, says an independent reviewer, by reading. Sending a signal does not stop a process at once, and a vote in that moment is no fault. If the wait runs out, the test goes on as it used to.
 
 ## The overtaken download no longer needs a fast disk
 [The reasons](bugs/Z223-a-test-that-needed-a-fast-disk.md). In `a_download_that_is_overtaken_by_newer_checkpoints_moves_on_to_them`, the three validators that make the checkpoints are first restarted with syncs that return at once.
 Its first wait for a checkpoint looks at all three, and not only at validator 0. Each must still hold one beyond the goal before the test goes on. The payments, the turns, the pause and the last assertion are unchanged, and so is the validator under test.
 
-Verdict: awaited (Z223).
+Verdict: as strict for the download, says an independent reviewer, by reading. The old set-up could take 6 s over a state in a turn of 1.5 s, where [the design](../docs/design.md#turns) promises no checkpoint.
+The download must still have begun before the pause, and all three peers must still pass two more goals. Their checkpoints are no longer synced, which this test never looked at.
 
 ## G4's open test could not have passed
 
@@ -1139,9 +1142,25 @@ It now has 1 GiB, which gives the tables no more room. Its requests, its asserti
 | 64 MiB | Hung up on | Timed out | Hung up on, after 10 s |
 | 256 MiB, 512 MiB, 1 GiB, 4 GiB | Hung up on | Passed | Passed |
 
-Verdict: awaited (G4).
+Verdict: stricter, says an independent reviewer, by reading. The tables' places follow from `connections` alone, so more `bytes` cannot hide the bug. It takes away a second cause of the same message.
+
+## Changes that had no entry
+
+An independent reviewer read every change to a test from `3287250` to `14838ae`. No scenario, planted bug or file of `check/` changed.
+
+| Change | Verdict |
+|---|---|
+| Seven tests are no longer expected to fail: two of Z186, and one each of Z162, Z169, Z170, Z201 and Z205 | Stricter. Each kept its body. |
+| `ports_are_chosen_outside_the_ephemeral_range_if_there_is_room` expects 10,100, where it was 10,000 | As strict. It compares exact ranges, and [Z241](bugs/Z241-a-port-that-browsers-refuse.md) moved the lowest port. |
+| The client's fake gateway can refuse looks, and `faults.c` can skip syncs | As strict. Both are off unless a test asks. |
+
+## Z244's test is expected to fail, since its fix was undone
+
+[The reasons](bugs/Z258-an-opening-time-that-is-yet-to-come.md). `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` came with that fix. It keeps its body, and now shows the open bug.
+
+Verdict: awaited (Z258).
 
 ## No turn begins during the tests that must have no checkpoint
 [The reasons](bugs/Z224-a-test-that-failed-on-the-hour.md). Three tests in `cli/tests/validator/budget.rs` had turns of exactly an hour. Theirs are now up to a few milliseconds shorter, so that the present one has half an hour left. Nothing else changed.
 
-Verdict: awaited (Z224).
+Verdict: as strict, says an independent reviewer, by reading. The tests always meant that no turn begins, and a checkpoint on the hour was right. For 100,000 moments of the next ten years, the rule took under 10 ms off the hour.

@@ -10,7 +10,7 @@ A quorum read gives only a sum. The books take an old payment for a new one unti
 A feed usually shows old payments at the first start, before there is an invoice, and an indexer is asked only for those since `opened_at`.
 
 ## The fix
-A payment is *early* if it names no invoice or deposit link, and its batch is dated before an `opened_at` that has passed. The books keep the sum of those among their cursors, and a restore works it out again from the send log's receipts.
+A payment is *early* if it names no invoice or deposit link, and its batch is dated before `opened_at`. The books keep the sum of those among their cursors, and a restore works it out again from the send log's receipts.
 What of that sum no read has shown to be counted twice may be covering a loss (`books/reconciling.rs`). If the books are in doubt, as after a restart, a gap or a search, they then stay so.
 The invoices that were open at the time are held if it could have paid them, and the search goes on. Once no such invoice is open, the sum is dropped.
 
@@ -24,7 +24,7 @@ These were run in the tests' harness, on both databases:
 | Unpaid. An old payment comes at a restart, in a busy shop, or as a second instance starts (PostgreSQL only) | Expired |
 | Unpaid. After an old payment come a restore, an empty database, and a raised and a lowered opening balance | Expired each time |
 | Unpaid, with `opened_at` an hour ahead. A payment that names no invoice comes before it is opened, or while the service runs | Expired |
-| As that, but the payment comes while the service is stopped | Was held until it was cancelled. Since the fix of [Z244](Z244-a-wrong-opening-time-holds-invoices.md), it expires |
+| As that, but the payment comes while the service is stopped | **Was held until it was cancelled** ([Z244](Z244-a-wrong-opening-time-holds-invoices.md)) |
 
 ## What is left
 - **The old payment is not early.** `init` sets `opened_at` a minute back, since validators vote on a batch that is that old. So no date parts that minute's old payments from the new. A payment whose search was given up is not early either.

@@ -1,6 +1,6 @@
 # Z244: A wrong `opened_at` holds invoices that nobody paid
 
-> 2027-01-03, `68700c7`. **Partly fixed.**
+> 2027-01-03, `14838ae`. **Open.**
 
 ## How it showed
 This was run with real processes. An account had an opening balance that no feed showed in full, and `opened_at` was an hour ahead, as if the clock had been at `init`.
@@ -11,21 +11,24 @@ That kept the books in doubt, so a second restart, with no payment at all, held 
 The fix of [Z170](Z170-an-old-payment-hides-a-missing-one.md) takes a payment that is dated before `opened_at` for an old one, which may be covering one that is missing.
 
 ## The fix
-A payment is not suspected if `opened_at` has yet to come when it is recorded (`books/payments.rs`). `init` writes a time that has passed, so one of the two clocks is wrong. With that, the same run of real processes let every unpaid invoice expire.
+There is none. One was built and undone: a payment was not suspected if `opened_at` had yet to come when it was recorded. With that, the same run of real processes let every unpaid invoice expire.
+But so could one that was paid, which is [Z258](Z258-an-opening-time-that-is-yet-to-come.md), and is worse.
 
 ## What is left
-The invoice can still be held if the payment is dated before `opened_at`, and is recorded after it. The clock may still be ahead, or the service was down until then, or `opened_at` is later than the time of `opening_balance`.
+An unpaid invoice can be held whenever a new payment is dated before `opened_at`. The clock was ahead at `init`, or `opened_at` is later than the time of `opening_balance`.
 Cancelling the held invoices ends the doubt. Later ones expire as usual, unless another restart or gap comes first.
 
 The books then see just what they see in Z170: the same sums, and the same dates. There, the invoice was paid. So any rule that expires the one expires the other, until a read can name payments.
 The fix of Z170 stays, because the old bug was worse: it told a customer who had paid that the invoice had expired. A hold says only that the service does not know, and it needs a wrong setting.
 
 ## What it cost
-While the service's own clock is behind `opened_at`, Z170 is as it was before its fix.
+Nothing, since no fix was kept.
 
 ## Tests
-In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` fails without the fix.
-`nor_does_one_that_has_passed_meanwhile` is expected to fail. `cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt` shows the way out.
+In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` and `nor_does_one_that_has_passed_meanwhile` are expected to fail.
+`cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt` shows the way out.
 
 ## The independent attack
-Nobody has attacked it yet. It was confirmed by the attack on Z170.
+An independent reviewer ran Z170's case against the fix, in the tests' harness, with `opened_at` an hour ahead. An invoice that was paid in time expired, where it had been held. So the fix was undone.
+
+The bug itself was confirmed by the attack on Z170.

@@ -1,6 +1,6 @@
 # Z248: A silent gateway made a restored wallet forget a lock that another had shown
 
-> 2027-01-03, `f72f622`. **Fixed.**
+> 2027-01-03, `14838ae`. **Partly fixed.**
 
 ## How it showed
 
@@ -17,7 +17,12 @@ Since that fix, each gateway has at least 2 s to answer. If the call's time ende
 
 The call still fails, and signs nothing. But it first takes into its outbox the locks that were shown (`catch_up`, in [`sync.rs`](../../crates/client/src/wallet/sync.rs)). The next call finishes them.
 
-The TypeScript SDK is unchanged. It also drops those answers, but it never goes on without its gateways, so its next call asks them all again.
+## What is left
+
+Two routes still forget a lock. Each does harm only if the next look misses that lock, in one of the ways that Z186 leaves open.
+
+- In Rust, the look ends in time, and the read that follows it does not. The locks are stored only after that read.
+- The TypeScript SDK drops the answers of a look that is cut short. It never goes on without its gateways, so its next call asks them all again. But the one that showed the lock may no longer do so.
 
 ## What it cost
 
@@ -26,7 +31,19 @@ Nothing that we measured. A `finish` that fails in this way now says `pending`, 
 ## Tests
 
 `a_silent_gateway_does_not_make_a_wallet_forget_a_lock_that_another_showed`, in `client/tests/sdk/wallet.rs`. Without the fix it signed a rival.
+Expected to fail are `nor_does_a_read_that_outlasts_the_call`, beside it, and "keep a lock that was shown before a silent gateway used up the time", in TypeScript's `timeouts.test.ts`.
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer ran both SDKs against their fake gateways, and found the two routes that are left. In TypeScript, the next call finished the lock if it was shown again, and signed a rival if it was not.
+
+The fix itself did no harm. A Rust wallet took in a lock from a look that was cut short, and was then asked for the very payment that the lock held, with a stamp and without. None of these paid twice, or gave another transfer's receipt:
+
+| Meanwhile, the lock | The wallet |
+|---|---|
+| stayed open, settled, or settled and was pruned | gave its receipt, or with no stamp said that it looked paid |
+| was beaten | paid once, in the next slot |
+| was beaten, and paid in a later slot | refused, for a transfer that it could not see |
+| was beaten, and the winner's receipt was pruned | signed nothing, and did not call it confirmed |
+
+A lock with a forged signature was not taken in. No real processes were run.

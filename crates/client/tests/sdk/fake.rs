@@ -85,6 +85,8 @@ pub struct Ledger {
     pub look_takes: Duration,
     /// Whether it says instead that it is overloaded.
     pub refuses_looks: bool,
+    /// How many more reads are answered, if there is a limit.
+    pub reads_left: Option<usize>,
     /// Whether receipts can no longer be fetched.
     pub pruned: bool,
     /// Whether requests for receipts get no answer.
@@ -368,6 +370,13 @@ async fn hold(fake: &Fake, mut socket: WebSocket, heartbeats: bool) {
 
 async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<ReadProof> {
     fake.ledger().queries.push(query);
+    let left = fake.ledger().reads_left;
+    if left == Some(0) {
+        return std::future::pending().await;
+    }
+    if let Some(left) = left {
+        fake.ledger().reads_left = Some(left - 1);
+    }
     if fake.manner == Manner::Replays {
         query.nonce = Nonce::default();
     }

@@ -1,0 +1,23 @@
+# Z258: An `opened_at` that was yet to come let a paid invoice expire
+
+> 2027-01-03, `14838ae`. **Fixed.**
+
+## How it showed
+An independent reviewer found it in the fix of [Z244](Z244-a-wrong-opening-time-holds-invoices.md), in the tests' harness. `opened_at` was an hour ahead of the service's clock.
+An invoice was paid in time, and no feed kept the receipt. After a restart, a feed showed a payment of the same amount from before the shop opened. The invoice expired.
+
+## The cause
+That fix suspected no payment while `opened_at` was yet to come. But an old payment is still old when a clock is wrong, so [Z170](Z170-an-old-payment-hides-a-missing-one.md) was back.
+By reading, a right `opened_at` and a service whose clock is behind it do the same, and putting the clock right does not make the payment suspect again.
+
+## The fix
+The fix of Z244 is undone, and `books/payments.rs` is as it was at `68700c7`. The books see the same sums and dates in both bugs. A hold says that the service does not know, and an expiry is a wrong answer.
+
+## What it cost
+Z244 is wholly open again. With an `opened_at` that is too late, unpaid invoices can be held until they are cancelled.
+
+## Tests
+`an_opening_time_that_is_yet_to_come_expires_no_paid_invoice`, in `crates/merchant/tests/service/missing.rs`, failed before the undoing. It also checks that the receipt then pays the invoice.
+
+## The independent attack
+Nobody has attacked the undoing. The code that it brings back was attacked for Z170.
