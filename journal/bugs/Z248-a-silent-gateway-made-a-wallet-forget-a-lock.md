@@ -24,6 +24,9 @@ Two routes still forget a lock. Each does harm only if the next look misses that
 - In Rust, the look ends in time, and the read that follows it does not. The locks are stored only after that read.
 - The TypeScript SDK drops the answers of a look that is cut short. It never goes on without its gateways, so its next call asks them all again. But the one that showed the lock may no longer do so.
 
+For Rust, a fix was built: `catch_up` stores the open locks straight after every look, and not only after one that is cut short. In one run of the `sdk` suite, that route's test signed no rival, and the other 72 passed.
+It came too late to be attacked, and was not kept. No fix was tried for TypeScript.
+
 ## What it cost
 
 Nothing that we measured. A `finish` that fails in this way now says `pending`, where it said `unanswered`.
