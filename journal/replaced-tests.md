@@ -1158,9 +1158,16 @@ An independent reviewer read every change to a test from `3287250` to `14838ae`.
 
 [The reasons](bugs/Z258-an-opening-time-that-is-yet-to-come.md). `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` came with that fix. It keeps its body, and now shows the open bug.
 
-Verdict: awaited (Z258).
+Verdict: right, says an independent reviewer, who ran it both ways. Its body is unchanged, and it stops failing when Z244's fix is put back. But then a paid invoice expires, which is worse than a hold.
+It no longer guards anything: it shows an open bug, which the README lists.
 
 ## No turn begins during the tests that must have no checkpoint
 [The reasons](bugs/Z224-a-test-that-failed-on-the-hour.md). Three tests in `cli/tests/validator/budget.rs` had turns of exactly an hour. Theirs are now up to a few milliseconds shorter, so that the present one has half an hour left. Nothing else changed.
 
 Verdict: as strict, says an independent reviewer, by reading. The tests always meant that no turn begins, and a checkpoint on the hour was right. For 100,000 moments of the next ten years, the rule took under 10 ms off the hour.
+
+## Two tests of Z248 are no longer expected to fail
+[The reasons](bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). They are `nor_does_a_read_that_outlasts_the_call` and TypeScript's "keep a lock that was shown…". On a loaded machine, the hurried call's 1.5 s may end before any lock is shown.
+So each now repeats that call while the outbox is empty, up to 20 and 30 times, as their older sibling does. Each still fails without its fix. The TypeScript one also checks that both payments settle.
+
+Verdict: awaited (Z248).

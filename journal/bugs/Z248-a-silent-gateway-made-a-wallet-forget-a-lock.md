@@ -1,6 +1,6 @@
 # Z248: A silent gateway made a restored wallet forget a lock that another had shown
 
-> 2027-01-03, `14838ae`. **Partly fixed.**
+> 2027-01-03, `402e63b`. **Partly fixed.**
 
 ## How it showed
 
@@ -11,36 +11,36 @@ By reading, one `lantern pay` after a restore is enough. It gives the gateways a
 
 ## The cause
 
-Since that fix, each gateway has at least 2 s to answer. If the call's time ended first, the Rust wallet dropped every answer, even those that had come. With `--timeout 6` or less, one silent gateway could always bring that about.
+Since that fix, each gateway has at least 2 s to answer. If the call's time ended first, both SDKs dropped every answer, even those that had come. With `--timeout 6` or less, one silent gateway could always bring that about.
+The Rust wallet also dropped them if the time ended in the read that follows the look.
 
 ## The fix
 
-The call still fails, and signs nothing. But it first takes into its outbox the locks that were shown (`catch_up`, in [`sync.rs`](../../crates/client/src/wallet/sync.rs)). The next call finishes them.
+The call still fails, and signs nothing. But the wallet takes the locks that were shown into its outbox straight after the look, whole or not. The next call finishes them.
+That is `catch_up` in [`sync.rs`](../../crates/client/src/wallet/sync.rs), and `#adopt` in [`wallet.ts`](../../sdk/typescript/src/wallet.ts).
 
 ## What is left
 
-Two routes still forget a lock. Each does harm only if the next look misses that lock, in one of the ways that Z186 leaves open.
+The Rust wallet keeps only the locks that follow on, with no gap, from the read before the look. If a slot settles between that read and the look, the locks after it seem to lie past a gap.
+They are taken in after the next read, and so are forgotten if the time ends first. That does harm only if the next look misses them, in one of the ways that Z186 leaves open.
 
-- In Rust, the look ends in time, and the read that follows it does not. The locks are stored only after that read.
-- The TypeScript SDK drops the answers of a look that is cut short. It never goes on without its gateways, so its next call asks them all again. But the one that showed the lock may no longer do so.
-
-For Rust, a fix was built: `catch_up` stores the open locks straight after every look, and not only after one that is cut short. In one run of the `sdk` suite, that route's test signed no rival, and the other 72 passed.
-It came too late to be attacked, and was not kept. No fix was tried for TypeScript.
+No fix was built for this route. The Rust outbox sends its pending rows in order, and a row past a true gap would hold up every payment. TypeScript keeps such locks, since it looks only at the claim for the next slot.
 
 ## What it cost
 
-Nothing that we measured. A `finish` that fails in this way now says `pending`, where it said `unanswered`.
+One more write to the outbox in Rust, when a look shows locks. A `finish` that fails in this way now says `pending`, where it said `unanswered`.
+So does TypeScript's `pay`, where it said `unreachable`, if the lock is that very payment. `Client.locks` has a third, optional argument.
 
 ## Tests
 
-`a_silent_gateway_does_not_make_a_wallet_forget_a_lock_that_another_showed`, in `client/tests/sdk/wallet.rs`. Without the fix it signed a rival.
-Expected to fail are `nor_does_a_read_that_outlasts_the_call`, beside it, and "keep a lock that was shown before a silent gateway used up the time", in TypeScript's `timeouts.test.ts`.
+`a_silent_gateway_does_not_make_a_wallet_forget_a_lock_that_another_showed` and `nor_does_a_read_that_outlasts_the_call`, in `client/tests/sdk/wallet.rs`, and "keep a lock that was shown before a silent gateway used up the time", in TypeScript's `timeouts.test.ts`. Each signed a rival without its fix.
+`nor_if_the_slot_before_the_lock_has_only_just_settled` is expected to fail.
 
 ## The independent attack
 
-An independent reviewer ran both SDKs against their fake gateways, and found the two routes that are left. In TypeScript, the next call finished the lock if it was shown again, and signed a rival if it was not.
+An independent reviewer ran both SDKs against their fake gateways, and found that the first fix missed TypeScript, and the read after the look.
 
-The fix itself did no harm. A Rust wallet took in a lock from a look that was cut short, and was then asked for the very payment that the lock held, with a stamp and without. None of these paid twice, or gave another transfer's receipt:
+That fix itself did no harm. A Rust wallet took in a lock from a look that was cut short, and was then asked for the very payment that the lock held, with a stamp and without. None of these paid twice, or gave another transfer's receipt:
 
 | Meanwhile, the lock | The wallet |
 |---|---|
@@ -50,3 +50,8 @@ The fix itself did no harm. A Rust wallet took in a lock from a look that was cu
 | was beaten, and the winner's receipt was pruned | signed nothing, and did not call it confirmed |
 
 A lock with a forged signature was not taken in. No real processes were run.
+
+A second reviewer attacked the Rust fix for the read, and found the route that is left. A wallet took in a lock, ran out of time, and was asked for the same amount to the same recipient. The lock stayed open, settled or was beaten, with its receipt kept or pruned.
+Unless told that it was not paid before, the wallet paid only when a receipt showed the lock beaten. Ten such cases with no timeout gave the same answers with the fix and without.
+
+That reviewer wrote the TypeScript fix, and nobody else has attacked it yet. Its author ran those cases, a forged lock and a lock past a gap. None paid twice.

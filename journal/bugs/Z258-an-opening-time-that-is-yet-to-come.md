@@ -20,4 +20,8 @@ Z244 is wholly open again. With an `opened_at` that is too late, unpaid invoices
 `an_opening_time_that_is_yet_to_come_expires_no_paid_invoice`, in `crates/merchant/tests/service/missing.rs`, failed before the undoing. It also checks that the receipt then pays the invoice.
 
 ## The independent attack
-Nobody has attacked the undoing. The code that it brings back was attacked for Z170.
+An independent reviewer found the undoing right and complete. The merchant's sources are exactly those of `68700c7`, no format had changed, and no document still claims Z244's fix. All of `missing.rs` passed.
+With that fix put back, this bug's test failed, and Z244's first test no longer did.
+
+One more case was run, with `opened_at` an hour ahead: the old payment came, an older database was restored, and `opened_at` was then corrected. The paid invoice was held throughout, and its receipt paid it. With Z244's fix, it expired.
+All of this was in the tests' harness, on SQLite. No real processes were run.

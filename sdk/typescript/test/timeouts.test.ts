@@ -69,8 +69,7 @@ describe("a wallet's calls", { concurrency: true }, () => {
     assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2], 0]);
   });
 
-  // An open bug: see `journal/bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md`.
-  test("expected to fail: keep a lock that was shown before a silent gateway used up the time", async (t) => {
+  test("keep a lock that was shown before a silent gateway used up the time", async (t) => {
     const [ledger, folder] = [new Ledger(), scratch(t)];
     ledger.stalled = true;
     ledger.submit(
@@ -78,11 +77,14 @@ describe("a wallet's calls", { concurrency: true }, () => {
     );
     ledger.stalled = false;
     const hurried = open(t, [await gateway(t, ledger), await silent(t)], { timeoutMs: 1500 }, folder);
-    await assert.rejects(hurried.pay(order(2)));
+    // A loaded machine may need several tries.
+    for (let tries = 0; tries < 30 && (await hurried.history()).length === 0; tries++)
+      await assert.rejects(hurried.pay(order(2)));
 
     const hider = await gateway(t, ledger, (answer) => (answer.pending ? { pending: [] } : answer));
     await open(t, [hider], { timeoutMs: 120_000 }, folder).pay(order(2));
-    assert.throws(() => assert.equal(ledger.equivocations, 0, "it signed a rival"), /it signed a rival/);
+    assert.equal(ledger.equivocations, 0, "it signed a rival");
+    assert.deepEqual(amounts(ledger), [1, 2]);
   });
 
   test("do not wait for the locks of a gateway that has failed, however little time is left", async (t) => {

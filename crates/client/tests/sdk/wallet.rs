@@ -630,24 +630,49 @@ async fn a_silent_gateway_does_not_make_a_wallet_forget_a_lock_that_another_show
     assert_eq!(receipt.transfer().sequence, 1, "it signed a rival");
 }
 
-/// An open bug: see `journal/bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md`. The look is whole, and the time
-/// ends in the read that follows it.
+/// Z248. The look is whole, and the time ends in the read that follows it.
 #[tokio::test]
-#[should_panic(expected = "it signed a rival")]
 async fn nor_does_a_read_that_outlasts_the_call() {
     let scene = Scene::new();
     scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
-    scene.fake.ledger().reads_left = Some(1);
     let client = scene.fake.client(&[Honest]).await;
     let client = client.with_timeout(Duration::from_millis(1_500));
     let hurried = Wallet::open(scene.folder.path(), client).unwrap();
-    assert!(hurried.finish().await.is_err());
+    // A loaded machine may need several tries.
+    for _ in 0..20 {
+        if hurried.sent(1).await.unwrap().is_empty() {
+            scene.fake.ledger().reads_left = Some(1);
+            assert!(hurried.finish().await.is_err());
+        }
+    }
 
     scene.fake.ledger().reads_left = None;
     scene.fake.ledger().locks.clear();
     let wallet = scene.open(&[Honest]).await.not_paid_before();
     let receipt = wallet.pay(payment(200, "b")).await.unwrap();
     assert_eq!(receipt.transfer().sequence, 1, "it signed a rival");
+}
+
+/// An open bug: see `journal/bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md`. As that, but the first read does
+/// not count slot 0 yet, and the look no longer shows it.
+#[tokio::test]
+#[should_panic(expected = "it signed a rival")]
+async fn nor_if_the_slot_before_the_lock_has_only_just_settled() {
+    let scene = Scene::new();
+    scene.fake.ledger().locks = vec![scene.elsewhere(1, 50)];
+    scene.fake.ledger().reads_left = Some(1);
+    let client = scene.fake.client(&[Honest]).await;
+    let client = client.with_timeout(Duration::from_millis(1_500));
+    let hurried = Wallet::open(scene.folder.path(), client).unwrap();
+    assert!(hurried.finish().await.is_err());
+
+    let first = scene.elsewhere(0, 40).transfer;
+    scene.fake.ledger().settled.insert(first.slot(), first);
+    scene.fake.ledger().reads_left = None;
+    scene.fake.ledger().locks.clear();
+    let wallet = scene.open(&[Honest]).await.not_paid_before();
+    let receipt = wallet.pay(payment(200, "b")).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, 2, "it signed a rival");
 }
 
 /// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. The honest gateway is overloaded.
