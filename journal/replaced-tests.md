@@ -1171,3 +1171,8 @@ Verdict: as strict, says an independent reviewer, by reading. The tests always m
 So each now repeats that call while the outbox is empty, up to 20 and 30 times, as their older sibling does. Each still fails without its fix. The TypeScript one also checks that both payments settle.
 
 Verdict: awaited (Z248).
+
+## The unmarked ordinary store has pruned before it is killed
+[The reasons](bugs/Z264-a-test-that-killed-before-the-first-prune.md). `an_unmarked_archive_within_the_budget_is_not_pruned_by_a_start_without_its_settings` now waits until validator 0 has pruned its first segment. Its payments, its limits and its assertions are unchanged.
+
+Verdict: awaited (Z264).
