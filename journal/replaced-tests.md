@@ -1170,7 +1170,8 @@ Verdict: as strict, says an independent reviewer, by reading. The tests always m
 [The reasons](bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md). They are `nor_does_a_read_that_outlasts_the_call` and TypeScript's "keep a lock that was shown…". On a loaded machine, the hurried call's 1.5 s may end before any lock is shown.
 So each now repeats that call while the outbox is empty, up to 20 and 30 times, as their older sibling does. Each still fails without its fix. The TypeScript one also checks that both payments settle.
 
-Verdict: awaited (Z248).
+Verdict: as strict, says an independent reviewer. A repeat only gives the wallet another chance to be shown the lock. Each repeat must fail, and the last check is the one that was expected to fail. With the fixes taken out, both tests used up their tries and signed a rival.
+Both passed 60 runs of 60, as did the new `nor_if_the_slot_before_the_lock_has_only_just_settled`: 20 at once, 20 with pauses of up to 2.2 s at random moments, and 20 crowded onto one to three cores. That test cannot turn on speed: its hurried call never gets a second read, and forgets the lock wherever its time ends.
 
 ## The unmarked ordinary store has pruned before it is killed
 [The reasons](bugs/Z264-a-test-that-killed-before-the-first-prune.md). `an_unmarked_archive_within_the_budget_is_not_pruned_by_a_start_without_its_settings` now waits until validator 0 has pruned its first segment. Its payments, its limits and its assertions are unchanged.

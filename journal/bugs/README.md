@@ -286,3 +286,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Open |
 | [Z263](Z263-a-pause-used-up-the-wait.md) |  | A pause used up the time that two old disks give to a report | Fixed |
 | [Z264](Z264-a-test-that-killed-before-the-first-prune.md) |  | A test killed a validator before it had first pruned | Fixed |
+| [Z267](Z267-a-repeat-skips-an-earlier-lock.md) |  | A repeated payment does not send the lock before it, and stays pending | Open |

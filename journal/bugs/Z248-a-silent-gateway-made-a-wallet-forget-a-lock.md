@@ -30,6 +30,7 @@ No fix was built for this route. The Rust outbox sends its pending rows in order
 
 One more write to the outbox in Rust, when a look shows locks. A `finish` that fails in this way now says `pending`, where it said `unanswered`.
 So does TypeScript's `pay`, where it said `unreachable`, if the lock is that very payment. `Client.locks` has a third, optional argument.
+The wait of [Z267](Z267-a-repeat-skips-an-earlier-lock.md) can now also follow a look that is cut short.
 
 ## Tests
 
@@ -54,4 +55,16 @@ A lock with a forged signature was not taken in. No real processes were run.
 A second reviewer attacked the Rust fix for the read, and found the route that is left. A wallet took in a lock, ran out of time, and was asked for the same amount to the same recipient. The lock stayed open, settled or was beaten, with its receipt kept or pruned.
 Unless told that it was not paid before, the wallet paid only when a receipt showed the lock beaten. Ten such cases with no timeout gave the same answers with the fix and without.
 
-That reviewer wrote the TypeScript fix, and nobody else has attacked it yet. Its author ran those cases, a forged lock and a lock past a gap. None paid twice.
+That reviewer wrote the TypeScript fix. A third attacked it with 35 cases, each with the fix and without, against fake gateways and a store in a folder. In none did the wallet pay twice, sign a rival or give another payment's receipt.
+
+| The case | With the fix |
+|---|---|
+| The store fails before a lock's claim, after it, or at the second of two | The call fails and sends nothing. Once the store works, and the lock is shown again, each payment is made once. |
+| Three wallets share one store, and two of them run out of time | Each payment is made once. |
+| The lock is the very payment, with a reference, and stays open or settles | It gives that receipt, or `receipt_expired` if that is pruned. |
+| That lock is beaten | It says `beaten`, and a repeat pays once. If a later slot paid it, it gives that receipt. If the winner's receipt is pruned, it says `receipt_expired`. |
+| A gateway shows a lock that is old, forged, malformed or another account's | It is not taken in, and the next call pays. |
+| A true lock lies past a gap | It is kept, and holds up no other payment. |
+| Two locks are shown, and the payment is the second | Repeats say `pending` until `sync()` is called. |
+
+The last is [Z267](Z267-a-repeat-skips-an-earlier-lock.md), an older bug to which this fix adds a way in. The fix stays, since a frozen account is worse. No browser and no real processes were run.

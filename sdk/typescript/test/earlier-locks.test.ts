@@ -1,0 +1,35 @@
+// A restored wallet may take in several locks at once, which settle only in order.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, Wallet } from "../src/index.ts";
+import { fileStore } from "../src/node.ts";
+import { Outbox } from "../src/outbox.ts";
+import { gateway, Ledger } from "./support/fake.ts";
+import { scratch } from "./support/harness.ts";
+import { amounts, order } from "./support/orders.ts";
+import { alice, network } from "./support/vectors.ts";
+
+// An open bug: see `journal/bugs/Z267-a-repeat-skips-an-earlier-lock.md`.
+test("expected to fail: repeating a payment also sends the lock before it", async (t) => {
+  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+  const url = await gateway(t, ledger);
+  const open = (timeoutMs: number) => new Wallet(new Client(network, [url], { timeoutMs }), alice, store);
+  // As a call leaves them that was shown two locks, and then ran out of time.
+  const outbox = new Outbox(store, network.id, alice.address);
+  for (const number of [1, 2])
+    await outbox.claim({
+      ...order(number),
+      amount: `${number}`,
+      sender: alice.address,
+      sequence: number - 1,
+    });
+
+  await assert.rejects(open(1500).pay(order(2)), { code: "pending" });
+  assert.throws(() => assert.deepEqual(amounts(ledger), [1, 2], "it stalled"), /it stalled/);
+
+  const patient = open(120_000);
+  await patient.sync();
+  assert.deepEqual(await patient.pay(order(2)), ledger.receipts[1]);
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2], 0]);
+});
