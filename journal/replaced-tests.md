@@ -1177,3 +1177,9 @@ Both passed 60 runs of 60, as did the new `nor_if_the_slot_before_the_lock_has_o
 [The reasons](bugs/Z264-a-test-that-killed-before-the-first-prune.md). `an_unmarked_archive_within_the_budget_is_not_pruned_by_a_start_without_its_settings` now waits until validator 0 has pruned its first segment. Its payments, its limits and its assertions are unchanged.
 
 Verdict: awaited (Z264).
+
+## Z262's test of full disks no longer demands that they join
+[The reasons](bugs/Z262-a-prompt-report-that-cannot-be-followed.md). `nor_when_the_old_disks_are_full` was expected to fail, and had both old disks join while they were full, which is the bug itself.
+It now gives them the same 60 s to join, then gives both room, and demands that they join. It still demands that there is no second receipt, and now also that the first payment settles. Without the fix it fails with its old message.
+
+Verdict: awaited (Z262).

@@ -283,7 +283,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Open |
 | [Z258](Z258-an-opening-time-that-is-yet-to-come.md) |  | An `opened_at` that was yet to come let a paid invoice expire | Fixed |
 | [Z261](Z261-a-download-that-was-put-off.md) |  | A download that was put off let two old disks spend twice | Fixed |
-| [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Open |
+| [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Partly fixed |
 | [Z263](Z263-a-pause-used-up-the-wait.md) |  | A pause used up the time that two old disks give to a report | Fixed |
 | [Z264](Z264-a-test-that-killed-before-the-first-prune.md) |  | A test killed a validator before it had first pruned | Fixed |
 | [Z267](Z267-a-repeat-skips-an-earlier-lock.md) |  | A repeated payment does not send the lock before it, and stays pending | Open |
