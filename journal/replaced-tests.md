@@ -1150,7 +1150,7 @@ An independent reviewer read every change to a test from `3287250` to `14838ae`.
 
 | Change | Verdict |
 |---|---|
-| Seven tests are no longer expected to fail: two of Z186, and one each of Z162, Z169, Z170, Z201 and Z205 | Stricter. Each kept its body. |
+| Seven tests are no longer expected to fail: two of Z186, and one each of Z162, Z169, Z170, Z201 and Z205 | Stricter. Each kept its body. That of Z201 is expected to fail again, since its fix [was undone](bugs/Z261-a-download-that-was-put-off.md). |
 | `ports_are_chosen_outside_the_ephemeral_range_if_there_is_room` expects 10,100, where it was 10,000 | As strict. It compares exact ranges, and [Z241](bugs/Z241-a-port-that-browsers-refuse.md) moved the lowest port. |
 | The client's fake gateway can refuse looks, and `faults.c` can skip syncs | As strict. Both are off unless a test asks. |
 
@@ -1176,10 +1176,11 @@ Both passed 60 runs of 60, as did the new `nor_if_the_slot_before_the_lock_has_o
 ## The unmarked ordinary store has pruned before it is killed
 [The reasons](bugs/Z264-a-test-that-killed-before-the-first-prune.md). `an_unmarked_archive_within_the_budget_is_not_pruned_by_a_start_without_its_settings` now waits until validator 0 has pruned its first segment. Its payments, its limits and its assertions are unchanged.
 
-Verdict: awaited (Z264).
+Verdict: as strict, says an independent reviewer. Nothing asked of the archive has changed, and the test now also fails if an ordinary store never prunes. The name that it waits on is the one that the store gives its first segment.
+It no longer meets, by chance, an unmarked ordinary store that is overdue for its first prune. That is refused on purpose, since nothing tells it from the archive that this same test wants refused.
 
 ## Z262's test of full disks no longer demands that they join
 [The reasons](bugs/Z262-a-prompt-report-that-cannot-be-followed.md). `nor_when_the_old_disks_are_full` was expected to fail, and had both old disks join while they were full, which is the bug itself.
 It now gives them the same 60 s to join, then gives both room, and demands that they join. It still demands that there is no second receipt, and now also that the first payment settles. Without the fix it fails with its old message.
 
-Verdict: awaited (Z262).
+Verdict: as strict about the second receipt, says an independent reviewer, who saw it fail with the fix taken out. It no longer asks that full disks join, and that is the cost which the page records.
