@@ -30,6 +30,6 @@ One that is paused again and again then waits for up to six gaps: with gaps of 1
 An independent reviewer ran scripted schedules in the simulator, with this fix in and out. No real process was run.
 
 - **None of 84 schedules spent twice that did not under the rules of `3287250`,** and four no longer did. They varied when the old disks were paused, how long and how often, and how late the other voter was. By reading, the fix can only put off a join.
-- **A pause earlier in the doubt is not allowed for,** and can still let money be spent twice. That is open, as [Z269](Z269-a-pause-before-a-peer-was-heard.md).
+- **A pause earlier in the doubt was not allowed for,** and could still let money be spent twice. That is mended, as [Z269](Z269-a-pause-before-a-peer-was-heard.md).
 - Seven pauses in a row used up the wait, as expected.
 - **A starved validator always joined.** It ran for 30 or 200 ms at a time, between gaps of 0.4 to 10 s. If every peer reported, it was no later than before. Beside a liar that never reported, it took up to six gaps.

@@ -1,6 +1,6 @@
 # Z269: A pause used up the time in which two old disks would have heard from a voter
 
-> 2027-01-03, `c5926e7`. **Open.**
+> 2027-01-03, `c5926e7`. **Fixed.**
 
 ## How it showed
 
@@ -11,20 +11,20 @@ It happens without the fix of Z263 too. It is a case of [V1](V1-old-disk.md), an
 
 ## The cause
 
-That fix allows for a pause only in the last 3 s of a doubt. The 10 s before them still run on during one. And those last 3 s are given only to a peer that has been heard from.
+That fix allowed for a pause only in the last 3 s of a doubt. The 10 s before them still ran on during one. And those last 3 s are given only to a peer that has been heard from.
 
 ## The fix
 
-There is none yet, and **none was tried:** it was found after the last changes to the code. One is likely possible: to allow for a pause in the first 10 s too.
+Peers are asked only in the last 3 of those 10 s. So [a pause now gives back](../../crates/core/src/validator/rejoin.rs) what it took of those 3 s, less half a second. It only ever waits longer than before. No message or record changed.
 
 ## What it cost
 
-Nothing.
+After a pause or a stall of over half a second, a reboot that no quorum of voters answers takes up to 3 s longer. One that stalls again and again needs up to six more ticks.
 
 ## Tests
 
-`nor_when_they_are_paused_before_they_have_heard_from_it`, in `traps/reboots.rs`, is expected to fail. It first checks that there is no second receipt with no pause.
+`nor_when_they_are_paused_before_they_have_heard_from_it`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
 
 ## The independent attack
 
-There is no fix to attack.
+Nobody has attacked it yet.
