@@ -1184,3 +1184,4 @@ It no longer meets, by chance, an unmarked ordinary store that is overdue for it
 It now gives them the same 60 s to join, then gives both room, and demands that they join. It still demands that there is no second receipt, and now also that the first payment settles. Without the fix it fails with its old message.
 
 Verdict: as strict about the second receipt, says an independent reviewer, who saw it fail with the fix taken out. It no longer asks that full disks join, and that is the cost which the page records.
+A second reviewer saw the same, and agrees. Disks with room must still join in time. Neither version covers a voter that goes before there is room, which now has a test of its own.

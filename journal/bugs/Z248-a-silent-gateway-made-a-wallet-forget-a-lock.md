@@ -30,7 +30,7 @@ No fix was built for this route. The Rust outbox sends its pending rows in order
 
 One more write to the outbox in Rust, when a look shows locks. A `finish` that fails in this way now says `pending`, where it said `unanswered`.
 So does TypeScript's `pay`, where it said `unreachable`, if the lock is that very payment. `Client.locks` has a third, optional argument.
-The wait of [Z267](Z267-a-repeat-skips-an-earlier-lock.md) can now also follow a look that is cut short.
+The wait of [Z267](Z267-a-repeat-skips-an-earlier-lock.md) could then also follow a look that is cut short. It is now mended for locks that were shown.
 
 ## Tests
 

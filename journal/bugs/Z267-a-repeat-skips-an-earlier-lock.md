@@ -1,6 +1,6 @@
 # Z267: A repeated payment does not send the lock before it, and stays pending
 
-> 2027-01-03, `272b8e7`. **Open.**
+> 2027-01-03, `c5926e7`. **Partly fixed.**
 
 ## How it showed
 
@@ -12,23 +12,30 @@ No real processes were run. Real validators may finish the first lock by themsel
 
 ## The cause
 
-When `#pay`, in [`wallet.ts`](../../sdk/typescript/src/wallet.ts), finds the payment in the outbox, it sends that transfer alone. Its slot cannot settle before the one before it, which nothing sends.
+When `#pay`, in [`wallet.ts`](../../sdk/typescript/src/wallet.ts), found the payment in the outbox, it sent that transfer alone. Its slot cannot settle before the one before it, which nothing sent.
 
 ## The fix
 
-None is kept. One was built: `#pay` first catches up if the claim for the slot before is pending too. Both ways in then paid once, at the first repeat, and the tests of wallets, repeats, timeouts and late receipts passed in one run.
-It changes how a pending payment is repeated, and came too late to be attacked.
+If the claim for the slot before is pending too, `#pay` first catches up, as far as this payment's slot and no further.
 
+## What is left
+
+If the outbox lacks the claim for the slot before, as when a gateway showed only the second lock, the repeat still waits. To catch up then too was not built: it would also put a read before the repeat of a wallet that merely lacks old receipts.
 Call `sync()` at start, as the SDK's README says, and after a `pending`.
 
 ## What it cost
 
-Nothing.
+Such a repeat now needs a read, as a new payment does. If the earlier slot has in fact settled, and gateways take transfers but serve no reads, it says `pending` where it used to succeed.
 
 ## Tests
 
-"repeating a payment also sends the lock before it", in [`earlier-locks.test.ts`](../../sdk/typescript/test/earlier-locks.test.ts), is expected to fail. It also checks that `sync()` ends the wait.
+In [`earlier-locks.test.ts`](../../sdk/typescript/test/earlier-locks.test.ts), "repeating a payment also sends the lock before it" fails without the fix. "a later lock that cannot settle does not hold up that payment" fails with its first version too.
+"it also sends an earlier lock that it was never shown" is expected to fail, and checks that `sync()` ends the wait.
 
 ## The independent attack
 
-There is no fix to attack.
+A second reviewer ran 15 cases against a fake gateway, without the fix and with its first version: five locks, concurrent calls, several wallets on one store, beaten slots, a payment that another copy of the key had made, and stalled or silent gateways.
+The fix added no double payment and no equivocation, and every call ended on time.
+
+That version caught up on every claim. So a later lock that could not settle made a confirmed payment wait out its time, and say `pending`. The reviewer added the limit, and ran the cases again. Nobody else has attacked that limit.
+The cost and what is left come from the same runs.

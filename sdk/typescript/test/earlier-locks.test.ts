@@ -5,13 +5,14 @@ import { test } from "node:test";
 import { Client, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { Outbox } from "../src/outbox.ts";
+import { signTransfer } from "../src/transfer.ts";
 import { gateway, Ledger } from "./support/fake.ts";
 import { scratch } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, network } from "./support/vectors.ts";
 
-// An open bug: see `journal/bugs/Z267-a-repeat-skips-an-earlier-lock.md`.
-test("expected to fail: repeating a payment also sends the lock before it", async (t) => {
+// See `journal/bugs/Z267-a-repeat-skips-an-earlier-lock.md`.
+test("repeating a payment also sends the lock before it", async (t) => {
   const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
   const url = await gateway(t, ledger);
   const open = (timeoutMs: number) => new Wallet(new Client(network, [url], { timeoutMs }), alice, store);
@@ -25,11 +26,43 @@ test("expected to fail: repeating a payment also sends the lock before it", asyn
       sequence: number - 1,
     });
 
-  await assert.rejects(open(1500).pay(order(2)), { code: "pending" });
-  assert.throws(() => assert.deepEqual(amounts(ledger), [1, 2], "it stalled"), /it stalled/);
+  assert.deepEqual(await open(120_000).pay(order(2)), ledger.receipts[1]);
+  assert.deepEqual(amounts(ledger), [1, 2], "it stalled");
 
   const patient = open(120_000);
   await patient.sync();
   assert.deepEqual(await patient.pay(order(2)), ledger.receipts[1]);
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2], 0]);
+});
+
+test("a later lock that cannot settle does not hold up that payment", async (t) => {
+  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+  const url = await gateway(t, ledger);
+  const outbox = new Outbox(store, network.id, alice.address);
+  for (const [sequence, amount] of [1, 2, 3, 4].entries())
+    await outbox.claim({ ...order(amount), amount: `${amount}`, sender: alice.address, sequence });
+  ledger.on("settled", () => (ledger.stalled = ledger.receipts.length === 3));
+
+  const wallet = new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, store);
+  assert.deepEqual(await wallet.pay(order(3)), ledger.receipts[2]);
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2, 3], 0]);
+});
+
+test("expected to fail: it also sends an earlier lock that it was never shown", async (t) => {
+  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+  const url = await gateway(t, ledger);
+  const open = (timeoutMs: number) => new Wallet(new Client(network, [url], { timeoutMs }), alice, store);
+  const lock = (number: number) => {
+    return { ...order(number), amount: `${number}`, sender: alice.address, sequence: number - 1 };
+  };
+  ledger.stalled = true;
+  ledger.submit(signTransfer(network, alice, lock(1)));
+  ledger.stalled = false;
+  await new Outbox(store, network.id, alice.address).claim(lock(2));
+
+  await assert.rejects(open(1500).pay(order(2)), { code: "pending" });
+  assert.throws(() => assert.deepEqual(amounts(ledger), [1, 2], "it stalled"), /it stalled/);
+
+  await open(120_000).sync();
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2], 0]);
 });
