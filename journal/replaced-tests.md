@@ -1185,3 +1185,13 @@ It now gives them the same 60 s to join, then gives both room, and demands that 
 
 Verdict: as strict about the second receipt, says an independent reviewer, who saw it fail with the fix taken out. It no longer asks that full disks join, and that is the cost which the page records.
 A second reviewer saw the same, and agrees. Disks with room must still join in time. Neither version covers a voter that goes before there is room, which now has a test of its own.
+
+## Later changes that had no entry
+
+An independent reviewer read every change to a test from `d64283d` to `bea75e0`. No scenario, planted bug or file of `check/` changed.
+
+| Change | Verdict |
+|---|---|
+| `a_reboot_ends_though_checkpoints_come_every_few_seconds` and `and_though_it_seems_far_behind_each` are expected to fail, since Z201's fix [was undone](bugs/Z261-a-download-that-was-put-off.md) | Right. Each kept its body, and shows an open bug that the README lists. |
+| [Z269](bugs/Z269-a-pause-before-a-peer-was-heard.md)'s test is no longer expected to fail | Stricter. It kept its body. |
+| Nor is [Z267](bugs/Z267-a-repeat-skips-an-earlier-lock.md)'s "repeating a payment also sends the lock before it". That repeat has 120 s, where it had 1.5 | Stricter. The 1.5 s only ended a stall that was expected. The repeat must now give its receipt with both payments settled, and nothing else sends the first, however long it waits. |

@@ -67,4 +67,4 @@ That reviewer wrote the TypeScript fix. A third attacked it with 35 cases, each 
 | A true lock lies past a gap | It is kept, and holds up no other payment. |
 | Two locks are shown, and the payment is the second | Repeats say `pending` until `sync()` is called. |
 
-The last is [Z267](Z267-a-repeat-skips-an-earlier-lock.md), an older bug to which this fix adds a way in. The fix stays, since a frozen account is worse. No browser and no real processes were run.
+The last is [Z267](Z267-a-repeat-skips-an-earlier-lock.md), an older bug to which this fix added a way in. That case has since been mended. The fix stays, since a frozen account is worse. No browser and no real processes were run.

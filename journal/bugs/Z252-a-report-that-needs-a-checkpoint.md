@@ -36,7 +36,7 @@ The case was not run on real processes. With the fix, 1,500 seeds with reboots, 
 An independent reviewer ran scripted schedules in the simulator, with this fix and that of Z201 switched in and out. No real process was run.
 
 - **With both in, one schedule spent twice that did not with both out:** [Z261](Z261-a-download-that-was-put-off.md). The fix of Z201 was undone. With this one alone, none of the six schedules of that kind was worse than with neither, and one was better.
-- **A prompt report could be missed in three more ways.** A pause of the old disks is mended ([Z263](Z263-a-pause-used-up-the-wait.md)). So is a full disk. A hidden checkpoint is open ([Z262](Z262-a-prompt-report-that-cannot-be-followed.md)).
+- **A prompt report could be missed in three more ways.** A pause of the old disks is mended ([Z263](Z263-a-pause-used-up-the-wait.md)). A full disk is mended only in part, and a hidden checkpoint is open ([Z262](Z262-a-prompt-report-that-cannot-be-followed.md)).
 - **A liar gained no time by this fix.** One claimed for ever that its feed needed a checkpoint, while two of seven rebooted under light load, or all of seven or ten. The honest ones voted within 14 s, with the fix or without.
   With one disk stalled for 25 s, that took 32 s either way. With four validators the liar kept them from voting for the whole 90 s, again either way: it is then as good as silent ([K10](K10-lost-disk-beside-f-silent.md)).
   By reading, the wait grows only during a download that an honest peer serves or that is complete, so once for each checkpoint. A large state, or a liar with several checkpoints of its own, was not run.

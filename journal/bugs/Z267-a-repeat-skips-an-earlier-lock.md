@@ -20,7 +20,7 @@ If the claim for the slot before is pending too, `#pay` first catches up, as far
 
 ## What is left
 
-If the outbox lacks the claim for the slot before, as when a gateway showed only the second lock, the repeat still waits. To catch up then too was not built: it would also put a read before the repeat of a wallet that merely lacks old receipts.
+If the outbox lacks the claim for the slot before, as when a gateway showed only the second lock, the repeat still waits. So it does if a still earlier claim is lacking, and no gateway shows it. To catch up then too was not built: it would also put a read before the repeat of a wallet that merely lacks old receipts.
 Call `sync()` at start, as the SDK's README says, and after a `pending`.
 
 ## What it cost
@@ -37,5 +37,14 @@ In [`earlier-locks.test.ts`](../../sdk/typescript/test/earlier-locks.test.ts), "
 A second reviewer ran 15 cases against a fake gateway, without the fix and with its first version: five locks, concurrent calls, several wallets on one store, beaten slots, a payment that another copy of the key had made, and stalled or silent gateways.
 The fix added no double payment and no equivocation, and every call ended on time.
 
-That version caught up on every claim. So a later lock that could not settle made a confirmed payment wait out its time, and say `pending`. The reviewer added the limit, and ran the cases again. Nobody else has attacked that limit.
+That version caught up on every claim. So a later lock that could not settle made a confirmed payment wait out its time, and say `pending`. The reviewer added the limit, and ran the cases again.
 The cost and what is left come from the same runs.
+
+A third attacked the limit, with 160 random cases against the fake gateway, each without the fix and with its final form. They had two to five claims, with gaps, and slots that had settled or were beaten.
+The ledger stalled before the payment's slot or after it, another copy of the key raced ahead, the store failed, or the gateway hid locks or receipts, or refused reads. One wallet repeated the payment, or two at once.
+
+- None paid twice, signed a rival, gave another payment's receipt or overran its time. Unless its own slot was beaten, no repeat settled a later one. Once the fault ended, `sync()` and a repeat left the payment made exactly once.
+- In 59 cases a repeat that had said `pending` now paid. In nine, one that had paid now said `pending`. All nine had reads refused, which is the cost above.
+- Ten stayed `pending` with reads served and no stall. In nine the outbox lacked the slot before, and in one a still earlier lock, which the gateway hid.
+
+The fix stays. No browser and no real processes were run.
