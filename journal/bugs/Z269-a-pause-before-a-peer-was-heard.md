@@ -15,11 +15,13 @@ That fix allowed for a pause only in the last 3 s of a doubt. The 10 s before th
 
 ## The fix
 
-Peers are asked only in the last 3 of those 10 s. So [a pause now gives back](../../crates/core/src/validator/rejoin.rs) what it took of those 3 s, less half a second. It only ever waits longer than before. No message or record changed.
+Peers are asked only in the last 3 of those 10 s. So [a pause now gives back](../../crates/core/src/validator/rejoin.rs) what it took of those 3 s, less half a second. That wait never ends sooner than it did. No message or record changed.
+This holds for a validator whose clock is within the bound. On a faster one it does not, which is open as [Z275](Z275-a-pause-on-a-fast-clock.md).
 
 ## What it cost
 
-After a pause or a stall of over half a second, a reboot that no quorum of voters answers takes up to 3 s longer. One that stalls again and again needs up to six more ticks.
+After a pause or a stall of over half a second, a reboot that no quorum of voters answers takes up to 3 s longer. It is up to 6 s if a peer is first heard from in that time, and gives no report.
+One that stalls again and again needs up to six more ticks.
 
 ## Tests
 
@@ -27,4 +29,13 @@ After a pause or a stall of over half a second, a reboot that no quorum of voter
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer ran 497 scripted schedules in the simulator, with this fix in and out. They varied when the old disks were paused and for how long, their clocks, how late the other voter was, and whether it doubted too, or left again.
+The test above fails with the fix out.
+
+- **93 schedules no longer spend twice, and 22 do that did not.** All 22 are within [the stated limit](../../docs/design.md#the-limit-on-recovery), so the fix stays:
+  - In 15 the other voter was in doubt too, and was cut off 1.5 to 2.5 s after the old disks woke, before its turn to be asked. The pause used to bring that turn forward. With no pause, all of them spend twice either way.
+  - In 7 it had been out of reach for over 9.2 s, and the pause took the rest of the 10 s. Without the fix the join happened to come later. In the one that was traced, a request had met `Busy`. Most pauses that began as late spent twice either way.
+- **With right clocks, no pause cost more than its half second.** A voter that came into reach by 9.5 s, counted so, and stayed, was never missed. Pauses lasted from 0.45 to 12 s.
+- **On clocks that are fast beyond the bound, a pause still uses up the wait,** and money is spent twice. That is [Z275](Z275-a-pause-on-a-fast-clock.md).
+- **A starved validator always joined,** in 48 more schedules. It ran for 30 or 200 ms at a time, between gaps of up to 10 s. Alone, it took one more gap at most. When all were starved it took up to six more: with gaps of 10 s, 91 s where it took 31.
+- **The tests on real processes keep their margin.** Those of `validator/reboots.rs`, `validator/disks.rs` and `localnet.rs` passed four times each, under load. A whole run of the first two took 33 to 41 s, and each wait for a reboot in them may take 90 s. No real process was paused in doubt for this attack.
