@@ -289,4 +289,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z267](Z267-a-repeat-skips-an-earlier-lock.md) |  | A repeated payment does not send the lock before it, and stays pending | Partly fixed |
 | [Z269](Z269-a-pause-before-a-peer-was-heard.md) |  | A pause used up the time in which two old disks would have heard from a voter | Fixed |
 | [Z272](Z272-a-full-disk-holds-up-a-reboot-of-all.md) |  | One full disk that is behind keeps a rebooted network of four from voting | Open |
-| [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still uses up the time in which voters are asked | Open |
+| [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |

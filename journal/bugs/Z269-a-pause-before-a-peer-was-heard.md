@@ -16,7 +16,7 @@ That fix allowed for a pause only in the last 3 s of a doubt. The 10 s before th
 ## The fix
 
 Peers are asked only in the last 3 of those 10 s. So [a pause now gives back](../../crates/core/src/validator/rejoin.rs) what it took of those 3 s, less half a second. That wait never ends sooner than it did. No message or record changed.
-This holds for a validator whose clock is within the bound. On a faster one it does not, which is open as [Z275](Z275-a-pause-on-a-fast-clock.md).
+This holds for a validator whose clock is within the bound. A faster one needed a fix of its own: [Z275](Z275-a-pause-on-a-fast-clock.md).
 
 ## What it cost
 
@@ -36,6 +36,6 @@ The test above fails with the fix out.
   - In 15 the other voter was in doubt too, and was cut off 1.5 to 2.5 s after the old disks woke, before its turn to be asked. The pause used to bring that turn forward. With no pause, all of them spend twice either way.
   - In 7 it had been out of reach for over 9.2 s, and the pause took the rest of the 10 s. Without the fix the join happened to come later. In the one that was traced, a request had met `Busy`. Most pauses that began as late spent twice either way.
 - **With right clocks, no pause cost more than its half second.** A voter that came into reach by 9.5 s, counted so, and stayed, was never missed. Pauses lasted from 0.45 to 12 s.
-- **On clocks that are fast beyond the bound, a pause still uses up the wait,** and money is spent twice. That is [Z275](Z275-a-pause-on-a-fast-clock.md).
+- **On clocks that are fast beyond the bound, a pause still used up the wait,** and money was spent twice. That is mended, as [Z275](Z275-a-pause-on-a-fast-clock.md).
 - **A starved validator always joined,** in 48 more schedules. It ran for 30 or 200 ms at a time, between gaps of up to 10 s. Alone, it took one more gap at most. When all were starved it took up to six more: with gaps of 10 s, 91 s where it took 31.
 - **The tests on real processes keep their margin.** Those of `validator/reboots.rs`, `validator/disks.rs` and `localnet.rs` passed four times each, under load. A whole run of the first two took 33 to 41 s, and each wait for a reboot in them may take 90 s. No real process was paused in doubt for this attack.

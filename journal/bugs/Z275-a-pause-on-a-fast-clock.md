@@ -1,6 +1,6 @@
-# Z275: On a fast clock, a pause still uses up the time in which voters are asked
+# Z275: On a fast clock, a pause still used up the time in which voters are asked
 
-> 2027-01-03, `6248c10`. **Open.**
+> 2027-01-03, `6248c10`. **Fixed.**
 
 ## How it showed
 
@@ -12,23 +12,21 @@ It also showed with clocks 4 s and 30 s fast, but not with clocks 1.9 s fast or 
 ## The cause
 
 A validator takes its fence from its own clock, and asks nobody until the rules' time has passed that fence. Its peers' clocks hold the rules' time back, so on a fast clock it begins to ask late.
-But `awaits_voters_until`, in [`rejoin.rs`](../../crates/core/src/validator/rejoin.rs), is 10 s after the fence was taken, however late that is. Once it has passed, only the rules' time keeps the wait going, and that runs on during a pause.
+But `awaits_voters_until`, in [`rejoin.rs`](../../crates/core/src/validator/rejoin.rs), was 10 s after the fence was taken, however late it began to ask. Once that had passed, only the rules' time kept the wait going, and that runs on during a pause.
 
 ## The fix
 
-None has landed. One was built, and seems to work. In each tick, after `allow_for_pause`, while it is still too soon to ask for reports, it moves `awaits_voters_until` to at least `DOUBT_TIMEOUT` from now.
-
-With it, the test below gave no second receipt, and the other 260 tests of `traps` passed. Of the 497 schedules of the attack on Z269, it mended all 12 that spent twice on a wrong clock, and made none worse.
-It came too late for the full tests and an independent attack, so it was left out. It was not run on real processes, or on the simulator's random seeds.
+While it is still too soon to ask for reports, each tick moves `awaits_voters_until` to at least 3 s from then. No message or record changed.
+Of the 497 schedules of the attack on Z269, a trial of this rule mended all 12 that spent twice on a wrong clock, and made none worse.
 
 ## What it cost
 
-Nothing, since nothing has changed.
+By reading, nothing on a right clock. On a fast one, a pause can now add up to 3 s, as it does on a right one.
 
 ## Tests
 
-`nor_when_they_are_paused_on_fast_clocks`, in `traps/reboots.rs`, is expected to fail. It first runs the same schedule with no pause, which must give no second receipt.
+`nor_when_they_are_paused_on_fast_clocks`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
 
 ## The independent attack
 
-There is no fix to attack yet.
+Nobody has attacked it yet.
