@@ -1194,4 +1194,5 @@ An independent reviewer read every change to a test from `d64283d` to `bea75e0`.
 |---|---|
 | `a_reboot_ends_though_checkpoints_come_every_few_seconds` and `and_though_it_seems_far_behind_each` are expected to fail, since Z201's fix [was undone](bugs/Z261-a-download-that-was-put-off.md) | Right. Each kept its body, and shows an open bug that the README lists. |
 | [Z269](bugs/Z269-a-pause-before-a-peer-was-heard.md)'s test is no longer expected to fail | Stricter. It kept its body. |
+| Nor is [Z275](bugs/Z275-a-pause-on-a-fast-clock.md)'s, since `0e1e95c` | Stricter, says another independent reviewer. It kept its body, and fails with its old message when the fix is taken out. |
 | Nor is [Z267](bugs/Z267-a-repeat-skips-an-earlier-lock.md)'s "repeating a payment also sends the lock before it". That repeat has 120 s, where it had 1.5 | Stricter. The 1.5 s only ended a stall that was expected. The repeat must now give its receipt with both payments settled, and nothing else sends the first, however long it waits. |

@@ -18,7 +18,7 @@ A recovery that *began* on a fast clock still fenced the future. If its fence is
 
 ## What it cost
 
-A fast clock can still delay a recovering or rebooted validator for up to a minute after it is set.
+A fast clock can still delay a recovering or rebooted validator for up to a minute after it is set. If most reboot together on such a clock, it lasts longer ([Z281](Z281-all-reboot-on-a-fast-clock.md)).
 
 ## Tests
 

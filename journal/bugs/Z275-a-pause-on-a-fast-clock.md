@@ -21,7 +21,8 @@ Of the 497 schedules of the attack on Z269, a trial of this rule mended all 12 t
 
 ## What it cost
 
-By reading, nothing on a right clock. On a fast one, a pause can now add up to 3 s, as it does on a right one.
+Nothing while clocks are within the bound. On a fast one, a pause can now add up to 3 s, as it does on a right one. A clock that was set back adds 3 to 3.5 s once it is right again.
+If clocks keep falling back to before the fence, at intervals of under 3 s, a reboot of all now waits until that stops.
 
 ## Tests
 
@@ -29,4 +30,11 @@ By reading, nothing on a right clock. On a fast one, a pause can now add up to 3
 
 ## The independent attack
 
-Nobody has attacked it yet.
+An independent reviewer ran about 400 scripted schedules in the simulator, with this fix in and out. Clocks were fast, slow, or stepped either way by up to a day, with and without a pause. The other voter was heard from or not, in doubt or not, and stayed or left.
+The test above fails with the fix out. The trial on 497 schedules was not repeated.
+
+- **No schedule spends twice that did not before.** Of the 318 in which the old disks' clocks were free to step back, 29 no longer do. So the fix also mends a clock that is set back before the last 3 s.
+- **Nobody stayed in doubt for good who did not before.** With steady clocks, whether right, 1.9 s off or 10 s fast, no join of 4 validators moved by more than 0.1 s. After one step back, it came up to 3.6 s later.
+- **Clocks that step back again and again now hold a doubt.** All four fell back by a day for half a second, every 1.5 or 3 s, for a minute. They joined within 3 s of the end, where they had joined during it. Every 4.1 s cost only 4 s, and one such clock alone cost nothing.
+  That is far outside the bound on clocks, so the fix stays. By reading, liars alone cannot do it, since they cannot take the rules' time below every honest clock.
+- **Two older bugs showed,** with the fix in or out. A step back in the last 3 s can still spend twice ([Z280](Z280-a-step-back-in-the-last-seconds.md)). And validators that all reboot on a clock that is a day fast do not come back once it is set ([Z281](Z281-all-reboot-on-a-fast-clock.md)).

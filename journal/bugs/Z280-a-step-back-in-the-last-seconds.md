@@ -1,0 +1,22 @@
+# Z280: A step back of the clock uses up the last 3 s of a doubt
+
+> 2027-01-03, `0e1e95c`. **Open.**
+
+## How it showed
+
+In the simulator, with seven validators, in an attack on the fix of [Z275](Z275-a-pause-on-a-fast-clock.md). Two voters of a payment rebooted on old disks, beside `f` liars. The third honest voter rebooted too, and was out of reach from 4 s to 11.5 s.
+At 10.3 s the old disks' clocks were set back by 10 s. They joined at 13 s without it, and once it was cut off again, **the money was spent twice.** With no step it was not, nor with a step of 4 s, nor with a step at 9.8 s, nor if only one of the two was set back.
+
+It also showed when the other four clocks were set back instead. It happens without the fix of Z275 too. It is a case of [V1](V1-old-disk.md), and `lantern recover` after a restore prevents it.
+
+## The cause
+
+While the rules' time is too near its fence, or below it, a validator asks nobody for a report. The fix of Z275 then holds the wait for voters. But once it counts peers in doubt, its last 3 s run on the steady clock, though it asks nobody.
+
+## The fix
+
+None was tried: it was found too late to change the code safely. By reading, `allow_for_fast_clock`, in [`rejoin.rs`](../../crates/core/src/validator/rejoin.rs), should also move `counts_doubters_since`, as the rule for a full disk does.
+
+## Tests
+
+`nor_when_their_clocks_are_set_back_in_the_last_three_seconds`, in `traps/reboots.rs`, is expected to fail. The case was not run on real processes.
