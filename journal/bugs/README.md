@@ -290,5 +290,5 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z269](Z269-a-pause-before-a-peer-was-heard.md) |  | A pause used up the time in which two old disks would have heard from a voter | Fixed |
 | [Z272](Z272-a-full-disk-holds-up-a-reboot-of-all.md) |  | One full disk that is behind keeps a rebooted network of four from voting | Open |
 | [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |
-| [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock uses up the last 3 s of a doubt | Open |
+| [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock used up the last 3 s of a doubt | Fixed |
 | [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Open |

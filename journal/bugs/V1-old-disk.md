@@ -39,7 +39,7 @@ Let `n = 3f + 1`. A payment must go through while any `f` honest validators are 
 - **Two disks go back at once, with reboots.** After that run, every machine reboots, two of *A* get old disks, and the other `f - 1` are cut off. The liars act as if they had never seen the payment. All who answer are now just as they would be had nobody paid,
   and had the network rebooted with `f - 1` dark. From that it must come back by itself, and then it certifies a rival. With four validators nobody is even dark. So a rule that survives two old disks needs operators after every loss of power.
   With one old disk, `f` must be cut off, and there we do wait. One that is merely slow counts as cut off, once it has had 3 to 6 s to report ([Z174](Z174-the-last-to-report.md), [Z176](Z176-a-voter-whose-clock-is-behind.md)).
-  This argument does not cover a voter that answers in time. To miss one is an open bug: its feed may not be followed by then ([Z262](Z262-a-prompt-report-that-cannot-be-followed.md)). Nor is it asked again if clocks are set back in the last 3 s ([Z280](Z280-a-step-back-in-the-last-seconds.md)).
+  This argument does not cover a voter that answers in time. To miss one is an open bug: its feed may not be followed by then ([Z262](Z262-a-prompt-report-that-cannot-be-followed.md)).
 - **Memory goes back with the disk.** After that run, one of *A* is resumed from a snapshot, and the other `f` are cut off. It, *B* and the liars are just as they would be had it only been paused, with `f` dark. There it must vote.
   No check by peers helps, whether of log indexes, counters or connections: every honest peer that saw it get further is in *A*. Only something on its machine that no snapshot holds could tell, such as a hardware counter or a notice from the hypervisor.
   We use neither. A peer in reach exposes it when it next follows its log, unless that has grown past the old end by then. But an attacker who asks for the vote first, or cuts those peers off, still gets it.

@@ -37,4 +37,4 @@ The test above fails with the fix out. The trial on 497 schedules was not repeat
 - **Nobody stayed in doubt for good who did not before.** With steady clocks, whether right, 1.9 s off or 10 s fast, no join of 4 validators moved by more than 0.1 s. After one step back, it came up to 3.6 s later.
 - **Clocks that step back again and again now hold a doubt.** All four fell back by a day for half a second, every 1.5 or 3 s, for a minute. They joined within 3 s of the end, where they had joined during it. Every 4.1 s cost only 4 s, and one such clock alone cost nothing.
   That is far outside the bound on clocks, so the fix stays. By reading, liars alone cannot do it, since they cannot take the rules' time below every honest clock.
-- **Two older bugs showed,** with the fix in or out. A step back in the last 3 s can still spend twice ([Z280](Z280-a-step-back-in-the-last-seconds.md)). And validators that all reboot on a clock that is a day fast do not come back once it is set ([Z281](Z281-all-reboot-on-a-fast-clock.md)).
+- **Two older bugs showed,** with the fix in or out. A step back in the last 3 s could still spend twice ([Z280](Z280-a-step-back-in-the-last-seconds.md), since mended). And validators that all reboot on a clock that is a day fast do not come back once it is set ([Z281](Z281-all-reboot-on-a-fast-clock.md)).

@@ -1,6 +1,6 @@
-# Z280: A step back of the clock uses up the last 3 s of a doubt
+# Z280: A step back of the clock used up the last 3 s of a doubt
 
-> 2027-01-03, `0e1e95c`. **Open.**
+> 2027-01-03, `0e1e95c`. **Fixed.**
 
 ## How it showed
 
@@ -11,12 +11,20 @@ It also showed when the other four clocks were set back instead. It happens with
 
 ## The cause
 
-While the rules' time is too near its fence, or below it, a validator asks nobody for a report. The fix of Z275 then holds the wait for voters. But once it counts peers in doubt, its last 3 s run on the steady clock, though it asks nobody.
+While the rules' time is too near its fence, or below it, a validator asks nobody for a report. The fix of Z275 then holds the wait for voters. But once it counts peers in doubt, its last 3 s ran on the steady clock, though it asked nobody.
 
 ## The fix
 
-None was tried: it was found too late to change the code safely. By reading, `allow_for_fast_clock`, in [`rejoin.rs`](../../crates/core/src/validator/rejoin.rs), should also move `counts_doubters_since`, as the rule for a full disk does.
+One line in `allow_for_fast_clock`, in [`rejoin.rs`](../../crates/core/src/validator/rejoin.rs): while it is too soon to ask, the last 3 s begin again. No message or record changed.
+
+## What it cost
+
+By reading, nothing on right clocks. After such a step, a validator that lacks a report waits until it may ask again, and then up to 3 s.
 
 ## Tests
 
-`nor_when_their_clocks_are_set_back_in_the_last_three_seconds`, in `traps/reboots.rs`, is expected to fail. The case was not run on real processes.
+`nor_when_their_clocks_are_set_back_in_the_last_three_seconds`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
+
+## The independent attack
+
+Nobody has attacked it yet.
