@@ -1196,3 +1196,9 @@ An independent reviewer read every change to a test from `d64283d` to `bea75e0`.
 | [Z269](bugs/Z269-a-pause-before-a-peer-was-heard.md)'s test is no longer expected to fail | Stricter. It kept its body. |
 | Nor is [Z275](bugs/Z275-a-pause-on-a-fast-clock.md)'s, since `0e1e95c` | Stricter, says another independent reviewer. It kept its body, and fails with its old message when the fix is taken out. |
 | Nor is [Z267](bugs/Z267-a-repeat-skips-an-earlier-lock.md)'s "repeating a payment also sends the lock before it". That repeat has 120 s, where it had 1.5 | Stricter. The 1.5 s only ended a stall that was expected. The repeat must now give its receipt with both payments settled, and nothing else sends the first, however long it waits. |
+
+## A scenario's crashing senders hear of lost disks too
+[The reasons](bugs/Z282-a-scenario-hid-lost-disks-from-its-senders.md). `every-fault` failed once, on two transfers that had been abandoned just before a disk was lost.
+The rule that shows such a transfer again, if all its holders lose their disks first, now also applies in scenarios with a timetable or several loads. The checker and the scenarios are unchanged.
+
+Verdict: awaited (Z282).
