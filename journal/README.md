@@ -171,7 +171,8 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [The merchant service, in ordinary use](runs/the-merchant-service-in-ordinary-use.md) | Upgrades, restarts and restores as the guide says, and what Z100 to Z104 cost. |
 | [Old disks and wrong clocks, checked again](runs/old-disks-again.md) | The outside check's attacks on V1 and V2, and 42,500 seeds with reboots. |
 | [Scenarios, seeds and planted bugs after the fixes of rank 3](runs/scenarios-after-the-fixes.md) | Fourteen scenario runs, of which two missed a limit, 108,000 seeds, and 60 planted bugs. |
-| [Scenarios, seeds and planted bugs on the final code](runs/scenarios-on-the-final-code.md) | Every scenario that was run last, those that failed, 100,000 seeds, and 63 planted bugs. |
+| [Scenarios, seeds and planted bugs on `dce7b7c`](runs/scenarios-on-the-final-code.md) | The last run of most scenarios, those that failed, 100,000 seeds, and 63 planted bugs. |
+| [Scenarios and seeds after the last fixes](runs/scenarios-after-the-last-fixes.md) | Seven scenarios played again, why two runs failed, and 100,000 seeds. |
 | [Upgrading from `8fbde3f`](runs/upgrading-from-8fbde3f.md) | Three rolling upgrades under load, and twenty rounds of damaged stores. |
 | [What the fixes cost a payment](runs/what-the-fixes-cost.md) | `8fbde3f` against the mended code, on one machine. |
 | [The baseline](runs/baseline.md) | The first version that made a payment. |

@@ -1198,10 +1198,8 @@ An independent reviewer read every change to a test from `d64283d` to `bea75e0`.
 | Nor is [Z280](bugs/Z280-a-step-back-in-the-last-seconds.md)'s, since `c79111f` | Stricter, says a third independent reviewer. It kept its body, and fails with its old message when the fix is taken out. |
 | Nor is [Z267](bugs/Z267-a-repeat-skips-an-earlier-lock.md)'s "repeating a payment also sends the lock before it". That repeat has 120 s, where it had 1.5 | Stricter. The 1.5 s only ended a stall that was expected. The repeat must now give its receipt with both payments settled, and nothing else sends the first, however long it waits. |
 
-## A scenario's crashing senders hear of lost disks too
-[The reasons](bugs/Z282-a-scenario-hid-lost-disks-from-its-senders.md). `every-fault` failed once, on two transfers that had been abandoned just before a disk was lost.
-The rule that shows such a transfer again, if all its holders lose their disks first, now also applies in scenarios with a timetable or several loads. The checker and the scenarios are unchanged.
+## A scenario's crashing senders hear of lost disks too: undone
+`every-fault` [failed once](runs/scenarios-after-the-last-fixes.md#every-fault), on two transfers that had been abandoned just before a disk was lost. `15a0a12` applied the rule that shows such a transfer again to scenarios with a timetable too.
 
-Verdict: the old test was wrong, and the new one is slightly weaker, says an independent reviewer, from the code and the logs. It asked for transfers that nobody held any more, which P6 does not promise.
-It now misses a failure to finish a transfer whose holders all lose their disks first, even if it had been passed on or was long overdue. In the next run of `every-fault` that was 29 of 37,707, which is [more than had been seen to stick](bugs/Z282-a-scenario-hid-lost-disks-from-its-senders.md#the-independent-attack).
-Each must still settle, and every final transfer is sought as before. A stricter rule would show a transfer again only if it was young at the loss, and stayed unsettled. That was not built.
+An independent reviewer agreed that the old test can raise a false alarm, but found the new one slightly weaker. It hides a failure to finish whenever all holders later lose their disks, even if the transfer had been passed on or was long overdue.
+So it was undone, and the lab is as it was. A rule as strict would first have to show that no honest validator holds the transfer. That was not built.

@@ -292,4 +292,3 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |
 | [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock used up the last 3 s of a doubt | Fixed |
 | [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Open |
-| [Z282](Z282-a-scenario-hid-lost-disks-from-its-senders.md) |  | A scenario could demand a transfer that no longer existed anywhere | Fixed |

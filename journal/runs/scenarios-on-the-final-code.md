@@ -1,6 +1,6 @@
-# Scenarios, seeds and planted bugs on the final code
+# Scenarios, seeds and planted bugs on `dce7b7c`
 
-> 2027-01-03, `dce7b7c`. **A record.** Later commits change only tests and documents.
+> 2027-01-03, `dce7b7c`. **A record.** More fixes came later, and [some scenarios were played again](scenarios-after-the-last-fixes.md).
 
 These are release builds, on one machine of 32 cores. Each scenario ran unchanged, and no run is left out. But for `split` and `twenty-validators`, each had some of the cores to itself while other work used the rest, and the disk.
 [The outside check](checking-every-promise-again.md#on-dce7b7c) of this code has its own page.

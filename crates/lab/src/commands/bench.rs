@@ -199,7 +199,7 @@ pub async fn play_beside(
     // The checker excuses what happens during an outage that it is told of. A scenario's are not excused.
     let told = Some(&records[0]).filter(|_| !scenario.has_timetable() && records.len() == 1);
     links.take_lag_ms();
-    inject(&mut host, &mut links, &plan, clock, told, &records).await?;
+    inject(&mut host, &mut links, &plan, clock, told).await?;
     let ended = try_join_all(loads)
         .await?
         .into_iter()

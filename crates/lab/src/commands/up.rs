@@ -98,7 +98,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let mut host = Host::start(files, &args.logs.unwrap_or(args.dir.join("logs")))?;
     host.next_build = args.upgrade_to;
     if let Some(clock) = clock {
-        inject(&mut host, &mut links, &plan, clock, None, &[])
+        inject(&mut host, &mut links, &plan, clock, None)
             .await
             .context("injecting faults")?;
     }

@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 struct Injector<'a> {
     host: &'a mut Host,
     record: Option<&'a Record>,
-    loads: &'a [Record],
     /// The faults that are in force.
     down: BTreeMap<Node, Fault>,
     recovering: BTreeSet<Node>,
@@ -25,15 +24,12 @@ struct Injector<'a> {
 ///
 /// With a `record` it tells the checker too, and keeps within what is promised. A validator that lost its disk
 /// counts among the `f` until it votes again, so a loss that would make one too many is done, and noted, as a plain kill.
-///
-/// The senders of `loads` hear of each lost disk, even when no checker does.
 pub async fn inject(
     host: &mut Host,
     links: &mut Links,
     plan: &[Episode],
     clock: Clock,
     record: Option<&Record>,
-    loads: &[Record],
 ) -> Result<()> {
     let local = host.files.nodes();
     let episodes = plan
@@ -54,7 +50,6 @@ pub async fn inject(
     let mut injector = Injector {
         host,
         record,
-        loads,
         down: BTreeMap::new(),
         recovering: BTreeSet::new(),
     };
@@ -100,12 +95,6 @@ impl Injector<'_> {
                 _ => lantern_checker::Fault::Lag,
             };
             record.add(Event::Fault(id, kind));
-        }
-
-        if let Node::Validator(id) = node
-            && fault.loses_data()
-        {
-            self.loads.iter().for_each(|load| load.note_lost_disk(id));
         }
 
         if fault.kills() {

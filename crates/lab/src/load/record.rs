@@ -4,7 +4,7 @@
 
 use crate::measure::{Clock, Micros};
 use anyhow::{Context, Result, anyhow};
-use lantern_checker::{Event, Recorder, Setup, Summary, Team};
+use lantern_checker::{Event, Fault, Recorder, Setup, Summary, Team};
 use lantern_protocol::{Transfer, ValidatorId};
 use std::{
     fs::File,
@@ -53,6 +53,9 @@ pub struct Checking {
 impl Record {
     /// Adds an event that happens now.
     pub fn add(&self, event: Event) {
+        if let Event::Fault(validator, Fault::Amnesia) = event {
+            self.amnesias.send_modify(|all| all.push(validator));
+        }
         // If the checker has failed, `finish` says why.
         _ = self.queue.send(Some((self.clock.now(), event)));
     }
@@ -67,11 +70,6 @@ impl Record {
         if let Some(tap) = self.tap.get() {
             tap(transfer, due);
         }
-    }
-
-    /// Tells the senders, and not the checker, that `validator` is about to lose its disk.
-    pub fn note_lost_disk(&self, validator: ValidatorId) {
-        self.amnesias.send_modify(|all| all.push(validator));
     }
 
     /// How many disks have been lost so far.
