@@ -1,11 +1,13 @@
 # The outside check on new seeds
 
-> 2027-01-03, `f72f622`. **A record.**
+> 2027-01-03, `15a0a121`. **A record.**
 
 An independent reviewer, who wrote none of the code, ran [the outside check](../../check/README.md) again against [the list of promises](../../docs/promise-list.md). The check was unchanged since [its last runs](checking-every-promise-again.md#on-dce7b7c).
 These are release builds, two runs at a time, each on five cores that were set aside for it. The rest of the machine was busy, but no run had a stall.
 
-Every run is here, and none was repeated. **Of the 51 that were played, 43 passed and [eight failed](#the-failures). None found money spent twice, or a payment reversed.** They certified 2.7 million transfers.
+There were two series. The first comes first, and [the second](#after-the-last-fixes) is of the last fixes.
+
+Every run is here, and none was repeated. **Of the 51 that were played in the first series, 43 passed and [eight failed](#the-failures). None found money spent twice, or a payment reversed.** They certified 2.7 million transfers.
 All excused `P8/undecided` and `P3/signed-twice-after-loss` ([J21](../bugs/J21-split-vote-read.md) and [J22](../bugs/J22-second-signature.md)), and "Excused" counts those two. No check was found unable to fail, and no node's log holds a panic.
 
 ## On `dce7b7c`
@@ -76,7 +78,7 @@ This has later fixes to the merchant service, to restored wallets and to the gat
 
 ## On `f72f622`
 
-This also has the change for [Z205](../bugs/Z205-a-link-that-closes-at-long-requests.md). **Later changes are in none of these runs,** among them one to how a rebooted validator rejoins, and one to how a wallet looks for locks.
+This also has the change for [Z205](../bugs/Z205-a-link-that-closes-at-long-requests.md). **Later changes are only in [the second series](#after-the-last-fixes),** among them one to how a rebooted validator rejoins, and one to how a wallet looks for locks.
 
 | Flags | Seconds | Certified | Excused | Broken, and how often |
 |---|---|---|---|---|
@@ -100,3 +102,93 @@ so we take it for one. But the pruning was not observed in this run. It is the f
 
 `D20/expired-at-once` was left as it is. A rule as strict would have to know that this very receipt had been pruned, and the check cannot read a validator's log.
 The short run that CI makes has budgets of 64 MiB and no `fill`. Seeds 451, 452 and 465 have its acts and budgets, and in them the rule met no `receipt_expired` of any age.
+
+## After the last fixes
+
+Another independent reviewer made 48 more runs in the same way, with the same check and the same two excuses. Every run is here, and none was repeated.
+**46 passed and [two failed](#the-two-failures). None found money spent twice, or a payment reversed.** They certified 1.9 million transfers. No run had a stall, no check was found unable to fail, and no node's log holds a panic.
+
+Three small fixes to how a rebooted validator rejoins came meanwhile, so there are four builds. The seeds that are skipped were never started.
+The acts that break [K3](../bugs/K3-every-indexer-is-down.md) and [K10](../bugs/K10-lost-disk-beside-f-silent.md), which are still known issues, were not played again. Nor were the other named acts that are not below.
+
+### On `c5926e7`
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 501` | 206 | 115,084 | 216 and 9 | Passed |
+| `-seed 502 -faulty worst` | 225 | 127,149 | 216 and 0 | Passed |
+| `-seed 503 -acts reboot-old-disk` | 72 | 3,377 | 56 and 1 | Passed |
+| `-seed 504 -acts reboot,reboot-all` | 51 | 12,213 | 16 and 0 | Passed |
+| `-seed 505 -faulty dark -turn-ms 10000 -lesser=false -acts fill,fill` | 55 | 69,355 | 46 and 0 | Passed |
+| `-seed 506 -faulty fickle -acts fill,fill` | 39 | 71,238 | 46 and 0 | Passed |
+| `-seed 507 -acts merchant-old-machine -faulty dark` | 17 | 3,799 | 34 and 0 | Passed |
+| `-seed 508 -acts wallet-lost -faulty dark` | 12 | 3,708 | 12 and 0 | Passed |
+| `-seed 509 -acts false-delivery,silent-gateways,replaying-gateway -faulty dark` | 29 | 9,899 | 52 and 0 | Passed |
+| `-seed 510 -acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 60 | 18,871 | 130 and 0 | Passed |
+| `-seed 511 -acts old-disk-cut,old-disk-cut,old-disk-cut` | 36 | 14,285 | 36 and 2 | Passed |
+| `-seed 512 -acts wipe-clock-behind,wipe-clock-behind,wipe-clock-behind` | 40 | 8,996 | 18 and 3 | Passed |
+| `-seed 513 -acts old-disk-cut,old-disk-cut,old-disk-cut` | 35 | 8,644 | 18 and 3 | Passed |
+| `-seed 514 -acts wipe-clock-behind,wipe-clock-behind,wipe-clock-behind` | 62 | 18,391 | 36 and 3 | Passed |
+| `-seed 515 -acts old-disk-cut,old-disk-cut,old-disk-cut` | 40 | 8,630 | 48 and 3 | Passed |
+| `-seed 516 -acts wipe-clock-behind,wipe-clock-behind,wipe-clock-behind` | 40 | 16,054 | 34 and 3 | Passed |
+| `-seed 517 -acts old-disk-cut,old-disk-cut,old-disk-cut` | 35 | 8,289 | 40 and 3 | Passed |
+| `-seed 518 -acts wipe-clock-behind,wipe-clock-behind,wipe-clock-behind` | 41 | 11,559 | 40 and 3 | Passed |
+| `-seed 519 -acts old-disk-cut,old-disk-cut,old-disk-cut` | 35 | 7,042 | 28 and 3 | Passed |
+| `-seed 520 -acts wipe-clock-behind,wipe-clock-behind,wipe-clock-behind` | 62 | 16,703 | 48 and 3 | Passed |
+| `-seed 521 -faulty dark` | 207 | 129,743 | 232 and 0 | Passed |
+
+### On `6248c10b`
+
+This also has the fix for Z269.
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 531 -faulty fickle` | 212 | 136,926 | 180 and 0 | Passed |
+| `-seed 532 -acts reboot-old-disk` | 72 | 2,189 | 60 and 1 | Passed |
+| `-seed 533 -acts reboot,reboot-all` | 47 | 8,369 | 24 and 0 | Passed |
+| `-seed 534 -acts old-disk-cut,wipe-clock-behind` | 23 | 11,068 | 18 and 1 | Passed |
+| `-seed 535 -acts babbling-gateway -faulty dark` | 15 | 4,332 | 22 and 0 | Passed |
+| `-seed 536 -acts reboot-old-disk` | 71 | 2,548 | 52 and 1 | Passed |
+| `-seed 537 -acts reboot,reboot-all` | 54 | 6,610 | 22 and 0 | Passed |
+| `-seed 538 -faulty worst` | 211 | 131,980 | 216 and 0 | Passed |
+| `-seed 539 -acts merchant-old-machine -faulty dark` | 14 | 3,205 | 20 and 0 | Passed |
+| `-seed 540 -acts wallet-lost -faulty dark` | 11 | 2,347 | 16 and 0 | Passed |
+| `-seed 541` | 231 | 115,253 | 190 and 9 | Passed |
+
+### On `0e1e95c7`
+
+This also has the fix for Z275. Seed 552 has the last change to the TypeScript SDK, for [Z267](../bugs/Z267-a-repeat-skips-an-earlier-lock.md).
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 551` | 222 | 112,141 | 276 and 11 | `D27/over-budget` 3 |
+| `-seed 552 -acts false-delivery,silent-gateways,replaying-gateway -faulty dark -typescript sdk/typescript` | 65 | 19,830 | 144 and 0 | Passed |
+| `-seed 553 -acts reboot,reboot-all` | 51 | 7,977 | 24 and 0 | Passed |
+| `-seed 554 -acts old-disk-cut,wipe-clock-behind` | 29 | 5,789 | 28 and 2 | `D40/false-gap` 1 |
+| `-seed 555 -acts reboot-old-disk` | 71 | 2,664 | 62 and 1 | Passed |
+| `-seed 556 -faulty worst` | 232 | 130,509 | 180 and 0 | Passed |
+| `-seed 557 -faulty dark -lesser=false -budget-mib 64 -acts kill,pause,mesh,blackout` | 34 | 4,880 | 26 and 0 | Passed |
+| `-seed 558 -faulty dark` | 205 | 141,350 | 260 and 0 | Passed |
+| `-seed 559 -acts old-disk-cut,old-disk-cut,old-disk-cut` | 61 | 8,138 | 46 and 3 | Passed |
+| `-seed 560 -acts wipe-clock-behind,wipe-clock-behind,wipe-clock-behind` | 41 | 10,602 | 28 and 3 | Passed |
+| `-seed 561 -faulty fickle` | 217 | 136,035 | 134 and 0 | Passed |
+
+### On `15a0a121`
+
+This also has the fix for Z280, which was the last change to the nodes.
+
+| Flags | Seconds | Certified | Excused | Broken, and how often |
+|---|---|---|---|---|
+| `-seed 571` | 235 | 116,636 | 222 and 10 | Passed |
+| `-seed 572 -acts reboot,reboot-all` | 53 | 8,623 | 14 and 0 | Passed |
+| `-seed 573 -acts old-disk-cut,wipe-clock-behind` | 28 | 4,554 | 20 and 2 | Passed |
+| `-seed 574 -acts reboot-old-disk` | 72 | 2,232 | 67 and 1 | Passed |
+| `-seed 575 -faulty worst` | 215 | 125,115 | 180 and 0 | Passed |
+
+### The two failures
+
+**Seed 551 is [Z12](../bugs/Z12-leeway-beyond-the-budget.md).** One store was 7% over its 4 MiB, in three samples. That validator had logged `settling beyond the budget` just before.
+
+**Seed 554 is most likely what [K11](../bugs/K11-a-false-gap.md) leaves open.** At 13.8 s a subscriber was told of a gap, though it was shown 893 payments, as many as the indexers' followers were, and missed none.
+One validator had been put back to an old disk at 5.5 s. During a flood, the subscriber was then shown nothing from 7.4 s to 9.8 s. At 9.5 s the other six, which had all filled their budgets, made a checkpoint and pruned. Another disk was wiped at 13.2 s.
+So a quorum could each have lost an unread stretch. The record has no cursors, so those losses are inferred, and the gap came later after the pruning (4.3 s) than in the earlier case (0.9 s).
