@@ -238,7 +238,7 @@ to 16 validators. That is weaker there, and forced, since nothing should make a 
 
 ## The payment feed follows every validator
 
-Both are in `crates/core/tests/gateway/feed.rs`.
+Both are in `crates/gateway-rules/tests/gateway/feed.rs`.
 
 | Old | New | Why it is as strict |
 |---|---|---|
@@ -279,7 +279,7 @@ One change was not listed. The store's `a_store_is_refused_when_in_use…` tried
 | Old | New | Why it is as strict |
 |---|---|---|
 | The simulator's tests that sent a bare `Request::Relay`, in `regressions.rs` and in `traps/` (`backlog`, `following`, `review`) | The same tests, with `cluster.offer_to_relay()` | That offer names every validator, which is what the bare one meant. Nothing else in them changed. |
-| `letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet`, in `core/tests/gateway/paying.rs` | The same name | It matches an offer with any list. |
+| `letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet`, in `gateway-rules/tests/gateway/paying.rs` | The same name | It matches an offer with any list. |
 | `crates/node/src/verify/tests.rs` | The same names | Only the way in which a test makes a connection changed. |
 
 **Checked by a reviewer who did not write the change.** As strict. No limit, load or assertion differs.
@@ -339,7 +339,7 @@ late money expires an open invoice, which was the bug.
 
 ## One queue replaced the overload rules
 
-All are in `crates/core/tests/gateway`. [The reasons](decisions/one-queue.md). `appeals.rs` is now `stragglers.rs`, and `hindrance.rs` is `hidden_overload.rs`.
+All are in `crates/gateway-rules/tests/gateway`. [The reasons](decisions/one-queue.md). `appeals.rs` is now `stragglers.rs`, and `hindrance.rs` is `hidden_overload.rs`.
 The old gateway refused what it could not finish within a second. The new one queues it, so a client that overloads the network now waits by design,
 and "p99 within a second" had to be asked of something else: of the time that its batches take, and of other clients.
 
@@ -451,7 +451,7 @@ gateway would not be held, and the first assertion would fail.
 
 ## Unit tests that followed their code out of the safety core
 [The reasons](decisions/safety-core.md). None had failed, and none is a fault test. In `d0948a7`, the unit tests of proofs of equivocation, live locks, `has_settled`, the history, parked bytes, records' weights, rows
-and the bound on forgotten transfers went from `crates/safety` to `core/src/validator/replica/`. This page then said that they kept their assertions, but for two.
+and the bound on forgotten transfers went from `crates/safety` to `validator-rules/src/replica/`. This page then said that they kept their assertions, but for two.
 
 **Checked by a reviewer who did not write the change. That was untrue, and they were not as strict.** The reviewer found the first four rows below. Someone who had not written the change then compared
 every test on both sides of that commit, assertion by assertion, and found the others. Each is restored. Tests are in `replica/tests/`, unless a row says otherwise.
@@ -888,7 +888,7 @@ Verdict: sound, and as strict. Only the liar's set-up changed. It still needs bo
 The test no longer shows by the way that a signature can come within a second, which nothing promises.
 
 ## Invented cursors now carry the mark
-[The reasons](bugs/Z34-a-cursor-skipped-its-backlog.md). `return_after_reboots`, in `core/tests/gateway/feed.rs`, floods a gateway with invented cursors. Unmarked ones are now soon read from the start together, so `nor_if_hundreds_of_invented_cursors_came_first` no longer showed Z33's remainder.
+[The reasons](bugs/Z34-a-cursor-skipped-its-backlog.md). `return_after_reboots`, in `gateway-rules/tests/gateway/feed.rs`, floods a gateway with invented cursors. Unmarked ones are now soon read from the start together, so `nor_if_hundreds_of_invented_cursors_came_first` no longer showed Z33's remainder.
 An attacker would add the mark, so the test now does. The places, their number, the timing and the assertions are unchanged, and it fails again for the stated reason.
 
 Verdict: as strict, says an independent reviewer, who read the change and did not run it. The invented places parse to the same numbers, and a marked place takes the path that every place took before.

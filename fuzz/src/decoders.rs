@@ -4,11 +4,9 @@ use crate::samples::{NETWORK, query};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_checker::{Act, Checker, Comparison, Event, Ledger, Promise, Setup};
 use lantern_client::{PaymentLink, Phrase, format_amount, parse_amount};
-use lantern_core::{
-    gateway::Cursor,
-    validator::{Record, Snapshot, record_weight},
-};
+use lantern_gateway_rules::Cursor;
 use lantern_protocol::{api::*, wire::*, *};
+use lantern_validator_rules::{Record, Snapshot, record_weight};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Debug, fmt::Display, str::FromStr};
 

@@ -1,8 +1,8 @@
 //! A small network, and a well-signed value of every kind on it. No fuzzer would guess a signature.
 
 use lantern_client::PaymentLink;
-use lantern_core::validator::{LogIndex, Record, Snapshot};
 use lantern_protocol::{api::*, wire::*, *};
+use lantern_validator_rules::{LogIndex, Record, Snapshot};
 use serde_json::json;
 use std::{collections::BTreeMap, sync::LazyLock};
 

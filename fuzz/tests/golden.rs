@@ -11,11 +11,11 @@
 //! A new kind stops this file compiling. Name it here, and the test then asks for a sample.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_core::validator::{Extension, LogIndex};
-use lantern_core::validator::{Record, Snapshot};
 use lantern_fuzz::TARGETS;
 use lantern_protocol::{api::Outcome, wire::*, *};
 use lantern_store::{Setup, Store};
+use lantern_validator_rules::{Extension, LogIndex};
+use lantern_validator_rules::{Record, Snapshot};
 use std::{
     collections::BTreeSet,
     fmt::{Debug, Write},

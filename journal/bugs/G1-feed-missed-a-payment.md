@@ -20,7 +20,7 @@ One more audit. A subscriber that began before the gateway had heard from a vali
 
 ## Tests
 
-`an_audit_does_not_write_off_what_came_after_it_began`, in `core/tests/gateway/feed.rs`, failed with the fix taken out.
+`an_audit_does_not_write_off_what_came_after_it_began`, in `gateway-rules/tests/gateway/feed.rs`, failed with the fix taken out.
 
 ## The independent attack
 

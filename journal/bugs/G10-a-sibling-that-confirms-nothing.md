@@ -20,7 +20,7 @@ Those wallets wait 5 to 10 s more. In a backlog, a gateway with siblings looks o
 
 ## Tests
 
-In `core/tests/gateway/starving.rs`, scripted: `a_sibling_that_can_confirm_nothing_does_not_stay_a_home`, `a_sibling_that_confirms_almost_nothing_does_not_stay_a_home`, and the same with a flood and with a crowd at the healthy gateway. Each paid 9 of 20 with the fix taken out.
+In `gateway-rules/tests/gateway/starving.rs`, scripted: `a_sibling_that_can_confirm_nothing_does_not_stay_a_home`, `a_sibling_that_confirms_almost_nothing_does_not_stay_a_home`, and the same with a flood and with a crowd at the healthy gateway. Each paid 9 of 20 with the fix taken out.
 
 ## The independent attack
 

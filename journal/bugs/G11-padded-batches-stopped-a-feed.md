@@ -20,7 +20,7 @@ A slow subscriber falls behind, and may meet a gap if validators prune meanwhile
 
 ## Tests
 
-`a_payer_cannot_stop_a_shops_feed_with_long_receipts`, in `cli/tests/gateway/exhaustion.rs`, and `a_paused_subscriber_is_given_nothing_until_it_resumes_and_holds_up_no_other`, in `core/tests/gateway/feed.rs`, failed with the fix taken out. The first is the attack at a smaller scale.
+`a_payer_cannot_stop_a_shops_feed_with_long_receipts`, in `cli/tests/gateway/exhaustion.rs`, and `a_paused_subscriber_is_given_nothing_until_it_resumes_and_holds_up_no_other`, in `gateway-rules/tests/gateway/feed.rs`, failed with the fix taken out. The first is the attack at a smaller scale.
 
 ## The independent attack
 

@@ -20,7 +20,7 @@ Nothing.
 
 ## Tests
 
-`one_client_that_sends_rivals_does_not_keep_others_from_their_receipts` and `clients_that_feign_replays_do_not_keep_others_from_their_receipts`, in `core/tests/gateway/starving.rs`, failed once lookups were first come, first served again.
+`one_client_that_sends_rivals_does_not_keep_others_from_their_receipts` and `clients_that_feign_replays_do_not_keep_others_from_their_receipts`, in `gateway-rules/tests/gateway/starving.rs`, failed once lookups were first come, first served again.
 
 ## The independent attack
 

@@ -27,7 +27,7 @@ If the validators that a gateway needs all stall for 5 s, it is not ready until 
 
 ## Tests
 
-In `core/tests/gateway/asking.rs`, `validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow`, `a_validator_that_withholds_its_votes_does_not_count_as_voting` and
+In `gateway-rules/tests/gateway/asking.rs`, `validators_do_not_count_as_voting_at_a_gateway_whose_clock_is_over_a_minute_slow`, `a_validator_that_withholds_its_votes_does_not_count_as_voting` and
 `a_validator_whose_votes_refuse_everything_does_not_count_as_voting` each failed before its part of the fix. A real gateway on a clock 90 s slow now answers 503, and went on doing so.
 `transfers_that_honest_validators_refuse_leave_them_counted_as_voting` shows that bad transfers do not make a gateway unready.
 `a_validator_that_votes_only_for_an_accomplice_does_not_count_as_voting` shows what is left, and is expected to fail. Wallets go on to another gateway after 5 s.

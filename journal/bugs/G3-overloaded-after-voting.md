@@ -20,9 +20,9 @@ Nothing. The merchant service still answers 429 to a request that it evicts, and
 
 ## Tests
 
-`a_transfer_that_was_out_for_votes_is_not_called_overloaded`, in `core/tests/gateway/starving.rs`, and `a_request_that_is_evicted_once_it_may_have_had_an_effect_is_not_called_overloaded`, in `http/tests/serving.rs`, failed with the fix taken out.
+`a_transfer_that_was_out_for_votes_is_not_called_overloaded`, in `gateway-rules/tests/gateway/starving.rs`, and `a_request_that_is_evicted_once_it_may_have_had_an_effect_is_not_called_overloaded`, in `http/tests/serving.rs`, failed with the fix taken out.
 
 ## The independent attack
 
 Each other place that says `overloaded` was read, and none does so once validators may have seen the request. Two routes had no test. They now have `an_evicted_delivery_is_called_overloaded_only_if_it_was_never_sent` and
-`a_homes_overloaded_is_passed_on_only_for_a_transfer_that_has_gone_nowhere_else`, in `core/tests/gateway/`. Both failed with the fix taken out.
+`a_homes_overloaded_is_passed_on_only_for_a_transfer_that_has_gone_nowhere_else`, in `gateway-rules/tests/gateway/`. Both failed with the fix taken out.

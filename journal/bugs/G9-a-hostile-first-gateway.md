@@ -22,7 +22,7 @@ A client that asks again for scattered old transfers may be told `pending` for t
 
 ## Tests
 
-These failed with the fix taken out. In `core/tests/gateway/starving.rs`: `a_hostile_first_gateway_cannot_hold_up_a_payment_at_the_second_with_replays`, `a_busy_wallets_old_transfers_do_not_cost_it_a_round_trip_each` (80 s), `a_busy_wallets_old_transfers_do_not_hold_it_up_at_its_home` (40 s) and `a_wallet_can_take_its_transfer_back_however_many_requests_wait_for_it`.
+These failed with the fix taken out. In `gateway-rules/tests/gateway/starving.rs`: `a_hostile_first_gateway_cannot_hold_up_a_payment_at_the_second_with_replays`, `a_busy_wallets_old_transfers_do_not_cost_it_a_round_trip_each` (80 s), `a_busy_wallets_old_transfers_do_not_hold_it_up_at_its_home` (40 s) and `a_wallet_can_take_its_transfer_back_however_many_requests_wait_for_it`.
 On real processes: `a_hostile_first_gateway_costs_a_payment_five_seconds`, in `cli/tests/gateway/exhaustion.rs`.
 
 ## The independent attack

@@ -20,7 +20,7 @@ With a full queue, a closed stream's transfers stay for up to 4 s. Withdrawals f
 
 ## Tests
 
-`closing_a_stream_takes_its_transfers_out_of_the_queue` and `a_siblings_refusal_is_not_applied_to_a_rival`, in `core/tests/gateway/`, and `a_transfer_can_be_withdrawn_while_it_is_checked_and_sent_again`, in `gateway/src/engine/intake.rs`, failed with the fix taken out.
+`closing_a_stream_takes_its_transfers_out_of_the_queue` and `a_siblings_refusal_is_not_applied_to_a_rival`, in `gateway-rules/tests/gateway/`, and `a_transfer_can_be_withdrawn_while_it_is_checked_and_sent_again`, in `gateway/src/engine/intake.rs`, failed with the fix taken out.
 
 ## The independent attack
 

@@ -15,7 +15,7 @@ A read must wait for every lock that pays its account. Validators finish about 5
 An unauthenticated address that has let a lock grow overdue gets no vote while it has over 32,768 open (`replica/leftovers.rs`), or 64 while gateways wait ([L3](L3-attackers-take-the-processor.md)).
 The same flood then delays the read by under 9 s, however long it lasts. Frozen accounts do not count in calm, since no read waits for them.
 
-**A validator's link has a limit too** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)), on the open locks that it was the first to bring in a batch, and [another](Z15-finishing-stops-in-a-backlog.md) on those that it handed over.
+**A validator's link has a limit too** ([`intake.rs`](../../crates/validator-rules/src/replica/intake.rs)), on the open locks that it was the first to bring in a batch, and [another](Z15-finishing-stops-in-a-backlog.md) on those that it handed over.
 Any `f` share 32,768, but each may have 2,048. Beyond that its batches get a vote only on the slots that are held already, so an honest collector can still finish its locks after a partition.
 A lock counts for `f` minutes at most, and so does a stranger's. By arithmetic, liars that flood each validator with different locks then add them more slowly than they are finished.
 

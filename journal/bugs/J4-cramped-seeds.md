@@ -19,7 +19,7 @@ We looked at seventy that were still stuck after three minutes. They were of two
 The first is fixed. If a batch has no quorum after 2 s, and a validator still says that it is busy, the gateway offers a relay to every validator. All the signers of a checkpoint need one, and not only the full ones.
 With that, 15 of 5,000 seeds with budgets of 10 to 30 KB did not settle. In each, the budget was 10 KB, and the locks took about half of it.
 
-For the second, a validator that is short of room still votes on collectors' batches ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). It takes new locks from its [leeway](K8-full-validator-waits.md), so each side of a split can take the other's.
+For the second, a validator that is short of room still votes on collectors' batches ([`intake.rs`](../../crates/validator-rules/src/replica/intake.rs)). It takes new locks from its [leeway](K8-full-validator-waits.md), so each side of a split can take the other's.
 Each peer may have only so many of those open, so at the default budget liars cannot fill the leeway with locks that can be finished. With no leeway, it votes on the part of a batch that it holds, which logs nothing.
 
 ## What is left
@@ -34,7 +34,7 @@ A validator's disk can exceed its budget for that. A full one now verifies its p
 
 ## Tests
 
-`everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/core/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
+`everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/gateway-rules/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
 `so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), failed without the second, and so did `abandoned_locks_that_fill_every_disk…` in `validator/budget.rs`, with real processes.
 `even_if_each_side_of_a_split_took_its_own` was expected to fail, and now passes. `or_if_those_fill_the_file_systems` is expected to fail.
 

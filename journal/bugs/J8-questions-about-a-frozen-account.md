@@ -12,7 +12,7 @@ Validators limit long answers for each gateway, and whoever asked most often got
 
 ## The fix
 
-Once more than `f` validators are too busy for a question, it waits for a turn (`core/src/gateway/long_turns.rs`). So do new questions about that account, and all those of a client that has four such. The next turn is for the
+Once more than `f` validators are too busy for a question, it waits for a turn (`gateway-rules/src/long_turns.rs`). So do new questions about that account, and all those of a client that has four such. The next turn is for the
 question whose client and account have lately had the fewest bytes. Anyone can use up an account's share, so every other turn goes by the client's bytes and the length of the account's last answer.
 The newest question about that account is the one that is put, so its answer serves all who wait.
 Undecided lists and account information are counted apart ([Z127](Z127-a-stranger-stops-a-wallet-again.md)).
@@ -23,7 +23,7 @@ A turn can take a second, and a question times out after five. So an attacker wh
 
 ## Tests
 
-`a_client_that_asks_about_frozen_accounts_does_not_fail_others_questions`, in `core/tests/gateway/starving.rs`, and the first attack on real processes, in `cli/tests/gateway/exhaustion.rs`, failed with the fix taken out.
+`a_client_that_asks_about_frozen_accounts_does_not_fail_others_questions`, in `gateway-rules/tests/gateway/starving.rs`, and the first attack on real processes, in `cli/tests/gateway/exhaustion.rs`, failed with the fix taken out.
 
 ## The independent attack
 

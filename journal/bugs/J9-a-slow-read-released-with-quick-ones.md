@@ -40,7 +40,7 @@ A released read may start 400 ms later. While liars split them, two more reads s
 
 ## Tests
 
-`a_liar_cannot_have_a_slow_query_released_with_the_quick_ones`, in `core/tests/gateway/starving.rs`, failed with the fix taken out.
+`a_liar_cannot_have_a_slow_query_released_with_the_quick_ones`, in `gateway-rules/tests/gateway/starving.rs`, failed with the fix taken out.
 
 ## The independent attack
 

@@ -42,7 +42,7 @@ One more poll of each validator at which a subscriber arrives ahead. After a los
 
 ## Tests
 
-All are in `core/tests/gateway/feed.rs`. `a_gateway_that_is_behind_does_not_set_a_cursor_back` and `what_a_gateway_lost_while_it_was_cut_off_is_a_gap_only_for_those_who_missed_it` failed with the first fix taken out, and
+All are in `gateway-rules/tests/gateway/feed.rs`. `a_gateway_that_is_behind_does_not_set_a_cursor_back` and `what_a_gateway_lost_while_it_was_cut_off_is_a_gap_only_for_those_who_missed_it` failed with the first fix taken out, and
 `losses_a_few_seconds_apart_do_not_add_up_to_a_gap` with the second. `between_gateways_that_fall_behind_a_payment_is_shown_or_followed_by_a_gap` looks at random for a silent miss.
 `losses_in_quick_succession_do_not_add_up_to_a_gap` shows what is left, and is expected to fail. [The outside check was run again](../runs/attacking-a-gateway.md#the-false-gap).
 

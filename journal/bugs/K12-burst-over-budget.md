@@ -14,7 +14,7 @@ So can the answers to fetches that were under way when the disk filled.
 ## The fix
 
 - What waits for a sync counts towards the budget before it is written, so a stalled disk hides nothing.
-- Each look sets a ceiling, and near it the rules are told their [room in bytes](../../crates/core/src/validator/room.rs) before each message. They refuse a delivered or fetched entry that does not fit, and any vote once the room is gone.
+- Each look sets a ceiling, and near it the rules are told their [room in bytes](../../crates/validator-rules/src/room.rs) before each message. They refuse a delivered or fetched entry that does not fit, and any vote once the room is gone.
   A refused entry counts as if it had been logged, so the validator asks for a checkpoint, or goes beyond its budget if the others need it, just as before.
 - If much has come since the last look, the log's thread prunes old records before it writes.
 

@@ -29,7 +29,7 @@ These ways round were weighed, and none was built, since none escapes that count
 
 What is lost is the record, and not the money: the checkpoint still proves each balance, and a receipt that a wallet holds still verifies.
 
-**An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/core/src/validator/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
+**An archive that was away** used to install a checkpoint when it returned, and so skip what its peers' logs still had. Now it [exports those logs](../../crates/validator-rules/src/checkpoint/backfill.rs) first, one peer at a time, until its ledger holds the whole checkpoint.
 If that takes over 15 s, or no peer in reach has them all, it installs the checkpoint, and [fetches the rest while it votes](Z3-a-liar-keeps-an-archive-waiting.md). It gives up only once every peer has sent what it has. It used to after ten minutes, which was [Z160](Z160-an-archive-stops-looking.md).
 
 ## What the outside check finds

@@ -20,9 +20,9 @@ The twin was a file system no larger than the budget, where it could never go be
 
 That left a pause beside `f` liars that answer polls and withhold their votes: 38 s in the simulator, and a turn more for each that they wasted. Two things end it.
 
-- **It votes again without a checkpoint** ([`intake.rs`](../../crates/core/src/validator/replica/intake.rs)). A validator that has been short of room for 15 s has *leeway*: a quarter of the room beyond its budget, and at most one more budget.
+- **It votes again without a checkpoint** ([`intake.rs`](../../crates/validator-rules/src/replica/intake.rs)). A validator that has been short of room for 15 s has *leeway*: a quarter of the room beyond its budget, and at most one more budget.
   Collectors' batches may draw on it. They show that payments are failing, so for the next 10 s listed gateways may too, for 5,000 transfers a second, and all strangers for as many. Those two get at most half of it.
-- **Its plea counts in about three seconds** ([`roll_call.rs`](../../crates/core/src/validator/checkpoint/roll_call.rs)). While someone pleads and transfers have to be finished, each validator asks everyone for a vote, once a turn.
+- **Its plea counts in about three seconds** ([`roll_call.rs`](../../crates/validator-rules/src/checkpoint/roll_call.rs)). While someone pleads and transfers have to be finished, each validator asks everyone for a vote, once a turn.
   If those that answer and do not plead are no quorum, a checkpoint is due.
 
 ## What it cost

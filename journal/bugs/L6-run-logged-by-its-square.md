@@ -12,7 +12,7 @@ Each receipt holds its run so far, is news, and is logged whole, so that peers c
 
 ## The fix
 
-A receipt of over 16 transfers is logged as what it adds to a shorter one for the same run, in a new kind of record ([`long_runs.rs`](../../crates/core/src/validator/replica/long_runs.rs)). It is made whole when it is read, and checked against its hash.
+A receipt of over 16 transfers is logged as what it adds to a shorter one for the same run, in a new kind of record ([`long_runs.rs`](../../crates/validator-rules/src/replica/long_runs.rs)). It is made whole when it is read, and checked against its hash.
 It extends one that added at least twice as much, so reading it takes a dozen records at most. Pruning keeps those, as it keeps a certificate's batch. This holds however the receipt came, so a liar's feed gains nothing.
 
 The twin was in votes. A run that grew by one transfer in each batch was logged whole each time, and that needed no certificate. Now a vote logs a long run only from its first lock that changed.

@@ -12,7 +12,7 @@ An old disk looks just like a restart, which raised no fence, adopted no lock an
 
 ## The fix
 
-The end of the log is also kept in a [witness](../../crates/core/src/validator/witness.rs), a file in memory that is sealed with the boot's id. A log below it recovers. With no witness, the start doubts its disk, and takes the steps of a
+The end of the log is also kept in a [witness](../../crates/validator-rules/src/witness.rs), a file in memory that is sealed with the boot's id. A log below it recovers. With no witness, the start doubts its disk, and takes the steps of a
 recovery. It counts voters, then after ten seconds others in doubt, and itself only on its operator's word. [The design](../../docs/design.md#old-disks) has the rules.
 
 **A store that looks new is no exception.** `lantern init` leaves its word in the witness, and the first start uses it up. The package makes `/run/lantern` before `init` runs, a word that was left in `/dev/shm` is moved there all the same,

@@ -12,7 +12,7 @@ The fence came from the validator's own clock, and nothing checked that.
 
 ## The fix
 
-Validators [ask each other the time](../../crates/core/src/validator/replica/clocks.rs). A fence counts only once `f + 1` peers show that its clock was not Δ slow, and is otherwise taken again. The process waits 3Δ before it takes one,
+Validators [ask each other the time](../../crates/validator-rules/src/replica/clocks.rs). A fence counts only once `f + 1` peers show that its clock was not Δ slow, and is otherwise taken again. The process waits 3Δ before it takes one,
 unless the witness shows that the clock has passed all that it read before. Without that exception, the recoveries in `every-fault.toml` came within three seconds of overlapping beyond `f`.
 A doubting start does the same.
 

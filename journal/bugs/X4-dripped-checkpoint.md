@@ -16,7 +16,7 @@ Any blob within 6 s counted as progress, whoever sent it. And among checkpoints 
 
 ## The fix
 
-A checkpoint with few holders now gets *tries* of a limited length ([`choice.rs`](../../crates/core/src/validator/checkpoint/choice.rs)). They come in rounds, with one for each checkpoint on show.
+A checkpoint with few holders now gets *tries* of a limited length ([`choice.rs`](../../crates/validator-rules/src/checkpoint/choice.rs)). They come in rounds, with one for each checkpoint on show.
 A round's tries share as much time as all earlier ones took, and each gets 12 s more. A holder is always asked for something, so liars cannot waste an honest peer's try by sitting on blobs.
 A download that had more than `f` holders ends once so many have moved on, and refused, that `f` or fewer are left.
 

@@ -15,7 +15,7 @@ Anyone who abandons a transfer can open it, and so can one lying validator. Only
 
 ## The fix
 
-**A budget of 16 GiB or more holds its own leeway** ([`disk.rs`](../../crates/core/src/validator/disk.rs)). A sixteenth is kept back from ordinary use, and votes end at 127/128 of the whole.
+**A budget of 16 GiB or more holds its own leeway** ([`disk.rs`](../../crates/validator-rules/src/disk.rs)). A sixteenth is kept back from ordinary use, and votes end at 127/128 of the whole.
 The default went from 16 GiB to 17, on the same 20 GiB file system. So ordinary votes stop where they did, and the leeway is as large as it was there.
 
 ## What is left

@@ -11,7 +11,7 @@ Once an account's undecided list had been refused as long, a gateway made every 
 A wallet with no list asked for that information, to look for the proof of a freeze, and failed if none came. A folder that is new, or behind another copy, must hear it in any case, or it might sign a rival.
 
 ## The fix
-The gateway counts lists and account information apart (`core/src/gateway/long_turns.rs`). Information waits only if validators have refused information: that account's, or that of four others for the same client.
+The gateway counts lists and account information apart (`gateway-rules/src/long_turns.rs`). Information waits only if validators have refused information: that account's, or that of four others for the same client.
 Only an account's own signatures can make its information long. Every wallet gains by this, and so does the merchant service, since none had to change.
 
 The Rust wallet also looks for the proof of a freeze for at most a quarter of the time that is left, and goes on without it. A new folder still signs nothing until it has heard the information.
@@ -21,7 +21,7 @@ If no gateway shows the proof in that time, a frozen account signs a transfer th
 A client must wait its turn after four long answers of each kind, where it was four in all. An account with more than 16 locks of its own has long information, which takes turns as before ([Z71](Z71-a-flood-from-many-addresses.md)).
 
 ## Tests
-`a_flood_of_long_lists_holds_up_no_short_account_information`, in `core/tests/gateway/starving.rs`, failed without the gateway's fix.
+`a_flood_of_long_lists_holds_up_no_short_account_information`, in `gateway-rules/tests/gateway/starving.rs`, failed without the gateway's fix.
 So did `a_new_folder_pays_while_a_stranger_floods_the_gateway_with_long_lists`, three times of three. It is in `cli/tests/hostile_gateways.rs`, has real processes and C12's flood, and [replaces](../replaced-tests.md#a-new-folder-that-was-to-pay-blind) the test that was expected to fail.
 `a_strangers_frozen_account_does_not_make_a_payment_wait_for_account_information` failed without the wallet's fix.
 

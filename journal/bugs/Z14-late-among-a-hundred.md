@@ -49,7 +49,7 @@ A machine can still be too small for its load. With less processor than this, re
 
 ## Tests
 
-Three in [`busy_committee.rs`](../../crates/core/tests/gateway/busy_committee.rs), for changes 3 to 5, and two in [`starved.rs`](../../crates/sim/tests/starved.rs), for 1 and 2. Each failed with its change switched off.
+Three in [`busy_committee.rs`](../../crates/gateway-rules/tests/gateway/busy_committee.rs), for changes 3 to 5, and two in [`starved.rs`](../../crates/sim/tests/starved.rs), for 1 and 2. Each failed with its change switched off.
 Two more show that idle validators' batches are not delayed, and that a link which carries nothing is still relayed around. The scenario is too large for CI.
 
 ## The independent attack

@@ -16,7 +16,7 @@ So in a backlog, every honest validator reached its limit at the others by handi
 
 ## The fix
 
-Hand-overs and collectors' batches are [counted apart](../../crates/core/src/validator/replica/intake.rs). An honest collector's batch goes to everyone and settles, so it stays within its limit.
+Hand-overs and collectors' batches are [counted apart](../../crates/validator-rules/src/replica/intake.rs). An honest collector's batch goes to everyone and settles, so it stays within its limit.
 The same flood is now finished in 24 s, and the other wallet's payment in 9 s.
 
 ## What it cost

@@ -13,9 +13,9 @@ The search ended after ten minutes. A peer that is down looks just like one that
 
 ## The fix
 
-[The search](../../crates/core/src/validator/checkpoint/backfill.rs) has no time limit. It ends when nothing is missing, or when every peer has sent all that it has. A peer's turn grows to 48 s at most, unless it brings missing receipts, so a liar cannot keep the others waiting.
+[The search](../../crates/validator-rules/src/checkpoint/backfill.rs) has no time limit. It ends when nothing is missing, or when every peer has sent all that it has. A peer's turn grows to 48 s at most, unless it brings missing receipts, so a liar cannot keep the others waiting.
 
-[The list](../../crates/core/src/validator/replica/missing.rs) is logged twice after each start or install. After that, a checkpoint logs only where those copies are, in 34 bytes. If receipts have come since, it logs a new copy, as long as the copies weigh no more than the rest of the log and one checkpoint's worth. So a liar that gives up one receipt for each checkpoint can about double the log at most.
+[The list](../../crates/validator-rules/src/replica/missing.rs) is logged twice after each start or install. After that, a checkpoint logs only where those copies are, in 34 bytes. If receipts have come since, it logs a new copy, as long as the copies weigh no more than the rest of the log and one checkpoint's worth. So a liar that gives up one receipt for each checkpoint can about double the log at most.
 
 ## What it cost
 

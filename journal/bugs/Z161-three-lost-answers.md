@@ -8,7 +8,7 @@ An independent reviewer attacked the first fix of [Z160](Z160-an-archive-stops-l
 
 ## The cause
 
-A peer that did not answer three times was dropped from [the search](../../crates/core/src/validator/checkpoint/backfill.rs). That suits a checkpoint that is being held back, but it also applied after the install, when nothing waits.
+A peer that did not answer three times was dropped from [the search](../../crates/validator-rules/src/checkpoint/backfill.rs). That suits a checkpoint that is being held back, but it also applied after the install, when nothing waits.
 
 ## The fix
 

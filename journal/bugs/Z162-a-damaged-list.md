@@ -15,8 +15,8 @@ Later checkpoints pointed to only one copy of the list, and a start passed over 
 
 ## The fix
 
-[The list](../../crates/core/src/validator/replica/missing.rs) is logged at two checkpoints, and each later one points to the last two copies. That is two records of the kind that there was one of, so the store's format is the same.
-[A start](../../crates/core/src/validator/restore.rs) takes the newer copy, or the older if any part of that is damaged. It searches for nothing, and the next two checkpoints log new copies.
+[The list](../../crates/validator-rules/src/replica/missing.rs) is logged at two checkpoints, and each later one points to the last two copies. That is two records of the kind that there was one of, so the store's format is the same.
+[A start](../../crates/validator-rules/src/restore.rs) takes the newer copy, or the older if any part of that is damaged. It searches for nothing, and the next two checkpoints log new copies.
 
 If neither is whole, the archive cannot tell which receipts it has. So it lists every settled slot as missing, as it would with an empty store, and reads its peers' logs from their beginnings while it votes.
 

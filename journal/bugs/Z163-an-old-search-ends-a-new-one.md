@@ -9,7 +9,7 @@ Just then the liar said that it had sent everything. The archive never fetched t
 
 ## The cause
 
-Until the ledger was loaded again, [the old search](../../crates/core/src/validator/checkpoint/backfill.rs) went on, without the peers that had finished. When its last peer finished, the whole list was dropped, with what had just been added.
+Until the ledger was loaded again, [the old search](../../crates/validator-rules/src/checkpoint/backfill.rs) went on, without the peers that had finished. When its last peer finished, the whole list was dropped, with what had just been added.
 
 ## The fix
 

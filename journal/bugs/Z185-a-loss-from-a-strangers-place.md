@@ -14,7 +14,7 @@ If the page told of a gap, each was given a loss from the poll's place. A cursor
 
 ## The fix
 
-The loss begins at the hole's start, if that is earlier (`start_of_loss`, in [`holes.rs`](../../crates/core/src/gateway/feed/holes.rs)). That holds for pages of receipts and of notices.
+The loss begins at the hole's start, if that is earlier (`start_of_loss`, in [`holes.rs`](../../crates/gateway-rules/src/feed/holes.rs)). That holds for pages of receipts and of notices.
 
 ## What it cost
 
@@ -22,7 +22,7 @@ Nothing. A cursor goes back no further than what its subscriber has yet to be sh
 
 ## Tests
 
-`nor_does_a_loss_that_was_found_from_a_strangers_place`, in `core/tests/gateway/feed.rs`, failed before the fix. The payment is now shown, with no gap, whichever validator keeps it.
+`nor_does_a_loss_that_was_found_from_a_strangers_place`, in `gateway-rules/tests/gateway/feed.rs`, failed before the fix. The payment is now shown, with no gap, whichever validator keeps it.
 
 ## The independent attack
 

@@ -14,7 +14,7 @@ But the wallet's read makes the holder begin to finish its locks. So the old tra
 
 ## The fix
 
-A gateway now asks every validator, and waits for each that has been answering within a second, until its first retry after 500 ms (`awaits_a_holder`, in [`quorum_calls.rs`](../../crates/core/src/gateway/quorum_calls.rs)).
+A gateway now asks every validator, and waits for each that has been answering within a second, until its first retry after 500 ms (`awaits_a_holder`, in [`quorum_calls.rs`](../../crates/gateway-rules/src/quorum_calls.rs)).
 Every wallet gains by this, and so does the command when it speaks straight to the validators. In 96 more runs with four validators, each folder finished the old transfers first.
 
 In a committee of over seven it asks the nearest seven first. It goes on to the rest (`widen`) unless all seven show over 16 locks, since 100 such answers could take 64 MB. It also stops waiting once more than `f` have shown that many.
@@ -54,7 +54,7 @@ Behind one, it paid with a timeout of 4 s, and with 2 s it ended `unanswered`, w
 
 ## Tests
 
-Most are in `core/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
+Most are in `gateway-rules/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
 Three more have 100 validators: with a third silent, with long answers, and under a flood. `nor_do_three` failed while three long answers of five stopped the gateway. `nor_do_a_third_of_the_committee_unless_the_nearest_seven_all_lie` has up to `f` liars, among 10, 21 and 100.
 
 `a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock` and `a_short_timeout_does_not_cut_that_wait_short`, in `client/tests/sdk/wallet.rs`, each signed a rival before the wallet's part. So did the latter's twin in TypeScript's `timeouts.test.ts`.

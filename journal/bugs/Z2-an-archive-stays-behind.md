@@ -13,7 +13,7 @@ So it was far behind again, and held the next one back as long. By reading, many
 
 ## The fix
 
-It now [waits only 15 s](Z3-a-liar-keeps-an-archive-waiting.md), and for no other checkpoint while receipts are still missing ([`backfill.rs`](../../crates/core/src/validator/checkpoint/backfill.rs)).
+It now [waits only 15 s](Z3-a-liar-keeps-an-archive-waiting.md), and for no other checkpoint while receipts are still missing ([`backfill.rs`](../../crates/validator-rules/src/checkpoint/backfill.rs)).
 That replaced the first fix, which dropped the old checkpoint and installed the next.
 
 ## What it cost

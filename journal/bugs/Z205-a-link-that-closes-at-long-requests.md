@@ -22,7 +22,7 @@ Each new connection answers a short request before it is closed. Any answer show
 
 ## The fix
 
-Once a peer has answered no fetch on its own link for 10 s, each further fetch is also relayed, whatever else it answers ([`net/mod.rs`](../../crates/core/src/validator/net/mod.rs)).
+Once a peer has answered no fetch on its own link for 10 s, each further fetch is also relayed, whatever else it answers ([`net/mod.rs`](../../crates/validator-rules/src/net/mod.rs)).
 Any answer to a fetch on that link ends this, however late it is. So a peer that is only busy is not relayed to, as [Z14](Z14-late-among-a-hundred.md) requires. No other request is relayed sooner than before.
 
 We ran the case again with a new proxy, on a loaded machine. The 120 payments were made one at a time, and the fix was a test build. These figures cannot be compared with those above.

@@ -13,7 +13,7 @@ An archive left late entries out of the pages of its feed, since no peer needs t
 
 ## The fix
 
-[The pages](../../crates/core/src/validator/serve.rs) list late entries to everyone but validators, and they can be fetched by id. A later checkpoint of the same size does not hide them.
+[The pages](../../crates/validator-rules/src/serve.rs) list late entries to everyone but validators, and they can be fetched by id. A later checkpoint of the same size does not hide them.
 
 That left a case. A feed lists only its last few checkpoints, and after a restart only the last. If an idle network had made one of the same size meanwhile, the late entries were not listed. Nor was the indexer told to export, since it had skipped a checkpoint of that size before.
 Now a page's `needs` tells an indexer whenever the list no longer reaches back to its cursor, whatever checkpoint it claims. [The indexer](../../crates/indexer/src/follow.rs) then exports that stretch, unless it has proved that it holds such a checkpoint. It notes the stretch with its cursor, so a kill loses nothing.

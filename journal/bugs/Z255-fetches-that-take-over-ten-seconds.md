@@ -11,7 +11,7 @@ It kept up if fetches took 9 s, and caught up if polls were as late as fetches. 
 
 ## The cause
 
-Only the answer to the latest fetch from a peer is taken ([`fetcher.rs`](../../crates/core/src/validator/follow/fetcher.rs)). A fetch is given 2 s, and the next leaves at most 8 s later. So each answer comes too late, and is dropped.
+Only the answer to the latest fetch from a peer is taken ([`fetcher.rs`](../../crates/validator-rules/src/follow/fetcher.rs)). A fetch is given 2 s, and the next leaves at most 8 s later. So each answer comes too late, and is dropped.
 It still shows that the link carries fetches, so no gateway is asked. One would not help if the peer's disk is what is slow.
 
 ## The fix

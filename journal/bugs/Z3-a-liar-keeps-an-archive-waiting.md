@@ -13,9 +13,9 @@ The fix for [K3](K3-every-indexer-is-down.md) made an archive wait for any peer 
 
 ## The fix
 
-It waits 15 s at most. Then it installs the checkpoint, votes, and [goes on fetching](../../crates/core/src/validator/checkpoint/backfill.rs).
+It waits 15 s at most. Then it installs the checkpoint, votes, and [goes on fetching](../../crates/validator-rules/src/checkpoint/backfill.rs).
 
-- As it installs, it logs [which slots it has no receipt for](../../crates/core/src/validator/replica/missing.rs). Each checkpoint logs that list again, or points to it, so a kill loses nothing.
+- As it installs, it logs [which slots it has no receipt for](../../crates/validator-rules/src/replica/missing.rs). Each checkpoint logs that list again, or points to it, so a kill loses nothing.
 - An exported entry is logged only if it strikes a slot off that list. [Indexers](Z21-late-receipts-not-listed.md) and clients can read it, but peers are not asked to follow it, and the ledger does not depend on it.
 - The search ends when the list is empty, or when every peer has sent what it has. It [waits for a peer that is down](Z160-an-archive-stops-looking.md).
 

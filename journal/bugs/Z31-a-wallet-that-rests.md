@@ -21,7 +21,7 @@ Two lookups for each new sender that has a home elsewhere. The memory, about 15 
 
 ## Tests
 
-`nor_do_wallets_that_rest_between_their_tries`, in `core/tests/gateway/starving.rs`, paid 38 of 50 before the fix. `nor_do_wallets_that_rest_for_long` has a rest of 20 s.
+`nor_do_wallets_that_rest_between_their_tries`, in `gateway-rules/tests/gateway/starving.rs`, paid 38 of 50 before the fix. `nor_do_wallets_that_rest_for_long` has a rest of 20 s.
 
 ## The independent attack
 
@@ -29,4 +29,4 @@ The same 50 wallets were given other rhythms, for 55 s. All were paid with tries
 Such a wallet would never have been paid while the fault lasted, which breaks P5. So time alone now drops no slot.
 
 An independent reviewer then brought a withdrawn slot back after 17 s and after 120 s, at a gateway that was cut off. An unfunded transfer got its true refusal, and not `pending`, and its sound rival was then confirmed once.
-That is `an_old_withdrawal_neither_hides_a_refusal_nor_keeps_a_transfer_from_its_home`, in `core/tests/gateway/siblings.rs`. By reading, an old entry only decides where a sender waits, and changes no answer.
+That is `an_old_withdrawal_neither_hides_a_refusal_nor_keeps_a_transfer_from_its_home`, in `gateway-rules/tests/gateway/siblings.rs`. By reading, an old entry only decides where a sender waits, and changes no answer.

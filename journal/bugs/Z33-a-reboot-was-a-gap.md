@@ -28,7 +28,7 @@ So may be a cursor that is older than a restart which the validator no longer fi
 
 ## Tests
 
-In `core/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `nor_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
+In `gateway-rules/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `nor_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
 `and_so_it_is_while_validators_reboot_and_the_subscriber_pauses` looks at random for a silent miss.
 In `sim/tests/traps/reboots.rs`: `a_place_in_a_feed_outlives_reboots_and_restarts`, and `but_not_the_part_that_an_old_disk_has_written_anew`.
 Each failed with the fix taken out. Three more failed on the first fix: `nor_if_hundreds_of_invented_cursors_came_first`, `invented_incarnations_delay_a_backlog_and_cause_no_gap` and `an_older_cursor_does_not_set_another_back_after_a_reboot`.

@@ -21,7 +21,7 @@ Nothing that we know of.
 
 ## Tests
 
-`a_cursor_of_a_later_incarnation_does_not_delay_others_new_payments`, in `core/tests/gateway/feed.rs`, failed before the fix. It also checks that such a cursor is still shown every payment.
+`a_cursor_of_a_later_incarnation_does_not_delay_others_new_payments`, in `gateway-rules/tests/gateway/feed.rs`, failed before the fix. It also checks that such a cursor is still shown every payment.
 
 ## The independent attack
 

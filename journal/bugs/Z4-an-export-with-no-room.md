@@ -12,7 +12,7 @@ Entries that are fetched from a feed must fit ([K12](K12-burst-over-budget.md)),
 
 ## The fix
 
-They obey both ([`backfill.rs`](../../crates/core/src/validator/checkpoint/backfill.rs)). A page that does not fit is asked for again once there is room.
+They obey both ([`backfill.rs`](../../crates/validator-rules/src/checkpoint/backfill.rs)). A page that does not fit is asked for again once there is room.
 
 ## What it cost
 

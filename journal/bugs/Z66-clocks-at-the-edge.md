@@ -8,7 +8,7 @@ In the simulator, an independent reviewer rebooted four validators together, wit
 
 ## The cause
 
-A validator takes a [fence](../../docs/design.md#recovery) after a reboot, or counts one after a lost disk, only once `f + 1` peers show that their clocks are less than Δ ahead of its own (`show_not_slow`, in [`clocks.rs`](../../crates/core/src/validator/replica/clocks.rs)).
+A validator takes a [fence](../../docs/design.md#recovery) after a reboot, or counts one after a lost disk, only once `f + 1` peers show that their clocks are less than Δ ahead of its own (`show_not_slow`, in [`clocks.rs`](../../crates/validator-rules/src/replica/clocks.rs)).
 It cannot know when a peer read its clock, so it must assume that this was the moment at which it asked. A peer therefore seems further ahead than it is, by the time that the question took to reach it.
 
 So the true bound is Δ less that delay: 1 ms in the simulator, and by arithmetic a few hundred between continents. Each of the two slow validators has one peer that passes, and needs two. The fast two then lack a quorum.

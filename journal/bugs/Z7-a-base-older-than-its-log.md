@@ -13,7 +13,7 @@ A recovery keeps what the old disk has, and that includes its cursors in its pee
 
 ## The fix
 
-The log already notes each checkpoint that was installed. [A start](../../crates/core/src/validator/restore.rs) that meets a later one than its `base` takes the store for damaged, and so recovers from an empty one.
+The log already notes each checkpoint that was installed. [A start](../../crates/validator-rules/src/restore.rs) that meets a later one than its `base` takes the store for damaged, and so recovers from an empty one.
 
 ## What it cost
 

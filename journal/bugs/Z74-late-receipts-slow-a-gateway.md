@@ -13,7 +13,7 @@ Since [Z14](Z14-late-among-a-hundred.md), a gateway sends fewer batches while va
 
 ## The fix
 
-Beyond the usual interval between batches, [the queue counts](../../crates/core/src/gateway/submit.rs) as at most four times what the first quorum of replies showed. The honest validators are a quorum, so liars cannot delay that.
+Beyond the usual interval between batches, [the queue counts](../../crates/gateway-rules/src/submit.rs) as at most four times what the first quorum of replies showed. The honest validators are a quorum, so liars cannot delay that.
 
 ## What it cost
 
@@ -22,7 +22,7 @@ The same attack can still add one usual interval, which is 80 ms among 100, as i
 
 ## Tests
 
-`nor_for_a_liar_whose_accomplice_gets_late_receipts`, in [`busy_committee.rs`](../../crates/core/tests/gateway/busy_committee.rs), failed before the fix. `batches_grow_fewer_until_busy_validators_keep_up` shows that true queues still count.
+`nor_for_a_liar_whose_accomplice_gets_late_receipts`, in [`busy_committee.rs`](../../crates/gateway-rules/tests/gateway/busy_committee.rs), failed before the fix. `batches_grow_fewer_until_busy_validators_keep_up` shows that true queues still count.
 
 ## The independent attack
 

@@ -15,7 +15,7 @@ In the simulator, with four validators, in two ways. In each, a validator settle
 
 ## The fix
 
-A validator signs its pages only once it has joined. While a peer's pages are unsigned, a follower [keeps the cursor that it had before](../../crates/core/src/validator/follow/peer.rs). Only that counts for a barrier or a voter's report, and only that is logged.
+A validator signs its pages only once it has joined. While a peer's pages are unsigned, a follower [keeps the cursor that it had before](../../crates/validator-rules/src/follow/peer.rs). Only that counts for a barrier or a voter's report, and only that is logged.
 When the pages are signed again, it goes on from that cursor, or from the start of a new incarnation's feed. Validators that start together still follow each other's unsigned pages. No message changed.
 
 ## What it cost

@@ -19,7 +19,7 @@ so followers skipped every index that the copy had used.
 
 ## The fix
 
-Unsigned pages never come to count. When the pages are signed again, a follower [goes back](../../crates/core/src/validator/follow/peer.rs) to the cursor that it had before them, and has the rest listed again. No message changed.
+Unsigned pages never come to count. When the pages are signed again, a follower [goes back](../../crates/validator-rules/src/follow/peer.rs) to the cursor that it had before them, and has the rest listed again. No message changed.
 
 ## What it cost
 

@@ -3,7 +3,7 @@
 > 2027-01-01, `4717b06`. **Partly holds.** The interval still grows with the square root of the load, but [its longest is
 > greater](cheaper-gateways.md). Retrying was replaced by [one queue](one-queue.md), and a run is limited by [depth](paying-for-locks.md).
 
-Times below are virtual, from `crates/core/tests/gateway/load.rs`, unless they name a machine.
+Times below are virtual, from `crates/gateway-rules/tests/gateway/load.rs`, unless they name a machine.
 
 ## The interval
 

@@ -1,6 +1,6 @@
 # Voting again for what has settled
 
-> 2027-01-01, `7472f8a`. **Holds.** The table is `crates/core/src/validator/replica/history.rs`.
+> 2027-01-01, `7472f8a`. **Holds.** The table is `crates/validator-rules/src/replica/history.rs`.
 
 ## The problem
 A run may start with transfers that are already settled: a wallet resent one, or a gateway repeats a hot sender's last

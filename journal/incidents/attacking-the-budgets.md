@@ -23,7 +23,7 @@ validator that is asked. Votes were checked apart from those, but the link's bud
 
 - A window of open looks at the gateway would have to assume the longest answer. With four validators 100 ms away, that allows about 40 looks a second.
 - Cutting the list short would break a wallet's restore, which must see every lock.
-- So [a validator rations long answers](../../crates/core/src/validator/net/long_answers.rs), before it builds a look. Lists of undecided transfers draw on the same ration. And
+- So [a validator rations long answers](../../crates/validator-rules/src/net/long_answers.rs), before it builds a look. Lists of undecided transfers draw on the same ration. And
   [the gateway](../../crates/gateway/src/engine/links.rs) drops looks and lists that it has no room for, and goes on reading.
 
 That first mend had a hole: a frame that is dropped gives no back-pressure, so a Byzantine validator could send tiny ones as fast as they could be parsed. A link now reads at most 100 frames a millisecond.
@@ -32,7 +32,7 @@ That first mend had a hole: a frame that is dropped gives no back-pressure, so a
 A [connection now yields](../../crates/http/src/yielding.rs) after 2 KB. That is below TLS and both protocols, so it needs no list of cheap frames. The merchant service has the same server.
 
 **Deliveries.** Each client had 4 MB a second, and nothing limited their sum. On loopback that hurt no payment: with an older release build and 64 addresses, payments took 26 ms at most.
-But a link's queue drops its oldest frames, which may be batches, and one client's allowance was 400 MB a second with 100 validators. [All deliveries now share one rate](../../crates/core/src/gateway/deliveries.rs).
+But a link's queue drops its oldest frames, which may be batches, and one client's allowance was 400 MB a second with 100 validators. [All deliveries now share one rate](../../crates/gateway-rules/src/deliveries.rs).
 
 **Requests that wait.** The budget took room back only from slow clients, since the server's work "ends by itself". But a client can choose work that takes seconds, and a newcomer waits only two. We did not
 starve a real gateway this way: six addresses with payments that could not be confirmed cost the honest one 367 ms at most. But deliveries now queue, and a receipt can be padded to take 48 MiB. Keeping part

@@ -1,6 +1,6 @@
 # Getting to 100 validators at 150,000 a second
 
-> 2027-01-01, `3b03cf3`. **Holds.** Some periods and thresholds have changed since. `crates/core/src/validator/tuning.rs` has the present ones.
+> 2027-01-01, `3b03cf3`. **Holds.** Some periods and thresholds have changed since. `crates/validator-rules/src/tuning.rs` has the present ones.
 
 The figures are in [the first runs on many machines](../runs/first-runs-on-many-machines.md). This is what stood in the way, in the order that we
 met it. Every stage passed its tests and its small benchmarks first, and none of these showed there.

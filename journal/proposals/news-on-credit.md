@@ -3,7 +3,7 @@
 > 2027-01-02, `18d5b55`. **A record.** Built on top of that commit, and not shipped. It did not meet the conditions for merging, which are listed below, so [we decided against it](#the-decision).
 
 This is the attempt at [L2](../bugs/L2-spoiled-turns.md), in which attackers keep honest ledgers apart so that no checkpoint is made. It bounds each pause, and does not prevent them. No safety rule changes.
-The code is in the history and not in the tree: it is the five commits from `b755b77` to `8a1c359`. Paths here are in `crates/core/src/validator`.
+The code is in the history and not in the tree: it is the five commits from `b755b77` to `8a1c359`. Paths here are in `crates/validator-rules/src`.
 There has since been [a second attempt](#the-second-attempt). The sections before that one tell of the first.
 
 ## What is built

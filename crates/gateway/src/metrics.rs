@@ -1,7 +1,7 @@
 //! What a gateway tells Prometheus. Every value is read from one snapshot, so nothing is kept between scrapes.
 
 use crate::{engine::Snapshot, trace::Totals};
-use lantern_core::gateway::Meter;
+use lantern_gateway_rules::Meter;
 use lantern_protocol::{
     Build, ValidatorId,
     api::{Stage, ValidatorView},

@@ -1,6 +1,6 @@
 //! What each code means, and what to do next. An unknown outcome is "pending", never "failed".
 
-use lantern_core::gateway::Failure;
+use lantern_gateway_rules::Failure;
 use lantern_protocol::api::{Code, Problem};
 use std::fmt::Display;
 

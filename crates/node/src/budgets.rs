@@ -11,9 +11,9 @@
 //! Keys that the validator knows each have room of their own. Only strangers compete, by address.
 
 use crate::Config;
-use lantern_core::validator::Source;
 use lantern_net::{Budget, Identity};
 use lantern_protocol::{Network, ValidatorId, wire::MAX_FRAME};
+use lantern_validator_rules::Source;
 
 const MIB: usize = 1 << 20;
 

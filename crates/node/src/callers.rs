@@ -8,12 +8,12 @@ use crate::{
     jobs::Lookup,
     timings::Timings,
 };
-use lantern_core::validator::{Caller, Connection, Input, Source};
 use lantern_net::{Frame, Identity};
 use lantern_protocol::{
     ValidatorId,
     wire::{Reply, ReplyFrame, Request},
 };
+use lantern_validator_rules::{Caller, Connection, Input, Source};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};

@@ -2,9 +2,9 @@
 //! what it holds.
 
 use crate::hub::{Hub, halt};
-use lantern_core::validator::{Disk, Snapshot};
 use lantern_protocol::{Digest, encode};
 use lantern_store::{Error, LogReader, Store};
+use lantern_validator_rules::{Disk, Snapshot};
 use std::sync::Arc;
 
 /// The disk, as opened for one load of the ledger. Installing a checkpoint reloads the ledger, and

@@ -19,8 +19,8 @@ use crate::{
     fair::Lane,
     hub::{Work, spawn},
 };
-use lantern_core::validator::{DiskPressure, Input, Leeway};
 use lantern_protocol::wire::MAX_FRAME;
+use lantern_validator_rules::{DiskPressure, Input, Leeway};
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -408,8 +408,8 @@ fn the_default_budget_holds_its_own_leeway_on_any_file_system() {
 #[test]
 fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
     use crate::{verify::tests::hub, writer::Writer};
-    use lantern_core::validator::{Identity, Record, Restore, Testimony};
     use lantern_store::{Setup, Store};
+    use lantern_validator_rules::{Identity, Record, Restore, Testimony};
     const BUDGET: u64 = 1 << 20;
 
     let written_with = |records: u64| {

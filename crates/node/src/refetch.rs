@@ -6,13 +6,13 @@
 
 use crate::Error;
 use futures_util::{StreamExt as _, future::join_all, stream::FuturesUnordered};
-use lantern_core::validator::Snapshot;
 use lantern_net::{Dialer, Frame, Reader, SendQueue};
 use lantern_protocol::{
     Checkpoint, Digest, Manifest, Network, Verify as _, decode, encode,
     wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use lantern_store::Store;
+use lantern_validator_rules::Snapshot;
 use rand::seq::IndexedRandom as _;
 use std::{
     cell::RefCell,

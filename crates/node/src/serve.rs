@@ -11,12 +11,12 @@ use crate::{
     jobs::start_lookups,
     verify::{Inbound, Origin},
 };
-use lantern_core::validator::Caller;
 use lantern_net::{
     Connection, Dialer, Error, Frame, Grant, HEARTBEAT_AFTER, Identity, Link, LinkEvent,
     LinkLimits, Place, Reader, Received, Writer,
 };
 use lantern_protocol::ValidatorId;
+use lantern_validator_rules::Caller;
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,

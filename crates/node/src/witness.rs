@@ -12,8 +12,8 @@
 
 use crate::{Config, Error, hub::halt};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_core::validator::Testimony;
 use lantern_protocol::{Digest, Millis, Network, decode, encode};
+use lantern_validator_rules::Testimony;
 use rustix::{
     fs::OFlags,
     process::geteuid,

@@ -2,8 +2,8 @@
 //! that no longer strikes would otherwise pass for a promise kept.
 
 use crate::{Options, Outcome, simulate};
-use lantern_core::validator::Event;
 use lantern_protocol::Millis;
+use lantern_validator_rules::Event;
 use serde::Serialize;
 use std::{
     collections::BTreeMap,

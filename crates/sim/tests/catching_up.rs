@@ -1,8 +1,8 @@
 //! How fast a validator that is far behind fetches, over long links and beside liars. Time is simulated.
 
-use lantern_core::validator::Event;
 use lantern_protocol::{Certificate, Entry, Millis, Parameters, Shortfall, Vote, wire::Request};
 use lantern_sim::{Cluster, Founding, liars::Kind};
+use lantern_validator_rules::Event;
 
 const VALIDATORS: usize = 16;
 const LAGGARD: u16 = 0;

@@ -1,8 +1,8 @@
 //! Each thing that a validator does, once, on a quiet cluster.
 
-use lantern_core::validator::{Disk, Event};
 use lantern_protocol::{Parameters, wire::Delivery};
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::{Disk, Event};
 
 const ALL: &[u16] = &[0, 1, 2, 3];
 

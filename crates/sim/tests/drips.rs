@@ -1,14 +1,11 @@
 //! Liars that serve a checkpoint a drop at a time keep no validator from an honest one.
 
-use lantern_core::{
-    Time,
-    validator::{Effect, Event, Input, Machine, Validator},
-};
 use lantern_protocol::{
     Checkpoint, Millis, Parameters, ValidatorId,
     wire::{Reply, ReplyFrame, Request, RequestError},
 };
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::{Effect, Event, Input, Machine, Time, Validator};
 use std::ops::Range;
 
 const LAGGARD: ValidatorId = 0;

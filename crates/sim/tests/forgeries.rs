@@ -1,12 +1,12 @@
 //! A validator that forges signatures, on things that would do harm if believed. Each test looks for the
 //! harm, and `planted-bugs.toml` names the skipped check that would cause it.
 
-use lantern_core::validator::Event;
 use lantern_protocol::{
     Nonce, Parameters, Position, Query, Read, ReadBarrier, Signed, StateClaim, ValidatorId,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
+use lantern_validator_rules::Event;
 
 /// Seven validators, so that a recovery can hear from a quorum of others without the forger.
 const ALL: &[ValidatorId] = &[0, 1, 2, 3, 4, 5, 6];

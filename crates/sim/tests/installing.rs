@@ -1,14 +1,11 @@
 //! Installing a checkpoint costs as few votes as it can, and happens once.
 
-use lantern_core::{
-    Time,
-    validator::{Disk, DiskPressure, Effect, Event, Input, Machine, Validator},
-};
 use lantern_protocol::{
     Entry, Parameters, Position, ValidatorId,
     wire::{Reply, Request, RequestError},
 };
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::{Disk, DiskPressure, Effect, Event, Input, Machine, Time, Validator};
 
 const ALL: [ValidatorId; 4] = [0, 1, 2, 3];
 const OTHERS: [ValidatorId; 3] = [0, 1, 2];
@@ -606,7 +603,7 @@ fn an_archive_waits_long_for(senders: usize) -> Cluster {
 
 /// The bytes of the archive's log that list what is missing, and the others.
 fn bytes_logged(cluster: &Cluster, from: u64) -> (usize, usize) {
-    use lantern_core::validator::Record;
+    use lantern_validator_rules::Record;
     let records = (from..).map_while(|index| cluster.disk(3).record(index));
     records.fold(
         (0, 0),
@@ -721,7 +718,7 @@ fn nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint() {
 /// Bug Z162. The latest checkpoints only point to that copy, and the one before.
 #[test]
 fn an_archive_gets_each_receipt_though_its_list_is_damaged() {
-    use lantern_core::validator::Record;
+    use lantern_validator_rules::Record;
     let mut cluster = an_archive_waits_long_for(0);
     cluster.crash(3);
     let is_list = |index: &u64| {
@@ -738,7 +735,7 @@ fn an_archive_gets_each_receipt_though_its_list_is_damaged() {
 /// It then fetches all that its peers have, and goes on with that after checkpoints and a restart.
 #[test]
 fn and_though_every_copy_of_it_is() {
-    use lantern_core::validator::Record;
+    use lantern_validator_rules::Record;
     for checkpoints in [0, 4] {
         let mut cluster = an_archive_returns_lacking(30);
         assert!(cluster.run_until(30_000, is_level));
@@ -836,7 +833,7 @@ fn assert_gets_each_receipt(cluster: &mut Cluster) {
 /// It has logged what it is missing, and not yet installed. It then restarts, reboots, or recovers on that disk (Z3).
 #[test]
 fn an_archive_that_is_killed_as_it_installs_gets_each_receipt() {
-    use lantern_core::validator::{Disk as _, Record};
+    use lantern_validator_rules::{Disk as _, Record};
     let has_list = |cluster: &Cluster| {
         let records = (0..).map_while(|index| cluster.disk(3).record(index));
         (records.map(|bytes| lantern_protocol::decode(&bytes)))

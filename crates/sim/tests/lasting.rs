@@ -2,7 +2,6 @@
 //!
 //! This is a program of its own because it counts every allocation.
 
-use lantern_core::validator::{Disk, Event};
 use lantern_protocol::{
     Address, Digest, Entry, Parameters, Position, Signed, SignedTransfer, ValidatorId, decode,
     encode,
@@ -12,6 +11,7 @@ use lantern_protocol::{
     },
 };
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::{Disk, Event};
 
 /// The most memory, and the most disk, for each reserve.
 const LIMIT: u64 = 16_000;

@@ -1,15 +1,12 @@
 //! Byzantine peers answer every fetch in part: they send a morsel of news, and keep back what the follower needs.
 
-use lantern_core::{
-    Time,
-    validator::{Effect, Input, Machine, Validator},
-};
 use lantern_protocol::{
     Certificate, Entry, EntryId, Listing, Millis, Parameters, Position, Shortfall, ValidatorId,
     Vote,
     wire::{Page, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 use std::collections::{BTreeMap, VecDeque};
 
 const VALIDATORS: usize = 100;

@@ -1,8 +1,8 @@
 //! The steps of the outage that `journal/incidents/full-scale.md` tells of, with the usual turns and margins.
 
-use lantern_core::validator::Event;
 use lantern_protocol::{Millis, Parameters, ValidatorId};
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::Event;
 
 const TURN: Millis = 30_000;
 const ALL: [ValidatorId; 4] = [0, 1, 2, 3];

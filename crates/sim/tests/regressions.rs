@@ -1,11 +1,11 @@
 //! One scripted test for each bug that a seed found. `journal/incidents/bugs-found.md` tells them.
 
-use lantern_core::validator::Event;
 use lantern_protocol::{
     Parameters, Position,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
+use lantern_validator_rules::Event;
 
 fn cluster() -> Cluster {
     Cluster::new(Founding::new(4, &[100, 100, 0], Parameters::default()))

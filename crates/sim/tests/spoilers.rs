@@ -1,8 +1,8 @@
 //! Liars that put off checkpoints, with the usual turns and margins. They can waste their own turns, and no others.
 
-use lantern_core::validator::Event;
 use lantern_protocol::{Entry, Millis, Parameters, ValidatorId, wire::Request};
 use lantern_sim::{Cluster, Founding, liars::Kind};
+use lantern_validator_rules::Event;
 
 const TURN: Millis = 30_000;
 /// Each turn is watched from this long before it starts.

@@ -1,14 +1,13 @@
 //! A laggard with little processor to spare spends it on catching up, and not on what it has or cannot use.
 
-use lantern_core::{
-    Time,
-    validator::{DiskPressure, Effect, Event, Input, Machine, Source, Validator},
-};
 use lantern_protocol::{
     Certificate, Entry, Millis, Parameters, encode,
     wire::{MAX_PAGE, Reply, Request},
 };
 use lantern_sim::{Cluster, Founding};
+use lantern_validator_rules::{
+    DiskPressure, Effect, Event, Input, Machine, Source, Time, Validator,
+};
 use std::{
     collections::VecDeque,
     sync::{

@@ -1,11 +1,11 @@
 //! The worst liar really does what it claims. Otherwise a run that survives it would prove nothing.
 
-use lantern_core::validator::Event;
 use lantern_protocol::{
     Parameters, SignedBatch, ValidatorId,
     wire::{Reply, Request},
 };
 use lantern_sim::{Cluster, Founding, liars::Kind};
+use lantern_validator_rules::Event;
 use std::collections::BTreeSet;
 
 const HONEST: [ValidatorId; 3] = [0, 1, 2];

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, hash::Hash};
 /// Each value has a weight, and [`Self::pop_oldest_if`] keeps their sum within a capacity. The owner calls it, since it
 /// may have to deal with what is dropped.
 #[derive(Debug)]
-pub(crate) struct BoundedMap<K, V> {
+pub struct BoundedMap<K, V> {
     values: Map<K, V>,
     /// Each key and its value's weight, oldest first.
     order: VecDeque<(K, usize)>,
@@ -15,6 +15,7 @@ pub(crate) struct BoundedMap<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V> BoundedMap<K, V> {
+    /// An empty map, for values whose weights add up to `capacity`.
     pub fn new(hasher: Hasher, capacity: usize) -> Self {
         Self {
             values: Map::with_hasher(hasher),
@@ -24,14 +25,17 @@ impl<K: Copy + Eq + Hash, V> BoundedMap<K, V> {
         }
     }
 
+    /// The value at `key`.
     pub fn get(&self, key: &K) -> Option<&V> {
         self.values.get(key)
     }
 
+    /// The value at `key`, to change. Its weight stays as it was.
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.values.get_mut(key)
     }
 
+    /// Every value, in no order.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         self.values.values_mut()
     }

@@ -5,7 +5,7 @@ mod bounded_map;
 mod rate_limit;
 mod relay_limit;
 
-pub(crate) use bounded_map::BoundedMap;
-pub(crate) use lantern_protocol::time::Backoff;
+pub use bounded_map::BoundedMap;
+pub use lantern_protocol::time::Backoff;
 pub use rate_limit::RateLimit;
-pub(crate) use relay_limit::RelayLimit;
+pub use relay_limit::RelayLimit;

@@ -17,8 +17,9 @@ const ENVELOPE_BYTES: usize = 128;
 /// How far ahead of its rate a validator may get.
 const BURST: Duration = Duration(1_000);
 
+/// How much more one validator may have relayed.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RelayLimit(RateLimit<BYTES_PER_MILLI>);
+pub struct RelayLimit(RateLimit<BYTES_PER_MILLI>);
 
 impl RelayLimit {
     /// Whether a message of any size could be paid for now.

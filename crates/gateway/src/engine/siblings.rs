@@ -5,7 +5,7 @@
 
 use super::driver::Message;
 use crate::Sibling;
-use lantern_core::gateway::SiblingId;
+use lantern_gateway_rules::SiblingId;
 use lantern_net::{
     Acceptor, Budget, Connection, Dialer, Error, Identity, Link, LinkEvent, LinkLimits, Places,
     SendQueue, widen,

@@ -2,7 +2,7 @@
 //!
 //! Only one of each client's requests waits for it. The rest wait behind that one, so a flood delays only its sender.
 
-use lantern_core::gateway::Client;
+use lantern_gateway_rules::Client;
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
 use tokio::sync::{Mutex as Lock, OwnedMutexGuard};

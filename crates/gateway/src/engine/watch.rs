@@ -1,6 +1,6 @@
 //! What the engine reports of itself and of the network.
 
-use lantern_core::gateway::{Gateway, Meter};
+use lantern_gateway_rules::{Gateway, Meter};
 use lantern_protocol::{
     Build, DoubleVote, Millis, Network,
     api::{Code, GatewayView, NetworkStatus},

@@ -8,7 +8,7 @@ use super::{
     Profile, Queued, Totals, Trace, bucket,
     clock::{Baseline, Delays},
 };
-use lantern_core::gateway::Quorum;
+use lantern_gateway_rules::Quorum;
 use lantern_net::LinkEvent;
 use lantern_protocol::{
     Millis, ValidatorId,

@@ -10,12 +10,12 @@ use crate::{
     testnet::{Node, played_status},
 };
 use anyhow::{Context, Result};
-use lantern_core::validator::poll_interval;
 use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, SendQueue};
 use lantern_protocol::{
     Position, ValidatorId, decode,
     wire::{MAX_FRAME, Page, Reply, ReplyFrame, Report, Request, RequestError, RequestFrame},
 };
+use lantern_validator_rules::poll_interval;
 use std::{
     sync::{Arc, Mutex},
     time::Duration,

@@ -4,9 +4,9 @@ use crate::{
     jobs::start_lookups,
     verify::tests::{hub, key},
 };
-use lantern_core::validator::{Caller, Identity, Restore, Source, Testimony};
 use lantern_protocol::{Digest, Verify, wire::RequestFrame};
 use lantern_store::{Setup, Store};
+use lantern_validator_rules::{Caller, Identity, Restore, Source, Testimony};
 
 /// All work comes in by the first queue, so that one must hear of what each later step has cost.
 #[tokio::test(flavor = "multi_thread")]

@@ -1,11 +1,11 @@
 use super::*;
 use crate::Config;
-use lantern_core::validator::{Caller, Source};
 use lantern_net::Identity;
 use lantern_protocol::{
     Certificate, Digest, Genesis, Member, SecretKey, Signature, Signed, SignedBatch,
     SignedTransfer, State, Transfer, Vote, encode, wire::RelayedMessage,
 };
+use lantern_validator_rules::{Caller, Source};
 
 pub(crate) fn key(validator: u8) -> SecretKey {
     SecretKey::from_seed(&[validator; 32])

@@ -15,14 +15,11 @@ mod wires;
 
 use crate::{Founding, MemoryDisk, dice::Dice};
 use host::{Host, Task};
-use lantern_core::{
-    Time,
-    validator::{Caller, Event, Input, Record, TICK, Validator},
-};
 use lantern_protocol::{
     Millis, ValidatorId, Verified,
     wire::{Phase, ReplyFrame, RequestFrame},
 };
+use lantern_validator_rules::{Caller, Event, Input, Record, TICK, Time, Validator};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, VecDeque},

@@ -3,11 +3,11 @@
 //! The peer that has been served least goes next. The rules are told at each tick which answers wait.
 
 use super::{Action, Cluster, Party, host::Task};
-use lantern_core::validator::Input;
 use lantern_protocol::{
     Entry, EntryId, Network, ValidatorId, Verified,
     wire::{Reply, ReplyFrame},
 };
+use lantern_validator_rules::Input;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// About what a whole core takes, in nanoseconds. A signature is checked only the first time.

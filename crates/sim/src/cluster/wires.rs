@@ -2,11 +2,11 @@
 
 use super::{Action, Cluster, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lantern_core::validator::{Caller, Connection, Record, Source};
 use lantern_protocol::{
     Millis, ValidatorId, Verified, Verify, decode, encode,
     wire::{MAX_FRAME, Reply, ReplyFrame, RequestFrame},
 };
+use lantern_validator_rules::{Caller, Connection, Record, Source};
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hasher},

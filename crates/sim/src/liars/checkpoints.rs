@@ -2,11 +2,11 @@
 //! serves wrong blobs or none.
 
 use super::{Lie, Mouth, To};
-use lantern_core::validator::{Audience, Effect};
 use lantern_protocol::{
     Address, Checkpoint, Cut, Digest, Slot,
     wire::{Reply, Request, RequestFrame},
 };
+use lantern_validator_rules::{Audience, Effect};
 
 #[derive(Default)]
 pub struct LiesInCheckpoints {

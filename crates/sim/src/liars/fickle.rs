@@ -1,11 +1,11 @@
 //! Tells another kind of lie every few seconds, so that whatever trust it earns is soon abused.
 
 use super::{Kind, Lie, Mouth, To};
-use lantern_core::validator::Audience;
 use lantern_protocol::{
     Millis,
     wire::{Reply, Request, RequestFrame},
 };
+use lantern_validator_rules::Audience;
 
 pub struct Fickle {
     lie: Box<dyn Lie>,

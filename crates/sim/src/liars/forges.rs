@@ -6,12 +6,12 @@
 //! One reply carries at most one kind of forgery, so that the check of one kind cannot hide another.
 
 use super::{Lie, Mouth, To};
-use lantern_core::validator::Audience;
 use lantern_protocol::{
     Account, Certificate, Checkpoint, ChunkWriter, Digest, Entry, Millis, Position, ReadBarrier,
     Signed, SignedBatch, SignedTransfer, StateClaim, Statement, Transfer, ValidatorId, Vote,
     wire::{Page, Reply, ReportedLock, Request},
 };
+use lantern_validator_rules::Audience;
 use std::collections::BTreeMap;
 
 /// The pause between forgeries that nobody asked for.

@@ -20,13 +20,12 @@ mod worst;
 mod wrong_batch;
 
 use crate::dice::Dice;
-use lantern_core::{
-    Time,
-    validator::{Audience, Caller, Connection, Effect, Identity, Input, Machine, Validator},
-};
 use lantern_protocol::{
     Header, Position, Shortfall, Signed, Statement, Vote, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
+};
+use lantern_validator_rules::{
+    Audience, Caller, Connection, Effect, Identity, Input, Machine, Time, Validator,
 };
 use std::collections::VecDeque;
 use strum::VariantArray;

@@ -2,11 +2,11 @@
 //! peer that it signs that peer's state. This is the liar that a double spend, or a fork, needs.
 
 use super::{Lie, Mouth, To};
-use lantern_core::validator::Audience;
 use lantern_protocol::{
     Millis, ValidatorId,
     wire::{Reply, Request},
 };
+use lantern_validator_rules::Audience;
 use std::collections::BTreeMap;
 
 #[derive(Default)]

@@ -1,11 +1,11 @@
 //! Holds back all that it says for two seconds.
 
 use super::{Lie, Mouth, To};
-use lantern_core::validator::{Audience, Effect};
 use lantern_protocol::{
     Millis,
     wire::{Reply, ReplyFrame, RequestFrame},
 };
+use lantern_validator_rules::{Audience, Effect};
 use std::collections::VecDeque;
 
 const DELAY: Millis = 2_000;

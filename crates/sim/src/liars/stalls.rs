@@ -2,8 +2,8 @@
 //! does nothing as a collector.
 
 use super::{Lie, Mouth, To};
-use lantern_core::validator::{Audience, Effect};
 use lantern_protocol::wire::{Reply, Request, RequestFrame};
+use lantern_validator_rules::{Audience, Effect};
 
 pub struct Stalls;
 

@@ -2,7 +2,7 @@
 
 use super::Scene;
 use crate::{Party, dice::Dice};
-use lantern_core::gateway::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
+use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
 use lantern_protocol::{
     Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
     api::Code,

@@ -7,8 +7,8 @@
 use super::Scene;
 use crate::MemoryDisk;
 use lantern_checker::Fault;
-use lantern_core::validator::Restore;
 use lantern_protocol::{Millis, ValidatorId};
+use lantern_validator_rules::Restore;
 
 const STEPS: [i64; 7] = [-86_400_000, -20_000, -3_000, 0, 3_000, 8_000, 86_400_000];
 

@@ -2,7 +2,7 @@
 
 use super::{Gateways, Scene, gateways::HONEST};
 use lantern_checker::Event;
-use lantern_core::gateway::{Call, Failure, Input, Response, Ticket};
+use lantern_gateway_rules::{Call, Failure, Input, Response, Ticket};
 use lantern_protocol::{
     Address, Millis, Nonce, Query, Signed, Slot, Transfer, UndecidedPage,
     api::{PaymentEvent, UndecidedQuery},

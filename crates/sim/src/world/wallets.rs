@@ -3,7 +3,7 @@
 
 use super::{Gateways, Scene, gateways::HONEST};
 use lantern_checker::{Act, Event};
-use lantern_core::gateway::{Call, Ticket};
+use lantern_gateway_rules::{Call, Ticket};
 use lantern_protocol::{
     Address, Bundle, Millis, Receipt, SignedTransfer, Slot, Verify, api::Code, encode,
 };

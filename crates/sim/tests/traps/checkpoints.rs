@@ -1,11 +1,11 @@
 //! Checkpoints and pruning.
 
 use super::*;
-use lantern_core::validator::Disk;
 use lantern_protocol::{
     Cut, Invalid, Position, Signed,
     wire::{Delivery, Reply, Request, VoteRefusal},
 };
+use lantern_validator_rules::Disk;
 
 #[test]
 fn f_plus_one_signatures_are_no_checkpoint() {

@@ -1,11 +1,11 @@
 //! The holes that a hostile reading of the turns found. `journal/incidents/hostile-review.md` tells each.
 
 use super::*;
-use lantern_core::validator::{Disk, DiskPressure};
 use lantern_protocol::{
     Certificate, Cut, Entry, MAX_RUN, Millis, Position, Shortfall, Signed, SignedBatch, Vote,
     wire::Request,
 };
+use lantern_validator_rules::{Disk, DiskPressure};
 use std::ops::Range;
 
 const TURN: Millis = 30_000;

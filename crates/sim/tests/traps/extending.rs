@@ -1,12 +1,12 @@
 //! A long receipt is logged as what it adds to a shorter one. It must survive all that a whole one does, and cost no more to read.
 
 use super::*;
-use lantern_core::validator::{Disk, Identity, Record, Restore, Snapshot};
 use lantern_protocol::{
     Certificate, Digest, MAX_RUN, SignedBatch, decode,
     wire::{Delivery, Reply, Request},
 };
 use lantern_sim::MemoryDisk;
+use lantern_validator_rules::{Disk, Identity, Record, Restore, Snapshot};
 use std::cell::Cell;
 
 fn founded(checkpoint_bytes: u64) -> Cluster {

@@ -1,11 +1,11 @@
 //! Peers charge a validator for all that it sends, and its polls wait behind that. So liars must not make it send much.
 
 use super::*;
-use lantern_core::validator::{Disk, Record};
 use lantern_protocol::{
     Millis, Shortfall, Signed, Vote, decode, encode,
     wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, VoteRefusal},
 };
+use lantern_validator_rules::{Disk, Record};
 
 const SENDERS: usize = 2_048;
 

@@ -1,8 +1,8 @@
 //! What the leeway gives, and what it takes: payments go on without a checkpoint, and the disk goes beyond its budget.
 
 use super::*;
-use lantern_core::validator::Leeway;
 use lantern_protocol::wire::Request;
+use lantern_validator_rules::Leeway;
 
 const BUDGET: u64 = 100_000;
 

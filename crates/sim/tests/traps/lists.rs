@@ -1,7 +1,7 @@
 //! Lists of undecided transfers must end, and must not crowd out reads.
 
 use super::*;
-use lantern_core::gateway::{Call, Effect, Gateway, Input, Response, Settings};
+use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings};
 use lantern_protocol::{
     Nonce, Query,
     api::UndecidedQuery,

@@ -1,11 +1,11 @@
 //! Depth bounds what a sender can leave behind, recovery keeps within it, and a receipt settles whatever was forgotten.
 
 use super::{review::answer_as_liar, *};
-use lantern_core::validator::Disk;
 use lantern_protocol::{
     Entry, MAX_RUN, Nonce, Position, Query, Shortfall,
     wire::{Reply, Report, ReportedLock, Request, VoteRefusal},
 };
+use lantern_validator_rules::Disk;
 use std::ops::Range;
 
 const RESERVE: u64 = 1;

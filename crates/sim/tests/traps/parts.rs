@@ -4,14 +4,11 @@ use super::{
     extending::{Counted, restore_of},
     *,
 };
-use lantern_core::{
-    Time,
-    validator::{Effect, Input, Machine, Record, Validator},
-};
 use lantern_protocol::{
     Certificate, Entry, Listing, MAX_RUN, Shortfall, SignedBatch, Vote, encode,
     wire::{Delivery, Reply, Request, SHARE_BATCHES},
 };
+use lantern_validator_rules::{Effect, Input, Machine, Record, Time, Validator};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},

@@ -1,12 +1,12 @@
 //! One log can fill while the others stay small. Its validator must get a checkpoint all the same.
 
 use super::*;
-use lantern_core::validator::{Disk, DiskPressure};
 use lantern_protocol::{
     Cut, Entry, Millis, Position, Signed, SignedBatch,
     wire::{Request, RequestError},
 };
 use lantern_sim::liars::Kind;
+use lantern_validator_rules::{Disk, DiskPressure};
 
 const TURN: Millis = 3_000;
 

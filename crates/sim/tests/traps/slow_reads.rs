@@ -1,7 +1,7 @@
 //! Reads and lists that take long.
 
 use super::*;
-use lantern_core::gateway::{Call, Effect, Failure, Gateway, Input, Response, Settings};
+use lantern_gateway_rules::{Call, Effect, Failure, Gateway, Input, Response, Settings};
 use lantern_protocol::{
     Millis, Nonce, Query, Read,
     wire::{Reply, ReplyFrame, Request, RequestFrame},

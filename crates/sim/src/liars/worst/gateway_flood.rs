@@ -1,11 +1,11 @@
 //! Wastes the gateways' time and their links to honest validators.
 
 use super::{Mouth, Overheard, To};
-use lantern_core::validator::Connection;
 use lantern_protocol::{
     EntryId, Millis, ValidatorId, encode,
     wire::{AccountInfo, RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
 };
+use lantern_validator_rules::Connection;
 use std::collections::BTreeMap;
 
 /// About two thirds of what one core can verify. With more, its own votes would queue behind them.

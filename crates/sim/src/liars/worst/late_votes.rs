@@ -5,8 +5,8 @@
 //! before each status. A backlog then waits at validators, where light clients cannot pass it and fences catch it.
 
 use super::{Mouth, To};
-use lantern_core::validator::Connection;
 use lantern_protocol::{Header, Millis, Shortfall, SignedBatch, wire::VoteRefusal};
+use lantern_validator_rules::Connection;
 use std::collections::VecDeque;
 
 /// The delay that it feigns: the longest that a gateway will believe.

@@ -1,0 +1,322 @@
+//! The gateway's rules: inputs in, effects out.
+//!
+//! A gateway is untrusted and keeps nothing that matters, so nothing here bears on safety. It can only
+//! delay. Its own rule is to believe what proves itself, or what `f + 1` validators say, and never to
+//! wait for more than a quorum.
+//!
+//! `submit` takes a transfer to its receipt. `lookups`, `quorum_calls`, `reads` and `feed` ask the other questions.
+//! `tuning` has every timeout and cap, with its reason.
+//!
+//! The driver gives each [`Input`] to [`Gateway::handle`], calls [`Gateway::tick`] after a burst of inputs
+//! and at [`Gateway::deadline`], and carries out the effects from [`Gateway::poll`] in order.
+
+mod calls;
+mod clients;
+mod context;
+mod cursor;
+mod deliveries;
+mod evidence;
+mod feed;
+mod holdups;
+mod interface;
+mod long_turns;
+mod lookups;
+mod meter;
+mod pace;
+mod peers;
+mod pool;
+mod queue;
+mod quorum_calls;
+mod reads;
+mod recent;
+mod relay;
+mod round;
+mod siblings;
+mod submit;
+mod tally;
+mod tuning;
+mod verdict;
+mod window;
+
+pub use clients::Checking;
+pub use cursor::Cursor;
+pub use interface::{Call, Client, Effect, Failure, Input, Response, Settings, Ticket};
+pub use lantern_core::Time;
+pub use meter::{Meter, Quorum};
+pub use siblings::{SiblingId, SiblingMessage};
+
+use clients::Owner;
+use context::Context;
+use feed::Feed;
+use lantern_protocol::{
+    Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
+    api::ValidatorView,
+    wire::{Reply, ReplyFrame},
+};
+use lantern_safety::Instant;
+use lookups::Asker;
+use pool::Submitter;
+use quorum_calls::QuorumCalls;
+use reads::Reads;
+use std::sync::Arc;
+use submit::Submit;
+
+/// One gateway.
+pub struct Gateway {
+    context: Context,
+    submit: Submit,
+    quorum_calls: QuorumCalls,
+    reads: Reads,
+    feed: Feed,
+}
+
+impl Gateway {
+    /// A gateway whose links are all up. Every choice that looks random follows from `seed`.
+    pub fn new(network: Arc<Network>, settings: Settings, seed: u64) -> Self {
+        let context = Context::new(network, settings, seed);
+        Self {
+            submit: Submit::new(&context),
+            quorum_calls: QuorumCalls::default(),
+            reads: Reads::new(&context),
+            feed: Feed::default(),
+            context,
+        }
+    }
+
+    /// Takes one input. Most of what follows from it happens at the next [`Self::tick`].
+    pub fn handle(&mut self, now: Time, input: Input) {
+        let context = &mut self.context;
+        context.advance(now);
+        match input {
+            Input::Submit {
+                client,
+                ticket,
+                transfers,
+            } => self.submit(now, client, ticket, now.steady, &transfers),
+            Input::Withdraw { ticket, slots } => self.submit.withdraw(context, ticket, &slots),
+            Input::Close(ticket) => self.submit.close(ticket),
+            Input::Call {
+                client,
+                ticket,
+                call,
+            } => {
+                if let Err(failure) = self.call(client, ticket, call) {
+                    self.context.answer(ticket, Err(failure));
+                }
+            }
+            Input::Subscribe {
+                client,
+                ticket,
+                account,
+                cursor,
+            } => {
+                self.feed
+                    .subscribe(context, client, ticket, account, cursor);
+            }
+            Input::Pause { ticket, is_paused } => self.feed.pause(ticket, is_paused),
+            Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
+            Input::Reply(from, answer) => self.hear(from, answer.into_inner()),
+            Input::Link { validator, up } => context.peers.set_link(context.now, validator, up),
+            Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
+            Input::SiblingLink { sibling, up } => {
+                self.submit.set_sibling_link(context, sibling, up)
+            }
+        }
+    }
+
+    /// As [`Input::Submit`], for transfers that have waited for their signature check `since` that steady time.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        client: Client,
+        ticket: Ticket,
+        since: Millis,
+        transfers: &Verified<Vec<SignedTransfer>>,
+    ) {
+        let context = &mut self.context;
+        context.advance(now);
+        let by = Submitter {
+            since: Instant(since),
+            arrived: Instant(since),
+            ..submitter(context, client, ticket)
+        };
+        self.submit.submit(context, by, transfers);
+    }
+
+    /// The steady time before which a transfer that is submitted now would only wait for its batch.
+    pub fn next_batch(&self) -> Millis {
+        self.submit.paced(&self.context).0
+    }
+
+    /// Does all that has become possible or due.
+    pub fn tick(&mut self, now: Time) {
+        let context = &mut self.context;
+        context.advance(now);
+        context.quorums.clear();
+
+        context.poll_status();
+        self.submit.tick(context);
+        self.quorum_calls.tick(context);
+        self.feed.tick(context, &mut self.reads);
+        self.reads.tick(context);
+    }
+
+    /// The steady time by which [`Self::tick`] must be called again.
+    pub fn deadline(&self) -> Millis {
+        let Context {
+            now,
+            ref peers,
+            ref siblings,
+            ..
+        } = self.context;
+        let busy = self.submit.is_busy() || self.quorum_calls.is_busy() || self.reads.is_busy();
+        let due = [
+            busy.then_some(now + tuning::TICK),
+            self.submit.next_batch(&self.context),
+            siblings.deadline(),
+            self.feed.deadline(),
+        ];
+
+        let first = due
+            .into_iter()
+            .flatten()
+            .fold(peers.next_poll(), Instant::min);
+        first.0.max(now.0 + 1)
+    }
+
+    /// The next effect to carry out.
+    pub fn poll(&mut self) -> Option<Effect> {
+        let effect = self.context.effects.pop_front()?;
+
+        // A sibling waits for what it passed as any client would, but hears of it on its own link.
+        let sibling = match &effect {
+            Effect::Confirmed { ticket, .. } | Effect::Unconfirmed { ticket, .. } => {
+                self.context.siblings.owner_of(*ticket)
+            }
+            _ => None,
+        };
+        Some(match (sibling, effect) {
+            (Some(to), Effect::Confirmed { bundle, .. }) => Effect::Tell {
+                to,
+                message: SiblingMessage::Confirmed(bundle),
+            },
+            (Some(to), Effect::Unconfirmed { slots, failure, .. }) => Effect::Tell {
+                to,
+                message: SiblingMessage::Unconfirmed(slots, failure),
+            },
+            (_, effect) => effect,
+        })
+    }
+
+    /// Leaves in `transfers` only those whose signatures are worth checking. One that is in the pool already is
+    /// as good as submitted. Returns the slots of those that `client` has no room for, which the driver refuses.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        client: Client,
+        ticket: Ticket,
+        checking: Checking,
+        transfers: &mut Vec<SignedTransfer>,
+    ) -> Vec<Slot> {
+        let context = &mut self.context;
+        context.advance(now);
+        self.submit.admit(
+            context,
+            submitter(context, client, ticket),
+            checking,
+            transfers,
+        )
+    }
+
+    /// Whether transfers are waiting for the window, here or at a sibling.
+    pub fn has_backlog(&self) -> bool {
+        self.context.siblings.is_backlog(self.context.now)
+    }
+
+    /// How many transfers are in the pool, and how many may be out for votes.
+    pub fn load(&self) -> (usize, usize) {
+        (self.context.clients.held(), self.submit.window())
+    }
+
+    /// What it has done so far.
+    pub fn meter(&self) -> &Meter {
+        &self.context.meter
+    }
+
+    /// The quorums that gave receipts in the latest [`Self::tick`].
+    pub fn quorums(&self) -> &[Quorum] {
+        &self.context.quorums
+    }
+
+    /// How many transfers the network has settled, if enough validators have said.
+    pub fn settled(&self) -> Option<u64> {
+        self.context
+            .peers
+            .settled(&self.context.network, self.context.now)
+    }
+
+    /// Each validator, as this gateway sees it.
+    pub fn validators(&self) -> Vec<ValidatorView> {
+        self.context
+            .peers
+            .views(&self.context.network, self.context.now)
+    }
+
+    fn call(&mut self, client: Client, ticket: Ticket, call: Call) -> Result<(), Failure> {
+        let context = &mut self.context;
+        let cost = call.cost(context.network.size());
+        context.clients.charge(context.now, client, cost)?;
+        match call {
+            Call::Deliver(receipt) => {
+                self.quorum_calls
+                    .deliver(context, client, ticket, receipt.into_inner())
+            }
+            Call::Receipt(slot) => {
+                self.submit
+                    .lookups
+                    .call(context, client, Asker::Caller(ticket), slot)
+            }
+            Call::AccountInfo(address) => self
+                .quorum_calls
+                .account_info(context, client, ticket, address),
+            Call::Read(query) => self.reads.call(context, client, query, ticket),
+            Call::Undecided(query) => self.quorum_calls.undecided(context, client, ticket, query),
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, from: ValidatorId, ReplyFrame { id, reply }: ReplyFrame) {
+        let context = &mut self.context;
+        if !context
+            .peers
+            .hear(context.now, context.wall, from, id, &reply)
+        {
+            return;
+        }
+
+        match reply {
+            Reply::Relayed(relayed) => relay::carry(context, from, relayed),
+            reply if self.quorum_calls.awaits(id) => {
+                self.quorum_calls.hear(context, from, id, reply)
+            }
+            reply if self.feed.awaits(from, id) => self.feed.hear(context, from, id, reply),
+            reply if self.reads.awaits(id) => {
+                for audit in self.reads.hear(context, from, id, reply) {
+                    self.feed.audit_answered(context, audit, from);
+                }
+            }
+            reply => self.submit.hear(context, from, id, reply),
+        }
+    }
+}
+
+/// A client that submits a transfer now.
+fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
+    let weight = context.settings.weights.get(&client).copied().unwrap_or(1);
+    Submitter {
+        owner: Owner { client, weight },
+        ticket,
+        since: context.now,
+        arrived: context.now,
+    }
+}

@@ -1,0 +1,465 @@
+//! What the gateway knows of each validator: whether its link is up, how quickly it answers, and its latest status.
+//!
+//! Much of that is the validator's own word, and a Byzantine one may lie. So it only ever decides whom to ask first, how
+//! long a batch may take, and what the status page shows.
+
+use super::{
+    context::RequestId,
+    tuning::{peers as tuning, round::LIFETIME},
+};
+use lantern_core::{MAX_BATCH_AGE, RelayLimit};
+use lantern_protocol::{
+    Network, Parameters, Position, ValidatorId, Vote,
+    api::ValidatorView,
+    wire::{Phase, Reply, RequestError, Status},
+};
+use lantern_safety::{Duration, Instant, WallTime};
+use std::collections::VecDeque;
+
+#[derive(Clone, Default)]
+struct Peer {
+    down: bool,
+    /// When its link last opened.
+    connected: Instant,
+    heard: Option<Instant>,
+    round_trip: Option<Duration>,
+    /// When the latest poll that it answered was sent.
+    polled: Instant,
+    /// A moving average of the time from a batch's issue to its vote.
+    vote_time: Option<Duration>,
+    /// How long its latest vote took, until its next status says how much of that was its queue.
+    last_vote_time: Option<Duration>,
+    /// How long its votes took apart from its queue, at each of the latest polls.
+    delays: VecDeque<Duration>,
+    /// The quickest that it has answered a poll. No vote takes less.
+    least_round_trip: Option<Duration>,
+    /// The time of issue of the newest batch that it was sent twice.
+    resent: WallTime,
+    status: Option<Status>,
+    /// How far its clock was ahead of ours.
+    clock_offset: i64,
+    /// When it last turned a batch down, for its time of issue or for lack of room, unless it has voted since.
+    refused: Option<Instant>,
+    /// When it was sent the first and the last of the batches since its latest vote, on this link.
+    unvoted: Option<(Instant, Instant)>,
+    /// When it last left a stalled transfer without its vote, although an honest validator had voted for that. And when
+    /// a receipt last held its vote.
+    obstructed: Option<Instant>,
+    helped: Option<Instant>,
+    /// When it was last offered a relay.
+    relayed: Option<Instant>,
+    relay_limit: RelayLimit,
+}
+
+pub struct Peers {
+    peers: Vec<Peer>,
+    quorum: usize,
+    /// Since when fewer than a quorum of links have been up.
+    no_quorum_since: Option<Instant>,
+    /// The latest status polls, and when each was sent.
+    polls: VecDeque<(RequestId, Instant)>,
+    next_poll: Instant,
+    /// The ids of the latest batches. Only a "busy" in reply to one of those says that a validator does not vote: any
+    /// client can draw one with too many questions.
+    batches: VecDeque<RequestId>,
+}
+
+impl Peers {
+    pub fn new(network: &Network) -> Self {
+        let peers = vec![Peer::default(); network.size()];
+        Self {
+            peers,
+            quorum: network.quorum(),
+            no_quorum_since: None,
+            polls: VecDeque::new(),
+            next_poll: Instant::ZERO,
+            batches: VecDeque::new(),
+        }
+    }
+
+    pub fn set_link(&mut self, now: Instant, validator: ValidatorId, up: bool) {
+        let Some(peer) = self
+            .peers
+            .get_mut(usize::from(validator))
+            .filter(|peer| peer.down == up)
+        else {
+            return;
+        };
+
+        peer.down = !up;
+        peer.unvoted = None;
+        if up {
+            peer.connected = now;
+            self.next_poll = self.next_poll.min(now + tuning::FIRST_POLL);
+        }
+
+        self.no_quorum_since =
+            (self.up().count() < self.quorum).then(|| self.no_quorum_since.unwrap_or(now));
+    }
+
+    pub fn is_up(&self, validator: ValidatorId) -> bool {
+        self.peers
+            .get(usize::from(validator))
+            .is_some_and(|peer| !peer.down)
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = ValidatorId> {
+        (0..)
+            .zip(&self.peers)
+            .filter(|(_, peer)| !peer.down)
+            .map(|(validator, _)| validator)
+    }
+
+    /// Whether it has been silent for longer than a round lasts. A validator that was heard since may only be
+    /// stalled, or briefly cut off.
+    pub fn is_gone(&self, validator: ValidatorId, now: Instant) -> bool {
+        let peer = self.peer(validator);
+        peer.heard
+            .map_or(peer.down, |heard| now >= heard + LIFETIME)
+    }
+
+    pub fn is_heard(&self, validator: ValidatorId, now: Instant) -> bool {
+        self.peer(validator).is_reachable(now)
+    }
+
+    /// How long it takes to vote, less the time that it says was spent in its queue.
+    pub fn delay(&self, validator: ValidatorId) -> Duration {
+        self.peer(validator)
+            .delays
+            .iter()
+            .copied()
+            .min()
+            .unwrap_or_default()
+    }
+
+    /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
+    /// on that batch then says nothing of the network's delay.
+    pub fn resent(&mut self, validator: ValidatorId, issued: WallTime) {
+        let peer = &mut self.peers[usize::from(validator)];
+        peer.resent = peer.resent.max(issued);
+    }
+
+    /// Whether a request that it was `sent`, and has not answered, was probably lost: its link has been dialled
+    /// again since, or it has answered a poll that was sent well after. A vote also waits for the disk.
+    pub fn has_lost(&self, validator: ValidatorId, sent: Instant) -> bool {
+        let peer = self.peer(validator);
+        peer.connected > sent || peer.polled >= sent + tuning::PROMPT
+    }
+
+    /// Whether its link has been opened anew since then.
+    pub fn has_reconnected(&self, validator: ValidatorId, since: Instant) -> bool {
+        self.peer(validator).connected > since
+    }
+
+    /// Whether a quorum of links is up.
+    pub fn has_quorum(&self) -> bool {
+        self.no_quorum_since.is_none()
+    }
+
+    /// The latest time since which a quorum has been heard from.
+    pub fn quorum_heard_at(&self) -> Instant {
+        let mut heard: Vec<_> = self.peers.iter().map(|peer| peer.heard).collect();
+        let (_, last, _) = heard.select_nth_unstable(self.peers.len() - self.quorum);
+        last.unwrap_or_default()
+    }
+
+    pub fn is_outage(&self, now: Instant) -> bool {
+        self.no_quorum_since
+            .is_some_and(|since| now >= since + tuning::OUTAGE_AFTER)
+    }
+
+    pub fn next_poll(&self) -> Instant {
+        self.next_poll
+    }
+
+    /// Notes that all have been asked for their status, under this `id`.
+    pub fn polled(&mut self, now: Instant, id: RequestId, is_backlog: bool) {
+        self.polls.push_front((id, now));
+        self.polls.truncate(tuning::OPEN_POLLS);
+
+        let is_calm = self.voting(now).len() >= self.quorum && !is_backlog;
+        let interval = if is_calm {
+            tuning::POLL_INTERVAL
+        } else {
+            tuning::URGENT_POLL_INTERVAL
+        };
+        self.next_poll = now + interval;
+    }
+
+    /// Notes that all have been sent a batch, under this `id`.
+    pub fn sent_batch(&mut self, now: Instant, id: RequestId) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_serving(now)) {
+            let first = peer.lately_unvoted(now).map_or(now, |(first, _)| first);
+            peer.unvoted = Some((first, now));
+        }
+        self.batches.push_front(id);
+        self.batches.truncate(tuning::LATEST_BATCHES);
+    }
+
+    /// Notes that a transfer has long had the votes of `supporters` alone, through no fault that its sender can be shown
+    /// to have. The others are not counted as voting, unless receipts have lately held their votes.
+    pub fn stalled(&mut self, now: Instant, supporters: &[Vote]) {
+        for (id, peer) in (0..).zip(&mut self.peers) {
+            let has_helped = (peer.helped).is_some_and(|at| now < at + tuning::WITHHOLDING_AFTER);
+            if peer.is_serving(now) && !has_helped && supporters.iter().all(|vote| vote.voter != id)
+            {
+                peer.obstructed = Some(now);
+            }
+        }
+    }
+
+    /// Notes that `votes` have made receipts.
+    pub fn certified(&mut self, now: Instant, votes: &[Vote]) {
+        for vote in votes {
+            let peer = &mut self.peers[usize::from(vote.voter)];
+            (peer.obstructed, peer.helped) = (None, Some(now));
+        }
+    }
+
+    /// Notes a reply. Returns false if there is no such validator.
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        wall: WallTime,
+        from: ValidatorId,
+        id: RequestId,
+        reply: &Reply,
+    ) -> bool {
+        let Some(peer) = self.peers.get_mut(usize::from(from)) else {
+            return false;
+        };
+        peer.heard = Some(now);
+
+        match reply {
+            Reply::Vote { header, .. } => peer.time_vote(wall, WallTime(header.issued)),
+            Reply::Rejected(RequestError::Early | RequestError::Fenced) => peer.refused = Some(now),
+            Reply::Rejected(RequestError::Busy) if self.batches.contains(&id) => {
+                peer.refused = Some(now)
+            }
+            Reply::Status(status) => {
+                if let Some(&(_, sent)) = self.polls.iter().find(|(poll, _)| *poll == id) {
+                    peer.take_status(status, sent, now - sent, wall);
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// The validators that say that they vote, nearest first.
+    pub fn voting(&self, now: Instant) -> Vec<ValidatorId> {
+        let mut voting: Vec<_> = self
+            .up()
+            .filter(|&id| self.peer(id).is_serving(now))
+            .collect();
+        voting.sort_by_key(|&id| self.peer(id).round_trip);
+        voting
+    }
+
+    pub fn is_prompt(&self, validator: ValidatorId) -> bool {
+        self.peer(validator)
+            .round_trip
+            .is_some_and(|round_trip| round_trip < tuning::PROMPT)
+    }
+
+    /// Those that vote and answer within a second.
+    pub fn prompt(&self, now: Instant) -> Vec<ValidatorId> {
+        let mut voting = self.voting(now);
+        voting.retain(|&id| self.is_prompt(id));
+        voting
+    }
+
+    /// Where the validator's feed ended when it last said.
+    pub fn position(&self, validator: ValidatorId) -> Option<Position> {
+        self.peer(validator)
+            .status
+            .as_ref()
+            .map(|status| status.position)
+    }
+
+    /// When it was last offered a relay.
+    pub fn offered_relay(&self, validator: ValidatorId) -> Option<Instant> {
+        self.peer(validator).relayed
+    }
+
+    pub fn offer_relay(&mut self, now: Instant, validator: ValidatorId) {
+        self.peers[usize::from(validator)].relayed = Some(now);
+    }
+
+    pub fn relay_limit(&mut self, writer: ValidatorId) -> &mut RelayLimit {
+        &mut self.peers[usize::from(writer)].relay_limit
+    }
+
+    /// How many transfers `f + 1` validators say that they have settled, so Byzantine ones cannot inflate it.
+    pub fn settled(&self, network: &Network, now: Instant) -> Option<u64> {
+        let reachable = self.peers.iter().filter(|peer| peer.is_reachable(now));
+        let mut settled: Vec<_> = reachable
+            .filter_map(|peer| Some(peer.status.as_ref()?.settled))
+            .collect();
+        settled.sort_unstable_by(|a, b| b.cmp(a));
+        settled.get(network.faults()).copied()
+    }
+
+    pub fn views(&self, network: &Network, now: Instant) -> Vec<ValidatorView> {
+        let front = self.settled(network, now).unwrap_or(0);
+        let members = network
+            .validators()
+            .zip(&network.genesis().validators)
+            .zip(&self.peers);
+        let view = |((id, member), peer): ((_, &lantern_protocol::Member), &Peer)| ValidatorView {
+            id,
+            name: member.name.clone(),
+            reachable: peer.is_reachable(now),
+            voting: peer.is_serving(now)
+                && peer.takes_batches(now, network.parameters())
+                && !peer.withholds_votes(now),
+            round_trip_ms: peer.round_trip.map(|time| time.0),
+            vote_ms: peer.vote_time.map(|time| time.0),
+            lag: peer
+                .status
+                .as_ref()
+                .map(|status| front.saturating_sub(status.settled)),
+            clock_offset_ms: peer.status.is_some().then_some(peer.clock_offset),
+            status: peer.status.clone(),
+        };
+        members.map(view).collect()
+    }
+
+    fn peer(&self, validator: ValidatorId) -> &Peer {
+        &self.peers[usize::from(validator)]
+    }
+}
+
+impl Peer {
+    /// Notes that its vote on the batch that was `issued` then has come.
+    fn time_vote(&mut self, wall: WallTime, issued: WallTime) {
+        (self.refused, self.unvoted) = (None, None);
+
+        let took = Duration(wall.0.saturating_sub(issued.0)).min(tuning::LONGEST_VOTE);
+        let smoothed = |old: Duration| Duration((3 * old.0 + took.0 + 2) / 4);
+        self.vote_time = Some(self.vote_time.map_or(took, smoothed));
+
+        if issued > self.resent {
+            self.last_vote_time = Some(took);
+            if self.delays.is_empty() {
+                self.delays.push_back(took);
+            }
+        }
+    }
+
+    /// Notes its answer to the poll that was `sent` one `round_trip` ago.
+    fn take_status(
+        &mut self,
+        status: &Status,
+        sent: Instant,
+        round_trip: Duration,
+        wall: WallTime,
+    ) {
+        let answered = wall - round_trip / 2;
+        self.clock_offset = status
+            .clock
+            .checked_signed_diff(answered.0)
+            .unwrap_or(i64::MAX);
+        self.round_trip = Some(round_trip);
+        let least = self.least_round_trip.get_or_insert(round_trip);
+        *least = round_trip.min(*least);
+        self.status = Some(status.clone());
+        self.polled = sent;
+
+        if let Some(vote_time) = self.last_vote_time.take() {
+            // The vote may have met a shorter queue than the status tells of, and the least sample is the one that counts.
+            let delay = vote_time - Duration(status.queue_ms);
+            self.delays.push_front(delay.max(*least));
+            self.delays.truncate(tuning::DELAY_SAMPLES);
+        }
+    }
+
+    fn is_serving(&self, now: Instant) -> bool {
+        self.is_reachable(now)
+            && self
+                .status
+                .as_ref()
+                .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
+    }
+
+    /// A validator whose clock is far from ours, or whose disk is full, answers reads but turns every batch down.
+    fn takes_batches(&self, now: Instant, parameters: &Parameters) -> bool {
+        let oldest = MAX_BATCH_AGE.0.max(parameters.delay_ms);
+        (1 - parameters.skew_ms as i64..oldest as i64).contains(&self.clock_offset)
+            && (self.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
+            && self
+                .refused
+                .is_none_or(|at| now >= at + tuning::SILENT_AFTER)
+    }
+
+    /// Whether it has long been sent batches, and has voted on none, or to no use. In a backlog votes are late, but they keep coming.
+    fn withholds_votes(&self, now: Instant) -> bool {
+        self.lately_unvoted(now)
+            .is_some_and(|(first, last)| last >= first + tuning::WITHHOLDING_AFTER)
+            || (self.obstructed).is_some_and(|at| now < at + tuning::FORGIVEN_AFTER)
+    }
+
+    fn lately_unvoted(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.unvoted
+            .filter(|&(_, last)| now < last + tuning::FORGIVEN_AFTER)
+    }
+
+    fn is_reachable(&self, now: Instant) -> bool {
+        !self.down
+            && self
+                .heard
+                .is_some_and(|heard| now < heard + tuning::SILENT_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lantern_protocol::{Build, Position};
+
+    /// Has `peer` vote, and answer a poll, so many `times`. Returns its delay in ms.
+    fn delay_after(peer: &mut Peer, times: u64, vote_ms: u64, poll_ms: u64, queue_ms: u64) -> u64 {
+        let status = Status {
+            phase: Phase::Voting,
+            clock: 0,
+            position: Position::default(),
+            settled: 0,
+            accounts: 0,
+            locked: 0,
+            lock_bytes: 0,
+            parked: 0,
+            contested: 0,
+            checkpoint: 0,
+            fetching: None,
+            peers: 0,
+            queue_ms,
+            build: Build::default(),
+        };
+
+        for _ in 0..times {
+            let wall = WallTime(10_000 + vote_ms);
+            peer.time_vote(wall, WallTime(10_000));
+            peer.take_status(&status, Instant::ZERO, Duration(poll_ms), wall);
+        }
+        peer.delays.iter().min().expect("it has voted").0
+    }
+
+    #[test]
+    fn the_wait_for_our_own_link_in_a_backlog_is_not_taken_for_the_networks_delay() {
+        let mut peer = Peer::default();
+        assert_eq!(delay_after(&mut peer, 10, 230, 220, 0), 230);
+
+        // Twenty-five seconds of urgent polls, which wait behind the batches.
+        assert_eq!(delay_after(&mut peer, 100, 900, 890, 0), 230);
+
+        // If it goes on, the route itself may have changed.
+        assert_eq!(delay_after(&mut peer, 100, 900, 890, 0), 900);
+    }
+
+    #[test]
+    fn a_queue_that_a_vote_did_not_meet_does_not_hide_the_round_trip() {
+        let mut peer = Peer::default();
+        delay_after(&mut peer, 10, 230, 220, 0);
+        assert_eq!(delay_after(&mut peer, 1, 230, 600, 400), 220);
+    }
+}

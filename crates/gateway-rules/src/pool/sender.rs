@@ -1,0 +1,545 @@
+//! One sender's transfers in the pool, and its state: queued, out for votes, backing off, or away at a sibling.
+//!
+//! A sender is in the queue exactly while its state is `Queued`, and has a timer exactly while it is `BackingOff`. Only
+//! [`Schedule`] changes the state, which keeps that true.
+
+use super::Submitter;
+use crate::{
+    Client, Failure, Ticket,
+    clients::Owner,
+    context::{Context, RequestId},
+    queue::{Places, Queue},
+    round::FailedRun,
+    siblings::{Passed, SiblingId},
+    tuning::pool as tuning,
+};
+use lantern_protocol::{Lane, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_safety::{Duration, Instant};
+use smallvec::{SmallVec, smallvec};
+use std::collections::{BTreeSet, VecDeque};
+
+/// A transfer, and who waits for it.
+pub struct Pooled {
+    pub signed: SignedTransfer,
+    pub arrived: Instant,
+    /// Whose room in the pool it takes.
+    pub(super) client: Client,
+    tickets: SmallVec<[Ticket; 2]>,
+}
+
+impl Pooled {
+    pub(super) fn new(signed: SignedTransfer, by: Submitter) -> Self {
+        Self {
+            signed,
+            arrived: by.arrived,
+            client: by.owner.client,
+            tickets: smallvec![by.ticket],
+        }
+    }
+
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.tickets.iter().copied()
+    }
+
+    /// Returns false if there is no room for it.
+    pub(super) fn add_ticket(&mut self, ticket: Ticket) -> bool {
+        if !self.tickets.contains(&ticket) && self.tickets.len() < tuning::MAX_TICKETS {
+            self.tickets.push(ticket);
+        }
+        self.tickets.contains(&ticket)
+    }
+
+    /// Returns whether anyone still waits.
+    pub(super) fn remove_ticket(&mut self, ticket: Ticket) -> bool {
+        self.tickets.retain(|other| *other != ticket);
+        !self.tickets.is_empty()
+    }
+
+    pub(super) fn sequence(&self) -> u64 {
+        self.signed.transfer.sequence
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// It waits for the votes on its latest run.
+    Waiting,
+    Queued,
+    BackingOff {
+        until: Instant,
+    },
+    /// Its transfers before the sequence `end` were passed to a sibling. If it has lost them, `end` is zero.
+    Away {
+        home: SiblingId,
+        end: u64,
+    },
+}
+
+/// A sender's latest run that is out for votes.
+#[derive(Clone, Copy)]
+pub struct SentRun {
+    pub round: RequestId,
+    /// The sequence after its last.
+    pub end: u64,
+    pub length: usize,
+    pub at: Instant,
+}
+
+/// What is known of a sender whose lowest transfer has fallen short.
+pub struct Stall {
+    pub since: Instant,
+    failures: u32,
+    /// The best reason known, and the sequence that it was given for.
+    failure: Failure,
+    sequence: u64,
+    /// Whose stalled transfers these count among, and how many.
+    charged: Option<(Client, usize)>,
+}
+
+/// What is known of a sender that a second client has come to wait for, or whose receipts have skipped a slot. A hostile
+/// gateway that the wallet tried earlier has all that the wallet ever signed, and may have put replays ahead.
+pub struct Contest {
+    /// In whose turn its slots are looked up.
+    client: Client,
+    /// No receipt was found for this sequence, so the replays end before it.
+    pub unsettled_from: u64,
+}
+
+pub struct Sender {
+    pub address: Lane,
+    /// In order of sequence, and never empty. They are boxed because a client can add and withdraw them in the
+    /// middle, which moves thousands of the rest.
+    pub transfers: VecDeque<Box<Pooled>>,
+    /// The client in whose line it queues.
+    pub owner: Owner,
+    /// Its turn in that line: the time from which it counts as having waited.
+    pub turn: Instant,
+    /// When it came, or last had a receipt.
+    pub progressed: Instant,
+    pub state: State,
+    pub sent: Option<SentRun>,
+    places: Places,
+    /// The longest run that validators are thought to accept from it.
+    pub depth: usize,
+    pub stall: Option<Box<Stall>>,
+    /// Slots below this sequence are known to be settled, and their transfers are not pooled.
+    pub settled_below: u64,
+    /// Whether it was taken back from a home that confirmed nothing for it. It is then not passed again.
+    pub is_reclaimed: bool,
+    /// Whether validators may have been sent any of its transfers, other than by a home that still has them.
+    pub has_left: bool,
+    pub contest: Option<Box<Contest>>,
+    /// How often its run has begun with a slot that was said to be settled.
+    settled_runs: u32,
+}
+
+impl Sender {
+    pub fn new(address: Lane, owner: Owner, turn: Instant, now: Instant) -> Self {
+        Self {
+            address,
+            // Most senders have one transfer, and a deque would make room for four.
+            transfers: VecDeque::with_capacity(1),
+            owner,
+            turn,
+            progressed: now,
+            state: State::Waiting,
+            sent: None,
+            places: Places::default(),
+            depth: MAX_RUN,
+            stall: None,
+            settled_below: 0,
+            is_reclaimed: false,
+            has_left: false,
+            contest: None,
+            settled_runs: 0,
+        }
+    }
+
+    /// Where the transfer at `sequence` is, or else where it would go.
+    pub fn find(&self, sequence: u64) -> Result<usize, usize> {
+        // A busy sender's transfers come at the back and go at the front. A search would miss the cache at every step.
+        match (self.transfers.front(), self.transfers.back()) {
+            (Some(first), _) if first.sequence() == sequence => Ok(0),
+            (_, Some(last)) if last.sequence() < sequence => Err(self.transfers.len()),
+            _ => self
+                .transfers
+                .binary_search_by_key(&sequence, |pooled| pooled.sequence()),
+        }
+    }
+
+    /// Whether the transfer at `sequence` is out for votes, or with a sibling.
+    pub fn is_under_way(&self, sequence: u64) -> bool {
+        match self.state {
+            State::Away { end, .. } => sequence < end,
+            _ => self.sent.is_some_and(|run| sequence < run.end),
+        }
+    }
+
+    /// Whether it is never passed on: it was taken back, or a sibling passed it to us. Two that disagreed would
+    /// otherwise pass it back and forth.
+    fn stays_here(&self, context: &Context) -> bool {
+        self.is_reclaimed
+            || self.transfers[0]
+                .tickets()
+                .any(|ticket| context.siblings.owner_of(ticket).is_some())
+    }
+
+    /// What to say if it is dropped for lack of room. "Overloaded" promises that no validator has heard of it.
+    pub fn overloaded(&self) -> Code {
+        if self.has_left {
+            Code::Pending
+        } else {
+            Code::Overloaded
+        }
+    }
+
+    /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone or has lost it.
+    pub fn is_misplaced(&self, context: &Context) -> bool {
+        match self.state {
+            State::Away { home, end } => end == 0 || !context.siblings.can_be_home(home),
+            State::Queued => {
+                self.sent.is_none()
+                    && context.siblings.home(&self.address.owner).is_some()
+                    && !self.stays_here(context)
+            }
+            State::Waiting | State::BackingOff { .. } => false,
+        }
+    }
+
+    /// How many consecutive transfers its next run takes. The more often it has failed, the fewer.
+    pub fn run_length(&self) -> usize {
+        let failures = self.stall.as_ref().map_or(0, |stall| stall.failures);
+        let probe = (MAX_RUN / 4usize.saturating_pow(failures)).max(tuning::SHORTEST_PROBE);
+        let limit = self.depth.min(probe);
+
+        let numbered = self
+            .transfers
+            .iter()
+            .zip(self.transfers[0].sequence()..)
+            .take(limit);
+        numbered
+            .take_while(|(pooled, sequence)| pooled.sequence() == *sequence)
+            .count()
+    }
+
+    /// How long after a failed run left the next may.
+    pub fn backoff(&self, context: &Context) -> Duration {
+        let stalled_for = self
+            .stall
+            .as_ref()
+            .map_or(Duration::ZERO, |stall| context.now - stall.since);
+        let backoff = tuning::RETRY_BACKOFF.limit(stalled_for / 4);
+        backoff.max(context.clients.least_backoff(self.transfers[0].client))
+    }
+
+    /// Notes that its first transfer fell short. Returns the reason to drop the sender, if the time has come.
+    pub fn stall(&mut self, context: &mut Context, failed: &FailedRun) -> Option<Failure> {
+        let now = context.now;
+        let verdict = &failed.verdict;
+        let sequence = failed.slot.sequence;
+        let stall = self.stall.get_or_insert_with(|| {
+            Box::new(Stall {
+                since: now,
+                failures: 0,
+                failure: Code::Pending.into(),
+                sequence,
+                charged: None,
+            })
+        });
+        stall.failures += 1;
+        if verdict.failure.code != Code::Pending || stall.sequence != sequence {
+            stall.failure = verdict.failure.clone();
+            stall.sequence = sequence;
+        }
+
+        if verdict.is_senders_fault && stall.charged.is_none() {
+            let client = self.transfers[0].client;
+            if !context.clients.stall(now, client, failed.uncovered) {
+                return Some(stall.failure.clone());
+            }
+            stall.charged = Some((client, failed.uncovered));
+        }
+
+        // More than `f` locks on another transfer leave this one no quorum, unless it has one already.
+        if stall.failure.code == Code::Conflict && verdict.is_agreed && verdict.settled.is_empty() {
+            return Some(stall.failure.clone());
+        }
+
+        // In a backlog, the payment that this one waits for may still be in some queue. So time counts only
+        // from the backlog's end.
+        let hold = match stall.failure.code {
+            Code::Pending => context.settings.pending_hold_ms,
+            _ => context.settings.refused_hold_ms,
+        };
+        let calm_since = stall
+            .since
+            .max(context.siblings.backlog_at().unwrap_or_default());
+        (now >= calm_since + Duration(hold)).then(|| stall.failure.clone())
+    }
+
+    /// Its first transfer has gone, so its failures no longer count.
+    pub fn unstall(&mut self, context: &mut Context) {
+        if let Some((client, count)) = self.stall.take().and_then(|stall| stall.charged) {
+            context.clients.unstall(client, count);
+        }
+    }
+
+    /// The slots whose receipts to ask for, when validators say that its first is settled. They do not say how many more
+    /// are, so each call reaches four times further.
+    pub fn slots_to_look_up(&mut self) -> Vec<(Client, Slot)> {
+        let reach = 4usize
+            .saturating_pow(self.settled_runs)
+            .min(tuning::MAX_LOOKUPS);
+        self.settled_runs += 1;
+        self.transfers
+            .iter()
+            .take(reach)
+            .map(|pooled| (pooled.client, pooled.signed.transfer.slot()))
+            .collect()
+    }
+
+    /// Who submitted its last transfer. That is most likely the sender's own wallet, since anyone can replay an
+    /// old transfer, but only the sender can sign a later one.
+    pub fn last_client(&self) -> Client {
+        self.transfers.back().expect("it is never empty").client
+    }
+
+    /// The slot to look up, if replays may be holding up this sender's own transfers.
+    ///
+    /// Its own are taken to be those of [`Self::last_client`]. If other clients' are ahead of those, and the slot just
+    /// before its own is settled, then the ones ahead are replays. A lookup is dear, so there is none while they would do no
+    /// harm: while a run of this `length` reaches past them, and validators still vote for them.
+    pub fn end_of_replays(&self, length: usize) -> Option<(Client, Slot)> {
+        let own = self
+            .transfers
+            .iter()
+            .position(|pooled| pooled.client == self.last_client())?;
+        let is_held_up = own >= length || self.settled_runs > 0;
+        (own > 0 && is_held_up).then(|| (self.last_client(), self.slot_before(own)))
+    }
+
+    fn slot_before(&self, index: usize) -> Slot {
+        Slot {
+            sender: self.address.owner,
+            sequence: self.transfers[index].sequence() - 1,
+        }
+    }
+
+    /// Begins a contest, unless there is one, in which `client` may be the one that is held up.
+    pub fn contest(&mut self, client: Client) {
+        let unsettled_from = u64::MAX;
+        let contest = self.contest.get_or_insert_with(|| {
+            Box::new(Contest {
+                client,
+                unsettled_from,
+            })
+        });
+        contest.client = client;
+    }
+
+    /// The same as [`Self::end_of_replays`] in a contest, where it says nothing who submitted what.
+    ///
+    /// The wallet's own transfers begin where a request waits that does not wait for the slot before. An attacker can
+    /// make thousands of such places, so a few are tried at a time, evenly spread. Each outcome narrows the search.
+    pub fn contested_slots(&mut self, length: usize) -> Vec<(Client, Slot)> {
+        let Some(&Contest {
+            client,
+            unsettled_from,
+        }) = self.contest.as_deref()
+        else {
+            return Vec::new();
+        };
+
+        let may_begin = |&index: &usize| {
+            let (before, pooled) = (&self.transfers[index - 1], &self.transfers[index]);
+            before.sequence() + 1 < pooled.sequence()
+                || pooled
+                    .tickets()
+                    .any(|ticket| !before.tickets.contains(&ticket))
+        };
+        let held_up = if self.settled_runs > 0 { 1 } else { length };
+        let slots: Vec<_> = (held_up..self.transfers.len())
+            .filter(may_begin)
+            .map(|index| (client, self.slot_before(index)))
+            .take_while(|(_, slot)| slot.sequence < unsettled_from)
+            .collect();
+
+        // A lookup can miss a receipt, and a slot can settle later. So a search that has ended starts again.
+        if slots.is_empty() {
+            self.contest = None;
+            self.contest(client);
+        }
+        let step = slots.len().div_ceil(tuning::CONTESTED_LOOKUPS).max(1);
+        slots.into_iter().rev().step_by(step).collect()
+    }
+
+    /// Sends the transfer at `index` after those that are with a sibling. Once the backlog is over, a later
+    /// transfer waits for those here, or a busy sender would never come back from its home.
+    pub fn pass_on(&mut self, context: &mut Context, index: usize) {
+        let State::Away { home, end } = self.state else {
+            return;
+        };
+        if self.transfers[index].sequence() < end {
+            context.siblings.pass(
+                home,
+                [self.passed(context.now, &self.transfers[index])].into_iter(),
+            );
+        } else if context.siblings.is_passing() {
+            let (Ok(first) | Err(first)) = self.find(end);
+            self.state = self.pass(context, home, first);
+        }
+    }
+
+    /// Passes its transfers from `first` on, and returns the state that this puts it in.
+    fn pass(&self, context: &mut Context, home: SiblingId, first: usize) -> State {
+        let now = context.now;
+        context.siblings.pass(
+            home,
+            self.transfers
+                .range(first..)
+                .map(|pooled| self.passed(now, pooled)),
+        );
+        let last = self.transfers.back().expect("it is never empty");
+        State::Away {
+            home,
+            end: last.sequence() + 1,
+        }
+    }
+
+    fn passed(&self, now: Instant, pooled: &Pooled) -> Passed {
+        Passed {
+            signed: pooled.signed,
+            owner: self.owner,
+            age: (now - self.turn).0,
+            waited: (now - pooled.arrived).0,
+        }
+    }
+
+    /// Tells the sibling that has its transfers, if one has, that we no longer wait for them.
+    pub fn take_back(&mut self, context: &mut Context) {
+        if let State::Away { home, end } = self.state {
+            self.has_left = true;
+            let passed = self
+                .transfers
+                .iter()
+                .take_while(|pooled| pooled.sequence() < end);
+            context
+                .siblings
+                .withdraw(home, passed.map(|pooled| pooled.signed.transfer.slot()));
+        }
+    }
+}
+
+/// Keeps the queue and the timers in step with each sender's state.
+pub struct Schedule {
+    pub queue: Queue,
+    backing_off: BTreeSet<(Instant, Lane)>,
+}
+
+impl Schedule {
+    pub fn new(hasher: ahash::RandomState) -> Self {
+        Self {
+            queue: Queue::new(hasher),
+            backing_off: BTreeSet::new(),
+        }
+    }
+
+    /// A sender whose backoff has ended.
+    pub fn next_retry(&self, now: Instant) -> Option<Lane> {
+        self.backing_off
+            .first()
+            .filter(|(until, _)| *until <= now)
+            .map(|(_, address)| *address)
+    }
+
+    pub fn set_state(&mut self, sender: &mut Sender, state: State) {
+        match std::mem::replace(&mut sender.state, state) {
+            State::Queued => self.queue.remove(sender.owner, sender.turn, sender.address),
+            State::BackingOff { until } => drop(self.backing_off.remove(&(until, sender.address))),
+            State::Waiting | State::Away { .. } => {}
+        }
+        match state {
+            State::Queued => self.queue.push(sender.owner, sender.turn, sender.address),
+            State::BackingOff { until } => drop(self.backing_off.insert((until, sender.address))),
+            State::Waiting | State::Away { .. } => {}
+        }
+    }
+
+    pub fn set_places(&mut self, context: &Context, sender: &mut Sender, places: Places) {
+        if sender.places != places {
+            self.queue.set_places(
+                sender.owner,
+                sender.places,
+                places,
+                context.clients.receipts(sender.owner.client),
+            );
+            sender.places = places;
+        }
+    }
+
+    /// Stops waiting for whatever the sender has under way, and queues it here or at its home.
+    pub fn requeue(&mut self, context: &mut Context, sender: &mut Sender) {
+        // A run as deep as we thought possible has gone through, and the sender may have bought more depth.
+        if sender
+            .sent
+            .take()
+            .is_some_and(|run| run.length == sender.depth)
+        {
+            sender.depth += sender.depth / 8;
+        }
+        sender.take_back(context);
+        self.set_places(context, sender, Places::default());
+
+        let home = context.siblings.home(&sender.address.owner);
+        let state = match home.filter(|_| !sender.stays_here(context)) {
+            Some(home) => {
+                sender.unstall(context);
+                sender.pass(context, home, 0)
+            }
+            None => State::Queued,
+        };
+        self.set_state(sender, state);
+    }
+
+    /// Gives the sender the turn that `by` would get, if that is better than its own. Otherwise a client with
+    /// a long line could delay anyone's transfer, by being the first to submit it.
+    pub fn take_better_turn(&mut self, context: &mut Context, sender: &mut Sender, by: Submitter) {
+        // A client can have a long line and hold nothing, if it submits only copies.
+        let burden = |owner: Owner| {
+            (context.clients.held_by(owner.client) + self.queue.len_of(owner.client))
+                / owner.weight()
+        };
+        let is_lighter = by.owner != sender.owner
+            && burden(by.owner) < burden(sender.owner) / 2
+            && context.clients.may_take_over(context.now, by.owner);
+        let is_away = matches!(sender.state, State::Away { .. });
+        let is_from_sibling = context.siblings.owner_of(by.ticket).is_some();
+        if !is_lighter && by.since >= sender.turn && !(is_away && is_from_sibling) {
+            return;
+        }
+
+        let (state, places) = (sender.state, sender.places);
+        self.forget(context, sender);
+        sender.turn = sender.turn.min(by.since);
+        if is_lighter {
+            sender.owner = by.owner;
+        }
+        self.set_state(sender, state);
+        self.set_places(context, sender, places);
+
+        if is_away && is_from_sibling {
+            // That sibling takes us for the home, and may be the very one that we passed this sender to.
+            sender.take_back(context);
+            self.set_state(sender, State::Queued);
+        } else {
+            // Its home, if it has one, gives it the better turn on seeing any of its transfers again.
+            sender.pass_on(context, 0);
+        }
+    }
+
+    /// Takes the sender out of the queue and the timers, and frees its places.
+    pub fn forget(&mut self, context: &Context, sender: &mut Sender) {
+        self.set_state(sender, State::Waiting);
+        self.set_places(context, sender, Places::default());
+    }
+}

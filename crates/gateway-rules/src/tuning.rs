@@ -1,0 +1,607 @@
+//! Every timeout and cap of the gateway, each with its reason. Those that an operator may change are in
+//! [`Settings`](super::Settings) instead.
+//!
+//! None of them bears on safety: a bad value costs time or memory, and never a right answer. "The full load" is 150,000
+//! transfers a second, through twelve gateways.
+
+use lantern_safety::Duration;
+
+/// How often timers are checked while anything is under way.
+pub const TICK: Duration = Duration(5);
+
+/// Making batches.
+pub mod submit {
+    use super::Duration;
+
+    /// The transfers a second at which batches are furthest apart. With 100 `validators` it is two thirds of a gateway's
+    /// part of the full load. A smaller committee has cheaper certificates, so the wait pays only under a heavier load.
+    pub fn full_rate(validators: usize) -> u64 {
+        (500_000 / validators as u64).clamp(8_000, 50_000)
+    }
+
+    /// While validators have queues, batches that are not full may be this far apart for each validator. In a large committee
+    /// a small batch costs far more for its certificate than for its transfers, so only fewer batches shorten those queues.
+    pub const EASING_PER_VALIDATOR: Duration = Duration(5);
+
+    /// For that, receipts count as queued for at most this many times as long as the first quorum of replies was. Liars can
+    /// delay the one and hasten the other.
+    pub const EASING_SPREAD: u64 = 4;
+
+    /// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
+    pub const FULL_BATCH: usize = 2_048;
+
+    /// A validator votes only once it has checked a whole batch, so it must be sent several at a time to stay busy.
+    /// Siblings share a backlog, and so share these too. Any more would only be smaller, and cost more for each transfer.
+    pub const BATCHES_AT_A_VALIDATOR: usize = 8;
+
+    /// With fewer than this, a gateway's window would stand half empty each time that a batch ended.
+    pub const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
+
+    /// The most rounds at once, which bounds their memory. Beyond half of this, those that only listen for late votes
+    /// are dropped.
+    pub const MAX_ROUNDS: usize = 4_096;
+
+    /// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
+    pub const BACKLOG_AFTER: Duration = Duration(250);
+
+    /// A batch may repeat this many transfers that are out for votes already, so that a quiet gateway always can.
+    pub const FREE_REPEATS: usize = 64;
+
+    /// It may repeat one more for each so many new transfers, which adds a tenth to validators' work at most.
+    pub const ARRIVALS_FOR_EACH_REPEAT: usize = 10;
+
+    /// This many stragglers always count as few, or a gateway with one payment would never retry it early.
+    pub const FEW_STRAGGLERS: usize = 3;
+
+    /// So does one in so many of their batches' runs. Retrying them then adds an eighth to validators' work at most.
+    pub const RUNS_FOR_EACH_STRAGGLER: usize = 8;
+
+    /// A validator usually catches up by itself within this. After it, the gateway offers to relay its messages.
+    pub const RELAY_AFTER: Duration = Duration(500);
+}
+
+/// The time between batches.
+pub mod pace {
+    use super::Duration;
+
+    /// How far back the rate of arrivals looks: several batches, and yet a burst is soon forgotten.
+    pub const HORIZON: Duration = Duration(500);
+}
+
+/// How many transfers may be out for votes.
+pub mod window {
+    use super::Duration;
+
+    /// Enough for a usual gateway's load over the longest wide-area round trips, before anything has been measured.
+    pub const FIRST_SIZE: usize = 8_192;
+
+    /// Added to what was measured. It lets the window grow, and evens out the shares of competing gateways.
+    pub const PROBE: usize = 512;
+
+    /// With each batch that is not late, the window returns this far towards its first size, so that it is ready for
+    /// the next burst.
+    pub const REGROWTH: usize = 32;
+
+    /// Batches must come back well within the three seconds after which a validator may fence them off.
+    pub const LONGEST_SPAN: Duration = Duration(2_000);
+
+    /// A guess at a wide-area round trip, until one has been timed.
+    pub const FIRST_ROUND_TRIP: Duration = Duration(250);
+}
+
+/// Whose transfers go next.
+pub mod queue {
+    /// The most stuck places that do not count against the window. Wallets that pay once have no receipts, so if the
+    /// network is at fault none of theirs would count, and the whole queue would pour through.
+    pub const MAX_EXCUSED: usize = 16_384;
+
+    /// While no more clients than this have senders in the queue, a new one waits for about one round trip, however long
+    /// their lines are.
+    pub const FEW_CLIENTS: usize = 1_024;
+}
+
+/// The transfers that wait for receipts.
+pub mod pool {
+    use super::Duration;
+    use lantern_core::Backoff;
+    use lantern_protocol::MAX_RUN;
+
+    /// How often expired senders are dropped, and clients' counts are aged. Holds last for seconds, so this is precise enough.
+    pub const SWEEP_INTERVAL: Duration = Duration(1_000);
+
+    /// A wallet with much to send waits for one lot's receipts before it sends the next. If each lot joined the back
+    /// of the queue, a backlog would delay the wallet many times over. So a sender whose last run was at least this
+    /// long keeps its turn until the second sweep after its last receipt.
+    pub const LONG_RUN: usize = 64;
+
+    /// The most senders that move between siblings in one tick. To move a whole backlog would keep the gateway from its
+    /// batches for seconds, and its siblings would take it for dead.
+    pub const MOVED_AT_ONCE: usize = 2_048;
+
+    /// The most transfers of one sender. A wallet sends one longest run at a time, and replays may wait beside that.
+    pub const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
+
+    /// A sender is taken back once it has waited this much longer at its home than it would have here. That is when
+    /// wallets try a second gateway.
+    pub const RECLAIM_AFTER: Duration = Duration(5_000);
+
+    /// The most that are taken back at once, those of the lightest clients first. More would hold up a batch.
+    pub const RECLAIMED_AT_ONCE: usize = 16_384;
+
+    /// After closed streams' transfers have been looked for, that is not done for a millisecond for each so many in the
+    /// pool. It then takes a fortieth of the thread at most.
+    pub const VISITED_PER_MILLI: u64 = 128;
+
+    /// How many slots of a contested sender are looked up with each run. Five runs then search the most that it can have.
+    pub const CONTESTED_LOOKUPS: usize = 8;
+
+    /// The most requests that can wait for one transfer. Each gets its own receipt, and repeats take no other room.
+    pub const MAX_TICKETS: usize = 32;
+
+    /// A stalled sender waits a quarter of the time for which it has been stalled, within these bounds. Most only
+    /// overtook their funding, which is milliseconds behind.
+    pub const RETRY_BACKOFF: Backoff = Backoff {
+        first: Duration(10),
+        longest: Duration(1_000),
+    };
+
+    /// Each time that a sender's run fails, its next may be a quarter as long, down to this. Validators check every
+    /// signature of a run, even if they then refuse its first transfer.
+    pub const SHORTEST_PROBE: usize = 16;
+
+    /// The most of one sender's receipts that are looked up at once, which is an eighth of the room for lookups.
+    pub const MAX_LOOKUPS: usize = 1_024;
+}
+
+/// What each client may hold and spend.
+pub mod clients {
+    use super::Duration;
+    use lantern_protocol::MAX_RUN;
+
+    /// The most stalled transfers of one client: two longest runs, so that a busy wallet may overtake its funding.
+    pub const MAX_STALLED_FOR_EACH: usize = 2 * MAX_RUN;
+
+    /// The most of all clients together. Addresses are cheap, so the first limit alone would bound nothing.
+    pub const MAX_STALLED_IN_ALL: usize = 16 * MAX_RUN;
+
+    /// However many others have stalled, a client may keep this many: the longest run of a wallet with no stake.
+    pub const ALWAYS_STALLED: usize = 16;
+
+    /// The most stalled runs a millisecond that are retried for one client. They cost validators as much as payments.
+    pub const RETRIES_PER_MILLI: u64 = 4;
+
+    /// The transfers a millisecond that a client may waste, beyond one for each that it has had confirmed.
+    pub const WASTE_PER_MILLI: u64 = 1;
+
+    /// How far ahead of that rate it may get before it is refused, so that one bad payroll shuts nobody out.
+    pub const WASTE_BURST: Duration = Duration(1_000);
+
+    /// Its debt stops growing here, since honest wallets may share a flooder's address.
+    pub const MAX_WASTE_DEBT: Duration = Duration(5_000);
+
+    /// What a client may spend on calls in a millisecond. At the costs below, that is 10,000 quorum reads a second.
+    pub const CALL_COST_PER_MILLI: u64 = 10;
+
+    /// How far ahead of that rate it may get, so that a wallet can refresh all of its accounts at once.
+    pub const CALL_BURST: Duration = Duration(1_000);
+
+    /// How many senders a second each share of a client may take over from other clients. A wallet needs one. With no
+    /// limit, whoever sent copies of a whole backlog on a new connection would have them served ahead of older transfers.
+    pub const TAKEOVERS_PER_SECOND: usize = 16;
+
+    /// How far ahead of that rate it may get, so that a wallet can take over all of its accounts at once.
+    pub const TAKEOVER_BURST: Duration = Duration(1_000);
+}
+
+/// What each call costs its client, roughly in proportion to the work that it gives the committee.
+pub mod cost {
+    /// Quorum reads share a round, and so share its signatures.
+    pub const READ: u64 = 1;
+
+    /// Account information is unsigned. This is for each seven validators, since all are asked.
+    pub const ACCOUNT_INFO: u64 = 2;
+
+    /// To make a receipt, a validator hashes a whole batch.
+    pub const RECEIPT: u64 = 5;
+
+    /// Every validator signs a list of undecided transfers.
+    pub const UNDECIDED: u64 = 20;
+
+    /// A subscriber may bring an old cursor, for which every validator reads its disk.
+    pub const SUBSCRIBE: u64 = 20;
+
+    /// Every validator checks a delivered receipt's certificate.
+    pub const SHORT_DELIVERY: u64 = 20;
+
+    /// A long receipt costs one for each so many bytes. This lets one client send 4 MB a second, which is just more than
+    /// the longest receipt of 100 validators.
+    pub const DELIVERED_BYTES: u64 = 400;
+}
+
+/// Gathering the votes on one batch.
+pub mod round {
+    use super::Duration;
+    use lantern_core::Backoff;
+
+    /// If a batch has no quorum after this long, and a validator is still busy, all are offered a relay. One that only sheds
+    /// load is seldom busy for so long.
+    pub const BUSY_BEFORE_RELAY: Duration = Duration(2_000);
+
+    /// Votes count for this long. Validators keep a batch a little longer, for its certificate.
+    pub const LIFETIME: Duration = Duration(10_000);
+
+    /// A validator that lacks a batch is sent it again after half of the batch's age, within these bounds. One that is
+    /// busy must not be kept so by copies.
+    pub const RESEND_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: LIFETIME,
+    };
+
+    /// How often a round looks for such validators. That goes over the whole committee.
+    pub const RESEND_CHECK_INTERVAL: Duration = Duration(50);
+
+    /// Stragglers wait half as long again as the quorum took, and this for jitter.
+    pub const STRAGGLER_GRACE: Duration = Duration(20);
+
+    /// The most places in the window that a straggler's transfer takes. A silent validator must check the whole batch to
+    /// cover it, so stragglers keep the batch's places, or Byzantine validators that covered the rest could bury a slow
+    /// honest one. Without a limit, one spoilt run could hold the places of thousands.
+    pub const STRAGGLER_PLACES: usize = 4;
+
+    /// A batch is vouched for only if it has this many signatures for each vote that would be checked in their place.
+    pub const WORTH_VOUCHING: usize = 4;
+
+    /// The most shortfalls in a vouch, for each transfer. It is then about a fifth as long as its batch.
+    pub const VOUCH_SHORTFALLS: usize = 8;
+}
+
+/// The receipts that are kept for late copies.
+pub mod recent {
+    use super::Duration;
+
+    /// They are kept through a backlog, and this long after it, for a receipt to reach a wallet and its copy to come back.
+    /// When cores or links are short, both wait in sockets for seconds, and voting on those copies would make the shortage last.
+    pub const KEEP_FOR: Duration = Duration(12_000);
+
+    /// How many are forgotten in one tick. To free them all at once would hold up a batch.
+    pub const FORGOTTEN_AT_ONCE: usize = 2_048;
+
+    /// The most memory that they take. It holds about 280,000 receipts of full batches.
+    pub const MAX_BYTES: usize = 192 << 20;
+
+    /// About what each takes, beyond its share of its batch and its certificate.
+    pub const RECEIPT_BYTES: usize = 600;
+
+    /// The most copies that wait for them.
+    pub const MAX_COPIES: usize = 1 << 18;
+
+    /// Copies are answered together, this often, since each bundle carries a certificate that its client must check.
+    pub const ANSWER_INTERVAL: Duration = Duration(100);
+}
+
+/// What is known of each validator.
+pub mod peers {
+    use super::Duration;
+
+    /// How often each validator is asked for its status in calm, when only the status page needs it.
+    pub const POLL_INTERVAL: Duration = Duration(1_000);
+
+    /// The same in a backlog, when the window needs to know how long validators' queues are now, and while too few
+    /// vote, when clients are waiting to hear that the network is ready.
+    pub const URGENT_POLL_INTERVAL: Duration = Duration(250);
+
+    /// A validator is polled this soon after its link opens. Links that open together then share one poll.
+    pub const FIRST_POLL: Duration = Duration(20);
+
+    /// How many polls' answers are still taken: eight seconds of urgent ones.
+    pub const OPEN_POLLS: usize = 32;
+
+    /// How many batches' refusals are still recognised: over a second of them, at the full load.
+    pub const LATEST_BATCHES: usize = 64;
+
+    /// A validator that is not overloaded answers within this, from anywhere in the world.
+    pub const PROMPT: Duration = Duration(1_000);
+
+    /// A validator's delay is the least of this many samples, which take half a minute in a backlog. Samples include the
+    /// wait for our own network link. If that counted as delay it would widen the window, which would lengthen that
+    /// wait until the link lost packets. So they must reach back to before the backlog.
+    pub const DELAY_SAMPLES: usize = 128;
+
+    /// A vote's time counts as this at most. It is reckoned from a date that the validator chooses.
+    pub const LONGEST_VOTE: Duration = Duration(60_000);
+
+    /// A validator that has said nothing through several polls is unreachable, whatever its link claims.
+    pub const SILENT_AFTER: Duration = Duration(4_000);
+
+    /// A validator that is sent batches for this long, and votes on none, does not count as voting. That is longer than a
+    /// disk stalls, and shorter than a payment is tried.
+    pub const WITHHOLDING_AFTER: Duration = Duration(5_000);
+
+    /// It counts again once it votes, or has been sent no batch for this long. A gateway that is not ready gets no payments,
+    /// and so could not otherwise find out that the validator has mended.
+    pub const FORGIVEN_AFTER: Duration = Duration(30_000);
+
+    /// Links take a moment to open and to mend. Only after this is the lack of a quorum reported.
+    pub const OUTAGE_AFTER: Duration = Duration(2_000);
+}
+
+/// The other gateways of the same operator.
+pub mod siblings {
+    use super::Duration;
+
+    /// How often each is told how we stand. All must agree that there is a backlog well before wallets send copies.
+    pub const STATUS_INTERVAL: Duration = Duration(100);
+
+    /// After this much silence, a sibling stops being a home. A frozen one delays its senders by as much.
+    pub const SILENT_AFTER: Duration = Duration(1_000);
+
+    /// In a backlog, it is allowed this many times its longest silence so far, if that is more. TCP doubles its wait with
+    /// each loss in a row, so this covers a stall of two more losses than any before.
+    pub const SILENCE_MARGIN: u64 = 4;
+
+    /// But no more than this, which is twice the silence that closes a link. A sibling that dies then delays its senders by as much.
+    pub const LONGEST_SILENCE: Duration = Duration(8_000);
+
+    /// How many withdrawn slots are remembered for each sibling, at least: eight longest messages.
+    pub const MAX_WITHDRAWN: usize = 1 << 16;
+
+    /// For this long after a withdrawal, what a sibling says of its slot may have crossed it.
+    pub const LONGEST_CROSSING: Duration = Duration(2 * LONGEST_SILENCE.0);
+
+    /// In a backlog validators are polled this often. A longer gap in their answers adds no more to a sibling's silence.
+    pub const LONGEST_STEP: Duration = super::peers::URGENT_POLL_INTERVAL;
+
+    /// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
+    pub const BACKLOG_LINGERS: Duration = Duration(1_000);
+
+    /// Links close and reopen at different times, so in any outage some gateway is the last to lose its quorum, and some
+    /// is the first to regain it. Neither must be handed everyone's backlog. So we are cut off only once a sibling has
+    /// had a quorum for this long while we have had none.
+    pub const CUT_OFF_AFTER: Duration = Duration(1_500);
+}
+
+/// Relaying messages between validators.
+pub mod relay {
+    use super::Duration;
+
+    /// How often a validator that is behind is offered a relay. It holds an offer good for five seconds.
+    pub const OFFER_INTERVAL: Duration = Duration(1_000);
+
+    /// The same for one that answers slowly. It is more likely overloaded than cut off, and relaying would add to its load.
+    pub const SLOW_OFFER_INTERVAL: Duration = Duration(10_000);
+
+    /// How long its messages are relayed after an offer: until the next, and as long again as it holds one good.
+    pub const OFFER_LASTS: Duration = Duration(15_000);
+}
+
+/// Passing clients' receipts on to the validators.
+pub mod deliveries {
+    use super::Duration;
+
+    /// What deliveries may take of one link: about twice what batches take at the full load.
+    pub const LINK_BYTES_PER_MILLI: u64 = 4_000;
+
+    /// What they may take of all links together, which is most of a gigabit line. It binds from 26 validators.
+    pub const ALL_BYTES_PER_MILLI: u64 = 100_000;
+
+    /// How far ahead of that rate they may get. A batch can wait this long behind them.
+    pub const BURST: Duration = Duration(100);
+}
+
+/// Catching validators that vote twice.
+pub mod evidence {
+    /// For how many contested slots the votes are kept. Each takes a certificate's memory, and anyone can contest slots.
+    pub const MAX_SLOTS: usize = 256;
+
+    /// What they may take together. Anyone can pad votes, and each slot is then charged for more than its part of this.
+    pub const MAX_BYTES: usize = 32 << 20;
+}
+
+/// Quorum reads.
+pub mod reads {
+    use super::Duration;
+    use lantern_core::Backoff;
+    use lantern_protocol::MAX_QUERIES;
+
+    /// The queries a second at which reads are furthest apart. It is far below the rate for
+    /// batches, because a read costs validators more than a batch does.
+    pub const FULL_RATE: u64 = 100;
+
+    /// Reads are at least this far apart at that rate, even if a small committee's batches are not.
+    pub const LEAST_INTERVAL: Duration = Duration(25);
+
+    /// The most queries that wait for a read: eight full ones.
+    pub const MAX_WAITING: usize = 8 * MAX_QUERIES;
+
+    /// The most reads under way. Each holds a Merkle tree for every validator that has answered.
+    pub const MAX_OPEN: usize = 64;
+
+    /// The time between messages that pass on later barriers. Each costs signature checks.
+    pub const FORWARD_BACKOFF: Backoff = Backoff {
+        first: Duration(40),
+        longest: Duration(160),
+    };
+
+    /// In a slow read it is at least the read's age divided by this. Busy validators' barriers come one by one for seconds.
+    pub const AGE_PER_FORWARDING: u64 = 4;
+
+    /// How long a quorum of barriers waits for others to replace the doubtful ones: about the
+    /// spread of a wide area's round trips.
+    pub const WAIT_FOR_CERTAIN_BARRIERS: Duration = Duration(200);
+
+    /// A read takes two round trips. After this long it counts as slow, and is sent again.
+    pub const ASK_AGAIN_AFTER: Duration = Duration(1_500);
+
+    /// Its barriers are all sent again with it only after this long, which is still in time for its callers.
+    pub const ALL_BARRIERS_AFTER: Duration = Duration(4_000);
+
+    /// How long released queries wait for the hints of the other validators: a round trip across the world.
+    pub const WAIT_FOR_HINTS: Duration = Duration(400);
+
+    /// How often released queries are tried all together. Such a read may be slow, and then holds a place for six seconds.
+    pub const TOGETHER_INTERVAL: Duration = Duration(500);
+
+    /// The most slow accounts, and clients that asked about them, that are noted in one generation.
+    pub const MAX_CULPRITS: usize = 1 << 16;
+
+    /// A read that nobody waits for is sent again only often enough for validators to keep it.
+    pub const RENEW_AFTER: Duration = Duration(4_500);
+
+    /// When a read's callers are told to try again, so that they can try another gateway too.
+    pub const CALLER_TIMEOUT: Duration = Duration(6_000);
+
+    /// When the read itself ends. Validators keep one no longer.
+    pub const LIFETIME: Duration = Duration(30_000);
+}
+
+/// Deliveries, account information, and lists of undecided transfers.
+pub mod quorum_calls {
+    use super::Duration;
+    use lantern_core::Backoff;
+
+    /// What all calls together may hold, in requests and replies.
+    pub const MAX_BYTES: usize = 64 << 20;
+
+    /// What each is charged beyond its messages, so that at most 4,096 are open.
+    pub const OVERHEAD_BYTES: usize = 16 << 10;
+
+    /// The wait before silent validators are asked again. It must stay well under the ten seconds
+    /// for which a validator keeps working on a list that nobody asks for.
+    pub const RETRY_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: Duration(4_000),
+    };
+
+    /// When a caller is told to try again, so that it can try another gateway too.
+    pub const CALLER_TIMEOUT: Duration = Duration(5_000);
+
+    /// How long a list goes on without a caller. It is as slow as a read, so it lasts as long.
+    pub const LIST_LIFETIME: Duration = super::reads::LIFETIME;
+
+    /// The most lists that go on without a caller. Each may hold a page from every validator.
+    pub const MAX_UNATTENDED: usize = 64;
+
+    /// Questions whose answers are long take turns of this length. In that time a validator's allowance for such answers
+    /// recovers from the longest.
+    pub const LONG_TURN: Duration = Duration(1_500);
+
+    /// What a turn costs beyond its answer: the longest that validators do not limit. And what one costs that runs out
+    /// with no answer, which may have been the last one's fault: a tenth of the longest.
+    pub const LEAST_TURN_BYTES: usize = 4 << 10;
+    pub const WHOLE_TURN_BYTES: usize = 64 << 10;
+
+    /// What clients and accounts have had of that allowance counts half after this long, so for about four minutes in all.
+    pub const HALVE_USE_AFTER: Duration = Duration(30_000);
+
+    /// During its turn, how often such a question is put again to the validators that were busy.
+    pub const ASK_THE_BUSY_AFTER: Duration = Duration(100);
+
+    /// A client that has such questions open about this many accounts must wait its turn with all of its new ones of that kind.
+    pub const LONG_ACCOUNTS: usize = 4;
+
+    /// How many replies make account information. The median of five withstands two false ones.
+    pub const ACCOUNT_INFO_REPLIES_NEEDED: usize = 5;
+
+    /// How many validators are asked for it at first, to learn whether it is long. If it is not, the rest are asked
+    /// too, and the answer waits for each that is prompt, until the first retry.
+    pub const ACCOUNT_INFO_FANOUT: usize = 7;
+}
+
+/// Finding receipts.
+pub mod lookups {
+    use super::Duration;
+
+    /// How many validators are asked at first. One receipt is enough, and the second validator is
+    /// in case the first is slow or lacks it.
+    pub const FIRST_FANOUT: usize = 2;
+
+    /// The most lookups under way, since each costs the validators that it asks a batch's hashes.
+    pub const MAX_OPEN: usize = 128;
+
+    /// The most slots that wait to be looked up, and the most clients' calls: one longest batch.
+    pub const MAX_WAITING: usize = 8_192;
+
+    /// The most requests that can wait for one slot. Each gets its own copy of the receipt.
+    pub const MAX_ASKERS: usize = 64;
+
+    /// Validators get two round trips to answer, and this to read the batch from their disks.
+    pub const DISK_TIME: Duration = Duration(100);
+
+    /// When a lookup fails, so that its caller can try another gateway.
+    pub const TIMEOUT: Duration = Duration(5_000);
+}
+
+/// The payment feed.
+pub mod feed {
+    use super::Duration;
+    use lantern_protocol::wire::MAX_NOTICES;
+
+    /// How often the feed looks for work. That goes over the whole committee.
+    pub const STEP: Duration = Duration(20);
+
+    /// How often a subscriber is sent its cursor although no payment came. That also shows it that
+    /// the connection is alive.
+    pub const HEARTBEAT_INTERVAL: Duration = Duration(2_000);
+
+    /// The same in an audit's first moments, since it is judged at heartbeats. Until it has passed, the cursor carries
+    /// the losses, and a subscriber that keeps changing gateways would otherwise gather them for ever.
+    pub const AUDITED_HEARTBEAT_INTERVAL: Duration = Duration(500);
+
+    /// How long that lasts: time for a read, and then for a poll of each slow source.
+    pub const QUICK_AUDIT: Duration = Duration(3_000);
+
+    /// The most heartbeats in one step. A cursor names every validator, so with thousands of
+    /// subscribers each is sent one less often.
+    pub const HEARTBEATS_PER_STEP: usize = 40;
+
+    /// After a short absence a subscriber's holes are read within this time, and it needs no audit.
+    pub const FIRST_AUDIT_AFTER: Duration = Duration(3_000);
+
+    /// How often a subscriber is audited while it lacks something at more than `f` validators.
+    pub const AUDIT_INTERVAL: Duration = Duration(10_000);
+
+    /// The same while it lacks something at `f` or fewer. Byzantine validators alone can bring that
+    /// about for every subscriber, and each audit costs a quorum read.
+    pub const RARE_AUDIT_INTERVAL: Duration = Duration(60_000);
+
+    /// How often one source's losses may bring audits forward, while `f` or fewer lack anything. It may be Byzantine.
+    pub const PROMPT_AUDIT_INTERVAL: Duration = RARE_AUDIT_INTERVAL;
+
+    /// How often a fast source is asked what is new. It adds half of this to a payment's delay.
+    pub const FAST_POLL_INTERVAL: Duration = Duration(100);
+
+    /// The same for the other sources, which matter only if every fast one hides a payment.
+    pub const SLOW_POLL_INTERVAL: Duration = Duration(2_000);
+
+    /// A poll that is unanswered for this long is taken as lost, and is made again.
+    pub const POLL_TIMEOUT: Duration = Duration(3_000);
+
+    /// A slow source's notices are set aside for this long, so that the fast ones can deliver those
+    /// receipts first. Otherwise every validator would be asked for a busy account's receipts.
+    pub const SLOW_NOTICE_DELAY: Duration = Duration(500);
+
+    /// How many bytes of a fast source's receipts may be copied for subscribers in a millisecond.
+    /// The source may be Byzantine, and copying takes the thread that also handles votes.
+    pub const FAST_BYTES_PER_MILLI: usize = 32_000;
+
+    /// The same for a slow source. There are many more of those.
+    pub const SLOW_BYTES_PER_MILLI: usize = 4_000;
+
+    /// The least time between two polls of a slow source's holes, which it reads from its disk. It
+    /// is also the wait after any source refuses a poll.
+    pub const SLOW_PAUSE: Duration = Duration(250);
+
+    /// The most payments that are remembered as seen, for all subscribers together. One that is
+    /// forgotten may be delivered again, which subscribers must expect anyway.
+    pub const MAX_SEEN: usize = 1 << 20;
+
+    /// Once this many bytes of one page have been copied, no further subscriber is served from it.
+    pub const COPIED_PER_PAGE: usize = 4 << 20;
+
+    /// What it is charged, in those bytes, to find that a subscriber has seen a payment already.
+    pub const SEEN_COST: usize = 32;
+
+    /// How many notices of one page are compared with what subscribers have seen. Any further
+    /// subscribers are taken to lack theirs, which costs only a needless request for receipts.
+    pub const LOOKUPS_PER_PAGE: usize = 4 * MAX_NOTICES;
+}

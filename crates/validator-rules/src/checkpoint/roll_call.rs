@@ -1,0 +1,64 @@
+//! Finding out whether payments need the validators that plead.
+//!
+//! Byzantine validators may answer polls, and withhold only their votes. So while someone pleads and transfers have to be
+//! finished, we ask everyone for a vote on one of those, once a turn. Any vote will do, even one that refuses it.
+//! Byzantine validators cannot fake a need by pleading, since the honest ones are a quorum by themselves.
+
+use super::schedule::Timing;
+use crate::{
+    interface::Audience, net::Net, replica::Replica, tuning::checkpoint::ROLL_CALL_TIMEOUT,
+};
+use lantern_protocol::{Header, SignedBatch, ValidatorId, wire::Request};
+use lantern_safety::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Default)]
+pub(super) struct RollCall {
+    /// The batch of the latest, and when it was sent.
+    asked: Option<(Header, Instant)>,
+    voters: BTreeSet<ValidatorId>,
+    /// What the last one showed, for as long as the latest may still be answered.
+    found_no_quorum: bool,
+}
+
+impl RollCall {
+    pub fn on_vote(&mut self, voter: ValidatorId, header: &Header) {
+        if self.asked.is_some_and(|(asked, _)| asked == *header) {
+            self.voters.insert(voter);
+        }
+    }
+
+    /// Calls the roll if that is due. Returns whether those that vote, and are not `pleading`, are fewer than a quorum.
+    pub fn tick(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        pleading: &BTreeMap<ValidatorId, Instant>,
+    ) -> bool {
+        let now = replica.now().steady;
+        if pleading.is_empty() {
+            *self = Self::default();
+            return false;
+        }
+
+        if let Some((_, at)) = self.asked {
+            if now >= at + ROLL_CALL_TIMEOUT {
+                let is_able = |peer: &_| self.voters.contains(peer) && !pleading.contains_key(peer);
+                let able = 1 + replica.others().filter(is_able).count();
+                self.found_no_quorum = able < replica.network().quorum();
+            }
+            if now < at + Timing::of(replica).turn.max(ROLL_CALL_TIMEOUT) {
+                return self.found_no_quorum;
+            }
+        }
+
+        if let Some(transfer) = replica.lately_collected()
+            && let Ok(signed) = SignedBatch::new(replica.now().wall.0, vec![transfer])
+        {
+            self.asked = Some((signed.batch.header(), now));
+            self.voters.clear();
+            net.tell(replica, Audience::All, Request::Vote(signed));
+        }
+        self.found_no_quorum
+    }
+}

@@ -1,0 +1,362 @@
+//! The collector: it gathers the overdue transfers that holders send it, and does a gateway's job for them.
+//!
+//! It first locks them as it would any batch, so it issues only what it would vote for. It tells everyone of the
+//! equivocations that it finds, so that their readers stop waiting for those locks.
+//!
+//! It issues one batch at a time. While a quorum has not answered the last, the validators that it needs are slow or
+//! away, and more batches would only wait in front of the payments that they have yet to see.
+//!
+//! Peers charge us for all that we send, and our polls wait behind it. Byzantine holders can hand over any amount, so
+//! what we send on is bounded: few proofs and certificates go to everyone, and batches shrink while peers are slow to answer them.
+
+use super::pacing::{BatchSize, Pacing, budget, finishable_locks, frozen_per_period};
+use crate::{
+    Source,
+    event::Event,
+    interface::Audience,
+    net::Net,
+    replica::Replica,
+    tuning::finish::{
+        GATHER_DELAY, LINGER, LONG_LINGER, PERIOD, PROMPT_CERTIFICATES, PROOFS_AT_ONCE,
+        PROOFS_PER_PERIOD,
+    },
+};
+use lantern_core::RateLimit;
+use lantern_protocol::{
+    Certificate, Equivocation, Header, Lane, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer,
+    Slot, Transfer, ValidatorId, Vote,
+    wire::{Request, VoteRefusal},
+};
+use lantern_safety::{Duration, Instant, Pending};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A batch that this validator issued. Unlike a gateway, it answers no client, so it need not count leaf by leaf.
+#[derive(Debug, Default)]
+struct VoteRound {
+    /// Our own vote, until its record is durable. That is before the batch is sent, and so before any honest vote comes.
+    own_vote: Option<Pending<Vote>>,
+    votes: BTreeMap<ValidatorId, Vote>,
+    issued_at: Instant,
+    /// Whether the time that a quorum took, or failed, to answer has been noted.
+    is_timed: bool,
+    /// When to send a certificate that is not complete.
+    send_at: Option<Instant>,
+    /// What the last certificate sent fell short by.
+    sent: Option<Vec<Shortfall>>,
+    /// How many certificates have been sent.
+    times_sent: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Collector {
+    /// Whose transfers each holder has sent since the last batch.
+    senders: BTreeMap<ValidatorId, Vec<Lane>>,
+    issue_at: Instant,
+    rounds: BTreeMap<Header, VoteRound>,
+    batch_size: BatchSize,
+    /// The equivocations that it has found since the last tick, and will tell everyone of.
+    found: Vec<Equivocation>,
+    /// What those have cost. Each takes a whole period of it.
+    proofs: RateLimit<PROOFS_PER_PERIOD>,
+}
+
+impl Collector {
+    pub fn on_handed_over(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        holder: ValidatorId,
+        signed: &SignedBatch,
+    ) {
+        self.lock_what_is_new(replica, holder, signed);
+
+        // The holder may have missed these proofs when they were found, and not all are sent to everyone.
+        let announced: BTreeSet<_> = self.found.iter().map(|proof| proof.slot().lane()).collect();
+        let known: Vec<_> = senders_of(signed)
+            .filter(|sender| !announced.contains(sender))
+            .filter_map(|sender| replica.equivocation_by(&sender))
+            .collect();
+        if !known.is_empty() {
+            net.tell(replica, Audience::One(holder), Request::Proofs(known));
+        }
+
+        self.gather(replica, holder, signed);
+    }
+
+    /// Has everyone told of a new `proof` at the next tick, unless they have lately been told of too many.
+    fn announce(&mut self, now: Instant, proof: Equivocation) {
+        if self.proofs.debt(now) < PROOFS_AT_ONCE * PERIOD.0 {
+            self.proofs.charge(now, PERIOD.0);
+            self.found.push(proof);
+        }
+    }
+
+    /// Locks the runs of `signed` that hold a transfer which we have neither settled nor locked. Most holders send the
+    /// same ones, and a Byzantine holder can send any that it overhears, so the others must cost us no memory.
+    fn lock_what_is_new(
+        &mut self,
+        replica: &mut Replica,
+        holder: ValidatorId,
+        signed: &SignedBatch,
+    ) {
+        let transfers = signed.batch.transfers();
+        let mut new = Vec::new();
+        let mut tried_at = Vec::new();
+        for run in signed.batch.runs() {
+            let sender = transfers[run.start].lane();
+            let next = replica.safety().ledger().next(&sender);
+            let locked = replica.safety().locks().of(&sender);
+            let is_known = |transfer: &Transfer| {
+                let lock = locked.and_then(|locked| locked.get(transfer.sequence));
+                transfer.sequence < next
+                    || lock.is_some_and(|lock| lock.signed.transfer == *transfer)
+            };
+            if !transfers[run.clone()].iter().all(is_known) {
+                new.extend(run.map(|leaf| signed.get(leaf)));
+                tried_at.push((
+                    sender,
+                    locked.map_or(Instant::ZERO, |locked| locked.tried_at()),
+                ));
+            }
+        }
+
+        let Ok(new) = SignedBatch::new(signed.batch.header().issued, new) else {
+            return;
+        };
+        let Ok(equivocations) = replica.lock_without_voting(&new, holder) else {
+            return;
+        };
+        for proof in equivocations {
+            self.announce(replica.now().steady, proof);
+        }
+
+        // Nobody collects votes on a holder's batch, so it does not count as a try.
+        for (sender, at) in tried_at {
+            replica.set_tried_at(&sender, at);
+        }
+    }
+
+    /// Notes the senders in a holder's batch whose transfers we have locked, for the next batch that we issue.
+    pub fn gather(&mut self, replica: &Replica, holder: ValidatorId, signed: &SignedBatch) {
+        if self.senders.values().all(Vec::is_empty) {
+            self.issue_at = replica.now().steady + GATHER_DELAY;
+        }
+
+        let theirs = self.senders.entry(holder).or_default();
+        theirs.extend(
+            senders_of(signed).filter(|sender| replica.safety().locks().of(sender).is_some()),
+        );
+        theirs.truncate(MAX_BATCH);
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
+        let now = replica.now().steady;
+        let one_way = Duration(replica.network().parameters().delay_ms);
+        let is_over = |round: &VoteRound| now >= round.issued_at + one_way * 2;
+
+        // A round that is over lingers no longer, or its last votes would be lost.
+        let is_due =
+            |round: &VoteRound| round.send_at.is_some_and(|at| at <= now || is_over(round));
+        let lingering = self.rounds.iter().filter(|(_, round)| is_due(round));
+        for header in lingering.map(|(header, _)| *header).collect::<Vec<_>>() {
+            self.certify(replica, net, header);
+        }
+        self.rounds.retain(|_, round| !is_over(round));
+
+        if !self.found.is_empty() {
+            let proofs = std::mem::take(&mut self.found);
+            net.tell(replica, Audience::All, Request::Proofs(proofs));
+        }
+
+        let quorum = replica.network().quorum();
+        let is_unanswered =
+            |round: &VoteRound| round.votes.len() < quorum && now < round.issued_at + one_way;
+        for (header, round) in &mut self.rounds {
+            if !round.is_timed && now >= round.issued_at + one_way {
+                round.is_timed = true;
+                self.batch_size
+                    .on_answer(now, header.leaves as usize, one_way);
+            }
+        }
+        if now >= self.issue_at && !self.rounds.values().any(is_unanswered) {
+            self.issue(replica, net, pacing);
+        }
+    }
+
+    fn issue(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
+        let stuck = super::one_lane_each(self.take_gathered(replica, pacing));
+        let Ok(signed) = SignedBatch::new(replica.now().wall.0, stuck) else {
+            return;
+        };
+        let Ok((vote, _)) = replica.vote(&signed, Source::Validator(replica.me())) else {
+            return;
+        };
+
+        let round = VoteRound {
+            own_vote: Some(vote),
+            issued_at: replica.now().steady,
+            ..VoteRound::default()
+        };
+        self.rounds.insert(signed.batch.header(), round);
+        net.tell(replica, Audience::All, Request::Vote(signed));
+    }
+
+    /// Takes the transfers for the next batch from what holders have sent. What does not fit, they will send again.
+    fn take_gathered(&mut self, replica: &Replica, pacing: &Pacing) -> Vec<SignedTransfer> {
+        // One sender from each holder in turn, in a secret order, so that Byzantine holders cannot fill the batch.
+        let lists = std::mem::take(&mut self.senders);
+        let holders = replica.shuffle(lists.keys().copied());
+        let longest = lists.values().map(Vec::len).max().unwrap_or(0);
+        let nth_of_each = |at: usize| {
+            let lists = holders.iter().map(|holder| &lists[holder]);
+            lists.filter_map(move |list| list.get(at))
+        };
+        let mut seen = BTreeSet::new();
+        let in_turn = (0..longest)
+            .flat_map(nth_of_each)
+            .filter(|sender| seen.insert(*sender));
+
+        let size = self
+            .batch_size
+            .at(replica.now().steady, replica.network().faults());
+        let most = budget(replica, size);
+        let mut uncontested = Vec::new();
+        let mut frozen = Vec::new();
+        for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
+            if replica.is_frozen(sender) {
+                frozen.push(sender);
+            } else {
+                uncontested.push(sender);
+            }
+            if uncontested.len() >= most {
+                break;
+            }
+        }
+        frozen.truncate(frozen_per_period(replica));
+
+        let senders = uncontested.into_iter().chain(frozen).take(most);
+        share_out(replica, senders.collect(), most)
+    }
+
+    /// Looks in a voter's refusals for transfers that conflict with those that we issued.
+    pub fn on_refusals(
+        &mut self,
+        replica: &mut Replica,
+        header: &Header,
+        refusals: &[VoteRefusal],
+    ) {
+        if !self.rounds.contains_key(header) {
+            return;
+        }
+
+        for refusal in refusals {
+            if let VoteRefusal::Conflict(second) = refusal
+                && let slot = blocked_by(replica, second.transfer.slot())
+                && let Some(locked) = replica.safety().locks().of(&slot.lane())
+                && let Some(lock) = locked.get(slot.sequence)
+                && let Some(&first) = lock.against(&second.transfer)
+            {
+                let second = **second;
+                let proof = Equivocation { first, second };
+                if replica.learn_equivocation(proof) {
+                    self.announce(replica.now().steady, proof);
+                }
+            }
+        }
+    }
+
+    pub fn on_vote(&mut self, replica: &mut Replica, net: &mut Net, header: Header, vote: Vote) {
+        let Some(round) = self.rounds.get_mut(&header) else {
+            return;
+        };
+
+        if let Some(pending) = round.own_vote.take() {
+            match replica.safety().wal().release(pending) {
+                Ok(own) => _ = round.votes.insert(own.voter, own),
+                Err(pending) => round.own_vote = Some(pending),
+            }
+        }
+        round.votes.entry(vote.voter).or_insert(vote);
+
+        let now = replica.now().steady;
+        let quorum = replica.network().quorum();
+        if round.votes.len() >= quorum && !std::mem::replace(&mut round.is_timed, true) {
+            self.batch_size
+                .on_answer(now, header.leaves as usize, now - round.issued_at);
+        }
+
+        let whole = round
+            .votes
+            .values()
+            .filter(|vote| vote.shortfalls.is_empty());
+        if whole.count() >= quorum {
+            round.votes.retain(|_, vote| vote.shortfalls.is_empty());
+            self.certify(replica, net, header);
+        } else if round.votes.len() >= quorum {
+            // These votes certify only a part of the batch. More may still come, and cover more.
+            let may_yet_vote = |peer| !round.votes.contains_key(&peer) && net.reaches(peer, now);
+            if round.times_sent >= PROMPT_CERTIFICATES {
+                round.send_at.get_or_insert(now + LONG_LINGER);
+            } else if replica.network().validators().any(may_yet_vote) {
+                round.send_at.get_or_insert(now + LINGER);
+            } else {
+                self.certify(replica, net, header);
+            }
+        }
+    }
+
+    /// Sends a round's votes as a certificate, unless they cover no more than the last one sent.
+    fn certify(&mut self, replica: &mut Replica, net: &mut Net, header: Header) {
+        let round = self
+            .rounds
+            .get_mut(&header)
+            .expect("the round is under way");
+        let votes = round.votes.values().cloned().collect();
+        let certificate = Certificate { header, votes };
+        let shortfalls = certificate.shortfalls(replica.network());
+
+        round.send_at = None;
+        if round.sent.as_ref() == Some(&shortfalls) {
+            return;
+        }
+        if shortfalls.is_empty() {
+            self.rounds.remove(&header);
+        } else {
+            round.sent = Some(shortfalls);
+            round.times_sent += 1;
+        }
+
+        replica.count(Event::Finished);
+        net.tell(
+            replica,
+            Audience::All,
+            Request::Certify(certificate.clone()),
+        );
+        replica.on_certificate(certificate);
+    }
+}
+
+/// At `most` so many of the transfers that `senders` have locked. The longest runs are cut short, so that none crowds
+/// out another.
+fn share_out(replica: &Replica, mut senders: Vec<&Lane>, most: usize) -> Vec<SignedTransfer> {
+    let locks = replica.safety().locks();
+    senders.sort_by_cached_key(|sender| locks.of(sender).map(|locked| locked.count()));
+
+    let mut taken = Vec::new();
+    for (nth, sender) in senders.iter().enumerate() {
+        let share = (most - taken.len()) / (senders.len() - nth);
+        taken.extend(finishable_locks(replica, sender).take(share));
+    }
+    taken
+}
+
+/// The slot that a peer's lock on `theirs` contests: that one, or for an opening, the next of the row that it would cut.
+fn blocked_by(replica: &Replica, theirs: Slot) -> Slot {
+    let below = replica.safety().ledger().below(&theirs.lane());
+    (below.filter(|_| theirs.opens())).map_or(theirs, |row| row.next_slot())
+}
+
+fn senders_of(signed: &SignedBatch) -> impl Iterator<Item = Lane> {
+    let transfers = signed.batch.transfers();
+    signed.batch.runs().map(|run| transfers[run.start].lane())
+}

@@ -1,0 +1,545 @@
+//! Catching up: every validator follows every other's feed, and fetches only the entries that it lacks.
+//!
+//! **Our cursor in a peer's feed passes a position only when we hold every certified transfer that the peer held there.**
+//! Reads and recovery both rest on that. There are three ways to hold one:
+//!
+//! - We have its entry. The cursor stops at the first listed entry that we lack (`Peer::cursor`).
+//! - We have it from other entries. One is passed over unfetched only if all that it certifies has settled here.
+//! - It is in our checkpoint. A peer that has pruned entries says how large a checkpoint holds them (`serve::on_follow`), and
+//!   the cursor waits until ours is as large (`Peer::on_page`). Checkpoints form a chain, so ours then contains that one.
+//!
+//! What the peer had settled needs no transfer outside that set, so it has settled here too, and is not merely parked.
+//!
+//! A peer that has restarted, and not yet joined, may be on an old disk. What it lists meanwhile says nothing of a position that it
+//! named before (`Peer::sure_cursor`).
+//!
+//! Each entry proves itself, so no peer is trusted (P9). A peer that lists what it cannot deliver only holds back our
+//! cursor in its own feed. What it was asked for is soon asked of another, and we back off from it.
+//!
+//! A fetched entry may turn out to hold no news, which is *waste*. It is remembered, so that no other feed costs us the
+//! same fetch, and because a cut may name it. That takes memory, so each peer has an allowance. Beyond it, waste is only
+//! stepped over in that one feed. The peer is not slowed, since an honest feed can be made to waste, and reads need it.
+//! A proposer's waste is always remembered, for only a proposer's entries are ever named.
+
+mod fetcher;
+mod peer;
+
+pub(super) use fetcher::{Fetcher, fetches_at_once};
+
+use super::{
+    disk::DiskPressure,
+    event::Event,
+    net::Net,
+    replica::Replica,
+    tuning::follow::{
+        BUSY_AFTER_ANSWER, CROWDING_PAUSE, FEW_LACKING, MAX_FETCHES, SAVE_CURSORS_INTERVAL,
+        SEARCHED_PER_MILLI, SLOW_FETCH, WASTE_PER_MILLI,
+    },
+};
+use crate::weight::entry_weight;
+use lantern_core::RateLimit;
+use lantern_protocol::{
+    CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, Signed, ValidatorId,
+    wire::{MAX_FRAME, Page, Request, SHARE_BATCHES},
+};
+use lantern_safety::{Cursors, Duration, Instant};
+use peer::Peer;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What checkpoints need from fetching just now.
+#[derive(Debug)]
+pub(super) struct FetchPolicy {
+    /// A checkpoint is on its way that will make fetching entries needless.
+    pub is_paused: bool,
+    /// The peers whose entries a cut depends on.
+    pub urgent_peers: Vec<ValidatorId>,
+    /// The peers whose cuts may name an entry that we pass over now.
+    pub proposers: Vec<ValidatorId>,
+}
+
+#[derive(Debug)]
+pub(super) struct Follower {
+    peers: Vec<Peer>,
+    /// All peers' waste together.
+    waste: RateLimit<WASTE_PER_MILLI>,
+    saved_at: Instant,
+    /// How many transfers had settled when the cursors were last logged.
+    saved_transfers: u64,
+    /// Until when answers count as keeping us busy.
+    busy_until: Instant,
+}
+
+/// What other components may ask.
+impl Follower {
+    /// Goes on from the `cursors` that were last logged, if any.
+    pub fn new(validators: usize, cursors: Cursors) -> Self {
+        let mut peers: Vec<_> = (cursors.into_iter())
+            .map(|(cursor, end)| Peer::resume(cursor, end))
+            .collect();
+        peers.resize_with(validators, Peer::default);
+        Self {
+            peers,
+            waste: RateLimit::default(),
+            saved_at: Instant::ZERO,
+            saved_transfers: 0,
+            busy_until: Instant::ZERO,
+        }
+    }
+
+    /// Whether we hold all that `peer` held at a `position` that it named as a voter. If not, its feed is polled sooner.
+    pub fn follow_to(&mut self, replica: &Replica, peer: ValidatorId, position: Position) -> bool {
+        self.follow_loosely_to(replica, peer, position)
+            && (peer == replica.me() || self.peer(peer).sure_cursor().has_reached(position))
+    }
+
+    /// The same, for a peer that need not have joined, and so on its word that its disk has not gone back.
+    pub fn follow_loosely_to(
+        &mut self,
+        replica: &Replica,
+        peer: ValidatorId,
+        position: Position,
+    ) -> bool {
+        if peer == replica.me() {
+            return replica.safety().position().has_reached(position);
+        }
+        let feed = self.peer_mut(peer);
+        feed.is_urgent |= feed.listed < position;
+        feed.cursor().has_reached(position)
+    }
+
+    /// From now on, only what `peer` signed, or lists after this, counts for [`Self::follow_loosely_to`].
+    pub fn forget_unsigned(&mut self, peer: ValidatorId) {
+        self.peer_mut(peer).forget_unsigned();
+    }
+
+    /// We hold all that came before this in `peer`'s feed.
+    pub fn cursor(&self, peer: ValidatorId) -> Position {
+        self.peer(peer).cursor()
+    }
+
+    /// Every cursor, for the log.
+    pub fn cursors(&self) -> Cursors {
+        self.peers
+            .iter()
+            .map(|peer| (peer.sure_cursor(), peer.end.clone()))
+            .collect()
+    }
+
+    /// The latest position that `peer` has signed.
+    pub fn signed_end(&self, peer: ValidatorId) -> Option<Signed<Position>> {
+        self.peer(peer).end.clone()
+    }
+
+    /// Whether `peer` has answered a poll that was sent after `time`, and we hold all that it listed.
+    pub fn is_exhausted_since(&self, peer: ValidatorId, time: Instant) -> bool {
+        let feed = self.peer(peer);
+        feed.listed_at > time && feed.lacking.is_empty()
+    }
+
+    /// How many peers list an entry that we have been due to fetch since `time`.
+    pub fn peers_ahead_since(&self, time: Instant) -> usize {
+        self.peers
+            .iter()
+            .filter(|peer| peer.is_ahead_since(time))
+            .count()
+    }
+
+    /// The checkpoint that `peer` has shown us, which was newer than ours.
+    pub fn checkpoint_of(&self, peer: ValidatorId) -> Option<&Checkpoint> {
+        self.peer(peer).checkpoint.as_ref()
+    }
+
+    /// Each peer's [`Self::checkpoint_of`].
+    pub fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.peers
+            .iter()
+            .filter_map(|peer| peer.checkpoint.as_ref())
+    }
+
+    /// Whether a fetch with this `id` is under way from `peer`.
+    pub fn awaits(&self, peer: ValidatorId, id: u64) -> bool {
+        self.peer(peer).fetcher.awaits(id)
+    }
+
+    /// Whether `peer`'s feed is of no use to us until we have its checkpoint.
+    pub fn needs_checkpoint_of(&self, peer: ValidatorId) -> bool {
+        self.peer(peer).needs_checkpoint
+    }
+
+    fn peer(&self, peer: ValidatorId) -> &Peer {
+        &self.peers[usize::from(peer)]
+    }
+
+    fn peer_mut(&mut self, peer: ValidatorId) -> &mut Peer {
+        &mut self.peers[usize::from(peer)]
+    }
+}
+
+/// Polling and fetching.
+impl Follower {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, policy: &FetchPolicy) {
+        for peer in replica.others() {
+            self.peer_mut(peer)
+                .judge_certified_sets(replica, policy.proposers.contains(&peer));
+        }
+
+        // Fetches go first: on a path that carries little, they matter more than news of what else we lack.
+        self.fetch_lacking(replica, net, policy);
+        for peer in replica.others() {
+            self.peer_mut(peer).poll(replica, net, peer);
+        }
+
+        // The cursors are logged only if something has settled. Otherwise each validator's record would move its
+        // position, and idle validators would keep each other's logs growing.
+        let now = replica.now().steady;
+        let transfers = replica.safety().ledger().transfers();
+        if now >= self.saved_at + SAVE_CURSORS_INTERVAL && transfers != self.saved_transfers {
+            self.saved_at = now;
+            self.saved_transfers = transfers;
+            replica.log_cursors(self.cursors());
+        }
+    }
+
+    pub fn on_page(&mut self, replica: &Replica, peer: ValidatorId, id: u64, page: Page) {
+        self.peer_mut(peer).on_page(replica, id, page);
+    }
+
+    /// Gives up on the fetches that have timed out, and begins as many new ones as there is room for.
+    pub fn fetch_lacking(&mut self, replica: &mut Replica, net: &mut Net, policy: &FetchPolicy) {
+        let now = replica.now().steady;
+
+        // A peer can keep its own answer unread. That is our doing only while other answers keep us busy.
+        let is_busy = now < self.busy_until || net.is_backed_up(replica);
+        for peer in replica.others() {
+            let fetcher = &mut self.peer_mut(peer).fetcher;
+            if fetcher.expire(now, |id| is_busy && net.is_unread(peer, id)) {
+                replica.count(Event::Stalled);
+                self.peer_mut(peer).list_again();
+                self.search_again();
+            }
+        }
+        if replica.disk_pressure() == DiskPressure::Full || policy.is_paused {
+            return;
+        }
+
+        // Byzantine peers can claim an entry in turn, and stall. That only delays catching up, but it could spoil every
+        // cut. So what a cut depends on, and is late, is asked of whoever lists it, claimed or not.
+        for &peer in &policy.urgent_peers {
+            let feed = self.peer(peer);
+            if feed.fetcher.is_free(now) && feed.is_ahead_since(now - SLOW_FETCH) {
+                self.fetch_from(replica, net, peer, &BTreeSet::new(), false);
+            }
+        }
+
+        self.fetch_unclaimed(replica, net);
+    }
+
+    /// A claim has ended with something undelivered. Every peer gets the same chance at that, or Byzantine ones with short
+    /// lists would always be first.
+    fn search_again(&mut self) {
+        for peer in &mut self.peers {
+            peer.search_at = Instant::ZERO;
+        }
+    }
+
+    fn fetch_unclaimed(&mut self, replica: &mut Replica, net: &mut Net) {
+        let now = replica.now().steady;
+        let heard_until = replica.heard_until();
+        let is_due = |peer: &Peer| {
+            now >= peer.search_at && peer.fetcher.is_free(now) && peer.is_ahead_since(heard_until)
+        };
+
+        let under_way = self
+            .peers
+            .iter()
+            .filter(|peer| peer.fetcher.is_prompt(now))
+            .count();
+        let mut free_fetches = fetches_at_once(replica, MAX_FETCHES).saturating_sub(under_way);
+        if free_fetches == 0 || !self.peers.iter().any(is_due) {
+            return;
+        }
+
+        // A Byzantine peer can sit on an entry for as long as its claim lasts, and reads wait meanwhile. So when little
+        // is lacking, only a prompt fetch keeps us from asking another peer. When much is, answers are large and slow.
+        let mut claimed: BTreeSet<_> = self.peers.iter().flat_map(Peer::claimed).copied().collect();
+        let prompt = self
+            .peers
+            .iter()
+            .filter(|peer| peer.fetcher.is_prompt(heard_until));
+        let mut claimed_promptly: BTreeSet<_> = prompt.flat_map(Peer::claimed).copied().collect();
+
+        let mut claimed_lately: Option<BTreeSet<_>> = None;
+
+        // In any fixed order, a few Byzantine peers at the front could stall in turn, and nobody else be asked.
+        for peer in replica.shuffle(replica.others()) {
+            let binding = if self.peer(peer).lacking.len() <= FEW_LACKING {
+                &claimed_promptly
+            } else {
+                &claimed
+            };
+            if !is_due(self.peer(peer)) {
+                continue;
+            }
+            if self.fetch_from(replica, net, peer, binding, false)
+                || self.hedge(replica, net, peer, &mut claimed_lately)
+            {
+                claimed.extend(self.peer(peer).claimed());
+                if let Some(lately) = &mut claimed_lately
+                    && self.peer(peer).fetcher.binds_hedges(now)
+                {
+                    lately.extend(self.peer(peer).claimed());
+                }
+                claimed_promptly.extend(self.peer(peer).claimed());
+                free_fetches -= 1;
+                if free_fetches == 0 {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Asks `peer`, which has nothing else for us, for what overdue fetches claim. Returns whether it did.
+    ///
+    /// Their answers seem to wait in our own queue, but a Byzantine peer can fake that. So we find out. A hedge is for one entry,
+    /// and more follow only while `peer`'s answers are read promptly, which shows that we have the time for them.
+    fn hedge(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        claimed_lately: &mut Option<BTreeSet<Digest>>,
+    ) -> bool {
+        let now = replica.now().steady;
+        let is_sat_on =
+            |peer: &Peer| peer.fetcher.is_overdue(now) && peer.claimed().next().is_some();
+        if !self.peer(peer).fetcher.may_hedge(now) || !self.peers.iter().any(is_sat_on) {
+            return false;
+        }
+        let claimed = claimed_lately.get_or_insert_with(|| {
+            let binding = self
+                .peers
+                .iter()
+                .filter(|peer| peer.fetcher.binds_hedges(now));
+            binding.flat_map(Peer::claimed).copied().collect()
+        });
+        self.fetch_from(replica, net, peer, claimed, true)
+    }
+
+    /// Asks `peer` for entries that it lists, and that are not `claimed`. Returns whether there were any.
+    fn fetch_from(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        claimed: &BTreeSet<Digest>,
+        is_hedge: bool,
+    ) -> bool {
+        let now = replica.now().steady;
+        let is_crowding = replica.is_crowded_by(peer);
+        let feed = self.peer_mut(peer);
+
+        let window = if is_crowding {
+            1
+        } else if is_hedge {
+            feed.fetcher.hedge_window(now)
+        } else {
+            feed.fetcher.window()
+        };
+        let (mut ids, roots) = choose_entries(replica, feed, window, claimed);
+        if ids.is_empty() {
+            // A list that is full of what has come since would hide that little is lacking.
+            (feed.lacking).retain(|lacking| !replica.feed().knows(&lacking.id));
+            let searched = feed.lacking.len() * replica.network().size();
+            feed.search_at = now + Duration((searched / SEARCHED_PER_MILLI) as u64);
+            return false;
+        }
+
+        let id = net.new_id();
+        let may_share = ids.len() > roots.len().max(1);
+        feed.fetching = roots;
+        feed.fetcher.begin(id, ids.clone(), now);
+        if is_hedge {
+            feed.fetcher.mark_as_hedge(now);
+            feed.search_at = Instant::ZERO;
+        }
+        if is_crowding {
+            feed.fetcher.pause_until(now + CROWDING_PAUSE);
+        }
+        ids.extend(may_share.then_some(SHARE_BATCHES));
+        net.ask_at_once(replica, peer, id, Request::Fetch(ids));
+        true
+    }
+
+    /// Takes in the answer to a fetch. Returns whether it was awaited, so that there is now room for another.
+    pub fn on_entries(
+        &mut self,
+        replica: &mut Replica,
+        policy: &FetchPolicy,
+        peer: ValidatorId,
+        id: u64,
+        entries: Vec<Entry>,
+    ) -> bool {
+        let now = replica.now().steady;
+        let feed = self.peer_mut(peer);
+        let is_overdue = feed.fetcher.is_overdue(now);
+        let is_slow = !feed.fetcher.is_prompt(now);
+        feed.fetcher.judge_hedge(id, entries.len(), now);
+        let Some(asked) = feed.fetcher.answered(id) else {
+            return false;
+        };
+        let is_in_debt = now < feed.entries_paid_at && !policy.proposers.contains(&peer);
+
+        let held_before = transfers_held(replica);
+        let mut undelivered: BTreeSet<_> = asked.iter().collect();
+        let mut has_left_out = false;
+        let mut delivered = 0;
+        let mut wasted_bytes = 0;
+        let mut batches_with_news = BTreeSet::new();
+        let mut stale_bytes = 0;
+        for entry in entries {
+            // Entries that share a batch are cheap to send. They may bring no more waste than whole ones could.
+            if stale_bytes > MAX_FRAME {
+                break;
+            }
+            let listing = entry.listing(replica.network());
+            let id = listing.id();
+            if !undelivered.remove(&id) {
+                break;
+            }
+            delivered += 1;
+            // The fetch claimed the whole of each batch.
+            has_left_out |= (listing.certified_set()).is_some_and(|set| set.left_out.count() > 0);
+            let weight = entry_weight(&entry);
+            if is_in_debt && replica.has_settled(&entry) {
+                stale_bytes += weight;
+                feed.lacking.retain(|lacking| lacking.id != id);
+                continue;
+            }
+
+            let was_lacking = !replica.feed().knows(&id);
+            let batch = match &entry {
+                Entry::Batch(batch, _) => Some(batch.header()),
+                Entry::Receipt(_) => None,
+            };
+            if replica.learn(entry, Some(peer)) {
+                replica.count(Event::Fetched);
+                batches_with_news.extend(batch);
+                continue;
+            }
+            stale_bytes += weight;
+            if was_lacking && batch.is_none_or(|batch| !batches_with_news.contains(&batch)) {
+                // It is no waste if it was only another entry of this answer that left it with no news.
+                wasted_bytes += weight;
+            }
+        }
+
+        if is_slow && transfers_held(replica) > held_before {
+            self.busy_until = now + BUSY_AFTER_ANSWER;
+        }
+
+        let paid_at = now + self.charge_waste(wasted_bytes as u64, now);
+        let feed = self.peer_mut(peer);
+        feed.entries_paid_at = feed.entries_paid_at.max(paid_at);
+        if is_in_debt {
+            // What it wasted even so was parked here, and not settled, so it could not be stepped over.
+            feed.fetcher.pause_until(paid_at);
+        }
+
+        feed.fetcher.record_delivery(asked.len(), delivered, now);
+        if is_overdue {
+            feed.fetcher.narrow_to(delivered / 2);
+        }
+        if delivered == 0 {
+            replica.count(Event::Stalled);
+            feed.list_again();
+        }
+        if !undelivered.is_empty() || has_left_out {
+            self.search_again();
+        }
+        true
+    }
+
+    /// How long a peer is in debt for having wasted `bytes`.
+    ///
+    /// An honest peer can be made to waste, so it pays from the common rate if that is quicker. But Byzantine peers can
+    /// exhaust that, so it never waits longer than its own equal part of the rate would take.
+    fn charge_waste(&mut self, bytes: u64, now: Instant) -> Duration {
+        let in_common = self.waste.debt(now) + bytes;
+        let by_itself = bytes * self.peers.len() as u64;
+        if in_common <= by_itself {
+            self.waste.charge(now, bytes);
+        }
+        Duration(in_common.min(by_itself) / WASTE_PER_MILLI)
+    }
+}
+
+/// How many transfers have settled or are parked.
+fn transfers_held(replica: &Replica) -> u64 {
+    replica.safety().ledger().transfers() + replica.safety().parked().transfers()
+}
+
+/// Chooses at most `window` entries to fetch from one `feed`. Returns their ids, and the roots of their batches.
+fn choose_entries(
+    replica: &mut Replica,
+    feed: &mut Peer,
+    window: usize,
+    claimed: &BTreeSet<Digest>,
+) -> (Vec<EntryId>, BTreeSet<Digest>) {
+    let heard_until = replica.heard_until();
+    let mut ids = Vec::new();
+    let mut roots = BTreeSet::new();
+    // For each chosen batch that we do not have: its entry's place in `ids`, and how many transfers that leaves out.
+    let mut new_batches = BTreeMap::new();
+
+    for lacking in &mut feed.lacking {
+        if lacking.fetch_at > heard_until || ids.len() == window {
+            break;
+        }
+        if replica.feed().knows(&lacking.id)
+            || claimed.contains(&lacking.id)
+            || ids.contains(&lacking.id)
+        {
+            continue;
+        }
+
+        // One peer at a time for each batch, and one entry until we have the batch to judge the others by.
+        if let Some(certified_set) = &lacking.certified_set {
+            let root = certified_set.header.root;
+            let can_judge = replica.can_judge(certified_set);
+            if claimed.contains(&root) || (!can_judge && roots.contains(&root)) {
+                continue;
+            }
+            lacking.is_redundant =
+                can_judge && (lacking.is_redundant || replica.is_redundant(certified_set));
+            if lacking.is_redundant {
+                continue;
+            }
+
+            roots.insert(root);
+            if !can_judge {
+                new_batches.insert(
+                    certified_set.header,
+                    (ids.len(), certified_set.left_out.count()),
+                );
+            }
+        }
+        ids.push(lacking.id);
+    }
+    if new_batches.is_empty() {
+        return (ids, roots);
+    }
+
+    // In a backlog a batch has several entries, and each carries all of it. Take the one that certifies most, since
+    // it may make the others redundant.
+    for lacking in &feed.lacking {
+        if let Some(CertifiedSet { header, left_out }) = &lacking.certified_set
+            && let Some((place, fewest)) = new_batches.get_mut(header)
+            && left_out.count() < *fewest
+            && !replica.feed().knows(&lacking.id)
+        {
+            ids[*place] = lacking.id;
+            *fewest = left_out.count();
+        }
+    }
+    (ids, roots)
+}

@@ -1,0 +1,236 @@
+//! Answers that are read from the disk: receipts, entries, payments and blobs.
+//!
+//! There is no index by recipient. A merchant's payments are found by reading the feed, as an indexer
+//! would, and each request reads a bounded stretch of it. The last few seconds are still in memory, so a
+//! gateway that keeps up costs one table lookup for each transfer.
+
+use crate::weight::entry_weight;
+use crate::{
+    disk::{Disk, read_batch, read_entry, read_entry_with},
+    tuning::jobs::{MEMORY_SPEEDUP, REPLY_BYTES, SCAN_BYTES},
+};
+use lantern_protocol::{
+    Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
+    wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
+};
+use lantern_safety::{Hasher, LogIndex};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Debug)]
+pub(crate) enum Lookup {
+    /// The receipt for a slot, from the record at an index.
+    Receipt(Slot, LogIndex),
+    /// The entries in the records at these indexes, and whether they may share their batches.
+    Entries(Vec<LogIndex>, bool),
+    Payments(Vec<Address>, Stretch),
+    Notices(Vec<u64>, Hasher, Stretch),
+    Export(Stretch),
+    Blob(Digest),
+}
+
+/// The part of the feed that a client has yet to read.
+#[derive(Debug)]
+pub(crate) struct Stretch {
+    pub from: LogIndex,
+    pub end: Position,
+    /// Whether it misses transfers that came in a checkpoint.
+    pub gap: bool,
+    /// Which of its first records are entries, if that is known, each with the entry if that is still in memory.
+    pub listed: Option<Vec<(LogIndex, Option<Arc<Entry>>)>>,
+}
+
+impl Lookup {
+    pub fn run(self, network: &Network, disk: &dyn Disk) -> Reply {
+        let entry = |index| read_entry(disk, index).ok().flatten();
+        let not_kept = Reply::Rejected(RequestError::NotKept);
+        match self {
+            Self::Receipt(slot, index) => entry(index)
+                .and_then(|entry| {
+                    bundle(network, &entry, |transfer| transfer.slot() == slot)?
+                        .receipts()
+                        .next()
+                })
+                .map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt))),
+            Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
+            Self::Payments(accounts, mut stretch) => {
+                let accounts: BTreeSet<_> = accounts.into_iter().collect();
+                let (bundles, until, gap) = stretch.scan(disk, |entry| {
+                    let bundle = bundle(network, &entry, |transfer| {
+                        accounts.contains(&transfer.recipient)
+                    })?;
+                    Some((bundle.size(), bundle))
+                });
+                Reply::Payments(Payments {
+                    bundles,
+                    until,
+                    end: stretch.end,
+                    gap,
+                })
+            }
+            Self::Notices(recipients, hasher, mut stretch) => {
+                let mut watched = hashbrown::HashSet::with_hasher(hasher);
+                watched.extend(recipients);
+                let (found, until, gap) = stretch.scan(disk, |entry| {
+                    let found = notices(network, &entry, |transfer| {
+                        watched.contains(&Notices::prefix(&transfer.recipient))
+                    });
+                    Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
+                });
+                Reply::Notices(Notices {
+                    notices: found.concat(),
+                    until,
+                    end: stretch.end,
+                    gap,
+                })
+            }
+            Self::Export(mut stretch) => {
+                let (entries, until, gap) =
+                    stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
+                Reply::Export(Export {
+                    entries,
+                    until,
+                    end: stretch.end,
+                    gap,
+                })
+            }
+            Self::Blob(name) => disk.blob(&name).map_or(not_kept, Reply::Blob),
+        }
+    }
+}
+
+impl Stretch {
+    /// Reads entries in order, and collects what `pick` makes of them, with its size, while there is room.
+    /// Also returns where it stopped, and whether it missed anything.
+    fn scan<T>(
+        &mut self,
+        disk: &dyn Disk,
+        mut pick: impl FnMut(Entry) -> Option<(usize, T)>,
+    ) -> (Vec<T>, Position, bool) {
+        let first = self.from.max(LogIndex(disk.first()));
+        let mut gap = self.gap || self.from < first;
+        let records = self.listed.take().unwrap_or_else(|| {
+            (first.0..self.end.index)
+                .take(MAX_PAGE + 1)
+                .map(|index| (LogIndex(index), None))
+                .collect()
+        });
+
+        let mut picked = Vec::new();
+        let mut budget = ReplyBudget::default();
+        let mut scanned = 0;
+        let mut until = self.end;
+        for (count, (index, at_hand)) in records.into_iter().enumerate() {
+            if count == MAX_PAGE || scanned >= SCAN_BYTES {
+                until.index = index.0;
+                break;
+            }
+
+            let speed = if at_hand.is_some() { MEMORY_SPEEDUP } else { 1 };
+            let entry = match at_hand {
+                Some(entry) => Ok(Some(Arc::unwrap_or_clone(entry))),
+                None => read_entry(disk, index),
+            };
+            gap |= entry.is_err();
+            let Ok(Some(entry)) = entry else { continue };
+            scanned += entry_weight(&entry) / speed;
+
+            match pick(entry) {
+                Some((size, _)) if !budget.take(size) => {
+                    until.index = index.0;
+                    break;
+                }
+                item => picked.extend(item.map(|(_, item)| item)),
+            }
+        }
+        (picked, until, gap)
+    }
+}
+
+#[derive(Default)]
+struct ReplyBudget {
+    used: usize,
+}
+
+impl ReplyBudget {
+    fn take(&mut self, bytes: usize) -> bool {
+        let is_first = self.used == 0;
+        self.used += bytes;
+        is_first || self.used <= REPLY_BYTES
+    }
+}
+
+/// As many entries as fit in a reply. Liars can certify one batch in thousands of parts, so if they `may_share` it, it is
+/// read and sent only once.
+fn entries(disk: &dyn Disk, indexes: Vec<LogIndex>, may_share: bool) -> Reply {
+    let mut budget = ReplyBudget::default();
+    let mut batches = BTreeMap::<LogIndex, Arc<Batch>>::new();
+    let mut found = Vec::new();
+    let mut has_shared = false;
+    for index in indexes {
+        let mut batch_record = index;
+        let mut is_shared = false;
+        let read = read_entry_with(disk, index, |record| {
+            batch_record = record;
+            let at_hand = batches.get(&record).cloned();
+            is_shared = at_hand.is_some();
+            at_hand.map_or_else(|| read_batch(disk, record), Ok)
+        });
+        let Ok(Some(entry)) = read else { continue };
+
+        let spared = usize::from(is_shared) * size_of_val(entry.transfers());
+        if !budget.take(entry_weight(&entry) - spared) {
+            break;
+        }
+        if may_share && let Entry::Batch(batch, _) = &entry {
+            batches.insert(batch_record, batch.clone());
+        }
+        has_shared |= is_shared;
+        found.push(entry);
+    }
+    match has_shared {
+        true => Reply::SharedEntries(found),
+        false => Reply::Entries(found),
+    }
+}
+
+/// Notices of the certified transfers of `entry` that are `wanted`.
+fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<Notice> {
+    let transfers = entry.transfers();
+    if !transfers.iter().any(&wanted) {
+        return Vec::new();
+    }
+    let certified = entry
+        .certified(network)
+        .into_iter()
+        .flatten()
+        .map(|leaf| &transfers[leaf]);
+    certified
+        .filter(|transfer| wanted(transfer))
+        .map(Notice::of)
+        .collect()
+}
+
+/// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.
+fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Option<Bundle> {
+    match entry {
+        Entry::Batch(batch, certificate) => {
+            let certified = entry.certified(network).into_iter().flatten();
+            let leaves: Vec<_> = certified
+                .filter(|&leaf| wanted(&batch.transfers()[leaf]))
+                .collect();
+            let builder = (!leaves.is_empty()).then(|| InclusionBuilder::new(batch))?;
+            let inclusions = leaves
+                .into_iter()
+                .map(|leaf| builder.inclusion(leaf))
+                .collect();
+            Some(Bundle {
+                inclusions,
+                certificate: certificate.clone(),
+            })
+        }
+        Entry::Receipt(run) => run.receipt().bundle(wanted),
+    }
+}

@@ -1,0 +1,564 @@
+//! A validator's rules.
+//!
+//! They vote and settle only through [`lantern_safety`], whose first page lists what it must trust them to do. Around it
+//! are components that each own their state. Calls go only down this table,
+//! and components in one row never call each other. `tests/layers.rs` checks that.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `restore` | Builds a [`Validator`] from the disk. |
+//! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
+//! | `finish`, `reads`, `rejoin`, `checkpoint`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Answer from the feed and the disk. |
+//! | `follow` | Follows every peer's feed, and trusts none (P9). |
+//! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
+//! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
+//! | `jobs` | Work for other threads. |
+//! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
+//! | `caller`, `disk`, `event`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
+
+mod caller;
+mod checkpoint;
+mod disk;
+mod event;
+mod finish;
+mod follow;
+mod interface;
+mod jobs;
+mod net;
+mod reads;
+mod rejoin;
+mod replica;
+mod restore;
+mod room;
+mod serve;
+mod tuning;
+mod weight;
+mod witness;
+
+pub use caller::{Caller, Connection, Source};
+pub use disk::{Disk, DiskPressure, Leeway, Snapshot};
+pub use event::Event;
+pub use interface::{Audience, Effect, Input, TICK};
+pub use jobs::{Done, Job};
+pub use lantern_core::Time;
+pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoveryState};
+pub use replica::{Located, PeerClocks};
+pub use restore::{Damaged, Identity, Restore};
+pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
+pub use weight::record_weight;
+pub use witness::{Start, Testimony, Witness};
+
+use caller::Return;
+use checkpoint::Checkpoints;
+use finish::Finisher;
+use follow::Follower;
+use jobs::{Lookup, Outcome};
+use lantern_protocol::{
+    Account, Address, Read, Slot, ValidatorId,
+    wire::{AccountInfo, Phase, Reply, ReplyFrame, Request, RequestError, RequestFrame, Status},
+};
+use lantern_safety::{Cursors, Duration, SHARDS, WallTime};
+use net::{Net, Relayed};
+use reads::{Reads, Wanted};
+use rejoin::{Rejoin, ReportRequest, Reporter};
+use replica::{Fence, Replica};
+
+/// What a driver drives: a [`Validator`], or a test's wrapper round one.
+pub trait Machine: Send {
+    /// Takes one input.
+    fn handle(&mut self, now: Time, input: Input);
+
+    /// The next thing to do.
+    fn poll(&mut self) -> Option<Effect>;
+
+    /// The validator, for its status and its accounts.
+    fn validator(&self) -> &Validator;
+}
+
+/// One validator. Build it with [`Restore`], and drive it as a [`Machine`].
+#[derive(Debug)]
+pub struct Validator {
+    replica: Replica,
+    net: Net,
+    follower: Follower,
+    finisher: Finisher,
+    reads: Reads,
+    rejoin: Rejoin,
+    reporter: Reporter,
+    checkpoints: Checkpoints,
+    room: room::Room,
+}
+
+impl Machine for Validator {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.replica.set_now(now.typed());
+
+        match input {
+            Input::Room(bytes) => self.room.set(bytes),
+            Input::Request(caller, _) if self.net.is_full_for(caller.source) => {}
+            Input::Request(caller, ask) => {
+                let RequestFrame { id, request } = ask.into_inner();
+                self.on_request(Return::to(caller, id), caller.source.validator(), request);
+            }
+            Input::Reply(peer, answer) => {
+                let now = self.replica.now().steady;
+                self.net.on_heard(peer, &answer.reply, now);
+                self.on_answer(peer, answer.into_inner());
+            }
+            Input::Synced(index) => {
+                self.replica.on_synced(LogIndex(index));
+                self.net.on_synced(&self.replica);
+            }
+            Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
+            Input::DiskPressure(disk_pressure) => self.replica.set_disk_pressure(disk_pressure),
+            Input::Leeway(leeway) => self.replica.set_leeway(leeway),
+            Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
+            Input::Unread(answers) => self.net.set_unread(answers),
+            Input::Linked(peers) => self.net.set_linked(peers),
+            Input::Located(located) => self.replica.expect(located),
+            Input::Done(Done(outcome)) => self.on_done(outcome),
+            Input::Tick => self.tick(),
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.net.poll(&mut self.replica)
+    }
+
+    fn validator(&self) -> &Validator {
+        self
+    }
+}
+
+/// Routing.
+impl Validator {
+    fn new(replica: Replica, cursors: Cursors, first_id: u64) -> Self {
+        let validators = replica.network().size();
+        let mut net = Net::new(&replica, first_id);
+        Self {
+            follower: Follower::new(validators, cursors),
+            finisher: Finisher::default(),
+            reads: Reads::default(),
+            rejoin: Rejoin::new(&replica, &mut net),
+            reporter: Reporter::new(validators),
+            checkpoints: Checkpoints::default(),
+            room: room::Room::default(),
+            net,
+            replica,
+        }
+    }
+
+    fn tick(&mut self) {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let follower = &mut self.follower;
+
+        replica.forget_old();
+        let policy = self.checkpoints.fetch_policy(replica);
+        follower.tick(replica, net, &policy);
+        if self.checkpoints.is_bound_to_install() {
+            self.rejoin.allow_for_download(replica, follower);
+        }
+        self.rejoin.tick(replica, net, follower);
+
+        if replica.is_voting() {
+            if let Some(period) = self.finisher.begin_period(replica) {
+                let awaited =
+                    self.reads
+                        .take_stuck_locks(replica, period.stuck_since, period.budget);
+                self.finisher.hand_over(replica, net, period, awaited);
+            }
+            self.finisher.collect(replica, net);
+            self.reads.tick(replica, net, follower);
+            self.checkpoints.tick(replica, net, follower);
+        }
+
+        let is_rejoin_stalled = self.rejoin.is_stalled(replica);
+        self.checkpoints
+            .tick_download(replica, net, follower, is_rejoin_stalled);
+        replica.log_new_equivocations();
+        net.tick(replica);
+    }
+
+    /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
+    fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
+        let peer = peer.filter(|peer| *peer != self.replica.me());
+        let served = self
+            .admit(&request, peer)
+            .and_then(|()| self.route(to, peer, request));
+        if let Err(rejection) = served {
+            self.net
+                .reply_at_once(&self.replica, to, Reply::Rejected(rejection));
+        }
+    }
+
+    /// Who may ask what, and when. Until it has caught up, a validator neither votes nor answers (P10).
+    fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), RequestError> {
+        use Request as R;
+        let is_for_peers = matches!(
+            request,
+            R::Report { .. }
+                | R::ReportInDoubt { .. }
+                | R::Finish(_)
+                | R::Proofs(_)
+                | R::Propose(_)
+                | R::Endorse(_)
+        );
+        if is_for_peers && peer.is_none() {
+            return Err(RequestError::Forbidden);
+        }
+
+        let phase = self.replica.safety().phase();
+        let is_ready = match request {
+            R::Status | R::OfferToRelay(_) | R::Relayed(_) | R::Padding(_) | R::Vouch(_) => true,
+            // What these carry proves itself.
+            R::Certify(_) | R::Checkpoint | R::Blob(_) => true,
+            // If joining validators did not answer these, a whole cluster that restarts would deadlock.
+            R::Follow { .. }
+            | R::Fetch(_)
+            | R::Report { fence: false, .. }
+            | R::ReportInDoubt { .. } => phase != Phase::Recovering,
+            R::Export(_) if peer.is_some() => phase != Phase::Recovering,
+            _ => phase == Phase::Voting,
+        };
+        if is_ready {
+            Ok(())
+        } else {
+            Err(RequestError::NotReady)
+        }
+    }
+
+    #[allow(
+        clippy::too_many_lines,
+        reason = "it has one short arm for each kind of request"
+    )]
+    fn route(
+        &mut self,
+        to: Return,
+        peer: Option<ValidatorId>,
+        request: Request,
+    ) -> Result<(), RequestError> {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let now = replica.now().steady;
+
+        match request {
+            // Paying.
+            Request::Vote(signed) => {
+                self.room.check_vote(replica)?;
+                let (vote, refusals) = replica.vote(&signed, to.source)?;
+                let parts = (signed.batch.header(), refusals);
+                let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
+                    header,
+                    vote,
+                    refusals,
+                });
+                net.reply_pending(replica, to, reply);
+            }
+            Request::Certify(certificate) => {
+                match self.room.admits_certificate(replica, &certificate) {
+                    true => replica.on_certificate(certificate),
+                    false => replica.count(Event::Shed),
+                }
+            }
+            Request::Deliver(entry) => {
+                if !self.room.admits(replica, &entry) {
+                    return Err(RequestError::Busy);
+                }
+                let delivery = replica.deliver(to.source, entry)?;
+                net.reply(replica, to, Reply::Delivered(delivery));
+            }
+
+            // Quorum reads.
+            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::ReadBarrier)?,
+            Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
+            Request::Undecided(query, after) => {
+                let read = Read {
+                    queries: vec![query],
+                };
+                self.reads.on_read(now, to, read, Wanted::List(after))?;
+            }
+
+            // What this validator holds.
+            Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
+            Request::AccountInfo(address) => serve::on_account_info(replica, net, to, &address)?,
+            Request::Payments { accounts, from } => {
+                serve::on_scan(replica, net, to, from, |stretch| {
+                    Lookup::Payments(accounts, stretch)
+                });
+            }
+            Request::Notices { recipients, from } => {
+                let lookup =
+                    |stretch| Lookup::Notices(recipients, replica.hasher().clone(), stretch);
+                serve::on_scan(replica, net, to, from, lookup);
+            }
+            Request::Export(from) => serve::on_scan(replica, net, to, from, Lookup::Export),
+            Request::Follow { from, checkpoint } => {
+                if let Some(peer) = peer {
+                    self.rejoin.on_followed(replica, net, peer, from);
+                }
+                serve::on_follow(replica, net, to, from, checkpoint)
+            }
+            Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids),
+            Request::Checkpoint => {
+                let checkpoint = replica
+                    .snapshot()
+                    .map(|snapshot| snapshot.checkpoint.clone());
+                net.reply_at_once(replica, to, Reply::Checkpoint(checkpoint));
+            }
+            Request::Blob(name) => {
+                net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))
+            }
+            Request::Status => {
+                let mut status = self.status();
+                if self.rejects_batches() == Some(RequestError::Busy) {
+                    status.phase = Phase::Full;
+                }
+                (self.net).reply_at_once(&self.replica, to, Reply::Status(status));
+            }
+
+            // Between validators.
+            Request::Report {
+                through,
+                fence,
+                after,
+            } => {
+                let fence = fence.then_some(Fence::OfVoters(WallTime(through)));
+                self.on_report_request(to, peer, fence, after)?;
+            }
+            Request::ReportInDoubt { through, after } => {
+                let fence = Some(Fence::InDoubt(WallTime(through)));
+                self.on_report_request(to, peer, fence, after)?;
+            }
+            Request::Finish(signed) => {
+                let holder = peer.ok_or(RequestError::Forbidden)?;
+                self.finisher.on_handed_over(replica, net, holder, &signed);
+            }
+            Request::Proofs(proofs) => {
+                for proof in proofs {
+                    replica.learn_equivocation(proof);
+                }
+            }
+            Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
+            Request::Endorse(endorsement) => {
+                self.checkpoints.on_endorsement(replica, net, endorsement)
+            }
+
+            // Relaying.
+            Request::OfferToRelay(reaches) => net.on_relay_offer(to, reaches, now),
+            Request::Relayed(relayed) => match net.open_relayed(replica, to, relayed) {
+                Some(Relayed::Request(author, to, request)) => {
+                    self.on_request(to, Some(author), request)
+                }
+                Some(Relayed::Reply(author, answer)) => self.on_answer(author, answer),
+                None => {}
+            },
+
+            // These are for the driver, and have done their work by the time that they get here.
+            Request::Padding(_) | Request::Vouch(_) => {}
+        }
+        Ok(())
+    }
+
+    fn on_report_request(
+        &mut self,
+        to: Return,
+        peer: Option<ValidatorId>,
+        fence: Option<Fence>,
+        after: Option<Slot>,
+    ) -> Result<(), RequestError> {
+        let request = ReportRequest {
+            to,
+            asker: peer.ok_or(RequestError::Forbidden)?,
+            fence,
+            after,
+        };
+        let awaited_cut = self.checkpoints.awaited_cut();
+        let (replica, net) = (&mut self.replica, &mut self.net);
+        (self.reporter).on_request(replica, net, &self.follower, request, awaited_cut)
+    }
+
+    fn on_answer(&mut self, peer: ValidatorId, ReplyFrame { id, reply }: ReplyFrame) {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let follower = &mut self.follower;
+        let checkpoints = &mut self.checkpoints;
+
+        match reply {
+            Reply::Vote {
+                header,
+                vote,
+                refusals,
+            } => {
+                checkpoints.on_vote(vote.voter, &header);
+                self.finisher.on_vote(replica, net, header, vote, &refusals)
+            }
+            Reply::Page(page) => follower.on_page(replica, peer, id, *page),
+            Reply::Entries(_) | Reply::SharedEntries(_) if !follower.awaits(peer, id) => {}
+            Reply::Entries(mut entries) | Reply::SharedEntries(mut entries) => {
+                // The rest is asked for again, as if the peer had sent no more.
+                entries.truncate(self.room.admits_first(replica, &entries));
+                let policy = checkpoints.fetch_policy(replica);
+                if follower.on_entries(replica, &policy, peer, id, entries) {
+                    let policy = checkpoints.fetch_policy(replica);
+                    follower.fetch_lacking(replica, net, &policy);
+                }
+            }
+            Reply::Export(page) => {
+                checkpoints.on_export(replica, net, &mut self.room, peer, id, page)
+            }
+            Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
+            Reply::Status(status) => self.rejoin.on_status(replica, peer, id, &status),
+            Reply::Blob(bytes) => {
+                checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
+            }
+            Reply::Rejected(_) => checkpoints.on_blob(replica, net, follower, peer, id, None),
+            // A validator asks for nothing else.
+            _ => {}
+        }
+    }
+
+    fn on_done(&mut self, outcome: Outcome) {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let follower = &self.follower;
+        let checkpoints = &mut self.checkpoints;
+
+        match outcome {
+            Outcome::Nothing => {}
+            Outcome::Reply(to, reply) => net.reply_at_once(replica, to, reply),
+            Outcome::Built(time, built) => checkpoints.on_built(replica, net, time, built),
+            Outcome::Stored(peer, name, stored) => {
+                checkpoints.on_stored(replica, net, follower, peer, name, stored)
+            }
+            Outcome::Reconciled(reconciled) => {
+                checkpoints.on_reconciled(replica, net, follower, reconciled)
+            }
+            Outcome::Adopted(snapshot) => checkpoints.on_adopted(replica, snapshot),
+            Outcome::Installed => checkpoints.on_installed(replica, net),
+        }
+    }
+}
+
+/// What a driver may ask of it.
+impl Validator {
+    /// Votes at once, after an [`Effect::Reload`] that says so. The disk has been in this process's hands since it last
+    /// voted, so there is nothing to ask of its peers, unless it was damaged.
+    pub fn resume(&mut self, peer_clocks: PeerClocks) {
+        self.replica.set_peer_clocks(peer_clocks);
+        self.replica.resume();
+    }
+
+    /// Makes it an archive, which fetches a checkpoint's receipts from its peers' logs rather than skip them.
+    pub fn keep_every_receipt(&mut self) {
+        self.checkpoints.keep_every_receipt();
+    }
+
+    /// What [`Self::resume`] needs of the validator before. Without it, a fast clock would go unchecked for a moment.
+    pub fn peer_clocks(&self) -> PeerClocks {
+        self.replica.peer_clocks().clone()
+    }
+
+    /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.
+    pub fn rejects_batches(&self) -> Option<RequestError> {
+        self.replica.rejects_batches()
+    }
+
+    /// Whether it may vote on anyone's batch all the same, from its [`Leeway`].
+    pub fn is_leeway_open(&self) -> bool {
+        self.replica.is_leeway_open()
+    }
+
+    /// Whether it seems that no checkpoint, or no payment, can be made without it. A driver should then let it settle, even beyond its budget.
+    pub fn is_indispensable(&self) -> bool {
+        self.checkpoints.is_indispensable(&self.replica, &self.net)
+            || self.replica.is_leeway_wanted()
+    }
+
+    /// How many bytes it has refused an entry for lack of, since the last [`Input::Room`]. A driver must count them as spent.
+    pub fn wanted_room(&self) -> Option<u64> {
+        self.room.wanted()
+    }
+
+    /// It turns down batches that were issued at this time of day or before. A driver may say that itself too.
+    pub fn fence(&self) -> lantern_protocol::Millis {
+        self.replica.safety().fence().0
+    }
+
+    /// About how much memory its reads hold for the locks that they wait for.
+    pub fn waiting_read_bytes(&self) -> usize {
+        self.reads.waiting_bytes()
+    }
+
+    /// One account, with its locks and its proof.
+    pub fn look(&self, address: &Address) -> AccountInfo {
+        serve::account_info(&self.replica, address)
+    }
+
+    /// Its accounts and its locks.
+    pub fn safety(&self) -> &lantern_safety::Safety {
+        self.replica.safety()
+    }
+
+    /// Every row, in no particular order.
+    pub fn accounts(&self) -> impl Iterator<Item = &Account> {
+        let ledger = self.replica.safety().ledger();
+        (0..SHARDS).flat_map(|shard| ledger.shard(shard)).flatten()
+    }
+
+    /// One part of [`Self::accounts`], by a number from zero up, for a driver that must not stop for all.
+    pub fn shard(&self, shard: usize) -> Option<Vec<Account>> {
+        let ledger = self.replica.safety().ledger();
+        (shard < SHARDS).then(|| ledger.shard(shard).flatten().copied().collect())
+    }
+
+    /// The checkpoint that its log is replayed on, and how far the log may be pruned.
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.replica.snapshot()
+    }
+
+    /// What finds a batch's accounts, for [`Input::Located`].
+    pub fn locator(&self) -> &Locator {
+        self.replica.safety().ledger().locator()
+    }
+
+    /// How things stand, for an operator. Once told that this validator votes, one may go on to wipe another. So that is
+    /// not said while a crash could still undo it, and leave both recovering.
+    pub fn durable_status(&self) -> Status {
+        let mut status = self.status();
+        if status.phase == Phase::Voting && !self.replica.safety().has_joined_durably() {
+            status.phase = Phase::Joining;
+        }
+        status
+    }
+
+    /// How things stand.
+    pub fn status(&self) -> Status {
+        let now = self.replica.now();
+        let safety = self.replica.safety();
+        let reached = self
+            .replica
+            .others()
+            .filter(|peer| self.net.reaches(*peer, now.steady));
+
+        Status {
+            phase: match safety.is_doubting() {
+                true => Phase::Doubting,
+                false => safety.phase(),
+            },
+            clock: self.replica.own_clock().0,
+            position: safety.synced_position(),
+            settled: safety.ledger().transfers(),
+            accounts: safety.ledger().accounts(),
+            locked: safety.locks().accounts() as u64,
+            lock_bytes: self.replica.relog_bytes(),
+            parked: safety.parked().transfers(),
+            contested: self.replica.contested_accounts() as u64,
+            checkpoint: self.replica.snapshot_state().transfers,
+            fetching: self.checkpoints.download_progress(),
+            peers: reached.count() as u16,
+            queue_ms: self.replica.queue_delay().0,
+            build: lantern_protocol::Build::running(),
+        }
+    }
+}

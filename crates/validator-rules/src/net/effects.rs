@@ -1,0 +1,159 @@
+//! The effects that wait for the driver, and the messages that wait for the disk.
+//!
+//! A held message is a [`Pending`], so this module cannot let one out early even by mistake. It only keeps them in
+//! order, asks for the syncs that will open them, and counts their memory.
+
+use crate::{
+    caller::{Return, Source},
+    interface::{Audience, Effect},
+    replica::Replica,
+    tuning::net::{MAX_HELD_BYTES, MAX_HELD_MESSAGES},
+};
+use lantern_protocol::{
+    ValidatorId, encode,
+    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, RequestFrame},
+};
+use lantern_safety::{LogIndex, Pending};
+use std::collections::VecDeque;
+
+/// Something to hand to the driver. Copies for relays are made and signed only as it leaves.
+#[derive(Debug)]
+pub(super) enum Outgoing {
+    Reply(Return, Reply),
+    /// With each peer that must also get it through a relay, and that relay.
+    Request(Audience, RequestFrame, Vec<(ValidatorId, Return)>),
+    Other(Effect),
+}
+
+/// What a held message counts for against the limits.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Size {
+    pub messages: usize,
+    pub bytes: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct EffectQueue {
+    /// Each with the end of the log when it became ready. The driver gets the records before that first.
+    ready: VecDeque<(LogIndex, Effect)>,
+    held: VecDeque<(Pending<Outgoing>, Size)>,
+    held_size: Size,
+    /// A sync has been asked for up to here.
+    syncing: LogIndex,
+}
+
+impl EffectQueue {
+    pub fn new(synced: LogIndex) -> Self {
+        Self {
+            ready: VecDeque::new(),
+            held: VecDeque::new(),
+            held_size: Size::default(),
+            syncing: synced,
+        }
+    }
+
+    /// Whether so much waits for the disk that requests from `source` must be dropped. Unauthenticated callers' go
+    /// first, and then validators', so neither can use a slow sync to shut out listed gateways.
+    pub fn is_full_for(&self, source: Source) -> bool {
+        let fraction = match source {
+            Source::Gateway(_) => 1,
+            Source::Validator(_) => 2,
+            Source::Stranger(_) => 4,
+        };
+        self.held_size.messages >= MAX_HELD_MESSAGES / fraction
+            || self.held_size.bytes >= MAX_HELD_BYTES / fraction
+    }
+
+    /// Sends `pending` as soon as the log lets it be opened.
+    pub fn send_when_durable(&mut self, replica: &Replica, pending: Pending<Outgoing>, size: Size) {
+        match replica.safety().wal().release(pending) {
+            Ok(outgoing) => self.send(replica, outgoing),
+            Err(pending) => {
+                self.held.push_back((pending, size));
+                self.held_size.messages += size.messages;
+                self.held_size.bytes += size.bytes;
+                self.request_sync(replica);
+            }
+        }
+    }
+
+    /// Sends the held messages that a sync has opened.
+    pub fn release_durable(&mut self, replica: &Replica) {
+        let wal = replica.safety().wal();
+        while let Some((pending, size)) = self
+            .held
+            .pop_front_if(|(pending, _)| wal.is_durable(pending))
+        {
+            self.held_size.messages -= size.messages;
+            self.held_size.bytes -= size.bytes;
+            self.send(replica, wal.release(pending).expect("it is durable"));
+        }
+    }
+
+    pub fn send(&mut self, replica: &Replica, outgoing: Outgoing) {
+        match outgoing {
+            Outgoing::Reply(to, reply) => {
+                let reply = match to.relayed {
+                    None => reply,
+                    Some((author, id)) => relayed(
+                        replica,
+                        author,
+                        encode(&RelayPayload::Reply(ReplyFrame { id, reply })),
+                    ),
+                };
+                self.answer(replica, to, reply);
+            }
+            Outgoing::Request(audience, ask, relays) => {
+                if !relays.is_empty() {
+                    let payload = encode(&RelayPayload::Request(ask.clone()));
+                    for copies in relays.chunk_by(|(a, _), (b, _)| a == b) {
+                        let (peer, _) = copies[0];
+                        let relayed = relayed(replica, peer, payload.clone());
+                        for &(_, relay) in copies {
+                            self.answer(replica, relay, relayed.clone());
+                        }
+                    }
+                }
+                self.push(replica, Effect::Request(audience, ask));
+            }
+            Outgoing::Other(effect) => self.push(replica, effect),
+        }
+    }
+
+    fn answer(&mut self, replica: &Replica, to: Return, reply: Reply) {
+        self.push(
+            replica,
+            Effect::Reply(to.connection, ReplyFrame { id: to.id, reply }),
+        );
+    }
+
+    pub fn push(&mut self, replica: &Replica, effect: Effect) {
+        self.ready.push_back((replica.safety().wal().end(), effect));
+    }
+
+    pub fn request_sync(&mut self, replica: &Replica) {
+        let end = replica.safety().wal().end();
+        if self.syncing < end {
+            self.syncing = end;
+            self.push(replica, Effect::Sync);
+        }
+    }
+
+    /// The next record or other effect, in the order that they were made.
+    pub fn poll(&mut self, replica: &mut Replica) -> Option<Effect> {
+        let taken = replica.safety().wal().taken();
+        match self.ready.pop_front_if(|(log_end, _)| *log_end <= taken) {
+            Some((_, effect)) => Some(effect),
+            None => replica.take_record().map(Effect::Append),
+        }
+    }
+}
+
+/// Asks a relay to pass `payload` on `to` a peer.
+fn relayed(replica: &Replica, to: ValidatorId, payload: Vec<u8>) -> Reply {
+    Reply::Relayed(
+        replica
+            .safety()
+            .sign_relayed(RelayedMessage { to, payload }),
+    )
+}

@@ -1,0 +1,45 @@
+use super::*;
+use crate::replica::tests::a_permit;
+
+#[test]
+fn a_generation_finds_every_slot_whether_or_not_it_is_indexed_yet() {
+    let hash = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mut generation = Generation::new(FIRST_GENERATION);
+    for count in 1..=FIRST_GENERATION as u64 {
+        generation.push(Settled {
+            slot: hash(count - 1),
+            record: LogIndex(count),
+            permit: None,
+        });
+
+        for number in 0..count + 10 {
+            let found = generation.find(hash(number)).map(|found| found.record);
+            assert_eq!(found, (number < count).then(|| LogIndex(number + 1)));
+        }
+    }
+    assert!(generation.is_full());
+}
+
+#[test]
+fn generations_double_and_the_oldest_is_forgotten() {
+    let slot = |sequence: usize| Slot {
+        sender: lantern_protocol::Address([1; 32]),
+        sequence: sequence as u64,
+    };
+    let mut history = History::new(Hasher::with_seeds(1, 2, 3, 4), 2);
+    let permit = Some(a_permit());
+    for sequence in 0..7 * FIRST_GENERATION - 1 {
+        history.push(slot(sequence), LogIndex(0), permit);
+    }
+
+    // The second generation is full, and the third nearly so.
+    let kept = |sequence| {
+        (
+            history.record(slot(sequence)),
+            history.permit(slot(sequence)),
+        )
+    };
+    assert!((0..FIRST_GENERATION).all(|sequence| kept(sequence) == (None, None)));
+    let mut later = FIRST_GENERATION..7 * FIRST_GENERATION - 1;
+    assert!(later.all(|sequence| kept(sequence) == (Some(LogIndex(0)), permit)));
+}

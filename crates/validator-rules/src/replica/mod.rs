@@ -1,0 +1,586 @@
+//! The replica: [`Safety`], and the indexes that must stay in step with it.
+//!
+//! This is the only holder of a `&mut Safety`. Every vote and every settlement passes through here, which updates the
+//! feed, the cached batches, the index of open locks and the undo log from what `Safety` returns. It sends nothing, and
+//! knows of no peer.
+//!
+//! What only saves the core time is in `hints`, with `history`, `locator` and `prefetch`. What only reads need is in
+//! `contests` and `dropped`.
+//!
+//! **Every open lock is indexed**, so that a read can find all that pay an account (P8). A lock is *recent*, and listed
+//! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
+//! replayed or adopted have no batch, and are overdue at once.
+
+mod batches;
+mod certified_sets;
+mod clocks;
+mod contests;
+mod delay;
+mod dropped;
+mod feed;
+mod hints;
+mod history;
+mod indexes;
+mod intake;
+mod leftovers;
+mod locator;
+mod long_runs;
+mod missing;
+mod overdue;
+mod parking;
+mod prefetch;
+mod pruning;
+mod query;
+mod settling;
+mod undo;
+
+pub(super) use certified_sets::Unfetched;
+pub use clocks::PeerClocks;
+pub(super) use feed::{Feed, Listed};
+pub(super) use indexes::Indexes;
+pub use locator::Located;
+pub(super) use overdue::{Contest, Line, Overdue};
+pub(super) use pruning::PrunePoint;
+pub(super) use query::candidates;
+pub(super) use undo::Step;
+
+use super::{
+    Source,
+    disk::{DiskPressure, Leeway, Snapshot},
+    event::Event,
+    tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
+    weight::record_weight,
+};
+use batches::Batches;
+use certified_sets::CertifiedSets;
+use delay::CertificateDelay;
+use intake::{Bringer, Intake};
+use lantern_core::MAX_BATCH_AGE;
+use lantern_protocol::{
+    Equivocation, Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
+    wire::{Phase, Report, RequestError, VoteRefusal},
+};
+use lantern_safety::{
+    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, LogIndex, Now, Pending, Record,
+    Rows, Safety, WallTime,
+};
+use leftovers::Leftovers;
+use long_runs::LongRuns;
+use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
+use undo::UndoLog;
+
+/// What a replica is made from, once the log has been replayed.
+pub(super) struct Parts {
+    pub network: Arc<Network>,
+    pub me: ValidatorId,
+    pub hasher: Hasher,
+    pub safety: Safety,
+    pub indexes: Indexes,
+    pub feed: Feed,
+    pub snapshot: Option<Snapshot>,
+    pub parked_limit: usize,
+}
+
+/// A fence that a peer asks for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Fence {
+    /// It wants a report only if we vote.
+    OfVoters(WallTime),
+    /// It doubts its disk, and wants one even if we doubt ours.
+    InDoubt(WallTime),
+}
+
+impl Fence {
+    pub fn time(self) -> WallTime {
+        let (Self::OfVoters(time) | Self::InDoubt(time)) = self;
+        time
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Replica {
+    network: Arc<Network>,
+    me: ValidatorId,
+    hasher: Hasher,
+
+    /// The time by which the rules go. It is `own_clock`, unless that is fast.
+    now: Now,
+    own_clock: WallTime,
+    peer_clocks: PeerClocks,
+    /// How long gateways' messages wait before they are handled.
+    queue_delay: Duration,
+    disk_pressure: DiskPressure,
+    /// The bytes of parked entries that it has room for.
+    parked_limit: usize,
+
+    safety: Safety,
+    /// The latest position that it signed.
+    signed_end: Option<Signed<Position>>,
+    indexes: Indexes,
+    feed: Feed,
+    batches: Batches,
+    certified_sets: CertifiedSets,
+    overdue: Overdue,
+    leftovers: Leftovers,
+    intake: Intake,
+    long_runs: LongRuns,
+    undo: UndoLog,
+    certificate_delay: CertificateDelay,
+    snapshot: Option<Snapshot>,
+    events: VecDeque<Event>,
+}
+
+/// What it is, and what the driver has told it.
+impl Replica {
+    pub fn new(parts: Parts, now: Now) -> Self {
+        let mut replica = Self {
+            batches: Batches::new(parts.hasher.clone()),
+            certified_sets: CertifiedSets::new(parts.hasher.clone()),
+            network: parts.network,
+            me: parts.me,
+            hasher: parts.hasher,
+            now,
+            own_clock: now.wall,
+            peer_clocks: PeerClocks::default(),
+            queue_delay: Duration::ZERO,
+            disk_pressure: DiskPressure::Normal,
+            parked_limit: parts.parked_limit,
+            safety: parts.safety,
+            signed_end: None,
+            indexes: parts.indexes,
+            feed: parts.feed,
+            overdue: Overdue::default(),
+            leftovers: Leftovers::default(),
+            intake: Intake::default(),
+            long_runs: LongRuns::default(),
+            undo: UndoLog::default(),
+            certificate_delay: CertificateDelay::default(),
+            snapshot: parts.snapshot,
+            events: VecDeque::new(),
+        };
+
+        let locked = replica.safety.locks().iter().map(|locked| locked.sender());
+        for sender in locked.collect::<Vec<_>>() {
+            replica.indexes.dropped.bound(&replica.safety, sender);
+            replica.make_overdue(sender);
+        }
+        replica
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn me(&self) -> ValidatorId {
+        self.me
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let me = self.me;
+        self.network.validators().filter(move |peer| *peer != me)
+    }
+
+    pub fn hasher(&self) -> &Hasher {
+        &self.hasher
+    }
+
+    /// `peers`, in an order that nobody else can predict, and that is new each millisecond.
+    pub fn shuffle(&self, peers: impl Iterator<Item = ValidatorId>) -> Vec<ValidatorId> {
+        let mut peers: Vec<_> = peers.collect();
+        peers.sort_by_cached_key(|peer| self.hasher.hash_one((self.now.steady, peer)));
+        peers
+    }
+
+    pub fn safety(&self) -> &Safety {
+        &self.safety
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.safety.phase() == Phase::Voting
+    }
+
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    pub fn set_now(&mut self, now: Now) {
+        assert!(
+            now.steady >= self.now.steady,
+            "the steady clock never goes back"
+        );
+        self.own_clock = now.wall;
+        self.now = self.peer_clocks.limit(&self.network, now);
+    }
+
+    /// What this machine says that the time is. Nothing may be signed by it. Our own fences are taken from it, since
+    /// a high fence is safe, and peers must not be able to lower one.
+    pub fn own_clock(&self) -> WallTime {
+        self.own_clock
+    }
+
+    pub fn on_peer_clock(&mut self, peer: ValidatorId, reading: WallTime, asked_at: Instant) {
+        let ours = Now {
+            wall: self.own_clock,
+            ..self.now
+        };
+        (self.peer_clocks).on_reading(&self.network, peer, reading, asked_at, ours);
+        self.set_now(ours);
+    }
+
+    pub fn peer_clocks(&self) -> &PeerClocks {
+        &self.peer_clocks
+    }
+
+    pub fn set_peer_clocks(&mut self, peer_clocks: PeerClocks) {
+        self.peer_clocks = peer_clocks;
+        self.set_now(self.now);
+    }
+
+    /// Whether the rules' time can no longer run ahead of our peers'.
+    pub fn is_clock_limited(&self) -> bool {
+        self.peer_clocks.are_known()
+    }
+
+    /// Whether our peers confirm that a reading of our clock was not slow.
+    pub fn is_confirmed(&self, reading: Now) -> bool {
+        self.peer_clocks.show_not_slow(&self.network, reading)
+    }
+
+    pub fn queue_delay(&self) -> Duration {
+        self.queue_delay
+    }
+
+    pub fn set_queue_delay(&mut self, delay: Duration) {
+        self.queue_delay = delay.min(MAX_QUEUE_DELAY);
+    }
+
+    /// We have handled all that gateways had sent us by this time. Anything later may be in our own queue, and to fetch
+    /// or finish it would take the time that the queue needs. But until we vote we keep no batch, so the queue will
+    /// settle nothing.
+    pub fn heard_until(&self) -> Instant {
+        if self.is_voting() {
+            self.now.steady - self.queue_delay
+        } else {
+            self.now.steady
+        }
+    }
+
+    pub fn disk_pressure(&self) -> DiskPressure {
+        self.disk_pressure
+    }
+
+    pub fn set_disk_pressure(&mut self, disk_pressure: DiskPressure) {
+        if self.disk_pressure == DiskPressure::Normal {
+            self.intake.short_since = self.now.steady;
+        }
+        self.disk_pressure = disk_pressure;
+    }
+
+    pub fn expect(&mut self, located: Located) {
+        self.indexes.caches.expected = Some(located);
+    }
+
+    pub fn count(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    fn count_times(&mut self, event: Event, times: usize) {
+        self.events.extend(repeat_n(event, times));
+    }
+
+    pub fn take_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn take_record(&mut self) -> Option<Record> {
+        let record = self.safety.take_record()?;
+        self.indexes.log_weight += record_weight(&record);
+        Some(record)
+    }
+
+    pub fn on_synced(&mut self, index: LogIndex) {
+        self.safety.on_synced(index);
+    }
+
+    /// Forgets the batches and the undo steps that nobody can need any more.
+    pub fn forget_old(&mut self) {
+        self.overdue.end_first_tries(self.now.steady);
+        self.sweep_leftovers();
+        for slot in self.batches.forget(self.now.steady) {
+            if self.safety.locks().has(slot) {
+                self.make_overdue(slot.lane());
+            }
+        }
+
+        // A cut is taken up within one margin, may wait one lag for its entries, and undoes one margin further back.
+        let parameters = self.network.parameters();
+        let oldest = self.now.steady - Duration(2 * parameters.cut_margin() + parameters.cut_lag());
+        self.undo.forget_before(oldest);
+        self.certified_sets.forget_before(oldest);
+    }
+}
+
+/// Voting.
+impl Replica {
+    /// Votes on a batch. Returns the vote, and the reason for each run that it cuts short.
+    pub fn vote(
+        &mut self,
+        signed: &SignedBatch,
+        from: Source,
+    ) -> Result<(Pending<Vote>, Vec<VoteRefusal>), RequestError> {
+        let max_age = MAX_BATCH_AGE.max(Duration(self.network.parameters().delay_ms));
+        if WallTime(signed.batch.header().issued) < self.now.wall - max_age {
+            return Err(RequestError::Fenced);
+        }
+        let scope = self.scope_for(signed, from)?;
+        self.check_leftovers(from)?;
+        let reserve = self.network.parameters().reserve;
+        let mut hints = self.indexes.caches.for_voting(Some(&signed.batch), reserve);
+        let (vote, mut accepted) = self
+            .safety
+            .vote_within(self.now, signed, &mut hints, scope)?;
+        let rows = hints.into_rows();
+
+        self.note_leftovers(from, signed, &accepted);
+        self.note_intake(from.into(), signed, &accepted);
+        self.learn_of_conflicts(signed, &accepted);
+        let refusals = std::mem::take(&mut accepted.refusals);
+        self.index_batch(signed, accepted, rows, from);
+        self.count(Event::Voted);
+        Ok((vote, refusals))
+    }
+
+    /// Locks what a vote on `signed` would, for the `holder` that handed it over. Returns the equivocations that this was the
+    /// first to show.
+    pub fn lock_without_voting(
+        &mut self,
+        signed: &SignedBatch,
+        holder: ValidatorId,
+    ) -> Result<Vec<Equivocation>, RequestError> {
+        if !self.has_leeway(Leeway::ForCollectors) {
+            self.check_capacity(signed)?;
+        }
+        if !self.may_bring(Bringer::Holder(holder), signed) {
+            return Err(RequestError::Busy);
+        }
+        let reserve = self.network.parameters().reserve;
+        let mut hints = self.indexes.caches.for_voting(Some(&signed.batch), reserve);
+        let accepted = self
+            .safety
+            .lock_without_voting(self.now, signed, &mut hints)?;
+        let rows = hints.into_rows();
+
+        self.note_intake(Bringer::Holder(holder), signed, &accepted);
+        let equivocations = self.learn_of_conflicts(signed, &accepted);
+        self.index_batch(signed, accepted, rows, Source::Validator(self.me()));
+        Ok(equivocations)
+    }
+
+    /// Refuses a batch if we are busy. One that could never get a vote is told so instead, or it would be sent again.
+    fn check_capacity(&self, signed: &SignedBatch) -> Result<(), RequestError> {
+        if !self.is_busy() {
+            return Ok(());
+        }
+        let issued = WallTime(signed.batch.header().issued);
+        self.safety.check_may_vote(self.now.wall, issued)?;
+        Err(RequestError::Busy)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.disk_pressure >= DiskPressure::High || self.is_swamped()
+    }
+
+    fn is_swamped(&self) -> bool {
+        let max_locked = MAX_LOCKED_WHILE_BEHIND + self.overdue.frozen();
+        self.is_parking_full() && self.safety.locks().accounts() > max_locked
+    }
+
+    /// Why any batch would be turned down just now, but for those that `intake.rs` lets in.
+    pub fn rejects_batches(&self) -> Option<RequestError> {
+        if self.is_voting() {
+            self.is_busy().then_some(RequestError::Busy)
+        } else {
+            Some(RequestError::NotReady)
+        }
+    }
+
+    fn index_batch(
+        &mut self,
+        signed: &SignedBatch,
+        accepted: Accepted,
+        rows: Vec<Rows>,
+        from: Source,
+    ) {
+        self.count_times(Event::Revoted, accepted.revoted);
+
+        self.certified_sets.keep(self.now.steady, &signed.batch);
+        self.batches
+            .insert(self.now.steady, &signed.batch, accepted, rows, from);
+    }
+}
+
+/// The index of open locks.
+impl Replica {
+    /// The transfers that recent locks may be on.
+    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, bool)> {
+        self.batches.recent_locks()
+    }
+
+    /// A measure of the backlog: see [`Batches::mean_age`].
+    pub fn mean_lock_age(&self, timeout: Duration) -> Duration {
+        self.batches.mean_age(self.now.steady, timeout)
+    }
+
+    pub fn overdue(&self) -> &Overdue {
+        &self.overdue
+    }
+
+    /// For scheduling each account's next try.
+    pub fn overdue_mut(&mut self) -> &mut Overdue {
+        &mut self.overdue
+    }
+
+    /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
+    pub fn age_locks(&mut self, time: Instant, most: usize) {
+        let aged = std::iter::from_fn(|| self.batches.take_recent_run(time));
+        let open: Vec<_> = aged
+            .filter(|&slot| self.safety.locks().has(slot))
+            .take(most)
+            .collect();
+        for slot in open {
+            self.make_overdue(slot.lane());
+        }
+    }
+
+    /// Indexes all of an account's present locks as overdue.
+    pub fn make_overdue(&mut self, sender: Lane) {
+        if let Some(locked) = self.safety.locks().of(&sender) {
+            let is_frozen = self.is_frozen(&sender);
+            let is_moot = self.is_moot(&sender);
+            self.overdue
+                .insert(sender, locked, is_frozen, is_moot, self.now.steady);
+        }
+    }
+
+    /// If the account is frozen, sees that its locks are indexed as such. Returns whether it is.
+    pub fn index_if_frozen(&mut self, sender: Lane) -> bool {
+        let is_frozen = self.is_frozen(&sender);
+        let is_indexed = |locked| self.overdue.has_as_frozen(&sender, locked);
+        if is_frozen && !self.safety.locks().of(&sender).is_some_and(is_indexed) {
+            self.make_overdue(sender);
+        }
+        is_frozen
+    }
+
+    /// Notes when an account's locks were last in a batch on which someone collects votes.
+    pub fn set_tried_at(&mut self, sender: &Lane, at: Instant) {
+        self.safety.set_tried_at(sender, at);
+    }
+}
+
+/// Recovery. Most of these call the method of [`Safety`] that has the same name.
+impl Replica {
+    pub fn report_locks(
+        &mut self,
+        fence: Option<Fence>,
+        after: Option<Slot>,
+        theirs: Option<Signed<Position>>,
+    ) -> Result<Pending<Report>, RequestError> {
+        let old_fence = self.safety.fence();
+        let (safety, now) = (&mut self.safety, self.now.wall);
+        let report = match fence {
+            Some(Fence::InDoubt(fence)) => safety.report_locks_in_doubt(now, fence, after, theirs),
+            _ => safety.report_locks(now, fence.map(Fence::time), after, theirs),
+        }?;
+        if self.safety.fence() > old_fence {
+            self.count(Event::Fenced);
+        }
+        Ok(report)
+    }
+
+    /// Returns the slot after which the next page begins, unless this was the last.
+    pub fn adopt_report(
+        &mut self,
+        peer: ValidatorId,
+        report: &Report,
+        cursor: Position,
+    ) -> Result<Option<Slot>, ImpossibleLock> {
+        let adopted = self.safety.adopt_report(peer, report, cursor);
+        let adopted = adopted.inspect_err(|_| self.count(Event::ReportRefused))?;
+
+        for locks in
+            (adopted.changed).chunk_by(|a, b| a.signed.transfer.lane() == b.signed.transfer.lane())
+        {
+            for lock in locks {
+                match lock.equivocation() {
+                    None => self.count(Event::Adopted),
+                    Some(proof) => {
+                        self.count(Event::Silenced);
+                        self.learn_equivocation(proof);
+                    }
+                }
+            }
+            self.make_overdue(locks[0].signed.transfer.lane());
+        }
+
+        // Even if no lock changed, this peer's feed may have brought the credit that funds what it reported.
+        if self.safety.fence_to_request().is_some() {
+            for held in (report.held).chunk_by(|a, b| a.slot().lane() == b.slot().lane()) {
+                self.indexes
+                    .dropped
+                    .bound(&self.safety, held[0].slot().lane());
+            }
+        }
+        Ok(adopted.next_page)
+    }
+
+    pub fn try_join(&mut self) {
+        if self.safety.try_join(self.now.steady) {
+            self.count(Event::Joined);
+        }
+    }
+
+    pub fn fence_again(&mut self) {
+        self.safety.fence_again(self.own_clock);
+    }
+
+    pub fn fence_in_doubt(&mut self) {
+        self.safety.fence_in_doubt(self.own_clock);
+    }
+
+    pub fn count_itself(&mut self) {
+        self.safety.count_itself(self.now.steady);
+        self.count(Event::Joined);
+    }
+
+    pub fn resume(&mut self) {
+        if self.safety.resume(self.now.steady) {
+            self.count(Event::Joined);
+        }
+    }
+
+    pub fn check_for_old_disk(&mut self, shown: &Signed<Position>) -> bool {
+        let is_old = self.safety.check_for_old_disk(self.own_clock, shown);
+        if is_old {
+            self.count(Event::OldDisk);
+            self.count(Event::Recovering);
+        }
+        is_old
+    }
+
+    /// As [`Safety::sign_end`], but it signs each position only once.
+    pub fn signed_end(&mut self) -> Option<Signed<Position>> {
+        let end = self.safety.synced_position();
+        if (self.signed_end.as_ref()).is_none_or(|signed| signed.statement != end) {
+            self.signed_end = self.safety.sign_end();
+        }
+        self.signed_end.clone()
+    }
+
+    pub fn log_cursors(&mut self, cursors: Cursors) {
+        self.safety.log_note(Record::Cursors(cursors));
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests;

@@ -1,0 +1,285 @@
+//! The accounts whose locks have stayed open too long: which to try next, and whom they pay.
+//!
+//! **Which to try.** Each account waits in one of three [`Line`]s. A sender can leave behind any number of locks that
+//! will never settle, so those have a line of their own, where they delay nothing else.
+//!
+//! **Whom they pay.** A read must find every lock that pays an account. It finds the recent ones in their batches, and
+//! all others here. A row may outlive its lock, which costs a reader one lookup. Rows are grouped by [`Contest`], so
+//! that any number of frozen senders costs a reader nothing.
+
+use super::candidates;
+use crate::tuning::{finish::TRIES_BEFORE_FAILING, reads::FIRST_TRY_OF_FROZEN};
+use lantern_protocol::{Address, Equivocation, Lane, Slot};
+use lantern_safety::{Duration, Instant, Locked};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Where an account waits for its next try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Line {
+    /// A read is waiting for it.
+    Awaited,
+    Usual,
+    /// It is frozen, or had only dormant locks at its last try. Another try will probably change nothing.
+    Hopeless,
+}
+
+/// Whether an account's next slot was contested when its locks were indexed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Contest {
+    None,
+    Frozen,
+    /// It was frozen, and that slot has settled since.
+    Thawed,
+}
+
+/// The end of an account's latest contest.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Thaw {
+    pub at: Instant,
+    pub proof: Equivocation,
+    /// The last sequence that was locked behind the contested slot.
+    pub through: u64,
+}
+
+#[derive(Debug)]
+struct Account {
+    /// It is overdue until this sequence has settled.
+    through: u64,
+    /// How many locks it had when they were indexed.
+    locks: usize,
+    recipients: Vec<Address>,
+    contest: Contest,
+    thaw: Option<Box<Thaw>>,
+    line: Line,
+    due: Instant,
+    tries: u32,
+    tried_at: Option<Instant>,
+    /// The first sequence of its last try that ought to have settled something, and how many such tries began with that one.
+    stuck_at: (u64, u32),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Overdue {
+    accounts: BTreeMap<Lane, Account>,
+    schedule: BTreeSet<(Line, Instant, Lane)>,
+    /// The sender's contest, the recipient, and the sender.
+    rows: BTreeSet<(Contest, Address, Lane)>,
+    frozen: usize,
+    /// The accounts that were lately indexed as frozen, each with the time by which its first try should be over.
+    newly_frozen: BTreeMap<Lane, Instant>,
+    failed_at: Option<Instant>,
+}
+
+impl Overdue {
+    /// Makes all of an account's present locks overdue.
+    pub(super) fn insert(
+        &mut self,
+        sender: Lane,
+        locked: &Locked,
+        is_frozen: bool,
+        is_moot: bool,
+        now: Instant,
+    ) {
+        let mut account = self.remove(&sender).unwrap_or(Account {
+            through: 0,
+            locks: 0,
+            recipients: Vec::new(),
+            contest: Contest::None,
+            thaw: None,
+            line: Line::Usual,
+            due: now,
+            tries: 0,
+            tried_at: None,
+            stuck_at: (0, 0),
+        });
+
+        account.through = locked.last();
+        account.locks = locked.count();
+        account.recipients = candidates(locked)
+            .map(|signed| signed.transfer.recipient)
+            .filter(|_| !is_moot)
+            .collect();
+        if is_frozen && account.contest != Contest::Frozen {
+            // Every validator may hold the same lock, whatever else its sender has signed.
+            account.due = now;
+            self.newly_frozen.insert(sender, now + FIRST_TRY_OF_FROZEN);
+        }
+        if is_frozen {
+            account.contest = Contest::Frozen;
+            account.line = Line::Hopeless;
+        }
+        self.put(sender, account);
+    }
+
+    /// Whether the account is indexed as frozen, with all of `locked`. A frozen account loses no lock, so it has the
+    /// same locks if it has as many.
+    pub(super) fn has_as_frozen(&self, sender: &Lane, locked: &Locked) -> bool {
+        let account = self.accounts.get(sender);
+        account.is_some_and(|account| {
+            account.contest == Contest::Frozen && account.locks == locked.count()
+        })
+    }
+
+    /// The first account in `line` whose time has come, as the slot through which it is overdue.
+    pub fn next_due(&self, line: Line, now: Instant) -> Option<Slot> {
+        let due = (line, Instant::ZERO, Lane::default())..=(line, now, LAST_LANE);
+        let &(.., sender) = self.schedule.range(due).next()?;
+        let sequence = self.accounts[&sender].through;
+        Some(sender.slot(sequence))
+    }
+
+    /// How many are indexed as frozen.
+    pub fn frozen(&self) -> usize {
+        self.frozen
+    }
+
+    /// Whether the account was indexed as frozen so lately that its first try may yet settle it.
+    pub fn is_newly_frozen(&self, sender: &Lane) -> bool {
+        self.newly_frozen.contains_key(sender)
+    }
+
+    /// Each such account, with each recipient of its locks.
+    pub fn newly_frozen(&self) -> impl Iterator<Item = (Slot, &Address)> {
+        let accounts =
+            (self.newly_frozen.keys()).filter_map(|sender| self.accounts.get_key_value(sender));
+        accounts.flat_map(|(&sender, account)| {
+            let sequence = account.through;
+            (account.recipients.iter()).map(move |recipient| (sender.slot(sequence), recipient))
+        })
+    }
+
+    pub(super) fn end_first_tries(&mut self, now: Instant) {
+        self.newly_frozen.retain(|_, until| now < *until);
+    }
+
+    pub fn tries(&self, sender: &Lane) -> u32 {
+        self.accounts.get(sender).map_or(0, |account| account.tries)
+    }
+
+    /// When an account that ought to settle was last tried, after many tries in vain. A quorum may not be voting.
+    pub fn failed_at(&self) -> Option<Instant> {
+        self.failed_at
+    }
+
+    /// The sequence through which the account is overdue, if it is.
+    pub fn through(&self, sender: &Lane) -> Option<u64> {
+        self.accounts.get(sender).map(|account| account.through)
+    }
+
+    pub fn forget(&mut self, sender: &Lane) {
+        self.remove(sender);
+    }
+
+    /// Counts a try that was made `now`, with the account's `next` slot open, and schedules another.
+    pub fn try_again(&mut self, next: Slot, line: Line, due: Instant, now: Instant) {
+        let (sender, sequence) = (next.lane(), next.sequence);
+        let Some(account) = self.accounts.get_mut(&sender) else {
+            return;
+        };
+
+        // A sender can stay overdue for ever by leaving new locks, so a try was in vain only if nothing has settled since.
+        if line != Line::Hopeless {
+            let (stuck_at, tries) = account.stuck_at;
+            let in_vain = if stuck_at == sequence { tries } else { 0 };
+            if in_vain >= TRIES_BEFORE_FAILING {
+                self.failed_at = Some(now);
+            }
+            account.stuck_at = (sequence, in_vain + 1);
+        }
+        account.tries += 1;
+        account.tried_at = Some(now);
+        self.reschedule(sender, line, due);
+    }
+
+    /// A read waits for the account. That cuts its backoff short, but to no less than `least_wait` after its last try.
+    pub fn hurry(&mut self, sender: Lane, least_wait: Duration) {
+        let Some(account) = self.accounts.get(&sender) else {
+            return;
+        };
+        let due = account.tried_at.map_or(account.due, |tried_at| {
+            account.due.min(tried_at + least_wait)
+        });
+        self.reschedule(sender, Line::Awaited, due);
+    }
+
+    /// The slot that `proof` contests has settled, so the account's later locks must be waited for again.
+    pub(super) fn thaw(&mut self, proof: Equivocation, now: Instant) {
+        let sender = proof.slot().lane();
+        let Some(mut account) = self.remove(&sender) else {
+            return;
+        };
+        if account.contest == Contest::Frozen {
+            account.contest = Contest::Thawed;
+            account.thaw = Some(Box::new(Thaw {
+                at: now,
+                proof,
+                through: account.through,
+            }));
+        }
+        self.put(
+            sender,
+            Account {
+                line: Line::Usual,
+                due: now,
+                tries: 0,
+                tried_at: None,
+                ..account
+            },
+        );
+    }
+
+    pub fn last_thaw(&self, sender: &Lane) -> Option<&Thaw> {
+        self.accounts.get(sender)?.thaw.as_deref()
+    }
+
+    /// The senders with this `contest` that may have an overdue lock to `recipient`, in order from `from`.
+    pub fn paying(
+        &self,
+        recipient: Address,
+        contest: Contest,
+        from: Lane,
+    ) -> impl Iterator<Item = Lane> {
+        let rows = self
+            .rows
+            .range((contest, recipient, from)..=(contest, recipient, LAST_LANE));
+        rows.map(|&(.., sender)| sender)
+    }
+
+    fn reschedule(&mut self, sender: Lane, line: Line, due: Instant) {
+        let account = self
+            .accounts
+            .get_mut(&sender)
+            .expect("only an overdue account is scheduled");
+        self.schedule.remove(&(account.line, account.due, sender));
+        self.schedule.insert((line, due, sender));
+        account.line = line;
+        account.due = due;
+    }
+
+    fn put(&mut self, sender: Lane, account: Account) {
+        self.frozen += usize::from(account.contest == Contest::Frozen);
+        self.schedule.insert((account.line, account.due, sender));
+        self.rows.extend(
+            account
+                .recipients
+                .iter()
+                .map(|&recipient| (account.contest, recipient, sender)),
+        );
+        self.accounts.insert(sender, account);
+    }
+
+    fn remove(&mut self, sender: &Lane) -> Option<Account> {
+        let account = self.accounts.remove(sender)?;
+        self.frozen -= usize::from(account.contest == Contest::Frozen);
+        self.schedule.remove(&(account.line, account.due, *sender));
+        for &recipient in &account.recipients {
+            self.rows.remove(&(account.contest, recipient, *sender));
+        }
+        Some(account)
+    }
+}
+
+const LAST_LANE: Lane = Lane {
+    owner: Address([0xff; 32]),
+    number: u16::MAX,
+};

@@ -1,0 +1,108 @@
+//! Questions about the ledger and the locks that no rule of the safety core needs to ask.
+
+use super::{Replica, locator::find_each, prefetch::prefetch_accounts};
+use crate::weight::record_weight;
+use lantern_protocol::{
+    Account, Address, Entry, Equivocation, Lane, SignedTransfer, Slot, Transfer,
+};
+use lantern_safety::{Locked, LogIndex, Row, SHARDS};
+
+/// Every locked transfer of an account, and every conflicting one.
+pub(crate) fn candidates(locked: &Locked) -> impl Iterator<Item = SignedTransfer> {
+    locked
+        .iter()
+        .flat_map(|lock| std::iter::once(lock.signed).chain(lock.conflicting.as_deref().copied()))
+}
+
+impl Replica {
+    /// An account's locks that could be certified as things stand. The rest are *dormant*: they come after a gap, after
+    /// the settled balance runs out, or from a transfer that pays too little to open an account. A credit can change that, so
+    /// it is worked out afresh each time.
+    pub fn live_locks(&self, sender: &Lane) -> impl Iterator<Item = SignedTransfer> {
+        let spendable = self.safety.spendable(sender);
+        let mut available = spendable.amount;
+
+        let locks = self.safety.locks().of(sender).into_iter();
+        locks
+            .flat_map(|locked| locked.iter())
+            .zip(spendable.next_sequence..)
+            .map_while(move |(lock, sequence)| {
+                let transfer = &lock.signed.transfer;
+                let is_live = transfer.sequence == sequence
+                    && match transfer.slot().opens() {
+                        true => self.safety.can_open(transfer),
+                        false => {
+                            (self.safety.spend(&mut available, transfer, Row::UNKNOWN)).is_ok()
+                        }
+                    };
+                is_live.then_some(lock.signed)
+            })
+    }
+
+    /// The lane that holds the account's balance.
+    pub fn highest_lane(&self, account: Address) -> Lane {
+        (self.safety.ledger().get(&account)).map_or(account.lane(0), Account::lane)
+    }
+
+    /// Whether all that a verified `entry` certifies has settled.
+    pub fn has_settled(&self, entry: &Entry) -> bool {
+        // Lookups are quicker in groups, but the first group usually gives the answer.
+        const GROUP: usize = 64;
+
+        let runs = entry.certified(&self.network).into_iter();
+        let lasts: Vec<_> = runs.map(|run| &entry.transfers()[run.end - 1]).collect();
+        lasts
+            .chunks(GROUP)
+            .all(|lasts| self.have_slots_settled(lasts))
+    }
+
+    fn have_slots_settled(&self, transfers: &[&Transfer]) -> bool {
+        let ledger = self.safety.ledger();
+        let senders = transfers.iter().map(|transfer| &transfer.sender);
+        let rows = find_each(ledger.locator(), senders.clone());
+        let wanted: Vec<_> = senders.zip(rows).collect();
+        prefetch_accounts(ledger, &wanted);
+
+        transfers.iter().zip(wanted).all(|(transfer, (_, row))| {
+            let account = ledger.row(&transfer.lane(), row);
+            account.is_some_and(|account| transfer.sequence < account.next)
+        })
+    }
+
+    /// The record of the entry that settled `slot`, if that was recent enough to be remembered.
+    pub fn record_that_settled(&self, slot: Slot) -> Option<LogIndex> {
+        self.indexes.caches.history.record(slot)
+    }
+
+    /// The most that a transfer can be for, of those that recovery was told of and did not keep. Usually zero.
+    pub fn largest_dropped_amount(&self) -> u64 {
+        self.indexes.dropped.largest()
+    }
+
+    /// A copy of the ledger's shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
+    pub fn copy_shards(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
+        let ledger = self.safety.ledger();
+        let mut copy = Vec::new();
+        let mut end = start;
+        while end < SHARDS && copy.len() < accounts as usize {
+            copy.reserve(ledger.shard(end).map(<[_]>::len).sum());
+            ledger
+                .shard(end)
+                .for_each(|page| copy.extend_from_slice(page));
+            end += 1;
+        }
+        (copy, end)
+    }
+
+    /// Roughly how many bytes of records have been replayed or appended since this process started, with long receipts counted whole.
+    pub fn log_weight(&self) -> u64 {
+        let untaken: u64 = self.safety.wal().untaken().map(record_weight).sum();
+        self.indexes.log_weight + untaken
+    }
+
+    /// About how many bytes [`Self::relog_locks`] would write now. The disk must keep that much free.
+    pub fn relog_bytes(&self) -> u64 {
+        let proofs = self.contested_accounts() * size_of::<Equivocation>();
+        (self.safety.locks().bytes() + proofs) as u64
+    }
+}

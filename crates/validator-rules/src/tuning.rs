@@ -1,0 +1,511 @@
+//! Every timeout and cap of the validator, each with its reason.
+//!
+//! None of them bears on safety: a bad value costs time or memory, and never a right answer. The few times that
+//! validators must agree on are parameters of the genesis instead. "The full load" is 150,000 transfers a second.
+
+use lantern_safety::Duration;
+
+/// Records that no message waits for are synced this long after the last sync, since peers can follow only those.
+pub const SYNC_INTERVAL: Duration = Duration(25);
+
+/// Timeouts stretch by the time that gateways' messages wait for us, since what we lack may be among them. But only by
+/// this much, or a flood could stop us catching up.
+pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);
+
+/// Starting from the disk.
+pub mod restore {
+    /// How many batches are kept at hand for the certificates that follow them in the log. Others are read again.
+    pub const CACHED_BATCHES: usize = 512;
+
+    /// How many bytes of long receipts are made whole from before the checkpoint. Each may be a thousand times its record.
+    pub const RECALLED_RUN_BYTES: usize = 256 << 20;
+
+    /// How many certificates are gone over for each batch from before the checkpoint. Liars can make thousands of one.
+    pub const RECALLED_CERTIFICATES: usize = 8;
+
+    /// And how many transfers more, for certificates whose batches are older than what is read.
+    pub const RECALLED_SPARE: usize = 1 << 20;
+}
+
+/// What is kept in memory around the ledger.
+pub mod replica {
+    use super::Duration;
+    use lantern_protocol::Transfer;
+
+    /// How many generations of settled slots are remembered, of up to 700,000 each. That is over a minute of the full
+    /// load, in which a wallet that missed its receipt can ask again.
+    pub const HISTORY_GENERATIONS: usize = 16;
+
+    /// Locks refer into the batches of this many of the latest transfers, and older locks are copied out. It is at most
+    /// 42 MB, and well over a second of the full load, by when nearly every lock has settled.
+    pub const PINNED_TRANSFERS: usize = 1 << 18;
+
+    /// How many senders' stake addresses are cached. Only senders with runs of over 16 need one, and at the full load
+    /// fewer than this can be busy at once.
+    pub const STAKE_ADDRESSES: usize = 1 << 14;
+
+    /// The default room for entries that wait for a predecessor or a credit: about eight seconds of the full load.
+    pub const PARKED_BYTES: usize = 128 << 20;
+
+    /// A validator with no room to park drops certificates, so every lock that it takes stays open. Beyond this many
+    /// locked accounts, not counting frozen ones, it stops voting: tending them would take the time that it needs to
+    /// catch up.
+    pub const MAX_LOCKED_WHILE_BEHIND: usize = 1 << 15;
+
+    /// A batch whose locks have all settled is forgotten after this long, when no gateway waits for its votes any more.
+    pub const KEEP_BATCH: Duration = Duration(11_000);
+
+    /// The most transfers in the batches that are kept: 14 seconds of the full load.
+    pub const MAX_BATCHED_TRANSFERS: usize = 2 << 20;
+
+    /// What a batch costs beyond its transfers, counted in transfers, so that tiny batches are bounded too.
+    pub const BATCH_OVERHEAD: usize = 8;
+
+    /// This many brand-new locks are counted into the mean age of the recent ones, so that a few stuck ones hardly move it.
+    pub const MEAN_AGE_BALLAST: u64 = 2_048;
+
+    /// The most memory for the undo log's entries that settled something, and again for those that did not. It is four
+    /// million transfers, where the sixteen seconds that a cut may need are 2.4 million at the full load.
+    pub const MAX_UNDO_BYTES: usize = (4 << 20) * Transfer::SIZE;
+
+    /// How many runs' long receipts are remembered, so that longer ones can extend them. Each takes a kilobyte at most.
+    pub const MAX_LONG_RUNS: usize = 1 << 15;
+
+    /// How many entries that held no news are remembered, so as not to fetch them again from each peer that lists them.
+    pub const MAX_PASSED_OVER: usize = 1 << 17;
+
+    /// The newest entries are listed by their certified sets, up to this many bytes of those. Older ones have only an id.
+    pub const MAX_CERTIFIED_SET_BYTES: usize = 16 << 20;
+
+    /// The feed stays listed from this many checkpoints back. A peer that is downloading one, or has just installed it,
+    /// must not be made to start again because another has been made meanwhile.
+    pub const LISTED_CHECKPOINTS: usize = 4;
+
+    /// A certificate that comes this soon after our vote shows that the network has no backlog.
+    pub const PROMPT_CERTIFICATE: Duration = Duration(super::finish::MIN_LOCK_TIMEOUT.0 / 2);
+
+    /// The average delay of certificates remembers about this many transfers: an eighth of a second at the full load.
+    pub const DELAY_MEMORY: u64 = 20_000;
+
+    /// Each certificate counts for this many more transfers than it has, so that a quiet network forgets a busy spell.
+    pub const DELAY_SAMPLE_BONUS: u64 = 100;
+}
+
+/// Answers that are read from the disk.
+pub mod jobs {
+    /// A reply holds one item, and then more while they stay within this many bytes: a quarter of the longest frame.
+    pub const REPLY_BYTES: usize = 2 << 20;
+
+    /// The most bytes of entries that one request may have read, so that no request holds a thread for long.
+    pub const SCAN_BYTES: usize = 8 << 20;
+
+    /// An entry that is in memory need not be read, decoded and hashed, so it counts for this many times less.
+    pub const MEMORY_SPEEDUP: usize = 16;
+
+    /// How many records one job reads when a checkpoint is compared with the log, so that other jobs can come between.
+    pub const RECORDS_PER_JOB: usize = 256;
+}
+
+/// Sending and relaying.
+pub mod net {
+    use super::Duration;
+
+    /// With this many messages waiting for a sync, all requests are dropped, so that a stalled disk cannot fill the memory.
+    pub const MAX_HELD_MESSAGES: usize = 16_384;
+
+    /// The same, in bytes.
+    pub const MAX_HELD_BYTES: usize = 64 << 20;
+
+    /// A peer that has not answered for this long is taken to be out of reach. It is polled at least once a second.
+    pub const SILENCE: Duration = Duration(1_500);
+
+    /// Batches are relayed only after this much silence. A peer may merely be busy, and to sign and send each batch a
+    /// second time would feed the overload.
+    pub const SILENCE_BEFORE_RELAYING_BATCHES: Duration = Duration(4_000);
+
+    /// A peer whose link is open is out of reach only after this much. It is almost surely busy, and a relayed copy
+    /// would wait in the same queue there, and make that longer. But a link may be open and carry next to nothing.
+    pub const SILENCE_ON_AN_OPEN_LINK: Duration = Duration(10_000);
+
+    /// How long an offer to relay stands. A gateway renews it sooner.
+    pub const OFFER_LASTS: Duration = Duration(5_000);
+
+    /// How many relays that are not listed gateways are remembered: as many as can be connected by default.
+    pub const MAX_UNLISTED_RELAYS: usize = 256;
+
+    /// The signed transfers a millisecond that one caller is shown in long answers. It is about one longest answer a
+    /// second, or 0.7 MB, which leaves a gateway's link free for votes.
+    pub const SHOWN_PER_MILLI: u64 = 4;
+
+    /// How far ahead of that rate a caller may get, so that a few long answers in a row are not refused.
+    pub const SHOWN_BURST: Duration = Duration(3_000);
+}
+
+/// Following peers' feeds.
+pub mod follow {
+    use super::Duration;
+    use lantern_core::Backoff;
+    use lantern_protocol::Millis;
+
+    /// How often each feed is polled as a rule. Nearly every entry is in every feed, so in a large committee it is
+    /// enough to poll *some* peer often.
+    pub fn poll_interval(validators: usize) -> Millis {
+        (8 * validators as Millis).clamp(250, 1_000)
+    }
+
+    /// How many times as often a feed is polled while a read or a backlog waits for it.
+    pub const URGENT_POLL_FACTOR: u64 = 6;
+
+    /// How often a feed is polled though its list is full. It is half the silence after which a peer seems out of reach.
+    pub const GLANCE_INTERVAL: Duration = Duration(super::net::SILENCE.0 / 2);
+
+    /// After this long, a poll is taken for lost.
+    pub const POLL_TIMEOUT: Duration = Duration(1_000);
+
+    /// On an open link, a poll gets twice as long as the last one took, up to this. A busy peer would answer every copy.
+    pub const LONGEST_POLL_TIMEOUT: Duration = Duration(6_000);
+
+    /// An entry that a peer lists is most often on its way from a gateway. So it is fetched only after the usual delay
+    /// of a certificate, or this long if that is less.
+    pub const MIN_FETCH_DELAY: Duration = Duration(300);
+
+    /// Senders can make certificates slow, and must not be able to delay catching up by more than this.
+    pub const MAX_FETCH_DELAY: Duration = Duration(1_000);
+
+    /// So many fetches at once fill far links, and still leave time for votes.
+    pub const MAX_FETCHES: usize = 8;
+
+    /// A validator that is not voting has nothing better to do, and runs this many times as many fetches at once.
+    pub const IDLE_FETCH_FACTOR: usize = 3;
+
+    /// After this long, a fetch no longer counts towards the number under way, so stalling peers cannot take every place.
+    pub const SLOW_FETCH: Duration = Duration(500);
+
+    /// After this long, what a fetch asked for may be asked of another peer. A late answer is still taken.
+    pub const FETCH_TIMEOUT: Duration = Duration(2_000);
+
+    /// Or after this long, while the answer waits in our own queue. It has a limit since a Byzantine peer can lengthen its
+    /// own answers' wait, by sending much else.
+    pub const UNREAD_TIMEOUT: Duration = Duration(10_000);
+
+    /// That longer timeout holds only while answers keep us busy: while many wait, and for this long after a slow one has
+    /// brought news. On a starved machine, the next may take seconds.
+    pub const BUSY_AFTER_ANSWER: Duration = Duration(5_000);
+
+    /// A hedge that is answered and read within this time shows that we are not starved. It is over a round trip across the world.
+    pub const PROMPT_HEDGE: Duration = Duration(1_000);
+
+    /// How long a peer that delivered nothing is left alone.
+    pub const FETCH_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: Duration(8_000),
+    };
+
+    /// Failures are counted only until the backoff is at its longest, so that four deliveries clear any record.
+    pub const MAX_FAILURES: u32 = 4;
+
+    /// How many entries one fetch asks for. A peer starts at the least, so that a stall holds up little, and doubles it
+    /// by delivering.
+    pub const FETCH_WINDOW: std::ops::RangeInclusive<usize> = 4..=256;
+
+    /// The bytes a millisecond of fetched entries with no news that are remembered: once for all peers in common, and
+    /// once again in equal parts. As many bytes of certified sets are, in equal parts. It bounds the memory that they take.
+    pub const WASTE_PER_MILLI: u64 = 32 << 10;
+
+    /// A peer whose entries fill the room for parking gets one fetch, of one entry, this often. It is not cut off, since
+    /// its next entry may be the one that the others wait for.
+    pub const CROWDING_PAUSE: Duration = Duration(2_000);
+
+    /// How often a feed's certified sets are judged. Each time goes over its whole list.
+    pub const JUDGE_INTERVAL: Duration = Duration(50);
+
+    /// Judging stops once it has found this many entries that must be fetched, since those will change the verdicts.
+    pub const MAX_WANTED: usize = 64;
+
+    /// How many listed entries a millisecond may be searched in vain for one to ask for, in all lists together. It is about
+    /// a fortieth of a core. A laggard among 100 validators has 99 full lists, and nearly all in them is claimed.
+    pub const SEARCHED_PER_MILLI: usize = 256;
+
+    /// We have nearly caught up with a peer that lists no more than this many entries that we lack.
+    pub const FEW_LACKING: usize = 16;
+
+    /// How often a full list is rid of the entries that have come since. In between, only those at its front go.
+    pub const SWEEP_INTERVAL: Duration = Duration(200);
+
+    /// How often the cursors are logged. A restart lists each feed again from there.
+    pub const SAVE_CURSORS_INTERVAL: Duration = Duration(5_000);
+}
+
+/// Finishing stuck transfers.
+pub mod finish {
+    use super::Duration;
+
+    /// Overdue transfers are handed over once in each period, so that many share a batch.
+    pub const PERIOD: Duration = Duration(200);
+
+    /// How many validators collect votes in each period. With two, one Byzantine collector delays nothing.
+    pub const COLLECTORS: u8 = 2;
+
+    /// How many draws are made to find that many collectors that are within reach.
+    pub const COLLECTOR_DRAWS: u8 = 8 * COLLECTORS;
+
+    /// The most transfers that one validator hands over in a period: about 5,000 a second, or 3% of the full load.
+    pub const TRANSFERS_PER_PERIOD: usize = 1024;
+
+    /// A frozen account's try may draw a refusal from every voter, each with a signature to check. A period may draw
+    /// this many.
+    pub const REFUSALS_PER_PERIOD: usize = 6_400;
+
+    /// Most overdue accounts turn out to have settled, so a period looks at this many for each transfer that it may
+    /// hand over.
+    pub const LOOKS_PER_TRANSFER: usize = 16;
+
+    /// A lock may always stay open this long before it is overdue. It is more than a round trip across the world.
+    pub const MIN_LOCK_TIMEOUT: Duration = Duration(700);
+
+    /// The timeout grows in a backlog, but only to this, so that no sender can put off finishing for ever.
+    pub const MAX_LOCK_TIMEOUT: Duration = Duration(5_000);
+
+    /// The wait between an account's first few tries, at the least timeout: over two periods, so that each try has new collectors.
+    pub const FIRST_RETRY: Duration = Duration(500);
+
+    /// The wait doubles only after this many tries, since a few may be lost to Byzantine collectors.
+    pub const TRIES_BEFORE_BACKOFF: u32 = 3;
+
+    /// So many tries in vain, which take about nine seconds, suggest that no quorum votes. Byzantine collectors alone spoil
+    /// so many in a row about once in five million times.
+    pub const TRIES_BEFORE_FAILING: u32 = 7;
+
+    /// The longest wait between tries, which bounds the delay after a partition heals.
+    pub const MAX_RETRY: Duration = Duration(8_000);
+
+    /// The same for a frozen account, whose lock will probably never settle.
+    pub const MAX_RETRY_FROZEN: Duration = Duration(600_000);
+
+    /// A collector waits this long for its region's holders to share a batch. Most stuck transfers have a holder in every
+    /// region, and reads wait for them, so the farthest holders are left for its next batch.
+    pub const GATHER_DELAY: Duration = Duration(40);
+
+    /// How long a collector waits for votes that may cover more, before sending a certificate that covers a part.
+    pub const LINGER: Duration = Duration(200);
+
+    /// Once it has sent so many for one batch, it waits this long. Byzantine voters can each add a little, and every peer
+    /// charges for the whole certificate again.
+    pub const PROMPT_CERTIFICATES: u32 = 2;
+    pub const LONG_LINGER: Duration = Duration(1_500);
+
+    /// The most transfers in a collector's batch. Whatever is issued costs the slowest validator as much as a new
+    /// payment. And peers limit what each may ask of them, so a larger batch would hold up the collector's polls.
+    pub const MAX_COLLECTED: usize = 1_024;
+
+    /// A batch that a quorum takes longer than this to answer has probably put us in debt at our peers, and our polls wait
+    /// behind it. The next is smaller in proportion.
+    pub const SLOW_ROUND: Duration = Duration(1_000);
+
+    /// But no smaller than this, divided by `f`, which peers let us repay within a second. A round may be slow for other reasons.
+    pub const ALWAYS_AFFORDABLE: usize = 2_048;
+
+    /// The size grows again by one transfer in this time, which is slower than peers let us repay. A prompt answer doubles it.
+    pub const REGROWTH: Duration = Duration(20);
+
+    /// How many proofs a collector sends to everyone in a period. Each costs every peer two signatures to check, and forty a
+    /// second are within what they allow us. A holder that lacks one is sent it when it hands over that account.
+    pub const PROOFS_PER_PERIOD: u64 = 8;
+
+    /// How many it may send at once, after a lull: a fifth of our credit at each peer.
+    pub const PROOFS_AT_ONCE: u64 = 128;
+}
+
+/// The locks that strangers leave to be finished.
+pub mod leftovers {
+    use super::Duration;
+
+    /// How many open locks one address may have, once its oldest is overdue, while gateways' messages wait. It
+    /// may have as many frozen accounts.
+    pub const MOST_WHILE_BUSY: usize = 64;
+
+    /// The same at other times. It is two seconds of a busy gateway that is not listed, and takes under seven to finish.
+    pub const MOST_IN_CALM: usize = 32_768;
+
+    /// How long after a gateway's message has waited we count as busy. Batches come in bursts.
+    pub const BUSY_FOR: Duration = Duration(2_000);
+
+    /// How long a lock counts at most, times `f`. One that is open for longer may never settle, and others may share the address.
+    /// But one caller can leave other locks at each validator, and they are finished no faster for there being more validators.
+    pub const COUNT_FOR: Duration = Duration(60_000);
+
+    /// The same if its account is frozen: for as long as it is tried often.
+    pub const FROZEN_COUNT_FOR: Duration = Duration(10_000);
+
+    /// How often one address's locks are counted, at most. Each time may go over thousands.
+    pub const COUNT_INTERVAL: Duration = Duration(50);
+
+    /// How often the addresses that have left nothing are forgotten.
+    pub const SWEEP_INTERVAL: Duration = Duration(1_000);
+}
+
+/// The locks that peers bring, and those that are taken while short of room.
+pub mod intake {
+    use super::Duration;
+
+    /// Any `f` peers may have as many locks open as one stranger, but each may have this many: the longest honest hand-over.
+    pub const LEAST_OPEN: usize = 2 * super::finish::TRANSFERS_PER_PERIOD;
+
+    /// A peer's batch of no more transfers than this may go a little beyond that.
+    pub const FEW: usize = 16;
+
+    /// For how long a validator must have been short of room before it votes from its leeway. With the longest wait between
+    /// tries, a payment still takes under 30 s.
+    pub const SHORT_BEFORE_LEEWAY: Duration = Duration(15_000);
+
+    /// For how long after a collector's batch we take it that payments are failing. It is longer than tries are apart.
+    pub const NEEDED_FOR: Duration = Duration(10_000);
+
+    /// The transfers a millisecond that listed gateways get votes on from the leeway, and again all strangers. With the
+    /// default budget, that makes it last for over ten turns.
+    pub const LEEWAY_PER_MILLI: u64 = 5;
+
+    /// How far ahead of that pace they may get.
+    pub const LEEWAY_BURST: Duration = Duration(1_000);
+}
+
+/// Quorum reads.
+pub mod reads {
+    use super::Duration;
+
+    /// How long reads wait for the first try of an account that has just been frozen: two periods of finishing, and two
+    /// round trips across the world. Each new freeze can delay its recipient's reads by this much.
+    pub const FIRST_TRY_OF_FROZEN: Duration = Duration(1_000);
+
+    /// The room for reads, counted in queries. Listed gateways have this much together, and so has everyone else.
+    pub const ROOM: usize = 1 << 18;
+
+    /// What a read takes beyond its queries, mostly for barriers. So there is room for about 2,000 small ones.
+    pub const READ_OVERHEAD: usize = 128;
+
+    /// The most reads on one connection. Lists are counted apart, since a gateway passes on each client's by itself.
+    pub const MAX_READS_PER_CONNECTION: usize = 128;
+
+    /// How long a read is kept after it was last asked. A reader that still waits asks again sooner.
+    pub const READ_TIMEOUT: Duration = Duration(10_000);
+
+    /// How long it is kept at most, since it holds on to all that its pass found.
+    pub const READ_LIFETIME: Duration = Duration(30_000);
+
+    /// For each so many locks that a pass goes over, the next waits a millisecond, which bounds their share of the thread.
+    pub const LOCKS_PER_MILLI: usize = 1_000;
+
+    /// Once passes hold this many locks, which take 20 MB, they share their lists of more than [`SHORT_WAIT`].
+    pub const MAX_UNSHARED_SLOTS: usize = 1 << 19;
+
+    /// A list of so few takes about what its query does.
+    pub const SHORT_WAIT: usize = 4;
+
+    /// The longest wait between passes, since a read cannot begin before one.
+    pub const MAX_PASS_INTERVAL: Duration = Duration(1_000);
+}
+
+/// Rejoining after a start.
+pub mod rejoin {
+    use super::Duration;
+
+    /// How often peers are asked for the time. A step of our own clock shows at once, against the steady one.
+    pub const CLOCK_INTERVAL: Duration = Duration(5_000);
+
+    /// How long a validator that doubts its disk counts only voters' reports, from when it first asks for them. With the
+    /// usual genesis, that is until ten seconds after it fenced.
+    pub const DOUBT_TIMEOUT: Duration = Duration(3_000);
+
+    /// How many times Δ must pass between an old process and a fence that rests on peers' clocks. That process's time may
+    /// have been Δ ahead of one honest peer's, that peer Δ ahead of another, and we may now be Δ behind that one.
+    pub const QUARANTINE_SKEWS: u64 = 3;
+
+    /// How far a fast clock may put our own fence ahead, and so how long it can delay our votes once it has been set. With a
+    /// clock that is faster we take no fence, and one that a recovery began with is taken again.
+    pub const MAX_FENCE_LEAD: Duration = Duration(60_000);
+
+    /// How many earlier questions about the time may still be answered.
+    pub const CLOCK_POLLS_KEPT: usize = 8;
+
+    /// How long to wait for a report before asking again.
+    pub const REPORT_TIMEOUT: Duration = Duration(500);
+
+    /// A feed that has not reached its report's position after this long never will. Every feed is polled sooner.
+    pub const FOLLOW_TIMEOUT: Duration = Duration(2_000);
+
+    /// The least time between two reports to one peer, since each takes a pass over every lock.
+    pub const REPORT_INTERVAL: Duration = Duration(100);
+}
+
+/// Making and downloading checkpoints.
+pub mod checkpoint {
+    use super::Duration;
+
+    /// The most entries, or parked accounts, in a cut. Both lists then fit in a frame.
+    pub const MAX_LISTED: usize = 65_536;
+
+    /// A peer's cut is taken up only if our log has this share of the size at which a checkpoint is due. Otherwise
+    /// Byzantine proposers could make an idle network write out its ledger in each of their turns.
+    pub const TAKE_CUT_AT_LOG_PERCENT: u64 = 25;
+
+    /// A validator whose log is this large, in percent of the size at which a checkpoint is due, pleads for one. A sender
+    /// can make one log grow hundreds of times faster than the rest, so the others may see no need.
+    pub const PLEAD_AT_LOG_PERCENT: u64 = 200;
+
+    /// A log that has never been pruned, and is no larger than this, is not why a validator is short of room.
+    pub const EMPTY_LOG_BYTES: u64 = 4 << 10;
+
+    /// While a quorum seems able to vote, a plea counts only if our snapshot has not moved for this many turns. That bounds
+    /// what a Byzantine one costs.
+    pub const TURNS_BETWEEN_PLEAS: u64 = 4;
+
+    /// How long peers have to answer a roll call. It is several round trips across the world.
+    pub const ROLL_CALL_TIMEOUT: Duration = Duration(2_000);
+
+    /// For how many turns a plea stands. It is repeated in each, so one may be late.
+    pub const PLEA_LASTS_TURNS: u64 = 2;
+
+    /// After peers' pleas have made a checkpoint due for this many turns, and none has come, we plead too.
+    pub const TURNS_BEFORE_JOINING_PLEA: u64 = 2;
+
+    /// How many shards a build may fall behind its pace before it stops yielding the processor to votes.
+    pub const BUILD_SLACK_SHARDS: usize = 32;
+
+    /// How many blobs are downloaded at once. Each is over a megabyte, so these fill far links.
+    pub const MAX_DOWNLOADS: usize = 12;
+
+    /// With no new blob for this long, look for another checkpoint. It is three fetches' timeouts.
+    pub const DOWNLOAD_TIMEOUT: Duration = Duration(6_000);
+
+    /// How long a checkpoint that few peers show is tried at first, if another is on show. It is what each Byzantine peer
+    /// can cost, so it is short. A download that needs longer gets twice as long each time.
+    pub const FIRST_TRY: Duration = Duration(12_000);
+
+    /// How long an archive may put off a checkpoint, to fetch its receipts. Meanwhile it is behind, and signs no other.
+    pub const LONGEST_HOLD_BACK: Duration = Duration(15_000);
+
+    /// How long it may put that off for want of room.
+    pub const LONGEST_BACKFILL: Duration = Duration(600_000);
+
+    /// The most that one peer's turn to send them grows to. The next goes on from where it ended.
+    pub const LONGEST_TURN: Duration = Duration(48_000);
+
+    /// So many missing receipts earn their peer, and that wait, another millisecond.
+    pub const BACKFILL_PER_MILLI: u64 = 5;
+
+    /// How often an archive asks a peer for its log in vain, before it installs a checkpoint without that.
+    pub const BACKFILL_ASKS: u8 = 3;
+
+    /// For how many turns we hope to make a checkpoint of our own, before we download one for want of a few peers' feeds.
+    pub const TURNS_BEFORE_DOWNLOAD: u64 = 4;
+
+    /// Download a peer's checkpoint once our log is this large, in percent of the size at which one is due. One missed
+    /// checkpoint stays below it, since up to `f` validators may miss the same one.
+    pub const DOWNLOAD_AT_LOG_PERCENT: u64 = 350;
+
+    /// Installing has a fixed cost, so it never replaces fetching less than this share of a checkpoint's worth of log.
+    pub const FAR_BEHIND_LOG_PERCENT: u64 = 25;
+
+    /// About what one account takes in a chunk.
+    pub const ACCOUNT_BYTES: u64 = 40;
+}
