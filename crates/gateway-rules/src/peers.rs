@@ -304,7 +304,7 @@ impl Peers {
         let front = self.settled(network, now).unwrap_or(0);
         let members = network
             .validators()
-            .zip(&network.genesis().validators)
+            .zip(network.committee().members())
             .zip(&self.peers);
         let view = |((id, member), peer): ((_, &lantern_protocol::Member), &Peer)| ValidatorView {
             id,

@@ -149,6 +149,7 @@ impl NetworkFolder {
     pub fn dialer(&self, validator: ValidatorId, identity: Option<&SecretKey>) -> Dialer {
         let key = self
             .network
+            .committee()
             .key(validator)
             .expect("the validator is in the committee");
         Dialer::new(

@@ -104,7 +104,10 @@ impl Budgets {
 
     /// Who pays for a relayed message by `author`, if there is such a validator.
     pub fn author(&self, network: &Network, author: ValidatorId) -> Option<Payer> {
-        Some(self.relayed.payer(Identity::key(*network.key(author)?)))
+        Some(
+            self.relayed
+                .payer(Identity::key(*network.committee().key(author)?)),
+        )
     }
 
     /// The bytes that each class holds.

@@ -5,28 +5,13 @@
 //! on that.
 
 use crate::{
-    Address, Backend, Claim, Digest, Invalid, Millis, State, crypto::tag, decimal, encode,
-    signature_cache::SignatureCache, text::Amount, verify::require,
+    Backend, Claim, Committee, Digest, Invalid, Member, Millis, State, ValidatorId, crypto::tag,
+    decimal, encode, signature_cache::SignatureCache, text::Amount, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{io, sync::Arc};
 use utoipa::ToSchema;
-
-/// A validator's index in the committee.
-pub type ValidatorId = u16;
-
-/// One validator of the committee. Where to reach it is configuration, and may change.
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    /// Its operator's name, for people.
-    pub name: String,
-    /// The key that signs its votes and its TLS handshakes.
-    pub key: Address,
-}
 
 /// What all validators must agree on, apart from the committee and the balances.
 #[derive(
@@ -135,11 +120,12 @@ impl Genesis {
     pub const VERSION: u16 = 1;
 }
 
-/// A valid genesis and its id: all that it takes to verify anything.
+/// A valid genesis, its id and its committee: all that it takes to verify anything.
 #[derive(Clone, Debug)]
 pub struct Network {
     genesis: Genesis,
     id: Digest,
+    committee: Committee,
     backend: Backend,
     signature_cache: Option<Arc<SignatureCache>>,
 }
@@ -148,13 +134,7 @@ impl Network {
     /// Checks `genesis`, and derives its id.
     pub fn new(genesis: Genesis) -> Result<Self, Invalid> {
         require(genesis.version == Genesis::VERSION, Invalid::Version)?;
-        require(
-            (4..=1024).contains(&genesis.validators.len()),
-            Invalid::Size,
-        )?;
-        let keys: BTreeSet<_> = genesis.validators.iter().map(|member| member.key).collect();
-        require(keys.len() == genesis.validators.len(), Invalid::Order)?;
-        require(!keys.iter().any(Address::is_weak), Invalid::WeakKey)?;
+        let committee = Committee::new(genesis.epoch, genesis.validators.clone())?;
 
         let Parameters {
             skew_ms,
@@ -187,6 +167,7 @@ impl Network {
         Ok(Self {
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
             genesis,
+            committee,
             backend: Backend::default(),
             signature_cache: None,
         })
@@ -221,6 +202,11 @@ impl Network {
     /// The founding document.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Whose signatures count.
+    pub fn committee(&self) -> &Committee {
+        &self.committee
     }
 
     /// The parameters.
@@ -280,19 +266,5 @@ impl Network {
             1..PROPOSERS => Some((self.draw("checkpoint", time / length, rank as u8), from)),
             _ => None,
         }
-    }
-
-    /// The key of `validator`, if there is one.
-    pub fn key(&self, validator: ValidatorId) -> Option<&Address> {
-        self.genesis
-            .validators
-            .get(usize::from(validator))
-            .map(|member| &member.key)
-    }
-
-    /// The validator that has `key`, if there is one.
-    pub fn validator(&self, key: &Address) -> Option<ValidatorId> {
-        self.validators()
-            .find(|&validator| self.key(validator) == Some(key))
     }
 }

@@ -159,7 +159,7 @@ pub(crate) fn distinct_claims<T: Statement>(
     for (signer, statement, signature) in signed {
         require(previous.replace(signer) < Some(signer), Invalid::Order)?;
         let claim = Claim {
-            signer: network.key(signer).ok_or(Invalid::Signer)?,
+            signer: network.committee().key(signer).ok_or(Invalid::Signer)?,
             message: &statement.message(network),
             signature: &signature,
         };

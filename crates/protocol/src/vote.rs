@@ -74,7 +74,7 @@ impl Vote {
         shortfalls: Vec<Shortfall>,
     ) -> Self {
         let statement = VoteStatement {
-            epoch: network.genesis().epoch,
+            epoch: network.committee().epoch(),
             header,
             shortfalls: &shortfalls,
         };
@@ -120,7 +120,7 @@ impl Vote {
             )?;
         }
 
-        let epoch = network.genesis().epoch;
+        let epoch = network.committee().epoch();
         let statements = votes.iter().map(|vote| {
             (
                 vote.voter,

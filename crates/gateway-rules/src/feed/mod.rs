@@ -79,14 +79,15 @@ impl Feed {
         cursor: Option<Cursor>,
     ) {
         let mut named = cursor.iter().flat_map(|cursor| &cursor.0);
-        let admitted = if named.any(|(validator, _)| context.network.key(*validator).is_none()) {
-            Err(Code::Invalid.into())
-        } else if self.subscribers.len() + self.waiting.len() >= MAX_NOTICED {
-            // A server evicts subscribers long before this.
-            Err(Code::Overloaded.into())
-        } else {
-            context.clients.charge(context.now, client, cost::SUBSCRIBE)
-        };
+        let admitted =
+            if named.any(|(validator, _)| context.network.committee().key(*validator).is_none()) {
+                Err(Code::Invalid.into())
+            } else if self.subscribers.len() + self.waiting.len() >= MAX_NOTICED {
+                // A server evicts subscribers long before this.
+                Err(Code::Overloaded.into())
+            } else {
+                context.clients.charge(context.now, client, cost::SUBSCRIBE)
+            };
         if let Err(failure) = admitted {
             return context.answer(ticket, Err(failure));
         }

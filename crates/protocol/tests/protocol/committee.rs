@@ -20,8 +20,11 @@ fn it_tolerates_as_many_faults_as_it_can() {
 #[test]
 fn a_key_names_its_own_validator_or_none() {
     let network = network();
-    assert_eq!(network.validator(&validator(2).address()), Some(2));
-    assert_eq!(network.validator(&address(ALICE)), None);
+    assert_eq!(
+        network.committee().validator(&validator(2).address()),
+        Some(2)
+    );
+    assert_eq!(network.committee().validator(&address(ALICE)), None);
 }
 
 #[test]
