@@ -7,6 +7,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `restore` | Builds a [`Validator`] from the disk. |
+//! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
 //! | `finish`, `reads`, `rejoin`, `checkpoint`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Answer from the feed and the disk. |
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
@@ -28,6 +29,7 @@ mod net;
 mod reads;
 mod rejoin;
 mod replica;
+mod requests;
 mod restore;
 mod room;
 mod serve;
@@ -52,16 +54,16 @@ use caller::Return;
 use checkpoint::Checkpoints;
 use finish::Finisher;
 use follow::Follower;
-use jobs::{Lookup, Outcome};
+use jobs::Outcome;
 use lantern_protocol::{
-    Account, Address, Read, Slot, ValidatorId,
-    wire::{AccountInfo, Phase, Reply, ReplyFrame, Request, RequestError, RequestFrame, Status},
+    Account, Address, ValidatorId,
+    wire::{AccountInfo, Phase, Reply, ReplyFrame, RequestError, RequestFrame, Status},
 };
-use lantern_safety::{Cursors, Duration, SHARDS, WallTime};
-use net::{Net, Relayed};
-use reads::{Reads, Wanted};
-use rejoin::{Rejoin, ReportRequest, Reporter};
-use replica::{Fence, Replica};
+use lantern_safety::{Cursors, Duration, SHARDS};
+use net::Net;
+use reads::Reads;
+use rejoin::{Rejoin, Reporter};
+use replica::Replica;
 
 /// What a driver drives: a [`Validator`], or a test's wrapper round one.
 pub trait Machine: Send {
@@ -178,204 +180,6 @@ impl Validator {
             .tick_download(replica, net, follower, is_rejoin_stalled);
         replica.log_new_equivocations();
         net.tick(replica);
-    }
-
-    /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
-    fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
-        let peer = peer.filter(|peer| *peer != self.replica.me());
-        let served = self
-            .admit(&request, peer)
-            .and_then(|()| self.route(to, peer, request));
-        if let Err(rejection) = served {
-            self.net
-                .reply_at_once(&self.replica, to, Reply::Rejected(rejection));
-        }
-    }
-
-    /// Who may ask what, and when. Until it has caught up, a validator neither votes nor answers (P10).
-    fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), RequestError> {
-        use Request as R;
-        let is_for_peers = matches!(
-            request,
-            R::Report { .. }
-                | R::ReportInDoubt { .. }
-                | R::Finish(_)
-                | R::Proofs(_)
-                | R::Propose(_)
-                | R::Endorse(_)
-        );
-        if is_for_peers && peer.is_none() {
-            return Err(RequestError::Forbidden);
-        }
-
-        let phase = self.replica.safety().phase();
-        let is_ready = match request {
-            R::Status | R::OfferToRelay(_) | R::Relayed(_) | R::Padding(_) | R::Vouch(_) => true,
-            // What these carry proves itself.
-            R::Certify(_) | R::Checkpoint | R::Blob(_) => true,
-            // If joining validators did not answer these, a whole cluster that restarts would deadlock.
-            R::Follow { .. }
-            | R::Fetch(_)
-            | R::Report { fence: false, .. }
-            | R::ReportInDoubt { .. } => phase != Phase::Recovering,
-            R::Export(_) if peer.is_some() => phase != Phase::Recovering,
-            _ => phase == Phase::Voting,
-        };
-        if is_ready {
-            Ok(())
-        } else {
-            Err(RequestError::NotReady)
-        }
-    }
-
-    #[allow(
-        clippy::too_many_lines,
-        reason = "it has one short arm for each kind of request"
-    )]
-    fn route(
-        &mut self,
-        to: Return,
-        peer: Option<ValidatorId>,
-        request: Request,
-    ) -> Result<(), RequestError> {
-        let replica = &mut self.replica;
-        let net = &mut self.net;
-        let now = replica.now().steady;
-
-        match request {
-            // Paying.
-            Request::Vote(signed) => {
-                self.room.check_vote(replica)?;
-                let (vote, refusals) = replica.vote(&signed, to.source)?;
-                let parts = (signed.batch.header(), refusals);
-                let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
-                    header,
-                    vote,
-                    refusals,
-                });
-                net.reply_pending(replica, to, reply);
-            }
-            Request::Certify(certificate) => {
-                match self.room.admits_certificate(replica, &certificate) {
-                    true => replica.on_certificate(certificate),
-                    false => replica.count(Event::Shed),
-                }
-            }
-            Request::Deliver(entry) => {
-                if !self.room.admits(replica, &entry) {
-                    return Err(RequestError::Busy);
-                }
-                let delivery = replica.deliver(to.source, entry)?;
-                net.reply(replica, to, Reply::Delivered(delivery));
-            }
-
-            // Quorum reads.
-            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::ReadBarrier)?,
-            Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
-            Request::Undecided(query, after) => {
-                let read = Read {
-                    queries: vec![query],
-                };
-                self.reads.on_read(now, to, read, Wanted::List(after))?;
-            }
-
-            // What this validator holds.
-            Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
-            Request::AccountInfo(address) => serve::on_account_info(replica, net, to, &address)?,
-            Request::Payments { accounts, from } => {
-                serve::on_scan(replica, net, to, from, |stretch| {
-                    Lookup::Payments(accounts, stretch)
-                });
-            }
-            Request::Notices { recipients, from } => {
-                let lookup =
-                    |stretch| Lookup::Notices(recipients, replica.hasher().clone(), stretch);
-                serve::on_scan(replica, net, to, from, lookup);
-            }
-            Request::Export(from) => serve::on_scan(replica, net, to, from, Lookup::Export),
-            Request::Follow { from, checkpoint } => {
-                if let Some(peer) = peer {
-                    self.rejoin.on_followed(replica, net, peer, from);
-                }
-                serve::on_follow(replica, net, to, from, checkpoint)
-            }
-            Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids),
-            Request::Checkpoint => {
-                let checkpoint = replica
-                    .snapshot()
-                    .map(|snapshot| snapshot.checkpoint.clone());
-                net.reply_at_once(replica, to, Reply::Checkpoint(checkpoint));
-            }
-            Request::Blob(name) => {
-                net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))
-            }
-            Request::Status => {
-                let mut status = self.status();
-                if self.rejects_batches() == Some(RequestError::Busy) {
-                    status.phase = Phase::Full;
-                }
-                (self.net).reply_at_once(&self.replica, to, Reply::Status(status));
-            }
-
-            // Between validators.
-            Request::Report {
-                through,
-                fence,
-                after,
-            } => {
-                let fence = fence.then_some(Fence::OfVoters(WallTime(through)));
-                self.on_report_request(to, peer, fence, after)?;
-            }
-            Request::ReportInDoubt { through, after } => {
-                let fence = Some(Fence::InDoubt(WallTime(through)));
-                self.on_report_request(to, peer, fence, after)?;
-            }
-            Request::Finish(signed) => {
-                let holder = peer.ok_or(RequestError::Forbidden)?;
-                self.finisher.on_handed_over(replica, net, holder, &signed);
-            }
-            Request::Proofs(proofs) => {
-                for proof in proofs {
-                    replica.learn_equivocation(proof);
-                }
-            }
-            Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
-            Request::Endorse(endorsement) => {
-                self.checkpoints.on_endorsement(replica, net, endorsement)
-            }
-
-            // Relaying.
-            Request::OfferToRelay(reaches) => net.on_relay_offer(to, reaches, now),
-            Request::Relayed(relayed) => match net.open_relayed(replica, to, relayed) {
-                Some(Relayed::Request(author, to, request)) => {
-                    self.on_request(to, Some(author), request)
-                }
-                Some(Relayed::Reply(author, answer)) => self.on_answer(author, answer),
-                None => {}
-            },
-
-            // These are for the driver, and have done their work by the time that they get here.
-            Request::Padding(_) | Request::Vouch(_) => {}
-        }
-        Ok(())
-    }
-
-    fn on_report_request(
-        &mut self,
-        to: Return,
-        peer: Option<ValidatorId>,
-        fence: Option<Fence>,
-        after: Option<Slot>,
-    ) -> Result<(), RequestError> {
-        let request = ReportRequest {
-            to,
-            asker: peer.ok_or(RequestError::Forbidden)?,
-            fence,
-            after,
-        };
-        let awaited_cut = self.checkpoints.awaited_cut();
-        let (replica, net) = (&mut self.replica, &mut self.net);
-        (self.reporter).on_request(replica, net, &self.follower, request, awaited_cut)
     }
 
     fn on_answer(&mut self, peer: ValidatorId, ReplyFrame { id, reply }: ReplyFrame) {

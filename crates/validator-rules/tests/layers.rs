@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
     &["follow"],
     &["finish", "reads", "rejoin", "checkpoint", "serve"],
     &["Validator"],
-    &["restore"],
+    &["requests", "restore"],
 ];
 
 fn layer_of(module: &str) -> Option<usize> {

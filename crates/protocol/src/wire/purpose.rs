@@ -1,0 +1,50 @@
+//! What each request is for. That decides who may send it.
+
+use super::Request;
+
+/// A group of requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Getting transfers certified and settled.
+    Payment,
+    /// Asking about accounts and their payments.
+    Read,
+    /// Copying the feed or a checkpoint. What comes back proves itself.
+    Sync,
+    /// Work between validators, which nobody else may ask for.
+    Peer,
+    /// Keeping a link useful, whatever the validator's phase.
+    Link,
+}
+
+impl Request {
+    /// The group that it belongs to.
+    pub fn purpose(&self) -> Purpose {
+        match self {
+            Self::Vote(_) | Self::Certify(_) | Self::Deliver(_) => Purpose::Payment,
+            Self::Read(_)
+            | Self::AwaitBarriers(_)
+            | Self::Undecided(..)
+            | Self::Receipt(_)
+            | Self::AccountInfo(_)
+            | Self::Payments { .. }
+            | Self::Notices { .. } => Purpose::Read,
+            Self::Follow { .. }
+            | Self::Fetch(_)
+            | Self::Export(_)
+            | Self::Checkpoint
+            | Self::Blob(_) => Purpose::Sync,
+            Self::Report { .. }
+            | Self::ReportInDoubt { .. }
+            | Self::Finish(_)
+            | Self::Proofs(_)
+            | Self::Propose(_)
+            | Self::Endorse(_) => Purpose::Peer,
+            Self::Status
+            | Self::OfferToRelay(_)
+            | Self::Relayed(_)
+            | Self::Padding(_)
+            | Self::Vouch(_) => Purpose::Link,
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Who may ask a validator what, and which component answers.
+
+use crate::{
+    Event, Job, Validator, caller::Return, jobs::Lookup, net::Relayed, reads::Wanted,
+    rejoin::ReportRequest, replica::Fence, serve,
+};
+use lantern_protocol::{
+    Read, Slot, ValidatorId,
+    wire::{Phase, Purpose, Reply, Request, RequestError},
+};
+use lantern_safety::WallTime;
+
+impl Validator {
+    /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
+    pub(crate) fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
+        let peer = peer.filter(|peer| *peer != self.replica.me());
+        let served = self
+            .admit(&request, peer)
+            .and_then(|()| self.route(to, peer, request));
+        if let Err(rejection) = served {
+            self.net
+                .reply_at_once(&self.replica, to, Reply::Rejected(rejection));
+        }
+    }
+
+    /// Who may ask what, and when. Until it has caught up, a validator neither votes nor answers (P10).
+    fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), RequestError> {
+        use Request as R;
+        let purpose = request.purpose();
+        if purpose == Purpose::Peer && peer.is_none() {
+            return Err(RequestError::Forbidden);
+        }
+
+        let phase = self.replica.safety().phase();
+        let is_ready = match (purpose, request) {
+            (Purpose::Link, _) => true,
+            // What these carry proves itself.
+            (_, R::Certify(_) | R::Checkpoint | R::Blob(_)) => true,
+            (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
+            // If joining validators did not answer these, a whole cluster that restarts would deadlock.
+            (Purpose::Sync, _) | (_, R::Report { fence: false, .. } | R::ReportInDoubt { .. }) => {
+                phase != Phase::Recovering
+            }
+            (Purpose::Payment | Purpose::Read | Purpose::Peer, _) => phase == Phase::Voting,
+        };
+        if is_ready {
+            Ok(())
+        } else {
+            Err(RequestError::NotReady)
+        }
+    }
+
+    #[allow(
+        clippy::too_many_lines,
+        reason = "it has one short arm for each kind of request"
+    )]
+    fn route(
+        &mut self,
+        to: Return,
+        peer: Option<ValidatorId>,
+        request: Request,
+    ) -> Result<(), RequestError> {
+        let replica = &mut self.replica;
+        let net = &mut self.net;
+        let now = replica.now().steady;
+
+        match request {
+            // Paying.
+            Request::Vote(signed) => {
+                self.room.check_vote(replica)?;
+                let (vote, refusals) = replica.vote(&signed, to.source)?;
+                let parts = (signed.batch.header(), refusals);
+                let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
+                    header,
+                    vote,
+                    refusals,
+                });
+                net.reply_pending(replica, to, reply);
+            }
+            Request::Certify(certificate) => {
+                match self.room.admits_certificate(replica, &certificate) {
+                    true => replica.on_certificate(certificate),
+                    false => replica.count(Event::Shed),
+                }
+            }
+            Request::Deliver(entry) => {
+                if !self.room.admits(replica, &entry) {
+                    return Err(RequestError::Busy);
+                }
+                let delivery = replica.deliver(to.source, entry)?;
+                net.reply(replica, to, Reply::Delivered(delivery));
+            }
+
+            // Quorum reads.
+            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::ReadBarrier)?,
+            Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
+            Request::Undecided(query, after) => {
+                let read = Read {
+                    queries: vec![query],
+                };
+                self.reads.on_read(now, to, read, Wanted::List(after))?;
+            }
+
+            // What this validator holds.
+            Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
+            Request::AccountInfo(address) => serve::on_account_info(replica, net, to, &address)?,
+            Request::Payments { accounts, from } => {
+                serve::on_scan(replica, net, to, from, |stretch| {
+                    Lookup::Payments(accounts, stretch)
+                });
+            }
+            Request::Notices { recipients, from } => {
+                let lookup =
+                    |stretch| Lookup::Notices(recipients, replica.hasher().clone(), stretch);
+                serve::on_scan(replica, net, to, from, lookup);
+            }
+            Request::Export(from) => serve::on_scan(replica, net, to, from, Lookup::Export),
+            Request::Follow { from, checkpoint } => {
+                if let Some(peer) = peer {
+                    self.rejoin.on_followed(replica, net, peer, from);
+                }
+                serve::on_follow(replica, net, to, from, checkpoint)
+            }
+            Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids),
+            Request::Checkpoint => {
+                let checkpoint = replica
+                    .snapshot()
+                    .map(|snapshot| snapshot.checkpoint.clone());
+                net.reply_at_once(replica, to, Reply::Checkpoint(checkpoint));
+            }
+            Request::Blob(name) => {
+                net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))
+            }
+            Request::Status => {
+                let mut status = self.status();
+                if self.rejects_batches() == Some(RequestError::Busy) {
+                    status.phase = Phase::Full;
+                }
+                (self.net).reply_at_once(&self.replica, to, Reply::Status(status));
+            }
+
+            // Between validators.
+            Request::Report {
+                through,
+                fence,
+                after,
+            } => {
+                let fence = fence.then_some(Fence::OfVoters(WallTime(through)));
+                self.on_report_request(to, peer, fence, after)?;
+            }
+            Request::ReportInDoubt { through, after } => {
+                let fence = Some(Fence::InDoubt(WallTime(through)));
+                self.on_report_request(to, peer, fence, after)?;
+            }
+            Request::Finish(signed) => {
+                let holder = peer.ok_or(RequestError::Forbidden)?;
+                self.finisher.on_handed_over(replica, net, holder, &signed);
+            }
+            Request::Proofs(proofs) => {
+                for proof in proofs {
+                    replica.learn_equivocation(proof);
+                }
+            }
+            Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
+            Request::Endorse(endorsement) => {
+                self.checkpoints.on_endorsement(replica, net, endorsement)
+            }
+
+            // Relaying.
+            Request::OfferToRelay(reaches) => net.on_relay_offer(to, reaches, now),
+            Request::Relayed(relayed) => match net.open_relayed(replica, to, relayed) {
+                Some(Relayed::Request(author, to, request)) => {
+                    self.on_request(to, Some(author), request)
+                }
+                Some(Relayed::Reply(author, answer)) => self.on_answer(author, answer),
+                None => {}
+            },
+
+            // These are for the driver, and have done their work by the time that they get here.
+            Request::Padding(_) | Request::Vouch(_) => {}
+        }
+        Ok(())
+    }
+
+    fn on_report_request(
+        &mut self,
+        to: Return,
+        peer: Option<ValidatorId>,
+        fence: Option<Fence>,
+        after: Option<Slot>,
+    ) -> Result<(), RequestError> {
+        let request = ReportRequest {
+            to,
+            asker: peer.ok_or(RequestError::Forbidden)?,
+            fence,
+            after,
+        };
+        let awaited_cut = self.checkpoints.awaited_cut();
+        let (replica, net) = (&mut self.replica, &mut self.net);
+        (self.reporter).on_request(replica, net, &self.follower, request, awaited_cut)
+    }
+}
