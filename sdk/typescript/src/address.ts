@@ -15,7 +15,7 @@ export function addressBytes(address: Address): Uint8Array {
   const decoded = bech32m.decodeUnsafe(address);
   const key = decoded && bech32m.fromWordsUnsafe(decoded.words);
   // Writing it back checks the prefix and the case at once.
-  if (!key || key.length !== 32 || toAddress(key) !== address) throw new LanternError("address");
+  if (!(key && key.length === 32) || toAddress(key) !== address) throw new LanternError("address");
   return key;
 }
 

@@ -26,8 +26,8 @@ export function parseLink(network: Network, input: string): Link {
   const [, target, query = ""] = /^(?:(?:web\+)?lantern:)?([^:?]*)(?:\?(.*))?$/is.exec(unwrap(input)) ?? [];
   if (target === undefined) throw new LanternError("link");
   // Left to itself, this drops a second `?`, and Node's misreads letters outside ASCII beside a broken escape.
-  const escape = (text: string) => bytesToHex(utf8ToBytes(text)).replace(/../g, "%$&");
-  const parameters = new URLSearchParams(`&${query.replace(/[^\0-\x7f]+/g, escape)}`);
+  const percent = (text: string) => bytesToHex(utf8ToBytes(text)).replace(/../g, "%$&");
+  const parameters = new URLSearchParams(`&${query.replace(/[^\0-\x7f]+/g, percent)}`);
   const field = (name: string, form: RegExp) => {
     const [value, repeat] = parameters.getAll(name);
     if (repeat !== undefined || (value !== undefined && !form.test(value))) throw new LanternError("link");

@@ -91,7 +91,8 @@ export class Statement {
       return comparison;
     }
 
-    const isRereadDue = Date.now() >= (this.#rereadAt ??= Date.now() + REREAD_MS);
+    this.#rereadAt ??= Date.now() + REREAD_MS;
+    const isRereadDue = Date.now() >= this.#rereadAt;
     if (isRereadDue) this.#rereadAt = undefined;
     let compared = this.#progress();
     const isDone = async () => {
@@ -277,7 +278,7 @@ export class Statement {
     for (const name of await this.#store.list(this.#folder)) {
       if (this.#loaded.has(name)) continue;
       const stored = (await this.#store.read(this.#folder, name)) as Stored;
-      stored.bundles.forEach((bundle) => this.#add(receiptsOf(bundle)));
+      this.#add(stored.bundles.flatMap(receiptsOf));
       if (stored.known > (this.#places.get(stored.source)?.known ?? 0))
         this.#places.set(stored.source, stored);
       this.#loaded.add(name);

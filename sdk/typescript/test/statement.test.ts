@@ -84,7 +84,9 @@ test("sums prove nothing against a read that is undecided, until the receipts th
   t.mock.method(Client.prototype, "undecided", async function* () {
     yield* named;
   });
-  t.mock.method(Client.prototype, "deliver", async () => void (ledger.undecided = false));
+  t.mock.method(Client.prototype, "deliver", async () => {
+    ledger.undecided = false;
+  });
 
   ledger.undecided = true;
   const doubted = await statement.reconcile();

@@ -92,7 +92,7 @@ describe("a wallet's calls", { concurrency: true }, () => {
     const urls = [await gateway(t, ledger, () => "invalid"), await gateway(t, ledger)];
     const look = () => new Client(network, urls, { timeoutMs: 1900 }).locks(alice.address);
     // A loaded machine may need several tries.
-    let locks;
+    let locks: unknown;
     for (let tries = 0; tries < 30 && !locks; tries++) locks = await look().catch(() => undefined);
     assert.deepEqual(locks, []);
   });

@@ -129,7 +129,7 @@ test("three processes share an outbox, and are killed again and again", async (t
   const url = await gateway(t, ledger, (answer) => {
     // The gateway has acted, and the asker does not know it. The others die wherever they happen to be.
     if (++requests % 17 === 0 && kills < 15)
-      payers.forEach((payer) => (kills += Number(payer.kill("SIGKILL"))));
+      for (const payer of payers) kills += Number(payer.kill("SIGKILL"));
     return answer;
   });
   const job = {

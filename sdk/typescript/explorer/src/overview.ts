@@ -85,7 +85,7 @@ async function volumeCard(site: Site): Promise<HTMLElement> {
   const tabs = Object.entries(SPANS).map(([name, { bars, step }]) => {
     const tab = h("button", { className: "chip", type: "button" }, name);
     const choose = async () => {
-      tabs.forEach((other) => (other.tab.ariaPressed = `${other.tab === tab}`));
+      for (const other of tabs) other.tab.ariaPressed = `${other.tab === tab}`;
       const drawn = await site.indexer
         .ask<{ buckets: Bucket[] }>("volume", { step, since: Date.now() - (bars - 1) * step })
         .then(({ buckets }) => chart(site, buckets, step))

@@ -55,7 +55,7 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
     try {
       const page = await fetchPage();
       const fresh = page.transfers.filter(({ id }) => !rows.has(id));
-      fresh.forEach((row) => rows.set(row.id, row));
+      for (const row of fresh) rows.set(row.id, row);
       list.append(...fresh.map((row) => h("li", {}, rowLink(site, row, search.account))));
       more.hidden = !page.more;
       const isAll = !page.more && !isIncomplete;

@@ -102,7 +102,7 @@ test("payers are killed, and so are a validator and a gateway; a feed sees each 
       for (const { inclusion } of receipts)
         paid.set(transferId(inclusion.transfer), inclusion.transfer.reference);
       if (paid.size >= 5 && pids.length > 0)
-        [pids[0]!, pids.splice(0)[4]!].forEach((pid) => process.kill(pid, "SIGKILL"));
+        for (const pid of [pids[0]!, pids.splice(0)[4]!]) process.kill(pid, "SIGKILL");
       if (paid.size >= count) return;
     }
   };
@@ -135,7 +135,7 @@ test("a restored wallet finishes a transfer that no quorum has signed", async (t
       code: "pending",
     });
   } finally {
-    pids.slice(0, 2).forEach((pid) => process.kill(pid, "SIGCONT"));
+    for (const pid of pids.slice(0, 2)) process.kill(pid, "SIGCONT");
   }
   const restored = new Wallet(client, key, fileStore(scratch(t)));
   assert.equal((await restored.pay({ recipient, amount: 5n })).inclusion.transfer.sequence, 1);

@@ -115,7 +115,7 @@ export function certifyRun(run: Transfer[]): Bundle {
   const paths = run.map((): string[] => []);
   for (let height = 0; level.length > 1; height++) {
     const below = level;
-    paths.forEach((path, leaf) => path.push(bytesToHex(below[(leaf >> height) ^ 1]!)));
+    for (const [leaf, path] of paths.entries()) path.push(bytesToHex(below[(leaf >> height) ^ 1]!));
     level = below.slice(below.length / 2).map((_, at) => hash("node", below[2 * at]!, below[2 * at + 1]!));
   }
 

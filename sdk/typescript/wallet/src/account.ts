@@ -74,7 +74,8 @@ export class Account {
   /** Resolves once a refresh that began after this call has ended. Calls made meanwhile share one. */
   refresh(): Promise<void> {
     this.#stale = true;
-    return (this.#refreshing ??= this.#refreshWhileStale());
+    this.#refreshing ??= this.#refreshWhileStale();
+    return this.#refreshing;
   }
 
   async getTestFunds(): Promise<void> {

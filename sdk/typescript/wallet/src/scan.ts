@@ -67,7 +67,7 @@ async function watch(video: HTMLVideoElement): Promise<string | undefined> {
       if (text) return text;
     }
   } finally {
-    stream.getTracks().forEach((track) => track.stop());
+    for (const track of stream.getTracks()) track.stop();
   }
 }
 

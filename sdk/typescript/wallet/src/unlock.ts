@@ -94,7 +94,10 @@ function seal(key: Key, passphrase: string): Promise<SealedKey> {
 function keep(sealed: SealedKey, key: Key, done: Done): void {
   const other: SealedKey | null = JSON.parse(localStorage.getItem(STORED) ?? "null");
   const question = `This replaces the wallet ${other?.address} in this browser. Only its own recovery phrase can bring it back. Go on?`;
-  if (other && other.address !== key.address && !confirm(question)) return start(done);
+  if (other && other.address !== key.address && !confirm(question)) {
+    start(done);
+    return;
+  }
   localStorage.setItem(STORED, JSON.stringify(sealed));
   // Asks the browser not to evict the outbox when its disk is full.
   void navigator.storage?.persist();
