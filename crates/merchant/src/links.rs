@@ -1,13 +1,17 @@
-//! Signs the shop's payment links, and publishes the key where wallets look for it.
+//! Signs the shop's payment links, and publishes the key where wallets look for it, with the state of the invoice
+//! that they are about to pay.
 //!
 //! The key is not the account's: a service that holds no money can sign too, and a leak of it spends nothing.
 
-use crate::Merchant;
+use crate::{Error, Invoice, Merchant, Status, now};
 use axum::{
-    Json, extract::State, http::header::ACCESS_CONTROL_ALLOW_ORIGIN, response::IntoResponse,
+    Json,
+    extract::{Query, State},
+    http::header::ACCESS_CONTROL_ALLOW_ORIGIN,
+    response::IntoResponse,
 };
 use lantern_client::{PaymentLink, ShopKeys};
-use lantern_protocol::SecretKey;
+use lantern_protocol::{SecretKey, decimal};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -48,17 +52,66 @@ impl Merchant {
     }
 }
 
-/// A browser wallet asks for this from an origin of its own.
-pub async fn keys(State(merchant): State<Arc<Merchant>>) -> impl IntoResponse {
-    let link_keys = Vec::from_iter(
-        merchant
-            .config
-            .link_key
-            .as_ref()
-            .map(|seed| seed.key().address()),
-    );
-    (
-        [(ACCESS_CONTROL_ALLOW_ORIGIN, "*")],
-        Json(ShopKeys { link_keys }),
-    )
+#[derive(Deserialize)]
+pub struct Question {
+    /// The reference of a link that a wallet is about to pay.
+    reference: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Published {
+    #[serde(flatten)]
+    keys: ShopKeys,
+    /// Tells wallets that they may ask with a reference. A shop that serves a plain file cannot answer that.
+    invoices: bool,
+    invoice: Option<Standing>,
+}
+
+/// What a payer needs to know of an invoice. Its checkout page shows the same to whoever has its id.
+#[derive(Serialize)]
+struct Standing {
+    state: &'static str,
+    #[serde(with = "decimal")]
+    due: u64,
+}
+
+impl From<Invoice> for Standing {
+    fn from(invoice: Invoice) -> Self {
+        let is_cancelled = invoice.expired_at.is_some_and(|at| at < invoice.expires_at);
+        let state = match invoice.status {
+            Status::Paid => "paid",
+            Status::Open if now() < invoice.expires_at => "open",
+            Status::Expired if is_cancelled => "cancelled",
+            Status::Open | Status::Expired => "expired",
+        };
+        let due = invoice.due();
+        Self { state, due }
+    }
+}
+
+/// The keys, and whether an invoice can still be paid. A browser wallet asks from an origin of its own.
+pub async fn keys(
+    State(merchant): State<Arc<Merchant>>,
+    Query(question): Query<Question>,
+) -> impl IntoResponse {
+    let answer = published(&merchant, question).await;
+    ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], answer.map(Json))
+}
+
+async fn published(merchant: &Merchant, question: Question) -> Result<Published, Error> {
+    let invoice = match question.reference {
+        Some(id) => match merchant.for_the_public(merchant.invoice(&id)).await {
+            Err(Error::NotFound(_)) => None,
+            found => Some(found?.into()),
+        },
+        None => None,
+    };
+
+    let seed = merchant.config.link_key.as_ref();
+    let link_keys = Vec::from_iter(seed.map(|seed| seed.key().address()));
+    Ok(Published {
+        keys: ShopKeys { link_keys },
+        invoices: true,
+        invoice,
+    })
 }

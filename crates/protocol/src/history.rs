@@ -13,7 +13,7 @@
 //! | `GET /v1/accounts/{address}/transfers/{sequence}` | | [`Record`] |
 //! | `GET /v1/accounts/{address}/receipts/{sequence}` | | [`Receipt`](crate::Receipt) |
 //! | `GET /v1/accounts/{address}/opening` | | [`Opening`] |
-//! | `GET /v1/accounts/{address}/statement.csv` | `since`, `until` | CSV |
+//! | `GET /v1/accounts/{address}/statement.csv` | `since`, `until`, `direction` | CSV |
 //! | `GET /v1/volume` | [`VolumeQuery`] | [`Volume`] |
 //! | `GET /v1/status` | | [`IndexerStatus`] |
 //! | `GET /v1/holes` | `after` | [`Holes`] |

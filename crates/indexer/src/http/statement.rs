@@ -27,7 +27,7 @@ use jiff::Timestamp;
 use lantern_client::format_amount;
 use lantern_protocol::{
     Address, Reference,
-    history::{MAX_LIMIT, Order, Record, Search},
+    history::{Direction, MAX_LIMIT, Order, Record, Search},
 };
 use serde::Deserialize;
 use std::sync::{Arc, Weak};
@@ -45,6 +45,9 @@ pub struct Period {
     /// Only those issued before this time.
     #[param(format = "uint64")]
     until: Option<u64>,
+    /// Only those to the account, or only those from it.
+    #[param(inline)]
+    direction: Option<Direction>,
 }
 
 /// An account's statement
@@ -64,6 +67,7 @@ pub async fn statement(
     let search = Search {
         since: period.since,
         until: period.until,
+        direction: period.direction,
         order: Order::Oldest,
         limit: Some(MAX_LIMIT),
         ..Search::account(account)

@@ -234,6 +234,11 @@ async fn a_statement_the_volume_and_the_opening_balance_add_up() {
         (own.len(), own.iter().map(change).sum())
     );
 
+    let outgoing = format!("accounts/{account}/statement.csv?direction=out");
+    let outgoing = indexer.fetch(&outgoing).await.text().await.unwrap();
+    let sent = statement.lines().filter(|line| !line.contains(",in,"));
+    assert!(outgoing.lines().eq(sent) && outgoing.len() < statement.len());
+
     let span = VolumeQuery {
         since: Some(ISSUED + 2_001),
         until: Some(ISSUED + 7_000),
