@@ -11,12 +11,21 @@ export function toAddress(key: Uint8Array): Address {
   return bech32m.encode("lp", bech32m.toWords(key));
 }
 
+/** The last addresses that were decoded. A long history names the same ones again and again, and each costs several hashes' time. */
+const decodedBefore = new Map<Address, Uint8Array>();
+const REMEMBERED = 1 << 14;
+
 export function addressBytes(address: Address): Uint8Array {
+  const known = decodedBefore.get(address);
+  if (known) return known.slice();
+
   const decoded = bech32m.decodeUnsafe(address);
   const key = decoded && bech32m.fromWordsUnsafe(decoded.words);
   // Writing it back checks the prefix and the case at once.
   if (!(key && key.length === 32) || toAddress(key) !== address) throw new LanternError("address");
-  return key;
+  if (decodedBefore.size >= REMEMBERED) decodedBefore.clear();
+  decodedBefore.set(address, key);
+  return key.slice();
 }
 
 /** Checks an address that a person gave, and returns its one spelling. */

@@ -16,7 +16,9 @@ export type Decimal = string;
 
 function littleEndian(value: bigint, size: number): Uint8Array {
   demand(value >= 0n && value >> BigInt(8 * size) === 0n, "a number is out of range");
-  return Uint8Array.from({ length: size }, (_, at) => Number((value >> BigInt(8 * at)) & 0xffn));
+  const bytes = new Uint8Array(size);
+  for (let at = 0, rest = value; rest > 0n; at++, rest >>= 8n) bytes[at] = Number(rest & 0xffn);
+  return bytes;
 }
 
 const integer = (size: number) => (value: number) => {

@@ -2,7 +2,7 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex, join, u8, u32, type Hex } from "./bytes.ts";
 import { demand } from "./errors.ts";
 
@@ -12,22 +12,43 @@ export function hash(tag: keyof typeof TAGS, ...parts: Uint8Array[]): Uint8Array
   return sha256(join(u8(TAGS[tag]), ...parts));
 }
 
-/** The root that `path` leads to from the leaf that holds `data`, at `index` of `leaves`. */
-export function climb(data: Uint8Array, index: number, leaves: number, path: Hex[]): Uint8Array {
-  [index, leaves].forEach(u32);
-  demand(index < leaves, "a leaf lies outside its tree");
-  let node = hash("leaf", data);
-  let used = 0;
-  const sibling = () => {
-    demand(used < path.length, "a Merkle path is too short");
-    return hex(path[used++]!, 32);
-  };
-  for (; leaves > 1; index = Math.floor(index / 2), leaves = Math.ceil(leaves / 2)) {
-    if (index % 2 === 1) node = hash("node", sibling(), node);
-    else if (index + 1 < leaves) node = hash("node", node, sibling());
+/** A Merkle tree, of which only paths are known. Neighbouring leaves share most of theirs, which is then hashed once. */
+export class Tree {
+  readonly #leaves: number;
+  /** The last node that was worked out at each height. */
+  readonly #last: { left: Hex; right: Hex; parent: Hex }[] = [];
+
+  constructor(leaves: number) {
+    u32(leaves);
+    this.#leaves = leaves;
   }
-  demand(used === path.length, "a Merkle path is too long");
-  return node;
+
+  /** The root that `path` leads to from the leaf that holds `data`, at `index`. */
+  climb(data: Uint8Array, index: number, path: Hex[]): Hex {
+    u32(index);
+    demand(index < this.#leaves, "a leaf lies outside its tree");
+    let node = bytesToHex(hash("leaf", data));
+    let used = 0;
+    const sibling = () => {
+      demand(used < path.length, "a Merkle path is too short");
+      return path[used++]!;
+    };
+    for (let height = 0, width = this.#leaves; width > 1; height++, width = Math.ceil(width / 2)) {
+      if (index % 2 === 1) node = this.#parent(height, sibling(), node);
+      else if (index + 1 < width) node = this.#parent(height, node, sibling());
+      index = Math.floor(index / 2);
+    }
+    demand(used === path.length, "a Merkle path is too long");
+    return node;
+  }
+
+  #parent(height: number, left: Hex, right: Hex): Hex {
+    const last = this.#last[height];
+    if (last && last.left === left && last.right === right) return last.parent;
+    const parent = bytesToHex(hash("node", hex(left, 32), hex(right, 32)));
+    this.#last[height] = { left, right, parent };
+    return parent;
+  }
 }
 
 /** What Ed25519 itself signs. */

@@ -3,9 +3,8 @@
 // A vote accepts a prefix of each run of a batch. A transfer is certified once a quorum of votes on one
 // batch covers it. A receipt holds its run from the start, so it settles whatever the validators have forgotten.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { hex, join, list, u16, u32, u64, type Hex } from "./bytes.ts";
-import { climb, hash } from "./crypto.ts";
+import { hash, Tree } from "./crypto.ts";
 import { demand, judge } from "./errors.ts";
 import type { Network } from "./network.ts";
 import { transferBytes, type Transfer } from "./transfer.ts";
@@ -65,7 +64,8 @@ export function verifyReceipt(network: Network, receipt: Receipt): Transfer {
 export function verifyBundle(network: Network, bundle: Bundle): Receipt[] {
   return judge(() => {
     checkVotes(network, bundle.certificate);
-    for (const run of byRun(bundle.inclusions)) checkRun(network, run, bundle.certificate);
+    const tree = new Tree(bundle.certificate.header.leaves);
+    for (const run of byRun(bundle.inclusions)) checkRun(network, tree, run, bundle.certificate);
     return receiptsOf(bundle);
   });
 }
@@ -142,11 +142,11 @@ function demandFields(value: object, count: number): void {
   demand(Object.keys(value).length === count, "a transfer has an unknown field");
 }
 
-function checkRun(network: Network, inclusions: Run, { header, votes }: Certificate): void {
+function checkRun(network: Network, tree: Tree, inclusions: Run, { header, votes }: Certificate): void {
   const { run } = inclusions[0];
   const accepted = votes.map((vote) => vote.shortfalls.find((it) => it.run === run)?.accepted ?? MAX_RUN);
   const checkPath = (data: Uint8Array, leaf: number, path: Hex[]) => {
-    const root = bytesToHex(climb(data, leaf, header.leaves, path));
+    const root = tree.climb(data, leaf, path);
     demand(root === header.root, "the transfer is not the one that the validators signed");
   };
 

@@ -7,14 +7,14 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import type { Address } from "./address.ts";
-import { text, type Hex } from "./bytes.ts";
+import { text } from "./bytes.ts";
 import type { Client } from "./client.ts";
-import type { Indexer } from "./history.ts";
+import { limitAfter, type Indexer } from "./history.ts";
 import type { Outbox, Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import { bundleWithoutPadding, receiptsOf, type Bundle, type Receipt } from "./receipt.ts";
 import { sleep, within } from "./time.ts";
-import { transferId } from "./transfer.ts";
+import type { Slot } from "./transfer.ts";
 
 /** How long one source is read before the sums are compared again. A liar could send pages for ever. */
 const TURN_MS = 5000;
@@ -52,7 +52,10 @@ export class Statement {
   readonly #outbox: Outbox;
   readonly #folder: string;
   readonly #loaded = new Set<string>();
-  readonly #receipts = new Map<Hex, Receipt>();
+  /** By slot, since each has one receipt at most. */
+  readonly #receipts = new Map<string, Receipt>();
+  readonly #sent = new Map<number, Receipt>();
+  readonly #sums = { sent: 0n, received: 0n };
   readonly #places = new Map<string, Pick<Stored, "cursor" | "known">>();
   /** Where each indexer's second reading stands. */
   readonly #rereads = new Map<string, string | undefined>();
@@ -76,6 +79,12 @@ export class Statement {
     const issued = (receipt: Receipt) => receipt.certificate.header.issued;
     const sequence = (receipt: Receipt) => receipt.inclusion.transfer.sequence;
     return [...this.#receipts.values()].sort((a, b) => issued(b) - issued(a) || sequence(b) - sequence(a));
+  }
+
+  /** The receipts that it holds for the account's own slots, by sequence, wherever they were signed. */
+  async sent(): Promise<ReadonlyMap<number, Receipt>> {
+    await this.#load();
+    return this.#sent;
   }
 
   /**
@@ -194,7 +203,7 @@ export class Statement {
       for await (const { transfer: signed } of client.undecided(this.#account)) {
         // Anyone can make the list long.
         if (client.leftMs === 0) break;
-        const receipt = this.#receipts.get(transferId(signed.transfer));
+        const receipt = this.#receipts.get(nameOf(signed.transfer));
         if (!receipt) continue;
         await client.deliver(receipt);
         hasDelivered = true;
@@ -206,13 +215,7 @@ export class Statement {
   }
 
   #totals() {
-    const totals = { sent: 0n, received: this.opening };
-    for (const { inclusion } of this.#receipts.values()) {
-      const { sender, recipient, amount } = inclusion.transfer;
-      if (sender === this.#account) totals.sent += BigInt(amount);
-      if (recipient === this.#account) totals.received += BigInt(amount);
-    }
-    return totals;
+    return { sent: this.#sums.sent, received: this.opening + this.#sums.received };
   }
 
   /** Grows whenever the statement learns anything. */
@@ -223,9 +226,11 @@ export class Statement {
   /** Reads on from this indexer's cursor, for about `ms`, or until nothing `lacks`. */
   async #pull(indexer: Indexer, signal: AbortSignal, ms: number, lacks = () => true): Promise<void> {
     const deadline = Date.now() + ms;
+    let limit: number | undefined;
     for (let more = true; more && lacks() && Date.now() < deadline;) {
       const cursor = this.#places.get(indexer.url)?.cursor;
-      const page = await indexer.page({ account: this.#account, order: "oldest", cursor }, signal);
+      const page = await indexer.page({ account: this.#account, order: "oldest", cursor, limit }, signal);
+      limit = limitAfter(page);
       await this.#keep(indexer.url, page);
       more = page.more;
     }
@@ -233,13 +238,15 @@ export class Statement {
 
   /** A cursor can skip payments, or be refused. So this reads with a second, which then goes back to the beginning. */
   async #reread(indexer: Indexer, signal: AbortSignal, lacks: () => boolean): Promise<void> {
+    let limit: number | undefined;
     for (let more = true; more && lacks();) {
       const cursor = this.#rereads.get(indexer.url);
-      const search = { account: this.#account, order: "oldest", cursor } as const;
+      const search = { account: this.#account, order: "oldest", cursor, limit } as const;
       const page = await indexer.page(search, signal).catch((error) => {
         if (!signal.aborted) this.#rereads.delete(indexer.url);
         throw error;
       });
+      limit = limitAfter(page);
       await this.#keep(REREAD, page);
       more = page.more;
       this.#rereads.set(indexer.url, more ? page.cursor : undefined);
@@ -259,7 +266,7 @@ export class Statement {
 
   /** Stores the bundles that hold a new payment. They are named by their payments, so that tabs store them once. */
   async #keep(source: string, page: { cursor: string; bundles: Bundle[] }): Promise<void> {
-    const idsIn = ({ inclusions }: Bundle) => inclusions.map(({ transfer }) => transferId(transfer));
+    const idsIn = ({ inclusions }: Bundle) => inclusions.map(({ transfer }) => nameOf(transfer));
     const isNew = (bundle: Bundle) => idsIn(bundle).some((id) => !this.#receipts.has(id));
     const bundles = page.bundles.filter(isNew).map(bundleWithoutPadding);
     const ids = bundles.flatMap(idsIn);
@@ -267,7 +274,9 @@ export class Statement {
 
     const stored: Stored = { source, cursor: page.cursor, known, bundles };
     if (bundles.length > 0) {
-      await this.#store.create(this.#folder, bytesToHex(sha256(text(ids.join()))), stored);
+      const name = bytesToHex(sha256(text(ids.join())));
+      await this.#store.create(this.#folder, name, stored);
+      this.#loaded.add(name);
       this.#add(bundles.flatMap(receiptsOf));
     }
     this.#places.set(source, stored);
@@ -287,6 +296,16 @@ export class Statement {
   }
 
   #add(receipts: Receipt[]): void {
-    for (const receipt of receipts) this.#receipts.set(transferId(receipt.inclusion.transfer), receipt);
+    for (const receipt of receipts) {
+      const { transfer } = receipt.inclusion;
+      if (this.#receipts.has(nameOf(transfer))) continue;
+      this.#receipts.set(nameOf(transfer), receipt);
+      if (transfer.recipient === this.#account) this.#sums.received += BigInt(transfer.amount);
+      if (transfer.sender !== this.#account) continue;
+      this.#sums.sent += BigInt(transfer.amount);
+      this.#sent.set(transfer.sequence, receipt);
+    }
   }
 }
+
+const nameOf = ({ sender, sequence }: Slot) => `${sender}/${sequence}`;
