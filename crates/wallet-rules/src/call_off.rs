@@ -1,0 +1,82 @@
+//! Calling a payment off.
+//!
+//! A signature cannot be taken back, so a wallet fills the slot with a payment to itself. That is a rival on purpose, and
+//! whoever holds the first may still win. So it is signed late, and only if nobody shows the first. Only its receipt
+//! means "cancelled".
+
+use crate::{Row, Rules};
+use lantern_protocol::{Reference, Transfer};
+use serde::Serialize;
+
+/// The reference of a transfer that calls another off. Every device signs the same bytes for one.
+pub const CALL_OFF: Reference = Reference(*b"lantern/call-off");
+
+/// When a payment at a till may be sent, in seconds since the Unix epoch. Its payer may have paid cash since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Till {
+    /// The end of the last call that asked for this very payment.
+    pub unasked_until: u64,
+    /// When its link expires, if it does.
+    pub expires: Option<u64>,
+}
+
+/// Whether a pending payment at a till may be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sending {
+    /// Yes.
+    Send,
+    /// Only if the user asks again. The user may call it off instead.
+    Ask,
+    /// Never again. Call it off.
+    CallOff,
+}
+
+impl Till {
+    /// Whether it may be sent `now`.
+    pub fn sending(&self, now: u64) -> Sending {
+        match self.expires {
+            Some(expires) if now >= expires => Sending::CallOff,
+            _ if now >= self.unasked_until => Sending::Ask,
+            _ => Sending::Send,
+        }
+    }
+}
+
+/// What to do next about a payment that is being called off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallOff {
+    /// Its slot has settled. The receipt says with which transfer.
+    Settled,
+    /// It is too late: the network holds it. Let it finish, and tell the user.
+    Finish,
+    /// Wait [a while](crate::PATIENCE), and look again. Gateways release what they queued when their links return.
+    Wait,
+    /// Sign this, add it to what is known, and send it.
+    Fill(Transfer),
+}
+
+impl Rules {
+    /// What to do about `transfer`, once every earlier slot of `row` has settled. `is_shown` if a gateway or a validator
+    /// has shown it.
+    pub fn call_off(
+        &self,
+        transfer: &Transfer,
+        row: &Row,
+        is_shown: bool,
+        has_waited: bool,
+    ) -> CallOff {
+        match (row.next > transfer.sequence, is_shown, has_waited) {
+            (true, ..) => CallOff::Settled,
+            (_, true, _) => CallOff::Finish,
+            (.., false) => CallOff::Wait,
+            (.., true) => CallOff::Fill(Transfer {
+                recipient: self.owner,
+                amount: 1,
+                reference: CALL_OFF,
+                ..*transfer
+            }),
+        }
+    }
+}

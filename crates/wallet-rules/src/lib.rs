@@ -1,0 +1,48 @@
+//! What a wallet does when its key has signed twice, and how it calls a payment off.
+//!
+//! These are pure functions of a [`Row`], which a quorum read gives, and of what is [`Known`] to bear the account's
+//! signature. A gateway can forge neither, so none of its lies makes a wallet hold more. A driver stores what it is told
+//! to sign before it sends it, and then asks again: so it may be killed at any step.
+//!
+//! `docs/wallet-cases.json` records their answers, for wallets in other languages.
+
+mod call_off;
+mod closed;
+mod gateways;
+mod known;
+mod row;
+mod thaw;
+
+pub use call_off::{CALL_OFF, CallOff, Sending, Till};
+pub use closed::{Closed, Hold, REFUND, Standing};
+pub use gateways::gateway_rank;
+pub use known::Known;
+pub use row::{Row, slots_used};
+pub use thaw::{Step, Wish};
+
+use lantern_protocol::Address;
+use std::time::Duration;
+
+/// How long a transfer that is on its way may take to settle, before a wallet gives it up for stuck. Validators finish
+/// an overdue lock within about a second. To wait too little is safe, but may cost a reserve.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The rules, for one account.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    owner: Address,
+    reserve: u64,
+}
+
+impl Rules {
+    /// The rules for `owner`, on a network with this `reserve`.
+    pub fn new(owner: Address, reserve: u64) -> Self {
+        Self { owner, reserve }
+    }
+
+    /// What `row` can still pay.
+    pub fn spare(&self, row: &Row) -> u128 {
+        row.credited
+            .saturating_sub(row.debited.saturating_add(self.reserve.into()))
+    }
+}

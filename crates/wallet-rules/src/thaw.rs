@@ -1,0 +1,110 @@
+//! The highest lane: when to pay, when to finish another's transfer, and when to open the next lane.
+//!
+//! An opening costs a reserve, and holds the heaviest rival of each open slot. So a wallet first tries to finish, and
+//! opens only on evidence that it cannot: its own signatures, and a validator's word that the slot is undecided.
+
+use crate::{Known, Row, Rules};
+use lantern_protocol::{BASE_DEPTH, Slot, Transfer, decimal};
+use serde::Serialize;
+
+/// How many lanes a wallet tries above one row without asking. Money above a failed opening may stay held.
+const TRIES: u16 = 2;
+
+/// How far above its row any account may open a lane.
+const WINDOW: u16 = BASE_DEPTH / 2;
+
+/// What the driver and its user bring to a [`Step`].
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Wish {
+    /// The payment that this wallet has queued for the row's next slot.
+    pub own: Option<Transfer>,
+    /// Whether it sent what the last step said to finish, waited [a while](crate::PATIENCE), and has since looked at the
+    /// gateways and read the row, and the step is still the same.
+    pub has_waited: bool,
+    /// Whether the user wants a new lane with no contest, so that nothing which a lost device signed can be paid.
+    pub wants_lane: bool,
+    /// Whether the user agrees to a third try, or a later one.
+    pub consents: bool,
+}
+
+/// What to do next in the highest lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Nothing stands in the way. This is the only step in which a payment may be signed or sent.
+    Pay,
+    /// Send this transfer, which is known.
+    Finish(Transfer),
+    /// Sign this opening, and add it to what is known.
+    Open(Transfer),
+    /// Two openings have failed. This one needs the user's consent.
+    Ask(Transfer),
+    /// The account must be paid this much more before it can open a lane.
+    Unfunded {
+        /// What it lacks.
+        #[serde(with = "decimal")]
+        lacking: u128,
+    },
+    /// It has used up the lanes that it may try.
+    NoLane,
+}
+
+impl Rules {
+    /// What to do next, given the highest `row`.
+    pub fn step(&self, row: &Row, known: &Known, wish: Wish) -> Step {
+        // An opening that may be certified comes first: a payment could pass its base, and then neither might settle.
+        if let Some((opening, base)) = self.live_openings(row, known).last() {
+            let has_rival = known.at(opening.sequence).len() > 1;
+            let is_short = base < self.base(row, known, opening.lane().number);
+            return match wish.has_waited && (has_rival || is_short) {
+                true => self.open(row, known, wish),
+                false => Step::Finish(*opening),
+            };
+        }
+
+        let claims = self.claims(row, known);
+        let mut slots = (row.next..).take(claims.len());
+        if slots.any(|sequence| known.at(sequence).len() > 1) {
+            // A gateway that holds another device's transfer has passed on only that one, so ours gives way.
+            let other = claims[0].iter().find(|it| Some(**it) != wish.own);
+            return match wish.has_waited && row.undecided {
+                true => self.open(row, known, wish),
+                false => Step::Finish(*other.unwrap_or(&claims[0][0])),
+            };
+        }
+
+        match wish.wants_lane {
+            true => self.open(row, known, wish),
+            false => Step::Pay,
+        }
+    }
+
+    /// The least base for `lane` that every honest validator accepts, if it has locked only what is `known`.
+    pub fn base(&self, row: &Row, known: &Known, lane: u16) -> u128 {
+        let claims = self.claims(row, known);
+        let heaviest = claims.iter().filter_map(|rivals| rivals.last());
+        let payments = row.debited + heaviest.map(Transfer::weight).sum::<u128>();
+        let openings = (self.live_openings(row, known))
+            .filter(|(opening, _)| opening.lane().number < lane)
+            .map(|(_, base)| base + 1);
+        (openings.fold(payments, u128::max) + u128::from(self.reserve)).max(1)
+    }
+
+    /// The first lane that no known opening has used, at the least base.
+    fn open(&self, row: &Row, known: &Known, wish: Wish) -> Step {
+        let tried = known.openings_above(row).last();
+        let lane = tried.map_or(row.lane(), |(opening, _)| opening.lane().number) + 1;
+        let tries = lane - row.lane();
+        if tries > WINDOW || self.owner.lane(lane).first() > Slot::MAX_SEQUENCE {
+            return Step::NoLane;
+        }
+
+        let base = self.base(row, known, lane);
+        let opening = Transfer::opening(self.owner.lane(lane), base);
+        match (base + u128::from(self.reserve) + 1).checked_sub(row.credited) {
+            Some(lacking @ 1..) => Step::Unfunded { lacking },
+            _ if tries > TRIES && !wish.consents => Step::Ask(opening),
+            _ => Step::Open(opening),
+        }
+    }
+}
