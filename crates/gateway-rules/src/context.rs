@@ -101,8 +101,9 @@ impl Context {
         self.ask(self.peers.up().collect(), request)
     }
 
-    /// Sends a request whose answers belong with those of an earlier one.
-    pub fn ask_again(&mut self, id: RequestId, to: Vec<ValidatorId>, request: Request) {
+    /// Sends a request whose answers belong with those of an earlier one. It leaves out whoever could not decode it.
+    pub fn ask_again(&mut self, id: RequestId, mut to: Vec<ValidatorId>, request: Request) {
+        to.retain(|&validator| self.peers.speaks(validator, request.version()));
         if !to.is_empty() {
             self.effects.push_back(Effect::Send {
                 to,

@@ -117,6 +117,7 @@ impl Gateway {
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Reply(from, answer) => self.hear(from, answer.into_inner()),
             Input::Link { validator, up } => context.peers.set_link(context.now, validator, up),
+            Input::Speaks { validator, version } => context.peers.set_version(validator, version),
             Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
             Input::SiblingLink { sibling, up } => {
                 self.submit.set_sibling_link(context, sibling, up)

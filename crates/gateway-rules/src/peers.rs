@@ -19,6 +19,8 @@ use std::collections::VecDeque;
 #[derive(Clone, Default)]
 struct Peer {
     down: bool,
+    /// The version of the wire that its link agreed on.
+    version: Option<u8>,
     /// When its link last opened.
     connected: Instant,
     heard: Option<Instant>,
@@ -95,6 +97,18 @@ impl Peers {
 
         self.no_quorum_since =
             (self.up().count() < self.quorum).then(|| self.no_quorum_since.unwrap_or(now));
+    }
+
+    pub fn set_version(&mut self, validator: ValidatorId, version: u8) {
+        if let Some(peer) = self.peers.get_mut(usize::from(validator)) {
+            peer.version = Some(version);
+        }
+    }
+
+    /// Whether it understands what came with that `version` of the wire.
+    pub fn speaks(&self, validator: ValidatorId, version: u8) -> bool {
+        let peer = self.peers.get(usize::from(validator));
+        peer.is_none_or(|peer| peer.version.is_none_or(|agreed| agreed >= version))
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {

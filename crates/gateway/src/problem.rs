@@ -73,6 +73,7 @@ pub fn problem(code: Code, detail: impl Display) -> Problem {
         retry: retry_after_ms.is_some(),
         retry_after_ms,
         proof: None,
+        blocked: None,
     }
 }
 

@@ -62,7 +62,7 @@ impl Line {
             folder.dialer(validator, identity),
             LinkLimits::default(),
             move |event| match event {
-                LinkEvent::Up => lock(&shared).up = true,
+                LinkEvent::Up(_) => lock(&shared).up = true,
                 LinkEvent::Down(_) => {
                     let mut asks = lock(&shared);
                     asks.up = false;

@@ -3,7 +3,7 @@
 //! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
 
 use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received, SendQueue};
-use lantern_protocol::time::Backoff;
+use lantern_protocol::{time::Backoff, wire::VERSIONS};
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
@@ -56,8 +56,8 @@ impl Default for LinkLimits {
 /// What happens on a link.
 #[derive(Debug)]
 pub enum LinkEvent {
-    /// A new connection is open.
-    Up,
+    /// A new connection is open, with this version of the wire.
+    Up(u8),
     /// A message arrived.
     Received(Received),
     /// The connection ended, or an attempt at one failed. The link keeps trying.
@@ -77,6 +77,7 @@ enum Pulse {
 struct Health {
     pulse: Pulse,
     doubted_until: Instant,
+    version: u8,
 }
 
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
@@ -99,6 +100,7 @@ impl Link {
         let health = Arc::new(Mutex::new(Health {
             pulse: Pulse::Down,
             doubted_until: Instant::now(),
+            version: VERSIONS.writes,
         }));
         let task = keep_up(dialer, queue.clone(), budget, health.clone(), on_event);
         let task = tokio::spawn(task);
@@ -119,6 +121,11 @@ impl Link {
             Pulse::Reading(since) => since.elapsed() < STALLED_AFTER,
             Pulse::Held => true,
         }
+    }
+
+    /// The version of the wire that its latest connection agreed on. Until there is one, it is the oldest.
+    pub fn version(&self) -> u8 {
+        self.health.lock().version
     }
 
     /// Queues `frame`, from any thread, without waiting. While the link is down, it keeps for a second.
@@ -158,6 +165,7 @@ async fn keep_up(
         let error = match dialer.connect().await {
             Ok(Connection {
                 key,
+                version,
                 reader,
                 writer,
             }) => {
@@ -166,8 +174,9 @@ async fn keep_up(
                 *health.lock() = Health {
                     pulse: Pulse::Reading(opened),
                     doubted_until: doubt.map_or(opened, |_| opened + SUSPECT_LIFETIME.end),
+                    version,
                 };
-                on_event(LinkEvent::Up);
+                on_event(LinkEvent::Up(version));
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
                     ended = receive(reader, &budget, Identity::key(key), &health, &mut on_event) => ended,

@@ -65,6 +65,12 @@ pub(crate) fn alpn_names(versions: Versions) -> Vec<Vec<u8>> {
         .collect()
 }
 
+/// The version that one of those names stands for.
+pub(crate) fn version_named(name: &[u8]) -> Option<u8> {
+    let number = str::from_utf8(name).ok()?.strip_prefix("lantern/")?;
+    number.parse().ok()
+}
+
 /// The key that the other side presented.
 pub(crate) fn key_of(presented: &CertificateDer<'_>) -> Result<Address, Error> {
     let key = presented

@@ -167,7 +167,7 @@ pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
     let (mut up, mut warned) = (false, false);
     Link::spawn(dialer, LinkLimits::default(), move |event| match event {
         LinkEvent::Received(Received { bytes, share }) => inbound.receive(&hub, bytes, share),
-        LinkEvent::Up => {
+        LinkEvent::Up(_) => {
             (up, warned) = (true, false);
             hub.metrics.links.inc();
             tracing::debug!(peer, "a link is up");

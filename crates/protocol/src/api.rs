@@ -8,23 +8,27 @@
 //! | `POST /v1/receipts` | [`Receipt`] | [`Delivered`] |
 //! | `POST /v1/receipts/check` | [`Receipt`] | its [`Transfer`](crate::Transfer), on the gateway's word |
 //! | `GET /v1/accounts/{address}` | | [`AccountView`] |
+//! | `GET /v1/accounts/{address}/lanes` | | [`LanesView`] |
 //! | `GET /v1/accounts/{address}/receipts/{sequence}` | | [`Receipt`] |
 //! | `GET /v1/accounts/{address}/payments?cursor=` | | server-sent [`PaymentEvent`]s |
 //! | `POST /v1/reads` | [`Query`] | [`ReadProof`](crate::ReadProof) |
+//! | `POST /v1/reads/lane` | [`LaneQuery`](crate::LaneQuery) | [`LaneProof`](crate::LaneProof) |
 //! | `POST /v1/reads/undecided` | [`UndecidedQuery`] | a quorum of signed [`UndecidedPage`](crate::UndecidedPage)s |
 //! | `GET /v1/status` | | [`NetworkStatus`] |
 //!
 //! Every error is a [`Problem`], sent as `application/problem+json`. A lone receipt may travel as [`BINARY`].
 
 mod breakdown;
+mod lanes;
 
 pub use breakdown::{Breakdown, Cohort, LastVoter, Stage};
+pub use lanes::{LaneView, LanesView};
 
 #[cfg(doc)]
 use crate::Receipt;
 use crate::{
-    Address, Bundle, Digest, DoubleVote, Equivocation, Invalid, Millis, Query, SignedTransfer,
-    Slot, ValidatorId, decimal,
+    Address, Blocked, Bundle, Digest, DoubleVote, Equivocation, Invalid, Millis, Query,
+    SignedTransfer, Slot, ValidatorId, decimal,
     text::Amount,
     wire::{Delivery, Status},
 };
@@ -60,7 +64,7 @@ pub enum Code {
     InsufficientFunds,
     /// Pending: the recipient does not exist, and the amount is less than the reserve.
     RecipientUnopened,
-    /// The sender signed another transfer for this slot.
+    /// The sender signed another transfer for this slot, or one that leaves no room for this one.
     Conflict,
     /// The slot is settled, but its receipt is no longer kept.
     ReceiptExpired,
@@ -97,6 +101,9 @@ pub struct Problem {
     /// With a conflict: the two signed transfers, if the gateway has both.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Box<Equivocation>>,
+    /// With a conflict, or while pending: a validator's hint that an opening and a lower transfer leave no room for each other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub blocked: Option<Box<Blocked>>,
 }
 
 /// One message from a client on the stream: at most [`MAX_BATCH`](crate::MAX_BATCH) transfers.
@@ -152,6 +159,7 @@ pub struct Delivered {
 }
 
 /// A cheap look at an account, on one validator's word. Use a quorum read for anything that matters.
+/// After a thaw, all but the balance is of the lowest lane that can still pay anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountView {
     /// Always false: nothing here is proved, except what is signed by the account itself.

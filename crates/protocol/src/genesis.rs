@@ -85,7 +85,8 @@ pub struct Genesis {
     pub test: bool,
     /// How many of an amount's digits people write after the point.
     pub decimals: u8,
-    /// The committee's epoch. Votes sign it, so that a later committee can be told from this one.
+    /// The committee's epoch. Votes sign it, so that a later committee can be told from this one. Its high 32 bits
+    /// are the version of the rules that the network began with: see [`Genesis::EPOCH`].
     pub epoch: u64,
     /// The committee. A validator's index here is its id.
     pub validators: Vec<Member>,
@@ -118,6 +119,10 @@ fn read_asset(reader: &mut impl io::Read) -> io::Result<String> {
 impl Genesis {
     /// The only version that this build understands.
     pub const VERSION: u16 = 1;
+
+    /// The epoch of a new network, which [thaws](Network::thaws) from the start. The mark is here, and not in `version`,
+    /// because a client that knows nothing of lanes takes any epoch, and so can still pay on such a network.
+    pub const EPOCH: u64 = 1 << 32;
 }
 
 /// A valid genesis, its id and its committee: all that it takes to verify anything.
@@ -202,6 +207,11 @@ impl Network {
     /// The founding document.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Whether validators vote for openings, so that a frozen account can thaw.
+    pub fn thaws(&self) -> bool {
+        self.genesis.epoch >= Genesis::EPOCH
     }
 
     /// Whose signatures count.

@@ -272,6 +272,7 @@ fn respond(outcome: Result<Bundle, Code>) -> Response {
             retry: false,
             retry_after_ms: None,
             proof: None,
+            blocked: None,
         }
     };
     match outcome {

@@ -131,6 +131,7 @@ impl IntoResponse for Fault {
             retry,
             retry_after_ms: retry.then_some(RETRY_AFTER_MS),
             proof: None,
+            blocked: None,
         };
 
         // The server's own refusals never reach the router, so each says for itself that any page may read it.

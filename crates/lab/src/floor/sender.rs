@@ -83,7 +83,7 @@ fn dial(plan: &Plan, clock: Clock, sink: &UnboundedSender<Event>) -> Vec<Link> {
         let index = links.len() as ValidatorId;
         links.push(Link::spawn(dialer, LinkLimits::default(), move |event| {
             let event = match event {
-                LinkEvent::Up => Event::Up(index),
+                LinkEvent::Up(_) => Event::Up(index),
                 LinkEvent::Received(received) => match decode(&received.bytes) {
                     Ok(number) => Event::Acknowledged(number, clock.now()),
                     Err(_) => return,

@@ -18,6 +18,14 @@ pub enum Purpose {
 }
 
 impl Request {
+    /// The version of the wire that it came with. It is never sent on a link that agreed on an earlier one.
+    pub fn version(&self) -> u8 {
+        match self {
+            Self::ReportInDoubt { .. } => 4,
+            _ => super::VERSIONS.writes,
+        }
+    }
+
     /// The group that it belongs to.
     pub fn purpose(&self) -> Purpose {
         match self {

@@ -156,6 +156,7 @@ impl Liar {
             key,
             reader,
             writer,
+            ..
         }) = Acceptor::new(&self.key).accept(socket).await
         else {
             return;
