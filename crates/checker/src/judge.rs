@@ -96,7 +96,7 @@ impl Summary {
         let least = plus(|doubt| doubt.owed);
         let most = plus(|doubt| doubt.slots.len());
         let promise = match has {
-            _ if has < least => Promise::Durable,
+            _ if has < least => self.blame_for(least - has),
             _ if has > most => Promise::Confirmed,
             _ if self.verdict.broken(Promise::Live) => Promise::Live,
             _ => Promise::Unique,
@@ -160,7 +160,8 @@ impl Summary {
                 "in all ({} cells of its fingerprint differ)",
                 miscounted.len()
             );
-            miscount(&whose, actual.transfers, expected.transfers, None);
+            let blame = self.blame_for(expected.transfers.saturating_sub(actual.transfers));
+            miscount(&whose, actual.transfers, expected.transfers, Some(blame));
         }
 
         // A missing transfer spoils the sums too, and has been reported already.

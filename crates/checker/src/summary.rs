@@ -18,7 +18,9 @@ pub struct Summary {
     pub(crate) supply: u64,
     /// The transfers that must be in every final state.
     pub(crate) expected: Ledger,
-    /// Those that may be.
+    /// How many transfers are owed only because validators must finish what a sender abandoned.
+    abandoned: u64,
+    /// The transfers that may be in a final state.
     pub(crate) doubts: Vec<Doubt>,
     pub(crate) faults: Vec<(ValidatorId, Fault, Micros)>,
     /// The slots that were certified twice.
@@ -45,6 +47,7 @@ impl Summary {
             verdict: Verdict::default(),
             supply,
             expected: Ledger::new(setup.comparison),
+            abandoned: 0,
             doubts: Vec::new(),
             faults: Vec::new(),
             doubled: Vec::new(),
@@ -58,6 +61,7 @@ impl Summary {
     pub fn merge(&mut self, other: Self) {
         self.verdict.merge(other.verdict);
         self.expected.absorb(&other.expected);
+        self.abandoned += other.abandoned;
         self.doubts.extend(other.doubts);
         self.faults.extend(other.faults);
         self.merged_watches.push(other.watch);
@@ -81,8 +85,18 @@ impl Summary {
     }
 
     pub(crate) fn blame(&mut self, slot: Slot, promise: Promise) {
+        self.abandoned += u64::from(promise == Promise::Finishable);
         if self.is_exact() && promise != Promise::Durable {
             self.detail.blame.push((slot, promise));
+        }
+    }
+
+    /// The promise to blame if so many transfers are `missing`, and nothing shows which. Abandoned ones wait for a
+    /// quorum, so a mere halt leaves them unsettled. Only more than those show that something confirmed was lost.
+    pub(crate) fn blame_for(&self, missing: u128) -> Promise {
+        match (1..=self.abandoned.into()).contains(&missing) {
+            true => Promise::Finishable,
+            false => Promise::Durable,
         }
     }
 

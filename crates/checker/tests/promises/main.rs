@@ -334,7 +334,7 @@ fn a_gap_in_the_record_of_a_run_breaks_p1_and_a_whole_record_allows_only_that_ru
     assert!(gapped.to_string().contains("not 10"), "{gapped}");
 
     assert_broken(&verdict(None, &all), &[]);
-    assert_broken(&verdict(None, &all[..15]), &[Durable]);
+    assert_broken(&verdict(None, &all[..15]), &[Finishable]);
     let rival = [&[transfer(0, 0, 0, 2)], &all[1..]].concat();
     assert_broken(&verdict(None, &rival), &[Conserved]);
 }

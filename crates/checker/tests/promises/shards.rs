@@ -135,6 +135,25 @@ fn too_many_payments_in_doubt_fail_the_run_under_the_promise_that_left_them() {
 }
 
 #[test]
+fn a_halt_that_leaves_abandoned_transfers_unfinished_is_not_called_lost_data() {
+    for unconfirmed in [1, 60_000] {
+        let mut run = Run::new(Setup {
+            comparison: FINGERPRINT,
+            ..setup()
+        });
+        let paid = run.pay(transfer(0, 0, 1, 5));
+        run.send(transfer(1, 0, 2, 5), Act::Abandon);
+        for sender in 100..100 + unconfirmed {
+            run.send(transfer(sender, 0, 20, 0), Act::Pay);
+        }
+        let summary = run.summary();
+        let judged = |settled: &[Transfer]| judge(&summary, FINGERPRINT, &[accounts(settled)]);
+        assert_broken(&judged(&[paid]), &[Live, Finishable]);
+        assert_broken(&judged(&[]), &[Durable, Live]);
+    }
+}
+
+#[test]
 fn rivals_that_differ_only_by_a_swap_are_not_mistaken_for_a_violation() {
     let mut run = Run::new(setup());
     let rivals = [0, 1, 2]
