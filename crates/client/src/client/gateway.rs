@@ -156,32 +156,40 @@ impl Gateway {
     /// Sends `request`. Any status but the `expected` one is a miss.
     pub async fn send(
         &self,
-        mut request: RequestBuilder,
+        request: RequestBuilder,
         expected: StatusCode,
     ) -> Result<Response, Miss> {
-        if let Some(header) = &self.authorization {
-            request = request.header(AUTHORIZATION, header.clone());
-        }
-        let response = request.send().await.map_err(|error| self.broke(&error))?;
+        let response = self.respond(request).await?;
         if response.status() == expected {
             return Ok(response);
         }
+        Err(self.problem(response).await)
+    }
 
+    /// The response to `request`, whatever its status.
+    pub async fn respond(&self, mut request: RequestBuilder) -> Result<Response, Miss> {
+        if let Some(header) = &self.authorization {
+            request = request.header(AUTHORIZATION, header.clone());
+        }
+        request.send().await.map_err(|error| self.broke(&error))
+    }
+
+    /// What a `response` with an unwanted status says.
+    pub async fn problem(&self, response: Response) -> Miss {
         let status = response.status();
-        let problem: Problem = self
-            .body(response)
-            .await
-            .map_err(|_| self.miss(format!("HTTP {status}")))?;
+        let Ok(problem) = self.body::<Problem>(response).await else {
+            return self.miss(format!("HTTP {status}"));
+        };
         let retry = problem.retry.then(|| problem.retry_after_ms.unwrap_or(0));
         let code = if status.is_server_error() {
             Code::Unavailable
         } else {
             problem.code
         };
-        Err(Miss {
+        Miss {
             proof: problem.proof,
             ..self.refused(code, &problem.detail, retry)
-        })
+        }
     }
 
     pub async fn body<T: DeserializeOwned>(&self, response: Response) -> Result<T, Miss> {
