@@ -5,26 +5,32 @@
 //! A row with no reference is stamped with its key, so a restored wallet finds it in the account's history.
 
 use crate::{
-    options::{ClientOptions, RepeatOptions, WalletOptions},
+    options::{ClientOptions, RepeatOptions, WalletOptions, uncounted},
     output::{Incomplete, Output},
     prose,
-    stake::StakeOptions,
-    table,
+    stake::{StakeOptions, agrees, can_ask},
+    table::{self, Kind, Money},
 };
-use anyhow::{Result, ensure};
-use lantern_client::{Error, Fate, Payment, Sent};
+use anyhow::{Result, bail, ensure};
+use lantern_client::{Error, Fate, Payment, Sent, Wallet};
 use lantern_protocol::{Invalid, Network};
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tokio::time::Instant;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Rows of address, amount and, optionally, reference
+    /// A CSV file with the columns address, amount and, optionally, reference
     file: PathBuf,
     /// Your name for this payout, such as wages-2027-01. Give it again to resume
+    #[arg(long, required_unless_present = "dry_run")]
+    id: Option<String>,
+    /// Only check the file, and show its count and total beside the balance. Nothing is signed or sent
     #[arg(long)]
-    id: String,
+    dry_run: bool,
+    /// Do not ask before paying. It asks only at a terminal
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     repeat: RepeatOptions,
     #[command(flatten)]
@@ -39,19 +45,13 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let mut began = Instant::now();
     let wallet = args.wallet.open_to_pay(&args.client).await?;
     let network = wallet.client().network().clone();
-    let mut payments = table::read(&args.file, network.genesis().decimals, out, |row| {
-        ensure!(row.amount > 0, Invalid::ZeroAmount);
-        wallet.check_recipient(row.address)?;
-        let reference = row.extra.map(str::parse).transpose()?.unwrap_or_default();
-        Ok(Payment {
-            recipient: row.address,
-            amount: row.amount,
-            reference,
-            key: None,
-        })
-    })?;
+    let mut payments = read(&args.file, &wallet, out)?;
+    let Some(id) = args.id.as_ref().filter(|_| !args.dry_run) else {
+        return rehearse(&wallet, &payments, out).await;
+    };
+    check_id(&wallet, id).await?;
     for (payment, row) in payments.iter_mut().zip(1..) {
-        let key = Some(format!("payout/{}/{row}", args.id));
+        let key = Some(key(id, row));
         *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
@@ -59,6 +59,18 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let review = args.repeat.review(wallet.in_order(), &payments).await;
     let (wallet, review) =
         review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
+
+    if review.unsigned > 0 {
+        let summary = summary(&network, &payments, review.unsigned);
+        if args.yes || !can_ask(out) {
+            tracing::info!("{summary}");
+        } else {
+            ensure!(
+                uncounted(&mut began, || agrees(&summary))?,
+                "nothing was signed"
+            );
+        }
+    }
 
     let wallet = args
         .wallet
@@ -73,6 +85,75 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         .map_err(|error| advise(error.after_signing(has_staked.into())))?;
     drop(bar);
     report(&network, &sent, already, out)
+}
+
+fn read(file: &Path, wallet: &Wallet, out: Output) -> Result<Vec<Payment>> {
+    let money = Money::of(wallet.client().network().genesis());
+    table::read(file, Kind::Payments, money, out, |row| {
+        ensure!(row.amount > 0, Invalid::ZeroAmount);
+        wallet.check_recipient(row.address)?;
+        Ok(Payment {
+            recipient: row.address,
+            amount: row.amount,
+            reference: row.reference.unwrap_or_default(),
+            key: None,
+        })
+    })
+}
+
+fn key(id: &str, row: u64) -> String {
+    format!("payout/{id}/{row}")
+}
+
+/// Refuses a new id that is an old one in another case, which is more likely a slip than a new payout.
+async fn check_id(wallet: &Wallet, id: &str) -> Result<()> {
+    let Some(used) = wallet.key_in_another_case(&key(id, 1)).await? else {
+        return Ok(());
+    };
+    let used = &used["payout/".len()..][..id.len()];
+    bail!(
+        "this wallet has a payout {used:?}. Give that id to resume it, or quite another to pay again; nothing was signed"
+    )
+}
+
+fn total(payments: &[Payment]) -> u128 {
+    payments
+        .iter()
+        .map(|payment| u128::from(payment.amount))
+        .sum()
+}
+
+/// What a person should see before `unsigned` of `payments` are signed.
+fn summary(network: &Network, payments: &[Payment], unsigned: usize) -> String {
+    let largest = payments.iter().map(|payment| payment.amount).max();
+    let mut summary = format!(
+        "{} rows, {} in all. The largest is {}.",
+        payments.len(),
+        prose::amount(network, total(payments)),
+        prose::amount(network, largest.unwrap_or_default()),
+    );
+    if unsigned < payments.len() {
+        summary += &format!(" {} were signed before.", payments.len() - unsigned);
+    }
+    summary
+}
+
+async fn rehearse(wallet: &Wallet, payments: &[Payment], out: Output) -> Result<()> {
+    let network = wallet.client().network();
+    let balance = wallet.client().read(wallet.address()).await?.amount;
+    let value = json!({
+        "dry_run": true,
+        "rows": payments.len(),
+        "total": total(payments).to_string(),
+        "balance": balance.to_string(),
+    });
+    let summary = summary(network, payments, payments.len());
+    let balance = prose::amount(network, balance);
+    out.print(
+        &value,
+        format!("{summary} The balance is {balance}. Nothing was signed or sent."),
+    );
+    Ok(())
 }
 
 fn advise(error: Error) -> anyhow::Error {

@@ -184,11 +184,11 @@ fn terms(network: &Network, stake: Stake, depth: usize) -> String {
     )
 }
 
-fn can_ask(out: Output) -> bool {
+pub fn can_ask(out: Output) -> bool {
     !out.json && stdin().is_terminal()
 }
 
-fn agrees(terms: &str) -> Result<bool> {
+pub fn agrees(terms: &str) -> Result<bool> {
     eprint!("{terms}\nPay it? [y/N] ");
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;

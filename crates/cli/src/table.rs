@@ -1,85 +1,108 @@
-//! CSV files of addresses and amounts, up to tens of millions of rows. A mistake names its line.
+//! CSV files of addresses and amounts, as spreadsheets save them, up to tens of millions of rows.
+//!
+//! Payments are final, so nothing is guessed: columns are found by [name](columns), and an [amount](numbers) that could
+//! be read in two ways is refused. A mistake names its line.
+
+mod columns;
+mod numbers;
+mod records;
+#[cfg(test)]
+mod tests;
+
+pub use columns::Kind;
+pub use numbers::Money;
 
 use crate::{options::cannot_read, output::Output};
 use anyhow::{Context as _, Result, ensure};
-use csv::{ReaderBuilder, StringRecord};
-use lantern_client::parse_amount;
-use lantern_protocol::{Address, Invalid};
+use columns::Columns;
+use csv::ByteRecord;
+use lantern_protocol::{Address, Invalid, Reference};
 use rayon::prelude::*;
+use records::{Records, is_blank};
 use std::{fs::File, path::Path};
 
 /// How many rows are parsed side by side. An address's checksum is most of the work.
 const BLOCK: usize = 1 << 16;
 
-/// One row, which starts with an address and an amount.
-pub struct Row<'a> {
+/// One row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row {
     pub address: Address,
     pub amount: u64,
-    /// The third column, if it is filled.
-    pub extra: Option<&'a str>,
+    pub reference: Option<Reference>,
 }
 
-/// Reads every row through `convert`. The first line may name the columns, starting with `address`.
+/// Reads every row through `convert`.
 pub fn read<T: Send>(
     path: &Path,
-    decimals: u8,
+    kind: Kind,
+    money: Money<'_>,
     out: Output,
-    convert: impl Fn(Row<'_>) -> Result<T> + Sync,
+    convert: impl Fn(Row) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     let file = File::open(path).with_context(|| cannot_read(path))?;
     let bar = out.progress("reading", file.metadata()?.len());
-    let mut reader = ReaderBuilder::new()
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(file);
-    let mut block = vec![StringRecord::new(); BLOCK];
+    let name = || path.display().to_string();
+    let place = |line| format!("{}, line {line}", name());
+
+    let mut records =
+        Records::open(bar.wrap_read(file), columns::begins_table).with_context(name)?;
+    let columns = match &records.heading {
+        Some((line, names)) => Columns::named(names, kind, money).with_context(|| place(*line))?,
+        None => Columns::unnamed(kind),
+    };
+    if !columns.ignored.is_empty() {
+        tracing::info!(
+            "{}: these columns are ignored: {:?}",
+            name(),
+            columns.ignored
+        );
+    }
+
+    let has_commas = records.separator == b',';
+    let mut block = vec![(0, ByteRecord::new()); BLOCK];
     let mut rows = Vec::new();
-    while !reader.is_done() {
+    loop {
         let mut filled = 0;
-        while filled < BLOCK
-            && reader
-                .read_record(&mut block[filled])
-                .with_context(|| cannot_read(path))?
+        while let Some((line, record)) = block.get_mut(filled)
+            && let Some(at) = records.next(record).with_context(|| cannot_read(path))?
         {
-            let heading =
-                rows.len() + filled == 0 && block[0][0].trim().eq_ignore_ascii_case("address");
-            filled += usize::from(!heading);
+            *line = at;
+            filled += usize::from(!is_blank(record));
+        }
+        if filled == 0 {
+            break;
         }
 
-        let parse = |record: &StringRecord| {
-            let line = || {
-                format!(
-                    "{}, line {}",
-                    path.display(),
-                    record.position().map_or(0, |at| at.line())
-                )
-            };
-            row(record, decimals).and_then(&convert).with_context(line)
+        let parse = |(line, record): &(u64, ByteRecord)| {
+            let row = row(record, &columns, money, has_commas);
+            row.and_then(&convert).with_context(|| place(*line))
         };
         for row in block[..filled].par_iter().map(parse).collect::<Vec<_>>() {
             rows.push(row?);
         }
-        bar.set_position(reader.position().byte());
     }
-    ensure!(!rows.is_empty(), "{} has no rows", path.display());
+    ensure!(!rows.is_empty(), "{} has no rows", name());
     Ok(rows)
 }
 
-fn row(record: &StringRecord, decimals: u8) -> Result<Row<'_>> {
-    ensure!(
-        (2..=3).contains(&record.len()),
-        "expected an address and an amount, with a comma between"
-    );
-    let address: Address = record[0].trim().parse()?;
+fn row(record: &ByteRecord, columns: &Columns, money: Money<'_>, has_commas: bool) -> Result<Row> {
+    let cells = columns.pick(record, money)?;
+    let address: Address = match cells.address.parse() {
+        Err(_) if !columns::is_like_an_address(&cells.address) => anyhow::bail!(
+            "{:.40} is not a Lantern Pay address; delete any totals, notes and repeated headings",
+            format!("{:?}", cells.address)
+        ),
+        parsed => parsed?,
+    };
     ensure!(!address.is_weak(), Invalid::WeakKey);
 
-    let extra = record
-        .get(2)
-        .map(str::trim)
-        .filter(|extra| !extra.is_empty());
+    let reference = Some(&*cells.reference).filter(|reference| !reference.is_empty());
+    let reference = reference.map(str::parse).transpose();
     Ok(Row {
         address,
-        amount: parse_amount(record[1].trim(), decimals)?,
-        extra,
+        amount: money.parse(&cells.amount, has_commas)?,
+        reference: reference
+            .context("a reference is 32 hex digits, and an amount has no comma outside quotes")?,
     })
 }

@@ -140,6 +140,31 @@ fn bad_balances_are_refused_and_leave_nothing_behind() {
 }
 
 #[test]
+fn two_operators_cannot_have_one_name_or_one_endpoint() {
+    let ceremony = Ceremony::new();
+    for (options, words) in [
+        ("--name OP1 --endpoint host4:7400", "the same name"),
+        ("--name op4 --endpoint host1:7400", "the same endpoint"),
+    ] {
+        let describe = "genesis describe --network-name harbor --key 4.key --out 4.json";
+        ceremony.run(&format!("{describe} {options}")).ok();
+        ceremony.assemble(&format!("{ALL} 4.json")).fails(words);
+    }
+    ceremony.describe(4, "--network-name harbor");
+    ceremony.assemble(&format!("{ALL} 4.json")).ok();
+}
+
+#[test]
+fn an_address_with_no_key_opens_only_as_a_listed_accounts_stake() {
+    let ceremony = Ceremony::new();
+    let rows = format!("{},5\n{},1\n", address(1), address(2).stake_address());
+    ceremony.write("balances.csv", &rows);
+    ceremony.assemble(ALL).fails("nobody could ever spend");
+    ceremony.write("balances.csv", &format!("{rows}{},0\n", address(2)));
+    assert_eq!(ceremony.assemble(ALL).ok()["genesis"]["supply"], "600");
+}
+
+#[test]
 fn a_real_network_must_choose_its_reserve_and_is_told_what_that_bounds() {
     let ceremony = Ceremony::new();
     let args = format!("genesis assemble --network-name harbor --balances balances.csv {ALL}");

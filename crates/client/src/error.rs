@@ -119,7 +119,7 @@ pub enum Error {
     Passphrase,
     #[error("the wallet is locked; give its passphrase")]
     Locked,
-    #[error("this is not a recovery phrase ({0}); check each word, and their order")]
+    #[error("this is not a recovery phrase ({}); check each word, and their order", phrase_fault(.0))]
     Phrase(bip39::Error),
     #[error(
         "this is a test key, which anyone may know, and it works only on a test network; make a new one"
@@ -153,6 +153,14 @@ const NOTHING_SIGNED: [(&str, &str); 2] = [
 fn without_nothing(cause: &Error) -> String {
     let reword = |text: String, (from, to): &(&str, &str)| text.replace(from, to);
     NOTHING_SIGNED.iter().fold(cause.to_string(), reword)
+}
+
+/// The library counts words from zero, and people from one.
+fn phrase_fault(error: &bip39::Error) -> String {
+    match error {
+        bip39::Error::UnknownWord(index) => format!("word {} is not in the list", index + 1),
+        other => other.to_string(),
+    }
 }
 
 impl Error {

@@ -4,6 +4,7 @@ use super::{DESCRIPTORS, balances::Balances, descriptor::Descriptor};
 use crate::{
     options::{create_folder, create_json, read_json},
     output::Output,
+    table::Money,
 };
 use anyhow::{Context as _, Result};
 use lantern_client::parse_amount;
@@ -75,7 +76,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     );
 
     let network = create_folder(&args.out, |path| {
-        let balances = Balances::read(&args.balances, args.decimals, out)?;
+        let money = Money {
+            decimals: args.decimals,
+            asset: args.asset.as_deref().unwrap_or_default(),
+        };
+        let balances = Balances::read_spendable(&args.balances, money, out)?;
         let network = Network::new(Genesis {
             version: Genesis::VERSION,
             name: args.network_name,
@@ -116,19 +121,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 impl Args {
     fn descriptors(&self) -> Result<Vec<Descriptor>> {
-        let mut by_key = BTreeMap::new();
+        let mut by_key: BTreeMap<_, (&PathBuf, _)> = BTreeMap::new();
         for path in &self.descriptors {
             let descriptor: Descriptor = read_json(path, "a descriptor")?;
             descriptor
                 .check(&self.network_name, self.test)
                 .with_context(|| path.display().to_string())?;
-            if let Some((other, _)) = by_key.insert(descriptor.key, (path, descriptor)) {
-                anyhow::bail!(
-                    "{} and {} have the same key",
-                    other.display(),
-                    path.display()
-                );
+            for (other_path, other) in by_key.values() {
+                if let Some(shared) = descriptor.shares_with(other) {
+                    anyhow::bail!(
+                        "{} and {} have the same {shared}",
+                        other_path.display(),
+                        path.display()
+                    );
+                }
             }
+            by_key.insert(descriptor.key, (path, descriptor));
         }
 
         super::check_size(by_key.len())?;

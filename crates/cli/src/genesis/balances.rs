@@ -1,10 +1,14 @@
 //! Opening balances: from a CSV file, in any order, to the blobs of a state.
 
-use crate::{options::cannot_write, output::Output, table};
-use anyhow::{Context as _, Result, bail, ensure};
+use crate::{
+    options::cannot_write,
+    output::Output,
+    table::{self, Kind, Money},
+};
+use anyhow::{Context as _, Result, bail};
 use lantern_protocol::{Account, Address, ChunkWriter, Digest, State};
-use rayon::slice::ParallelSliceMut as _;
-use std::{fs, path::Path};
+use rayon::prelude::*;
+use std::{collections::HashSet, fs, path::Path};
 
 /// Balances in order of address, none repeated, whose sum fits an amount.
 pub struct Balances {
@@ -13,15 +17,15 @@ pub struct Balances {
 }
 
 impl Balances {
-    pub fn read(path: &Path, decimals: u8, out: Output) -> Result<Self> {
-        let rows = table::read(path, decimals, out, |row| {
-            ensure!(
-                row.extra.is_none(),
-                "there is a third column; write amounts without commas"
-            );
-            Ok((row.address, row.amount))
-        })?;
-        Self::new(rows).with_context(|| path.display().to_string())
+    pub fn read(path: &Path, money: Money<'_>, out: Output) -> Result<Self> {
+        Self::new(rows(path, money, out)?).with_context(|| path.display().to_string())
+    }
+
+    /// As [`Self::read`], for a network that is yet to be founded. It also refuses money that nobody could ever spend.
+    pub fn read_spendable(path: &Path, money: Money<'_>, out: Output) -> Result<Self> {
+        let rows = rows(path, money, out)?;
+        let checked = check_spendable(&rows).and_then(|()| Self::new(rows));
+        checked.with_context(|| path.display().to_string())
     }
 
     pub fn new(mut rows: Vec<(Address, u64)>) -> Result<Self> {
@@ -75,5 +79,28 @@ impl Balances {
         written
             .map(|()| state)
             .with_context(|| cannot_write(folder))
+    }
+}
+
+fn rows(path: &Path, money: Money<'_>, out: Output) -> Result<Vec<(Address, u64)>> {
+    table::read(path, Kind::Balances, money, out, |row| {
+        Ok((row.address, row.amount))
+    })
+}
+
+/// An address that has no key must be the stake of an account that is listed too.
+fn check_spendable(rows: &[(Address, u64)]) -> Result<()> {
+    let addresses = || rows.par_iter().map(|(address, _)| *address);
+    let keyless: HashSet<_> = addresses().filter(|address| !address.is_point()).collect();
+    if keyless.is_empty() {
+        return Ok(());
+    }
+    let stakes = addresses().map(|address| address.stake_address());
+    let stakes: HashSet<_> = stakes.filter(|stake| keyless.contains(stake)).collect();
+    match keyless.difference(&stakes).min() {
+        None => Ok(()),
+        Some(address) => bail!(
+            "nobody could ever spend from {address}. If it is a stake, list its account too, with 0 if need be"
+        ),
     }
 }

@@ -29,6 +29,20 @@ impl Descriptor {
         }
     }
 
+    /// What it has in common with `other`, though each validator must have its own.
+    pub fn shares_with(&self, other: &Self) -> Option<&'static str> {
+        let is_same =
+            |one: &str, other: &str| one.trim().to_lowercase() == other.trim().to_lowercase();
+        let shared = [
+            ("key", self.key == other.key),
+            ("name", is_same(&self.name, &other.name)),
+            ("endpoint", is_same(&self.endpoint, &other.endpoint)),
+        ];
+        shared
+            .into_iter()
+            .find_map(|(what, is_shared)| is_shared.then_some(what))
+    }
+
     /// Checks that this is an offer for the network with this name, and of this kind.
     pub fn check(&self, network: &str, test: bool) -> Result<()> {
         ensure!(!self.key.is_weak(), Invalid::WeakKey);

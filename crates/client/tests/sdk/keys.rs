@@ -111,3 +111,15 @@ fn test_keys_stay_off_real_networks() {
         Err(Error::TestKey)
     ));
 }
+
+#[test]
+fn a_misspelt_word_of_a_phrase_is_counted_from_one() {
+    let phrase = Phrase::generate().reveal();
+    assert!(Phrase::parse(&phrase).is_ok());
+    for place in [1, 2, 24] {
+        let mut words = Vec::from_iter(phrase.split(' '));
+        words[place - 1] = "lanturn";
+        let said = Phrase::parse(&words.join(" ")).unwrap_err().to_string();
+        assert!(said.contains(&format!("word {place} is not")), "{said}");
+    }
+}

@@ -1,0 +1,127 @@
+//! A file's records, with their lines: which separator it has, and where its table begins.
+
+use anyhow::{Result, bail, ensure};
+use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use std::{
+    borrow::Cow,
+    io::{Cursor, Read},
+};
+
+/// The table must begin within this many bytes.
+const HEAD: u64 = 64 << 10;
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+
+/// The first record of a table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Beginning {
+    Heading,
+    Row,
+}
+
+/// The records from the first row on.
+pub struct Records<'a> {
+    reader: Reader<Box<dyn Read + 'a>>,
+    ends_in_cr: bool,
+    pub separator: u8,
+    /// The line that names the columns, and their names.
+    pub heading: Option<(u64, Vec<String>)>,
+}
+
+impl<'a> Records<'a> {
+    /// Takes the separator with which some record `begins` the table soonest. Lines above a heading are its title.
+    pub fn open(
+        file: impl Read + 'a,
+        begins: fn(&ByteRecord) -> Option<Beginning>,
+    ) -> Result<Self> {
+        let mut text = DecodeReaderBytesBuilder::new()
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(file);
+        let mut head = Vec::new();
+        text.by_ref().take(HEAD).read_to_end(&mut head)?;
+        ensure!(!head.trim_ascii().is_empty(), "it has no rows");
+        let ends_in_cr = !head.contains(&b'\n') && head.contains(&b'\r');
+
+        let mut record = ByteRecord::new();
+        let tried = SEPARATORS.map(|separator| {
+            let mut records = Records::new(&head[..], separator, ends_in_cr);
+            for before in 0.. {
+                let line = records.next(&mut record).ok()??;
+                if let Some(beginning) = begins(&record).filter(|_| record.len() > 1) {
+                    return Some((line, before, separator, beginning));
+                }
+            }
+            None
+        });
+        let Some((_, before, separator, beginning)) =
+            tried.into_iter().flatten().min_by_key(|found| found.0)
+        else {
+            bail!(
+                "it has no column of addresses beside one of amounts; save it as CSV, with the headings address and amount"
+            );
+        };
+
+        let mut records = Self::new(Cursor::new(head).chain(text), separator, ends_in_cr);
+        for _ in 0..before {
+            let line = records.next(&mut record)?.unwrap_or_default();
+            // With no heading, such a line could be a row whose address was mistyped.
+            ensure!(
+                beginning == Beginning::Heading
+                    || is_blank(&record)
+                    || cell(&record, 0).starts_with("sep="),
+                "line {line} has no Lantern Pay address, and no heading named address; put the headings address and amount just above the rows"
+            );
+        }
+        if beginning == Beginning::Heading {
+            let line = records.next(&mut record)?.unwrap_or_default();
+            records.heading = Some((line, cells(&record).map(Cow::into_owned).collect()));
+        }
+        Ok(records)
+    }
+
+    fn new(text: impl Read + 'a, separator: u8, ends_in_cr: bool) -> Self {
+        // Lines are counted right only if each record ends in one byte. The CR of a CRLF is trimmed off the last cell.
+        let end = if ends_in_cr { b'\r' } else { b'\n' };
+        let text: Box<dyn Read> = Box::new(text.chain(Cursor::new([end])));
+        let reader = ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .delimiter(separator)
+            .terminator(Terminator::Any(end))
+            .from_reader(text);
+        Self {
+            reader,
+            ends_in_cr,
+            separator,
+            heading: None,
+        }
+    }
+
+    /// Reads the next record, and returns the line on which it ends.
+    pub fn next(&mut self, record: &mut ByteRecord) -> csv::Result<Option<u64>> {
+        let is_read = self.reader.read_byte_record(record)?;
+        let after = self.reader.position();
+        Ok(is_read.then(|| match self.ends_in_cr {
+            true => after.record(),
+            false => after.line() - 1,
+        }))
+    }
+}
+
+/// A cell's text without the spaces round it, or nothing if the record is shorter.
+pub fn cell(record: &ByteRecord, index: usize) -> Cow<'_, str> {
+    match String::from_utf8_lossy(record.get(index).unwrap_or_default()) {
+        Cow::Borrowed(text) => text.trim().into(),
+        Cow::Owned(text) => text.trim().to_owned().into(),
+    }
+}
+
+pub fn cells(record: &ByteRecord) -> impl Iterator<Item = Cow<'_, str>> {
+    (0..record.len()).map(|index| cell(record, index))
+}
+
+pub fn is_blank(record: &ByteRecord) -> bool {
+    cells(record).all(|cell| cell.is_empty())
+}

@@ -1,0 +1,151 @@
+use super::*;
+use lantern_protocol::SecretKey;
+
+const USD: Money = Money {
+    decimals: 2,
+    asset: "USD",
+};
+const REFERENCE: &str = "000102030405060708090a0b0c0d0e0f";
+
+fn address(seed: u8) -> Address {
+    SecretKey::from_seed(&[seed; 32]).address()
+}
+
+/// Puts addresses in place of `ANN` and `BOB`, and a reference in place of `HEX`.
+fn filled(text: &str) -> String {
+    let text = text.replace("ANN", &address(1).to_string());
+    text.replace("BOB", &address(2).to_string())
+        .replace("HEX", REFERENCE)
+}
+
+fn read_bytes(bytes: &[u8], kind: Kind) -> Result<Vec<Row>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    read(file.path(), kind, USD, Output::new(true), Ok).map_err(|error| format!("{error:#}"))
+}
+
+fn payments(text: &str) -> Result<Vec<Row>, String> {
+    read_bytes(filled(text).as_bytes(), Kind::Payments)
+}
+
+fn clean() -> Vec<Row> {
+    let row = |seed, amount| Row {
+        address: address(seed),
+        amount,
+        reference: None,
+    };
+    vec![row(1, 1250), row(2, 123_456)]
+}
+
+#[test]
+fn a_file_as_spreadsheets_save_it_reads_as_a_clean_one() {
+    for text in [
+        "ANN,12.50\nBOB,1234.56",
+        "address,amount\r\nANN,12.50\r\n\r\nBOB,1234.56\r\n,\r\n,\r\n",
+        "address,amount\rANN,12.50\rBOB,1234.56\r",
+        "\u{feff}address;amount\nANN;12,50\nBOB;1.234,56\n",
+        "sep=;\nANN;12,5\nBOB;1 234,56\n",
+        "Wallet Address\tAMOUNT (USD)\nANN\t12.50\nBOB\t1'234.56\n",
+        "address|amount\nANN|12.50 USD\nBOB|usd 1234.56\n",
+        "Wages, January\n\nname,Amount,address,,\nAnn,12.50,ANN,,\n\"Bob\nJr\",\"1,234.56\",BOB,,\n",
+        "recipient,address,amount,amount_cents,currency\nAnn,ANN,12.50,1250,usd\nBob,BOB,1234.56,123456,USD\n",
+        "\"address\",\"amount\"\r\n\"ANN\",\" 12.50 \"\r\n\"BOB\",\"1234.5600\"\r\n",
+    ] {
+        assert_eq!(payments(text), Ok(clean()), "{text:?}");
+    }
+}
+
+#[test]
+fn unicode_text_and_names_in_another_encoding_are_read() {
+    let text = filled("\u{feff}address\tamount\r\nANN\t12.50\r\nBOB\t1234.56\r\n");
+    let wide = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    assert_eq!(read_bytes(&wide, Kind::Payments), Ok(clean()));
+
+    let text = filled("address,amount,name\nANN,12.50,Zoé\nBOB,1234.56,Noël\n");
+    let latin = Vec::from_iter(text.chars().map(|letter| letter as u8));
+    assert_eq!(read_bytes(&latin, Kind::Payments), Ok(clean()));
+}
+
+#[test]
+fn a_reference_is_found_by_its_name_or_in_the_third_column() {
+    for text in [
+        "ANN,1,HEX",
+        "address,amount\nANN,1,HEX",
+        "Ref,amount,to\nHEX,1,ANN",
+    ] {
+        let rows = payments(text).unwrap();
+        assert_eq!(rows[0].reference, REFERENCE.parse().ok(), "{text:?}");
+    }
+}
+
+#[test]
+fn a_balance_opens_an_account_but_is_never_paid() {
+    let text = filled("Wallet address,Balance\nANN,12.50\nBOB,1234.56\n");
+    assert_eq!(read_bytes(text.as_bytes(), Kind::Balances), Ok(clean()));
+    assert!(payments(&text).unwrap_err().contains("is named amount"));
+}
+
+#[test]
+fn whatever_could_pay_wrongly_is_refused_with_its_line_and_cause() {
+    for (text, words) in [
+        (
+            "address,amount_cents\nANN,1250",
+            "line 1: none of the columns",
+        ),
+        ("address,amount (¢)\nANN,1250", "never in cents"),
+        ("address,amount_eur\nANN,1250", "is named amount"),
+        ("address,customer_id\nANN,1042", "is named amount"),
+        ("address,amount,Amount\nANN,1,2", "could hold the amount"),
+        (
+            "address,amount\nANN,1.000",
+            "line 2: \"1.000\" could be thousands",
+        ),
+        ("address;amount\nANN;2,500", "could be thousands"),
+        ("address,amount\nANN,1,000", "no comma outside quotes"),
+        (
+            "address,amount,note\nANN,1,000,rent",
+            "a column 4, which has no heading",
+        ),
+        (
+            "address,amount,unit\nANN,1250,cents",
+            "this row is in cents",
+        ),
+        ("address,amount,memo\nANN,1,HEX", "seems to hold references"),
+        (
+            "address,amount,note\nANN,1,\"5 inch\nBOB,2,x\n",
+            "is not closed",
+        ),
+        (
+            "address,amount\r\nANN,1\r\n\r\nBOB,0.001\r\n",
+            "line 4: \"0.001\"",
+        ),
+        (
+            "address,amount\n\n\nANN,\n",
+            "line 4: the amount is missing",
+        ),
+        ("address,amount\nANN,1\nTotal,1", "line 3: \"Total\" is not"),
+        ("address,amount\nANN,1.2E+07", "not an amount"),
+        ("address,amount\nANN,12.50 EUR", "not an amount"),
+        ("address;amount\nANN;12,34,56", "not an amount"),
+        ("xANN,1\nBOB,2", "line 1 has no Lantern Pay address"),
+        ("Konto;Cent\nANN;1250", "no heading named address"),
+        ("PK\u{3}\u{4}\0\0", "save it as CSV"),
+        ("address,amount\n", "no rows"),
+    ] {
+        let said = payments(text).expect_err(text);
+        assert!(said.contains(words), "{text:?}: {said}");
+    }
+}
+
+#[test]
+fn three_decimals_are_read_as_such_only_where_the_network_writes_them_so() {
+    let money = Money {
+        decimals: 3,
+        asset: "",
+    };
+    assert_eq!(money.parse("1.500", true).unwrap(), 1500);
+    assert_eq!(money.parse("1.5000", false).unwrap(), 1500);
+    assert_eq!(money.parse("1,000,000", true).unwrap(), 1_000_000_000);
+    assert!(money.parse("1.500", false).is_err());
+    assert!(money.parse("1,500", true).is_err());
+}
