@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_fuzz::TARGETS;
 use lantern_protocol::{api::Outcome, wire::*, *};
 use lantern_store::{Setup, Store};
-use lantern_validator_rules::{Extension, LogIndex};
+use lantern_validator_rules::{Extension, LogIndex, anchor::Mark};
 use lantern_validator_rules::{Record, Snapshot};
 use std::{
     collections::BTreeSet,
@@ -253,9 +253,10 @@ fn records_keep_their_bytes() {
         Record::Missing(vec![Default::default()], vec![stretch]),
         Record::Late(lantern_protocol::Entry::from(receipt).into()),
         Record::StillMissing(LogIndex(7), LogIndex(9)),
+        Record::Anchor(Mark::enrolling([7; 32])),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor);
     pin_kinds(
         STORE,
         "records",

@@ -8,9 +8,14 @@
 //! The rule is blunt on purpose. A value waits for *every* earlier record, so no caller has to work out which ones it
 //! relies on.
 //!
+//! With an anchor, a value also waits for a round that begins after it was made, even if nothing was logged: see `anchor.rs`.
+//!
 //! This module does no I/O. It numbers and queues the records, and the driver writes them.
 
-use crate::{Record, Safety};
+use crate::{
+    Record, Safety,
+    anchor::{Confirmed, Mark, Round},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::VecDeque, fmt};
 
@@ -32,6 +37,8 @@ pub struct Pending<T> {
     value: T,
     /// The records before this index must be durable.
     needs: LogIndex,
+    /// This round of the anchor, or a later one, must have been confirmed. It is zero without an anchor.
+    round: u64,
 }
 
 impl<T> Pending<T> {
@@ -40,6 +47,7 @@ impl<T> Pending<T> {
         Pending {
             value: wrap(self.value),
             needs: self.needs,
+            round: self.round,
         }
     }
 
@@ -48,6 +56,7 @@ impl<T> Pending<T> {
         Pending {
             value: wrap(self.value, parts),
             needs: self.needs,
+            round: self.round,
         }
     }
 }
@@ -72,6 +81,17 @@ pub struct Wal {
     synced: LogIndex,
     /// The newest records, which the driver has yet to take.
     untaken: VecDeque<Record>,
+    /// The running hash at the end, if the log has ever been enrolled.
+    mark: Option<Mark>,
+    /// There are none without an anchor.
+    rounds: Option<Rounds>,
+}
+
+/// The numbers of the anchor's latest rounds.
+#[derive(Clone, Copy, Debug, Default)]
+struct Rounds {
+    begun: u64,
+    confirmed: u64,
 }
 
 impl Wal {
@@ -81,7 +101,36 @@ impl Wal {
             end,
             synced: end,
             untaken: VecDeque::new(),
+            mark: None,
+            rounds: None,
         }
+    }
+
+    /// The running hash, if `record` comes next.
+    pub(crate) fn mark_after(&self, record: &Record) -> Option<Mark> {
+        Mark::after(self.mark, record)
+    }
+
+    /// Passes a record that came from the disk, and so is durable. It leaves the running hash at `mark`.
+    pub(crate) fn replay(&mut self, mark: Option<Mark>) {
+        self.end.0 += 1;
+        self.synced = self.end;
+        self.mark = mark;
+    }
+
+    /// From now on, only the anchor's word makes anything count as durable.
+    pub(crate) fn anchor(&mut self) {
+        self.rounds = Some(Rounds::default());
+    }
+
+    /// Whether it waits for an anchor.
+    pub fn is_anchored(&self) -> bool {
+        self.rounds.is_some()
+    }
+
+    /// The running hash, if it waits for an anchor.
+    pub(crate) fn anchored_mark(&self) -> Option<Mark> {
+        self.mark.filter(|_| self.is_anchored())
     }
 
     /// The index that the next record will get.
@@ -106,6 +155,7 @@ impl Wal {
 
     /// Appends `record`, and returns its index.
     pub(crate) fn append(&mut self, record: Record) -> LogIndex {
+        self.mark = Mark::after(self.anchored_mark(), &record);
         self.untaken.push_back(record);
         self.end.0 += 1;
         LogIndex(self.end.0 - 1)
@@ -116,6 +166,7 @@ impl Wal {
         Pending {
             value,
             needs: self.end,
+            round: self.rounds.map_or(0, |rounds| rounds.begun + 1),
         }
     }
 
@@ -126,7 +177,8 @@ impl Wal {
 
     /// Whether [`Self::release`] would open `pending`.
     pub fn is_durable<T>(&self, pending: &Pending<T>) -> bool {
-        pending.needs <= self.synced
+        let confirmed = self.rounds.map_or(0, |rounds| rounds.confirmed);
+        pending.needs <= self.synced && pending.round <= confirmed
     }
 
     /// The value, if its records are durable. This is the only way to open a [`Pending`].
@@ -155,8 +207,32 @@ impl Safety {
         self.wal.untaken.pop_front()
     }
 
-    /// The driver has made every record before `index` durable.
+    /// Begins a round of the anchor, which will open all that is now held.
+    pub fn begin_round(&mut self) -> Round {
+        let mark = self.wal.mark.expect("the log is enrolled");
+        let rounds = self.wal.rounds.as_mut().expect("it has an anchor");
+        rounds.begun += 1;
+        Round {
+            number: rounds.begun,
+            head: mark.head_at(self.wal.end),
+        }
+    }
+
+    /// The anchor has confirmed a round, whose records are durable.
+    pub fn on_anchored(&mut self, Confirmed(round): Confirmed) {
+        let rounds = self.wal.rounds.as_mut().expect("it has an anchor");
+        rounds.confirmed = rounds.confirmed.max(round.number);
+        self.raise_synced(LogIndex(round.end()));
+    }
+
+    /// The driver has made every record before `index` durable. With an anchor, that is not enough.
     pub fn on_synced(&mut self, index: LogIndex) {
+        if !self.wal.is_anchored() {
+            self.raise_synced(index);
+        }
+    }
+
+    fn raise_synced(&mut self, index: LogIndex) {
         assert!(
             index <= self.wal.taken(),
             "only what was written can be synced"

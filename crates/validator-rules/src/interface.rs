@@ -4,7 +4,7 @@
 //! [`handle`](super::Machine::handle), and carries out each [`Effect`] from [`poll`](super::Machine::poll), in order.
 //!
 //! The driver need not know what may be said before what is durable. The validator holds back every
-//! message until [`Input::Synced`] covers all that it had appended by then.
+//! message until [`Input::Synced`] covers all that it had appended by then. With an anchor, [`Input::Anchored`] takes its place.
 
 use super::{
     caller::{Caller, Connection},
@@ -17,7 +17,10 @@ use lantern_protocol::{
     Millis, ValidatorId, Verified,
     wire::{ReplyFrame, RequestFrame},
 };
-use lantern_safety::Record;
+use lantern_safety::{
+    Record,
+    anchor::{Confirmed, Round},
+};
 
 /// How often a driver sends [`Input::Tick`]. Slower only delays things.
 pub const TICK: Millis = 10;
@@ -31,6 +34,8 @@ pub enum Input {
     Reply(ValidatorId, Verified<ReplyFrame>),
     /// Every record before this index is durable.
     Synced(u64),
+    /// The anchor has confirmed a round.
+    Anchored(Confirmed),
     /// The records before this index are gone. A driver may prune up to the `keep_from` of [`base`](super::Validator::base).
     Pruned(u64),
     /// What cannot be pruned now leaves this much of the disk.
@@ -73,6 +78,9 @@ pub enum Effect {
     Append(Record),
     /// Make all that was appended durable, then send [`Input::Synced`].
     Sync,
+    /// Make all that was appended durable, then give this to the [`Holder`](lantern_safety::anchor::Holder), and send
+    /// [`Input::Anchored`] when that confirms it or a later one. An anchored validator asks for this, and not for a sync.
+    Anchor(Round),
     /// Answer a caller.
     Reply(Connection, ReplyFrame),
     /// Ask peers.

@@ -6,6 +6,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `anchoring` | Takes hold of the anchor's row, at a start. |
 //! | `restore` | Builds a [`Validator`] from the disk. |
 //! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
@@ -17,6 +18,7 @@
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
 //! | `caller`, `disk`, `event`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
 
+mod anchoring;
 mod caller;
 mod checkpoint;
 mod disk;
@@ -37,13 +39,14 @@ mod tuning;
 mod weight;
 mod witness;
 
+pub use anchoring::{Anchoring, Held, Step};
 pub use caller::{Caller, Connection, Source};
 pub use disk::{Disk, DiskPressure, Leeway, Snapshot};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
 pub use lantern_core::Time;
-pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoveryState};
+pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor};
 pub use replica::{Located, PeerClocks};
 pub use restore::{Damaged, Identity, Restore};
 pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
@@ -109,6 +112,10 @@ impl Machine for Validator {
             }
             Input::Synced(index) => {
                 self.replica.on_synced(LogIndex(index));
+                self.net.on_synced(&self.replica);
+            }
+            Input::Anchored(confirmed) => {
+                self.replica.on_anchored(confirmed);
                 self.net.on_synced(&self.replica);
             }
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),

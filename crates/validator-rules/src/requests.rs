@@ -92,13 +92,19 @@ impl Validator {
             }
 
             // Quorum reads.
-            Request::Read(read) => self.reads.on_read(now, to, read, Wanted::ReadBarrier)?,
+            Request::Read(read) => {
+                let round = net.await_round(replica);
+                self.reads
+                    .on_read(now, to, read, Wanted::ReadBarrier, round)?;
+            }
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::Undecided(query, after) => {
                 let read = Read {
                     queries: vec![query],
                 };
-                self.reads.on_read(now, to, read, Wanted::List(after))?;
+                let round = net.await_round(replica);
+                self.reads
+                    .on_read(now, to, read, Wanted::List(after), round)?;
             }
 
             // What this validator holds.

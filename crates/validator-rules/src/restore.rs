@@ -46,17 +46,18 @@ pub struct Damaged(pub &'static str);
 
 /// A validator being rebuilt. Give it all the [`accounts`](Self::accounts) of its [`state`](Self::state),
 /// then every [`record`](Self::record) from [`replay_from`](Self::replay_from) on. Then [`consult`](Self::consult) the witness, and
-/// [`finish`](Self::finish). The driver must first have synced whatever it found in the log.
+/// [`finish`](Self::finish). The driver must first have synced whatever it found in the log. With an anchor,
+/// [`Anchoring`](crate::Anchoring) consults the witness.
 #[derive(Debug)]
 pub struct Restore {
-    network: Arc<Network>,
+    pub(super) network: Arc<Network>,
     me: ValidatorId,
     hasher: Hasher,
     first_id: u64,
     parked_bytes: usize,
     snapshot: Option<Snapshot>,
 
-    replay: Replay,
+    pub(super) replay: Replay,
     indexes: Indexes,
     feed: Feed,
     cursors: Cursors,
@@ -164,6 +165,11 @@ impl Restore {
     /// The index of the next record to replay.
     pub fn replay_from(&self) -> u64 {
         self.replay.next_index().0
+    }
+
+    /// The head of the log so far, unless it was never enrolled.
+    pub fn head(&self) -> Option<lantern_safety::anchor::Head> {
+        self.replay.head()
     }
 
     /// Loads the accounts of one chunk. Chunks come in order.

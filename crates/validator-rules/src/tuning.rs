@@ -8,6 +8,20 @@ use lantern_safety::Duration;
 /// Records that no message waits for are synced this long after the last sync, since peers can follow only those.
 pub const SYNC_INTERVAL: Duration = Duration(25);
 
+/// These only keep two processes with one key from taking the row from each other. Safety needs none of them.
+pub mod anchor {
+    use super::Duration;
+
+    /// How often the holder swaps the row at least, and how often a process that wants it looks.
+    pub const TOUCH_INTERVAL: Duration = Duration(1_000);
+
+    /// A row is claimed once so many looks in a row have found it unchanged.
+    pub const STILL_LOOKS: u32 = 3;
+
+    /// A row that has changed at so many looks has a live holder. A dead one's last requests move it once or twice.
+    pub const LIVE_LOOKS: u32 = 5;
+}
+
 /// Timeouts stretch by the time that gateways' messages wait for us, since what we lack may be among them. But only by
 /// this much, or a flood could stop us catching up.
 pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);

@@ -18,6 +18,7 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Proofs(proofs) => size_of_val(proofs.as_slice()),
         Record::Cursors(cursors) => cursors.len() * 100,
         Record::Recovery(_)
+        | Record::Anchor(_)
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)

@@ -7,10 +7,12 @@
 //! - It is rewritten after each sync, before the validator is told. So no vote rests on a record beyond it.
 //! - It is also rewritten before each write. So a log that goes beyond it was written without it, and it is out of date.
 //! - A start that doubts its disk leaves none until it has joined. Otherwise a crash would end the doubt.
+//!
+//! An anchor speaks where the witness is silent. Where both speak, the harsher verdict wins.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::Position;
-use lantern_safety::{Record, Replay, WallTime};
+use lantern_safety::{Record, Replay, WallTime, anchor::Standing};
 
 /// What outlives the process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +29,17 @@ pub enum Testimony {
     },
     /// An operator has said that the log is whole, when it ended at this index.
     Word(u64),
+}
+
+impl Testimony {
+    /// Whether a log that ends here has lost records.
+    pub(super) fn exposes(self, end: Position) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Seen { synced, .. } => end < synced,
+            Self::Word(index) => end.index < index,
+        }
+    }
 }
 
 /// What kind of start a log calls for.
@@ -57,8 +70,10 @@ impl Witness {
         let end = replay.position();
         let (mut start, latest) = match testimony {
             Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
-            Testimony::Seen { written, .. } if end <= written => (Start::Restart, written),
             Testimony::Word(index) if end.index == index => (Start::Restart, end),
+            _ if replay.standing() == Some(Standing::Doubted) => (Start::Doubt, end),
+            Testimony::Seen { written, .. } if end <= written => (Start::Restart, written),
+            _ if replay.standing().is_some() && !testimony.exposes(end) => (Start::Restart, end),
             _ => (Start::Doubt, end),
         };
         // An old copy of a recovery has a fence that later votes have passed, and an incarnation that they have used.

@@ -13,6 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["finish", "reads", "rejoin", "checkpoint", "serve"],
     &["Validator"],
     &["requests", "restore"],
+    &["anchoring"],
 ];
 
 fn layer_of(module: &str) -> Option<usize> {

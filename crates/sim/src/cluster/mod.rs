@@ -2,9 +2,10 @@
 //!
 //! Everything that will happen waits in one queue, in order of time, so a run is a function of its seed.
 //! `host` drives each validator as a real process would. `wires` carries messages, through the real
-//! encoding and verification, and `reader` has them wait for a slow validator. `faults` breaks things, `script` lets a test be a gateway by hand, and
+//! encoding and verification, and `reader` has them wait for a slow validator. `anchor` is each operator's database. `faults` breaks things, `script` lets a test be a gateway by hand, and
 //! `watch` holds each honest validator to what it has signed.
 
+mod anchor;
 mod budget;
 mod faults;
 mod host;
@@ -103,6 +104,8 @@ enum Action {
     Request(Caller, Rc<Verified<RequestFrame>>),
     Reply(ValidatorId, Verified<ReplyFrame>),
     Task(Task),
+    /// A request reaches an anchor, even if its sender has died.
+    AtAnchor(anchor::Request),
 }
 
 /// An action, for one life of a party. It is dropped if the party restarts first.
@@ -123,6 +126,8 @@ pub struct Cluster {
     vacant: Vec<usize>,
     scheduled: u64,
     wires: wires::Wires,
+    /// The anchors of those validators that have one.
+    anchors: BTreeMap<ValidatorId, anchor::Server>,
     pub(crate) watch: watch::Watch,
     /// The answers that have reached clients: for whom, and from whom.
     pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<ReplyFrame>)>,
@@ -135,7 +140,18 @@ pub struct Cluster {
 impl Cluster {
     /// A quiet, quick cluster in which every validator votes.
     pub fn new(founding: Founding) -> Self {
+        Self::stopped(founding, Conditions::default(), 0).started()
+    }
+
+    /// The same, with an anchor for every validator.
+    pub fn anchored(founding: Founding) -> Self {
         let mut cluster = Self::stopped(founding, Conditions::default(), 0);
+        cluster.validators().for_each(|id| cluster.anchor(id));
+        cluster.started()
+    }
+
+    fn started(self) -> Self {
+        let mut cluster = self;
         cluster
             .validators()
             .for_each(|validator| cluster.start(validator));
@@ -161,6 +177,7 @@ impl Cluster {
             vacant: Vec::new(),
             scheduled: 0,
             wires: Default::default(),
+            anchors: BTreeMap::new(),
             watch: Default::default(),
             inbox: VecDeque::new(),
             paths: BTreeMap::new(),
@@ -290,6 +307,7 @@ impl Cluster {
             action,
         ) {
             _ if party_state.life != life => {}
+            (_, Action::AtAnchor(request)) => self.serve_at_anchor(request),
             (None, Action::Reply(from, answer)) => self.inbox.push_back((party, from, answer)),
             (Some(until), action) if until > at => self.schedule(until, party, action),
             (_, Action::Request(caller, ask)) => {

@@ -40,6 +40,8 @@ pub(super) struct EffectQueue {
     held_size: Size,
     /// A sync has been asked for up to here.
     syncing: LogIndex,
+    /// Whether a round of the anchor is to begin, once the driver has taken all else.
+    wants_round: bool,
 }
 
 impl EffectQueue {
@@ -49,6 +51,7 @@ impl EffectQueue {
             held: VecDeque::new(),
             held_size: Size::default(),
             syncing: synced,
+            wants_round: false,
         }
     }
 
@@ -73,6 +76,7 @@ impl EffectQueue {
                 self.held_size.messages += size.messages;
                 self.held_size.bytes += size.bytes;
                 self.request_sync(replica);
+                self.request_round(replica);
             }
         }
     }
@@ -135,8 +139,16 @@ impl EffectQueue {
         let end = replica.safety().wal().end();
         if self.syncing < end {
             self.syncing = end;
-            self.push(replica, Effect::Sync);
+            match replica.safety().wal().is_anchored() {
+                true => self.wants_round = true,
+                false => self.push(replica, Effect::Sync),
+            }
         }
+    }
+
+    /// Asks for a round of the anchor, if there is one, even if nothing has been logged since the last.
+    pub fn request_round(&mut self, replica: &Replica) {
+        self.wants_round = replica.safety().wal().is_anchored();
     }
 
     /// The next record or other effect, in the order that they were made.
@@ -144,7 +156,9 @@ impl EffectQueue {
         let taken = replica.safety().wal().taken();
         match self.ready.pop_front_if(|(log_end, _)| *log_end <= taken) {
             Some((_, effect)) => Some(effect),
-            None => replica.take_record().map(Effect::Append),
+            None => replica.take_record().map(Effect::Append).or_else(|| {
+                std::mem::take(&mut self.wants_round).then(|| Effect::Anchor(replica.begin_round()))
+            }),
         }
     }
 }

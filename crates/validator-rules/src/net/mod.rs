@@ -16,6 +16,7 @@ use super::{
     replica::Replica,
     tuning::{
         SYNC_INTERVAL,
+        anchor::TOUCH_INTERVAL,
         net::{SILENCE, SILENCE_BEFORE_RELAYING_BATCHES, SILENCE_ON_AN_OPEN_LINK},
     },
 };
@@ -42,6 +43,7 @@ pub(super) enum Relayed {
 pub(super) struct Net {
     queue: EffectQueue,
     synced_at: Instant,
+    touched_at: Instant,
     last_id: u64,
     /// When each peer last answered on its own link.
     heard_at: Vec<Instant>,
@@ -61,6 +63,7 @@ impl Net {
         Self {
             queue: EffectQueue::new(replica.safety().wal().synced()),
             synced_at: Instant::ZERO,
+            touched_at: replica.now().steady,
             last_id: first_id,
             // This gives every link time to come up.
             heard_at: vec![replica.now().steady; replica.network().size()],
@@ -94,6 +97,17 @@ impl Net {
             self.synced_at = now;
             self.queue.request_sync(replica);
         }
+        if now >= self.touched_at + TOUCH_INTERVAL {
+            self.touched_at = now;
+            self.queue.request_round(replica);
+        }
+    }
+
+    /// If there is an anchor: something that opens once that has confirmed, after now, that no other process has taken over.
+    pub fn await_round(&mut self, replica: &Replica) -> Option<Pending<()>> {
+        self.queue.request_round(replica);
+        let wal = replica.safety().wal();
+        wal.is_anchored().then(|| wal.hold(()))
     }
 
     /// Whether so much waits for the disk that requests from `source` must be dropped.

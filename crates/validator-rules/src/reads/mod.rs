@@ -45,12 +45,14 @@ use lantern_protocol::{
     Address, Counters, Digest, Query, Read, ReadBarrier, ReadResult, Signed, Slot, ValidatorId,
     wire::{Reply, RequestError},
 };
-use lantern_safety::Instant;
+use lantern_safety::{Instant, Pending};
 use std::collections::{BTreeMap, BTreeSet};
 use waits::{Pass, Waited, Waits};
 
 #[derive(Debug)]
 enum RoundOne {
+    /// It waits for a round of the anchor. A displaced process may lack a lock, and gain it before the round ends.
+    Anchoring(Pending<()>),
     Arrived,
     /// It waits for the locks that this pass found, of these accounts.
     Waiting(Pass, Vec<Address>),
@@ -100,6 +102,7 @@ impl Reads {
         to: Return,
         read: Read,
         wanted: Wanted,
+        round: Option<Pending<()>>,
     ) -> Result<(), RequestError> {
         let id = read.id();
         let is_same =
@@ -123,7 +126,7 @@ impl Reads {
             wanted,
             arrived_at: now,
             expires_at: now + READ_TIMEOUT,
-            round_one: RoundOne::Arrived,
+            round_one: round.map_or(RoundOne::Arrived, RoundOne::Anchoring),
             skipped: BTreeSet::new(),
             barriers: BTreeMap::new(),
             // A list has no round two.
@@ -211,6 +214,14 @@ impl Reads {
 
     /// Finds the open locks of every read that has arrived, if a pass is due.
     fn begin_round_one(&mut self, replica: &mut Replica) {
+        for reading in &mut self.readings {
+            if let RoundOne::Anchoring(round) = &reading.round_one
+                && replica.safety().wal().is_durable(round)
+            {
+                reading.round_one = RoundOne::Arrived;
+            }
+        }
+
         let has_arrived = |reading: &Reading| matches!(reading.round_one, RoundOne::Arrived);
         let arrived = self.readings.iter().filter(|reading| has_arrived(reading));
         let Some(pass) = self
@@ -232,7 +243,7 @@ impl Reading {
     /// Round one: waits for the open locks, and then signs the end of the feed.
     fn round_one(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
         match &mut self.round_one {
-            RoundOne::Arrived | RoundOne::Replied => return,
+            RoundOne::Anchoring(_) | RoundOne::Arrived | RoundOne::Replied => return,
             RoundOne::Waiting(pass, accounts) => {
                 while let Some(&account) = accounts.last() {
                     let Some(Waited { has_skipped }) = waits.wait(replica, *pass, account) else {

@@ -302,6 +302,14 @@ impl Replica {
         self.safety.on_synced(index);
     }
 
+    pub fn begin_round(&mut self) -> lantern_safety::anchor::Round {
+        self.safety.begin_round()
+    }
+
+    pub fn on_anchored(&mut self, confirmed: lantern_safety::anchor::Confirmed) {
+        self.safety.on_anchored(confirmed);
+    }
+
     /// Forgets the batches and the undo steps that nobody can need any more.
     pub fn forget_old(&mut self) {
         self.overdue.end_first_tries(self.now.steady);

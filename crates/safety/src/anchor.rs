@@ -1,0 +1,278 @@
+//! The anchor: the head of the log, kept in a row that no copy of this machine includes (invariant 10, P10).
+//!
+//! An old disk, a resumed snapshot of memory and a second process with the same key all look sound from inside. So an
+//! anchored log has a running hash, and a *head* is an index with the hash there. The row holds one head, and changes only by
+//! a [`Swap`], which names the head that it expects to find.
+//!
+//! 1. A *round* syncs the records, and then swaps the row to their head ([`Holder`]). Whatever the validator signs waits for a
+//!    round that began afterwards, even if it logged nothing (`wal.rs`). Until the row answers, nothing leaves.
+//! 2. If the row holds any other head, the process is *displaced*, and ends.
+//! 3. At a start, a log that contains the row's head is whole. The row is swapped to its end before it is used.
+//! 4. Any other log must first *claim* the row, with a record that makes it recover. An empty row, or one that has gone back
+//!    beyond what is replayed, proves nothing: the record then keeps the disk in doubt, through any crash.
+//!
+//! # Why that is safe
+//!
+//! The row moves only along one log, or into a recovery. It covers the lock of every vote that has left. So a log that
+//! contains its head holds every such lock, and any other cannot move it without recovering.
+//!
+//! A recovery does not take on a lock that only the displaced process had. It closes the old batches instead, and that
+//! process must not vote on new ones. By 1, each of its votes was signed before the claim. So the caller takes the fence after it.
+//!
+//! A swap that gets no answer is sent again, unchanged. It also succeeds if the row has the new head already. Only a process
+//! with the very same log can have put that there, and so with the same locks. But that process may have had them sooner.
+//! So a read waits for a round *before* it looks at the locks.
+//!
+//! If the row and the disk both go back, nothing here notices.
+
+use crate::{LogIndex, Record, Replay};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{Digest, Entry, encode};
+
+/// One point in one log. Logs with the same head are the same up to there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    /// Names the latest claim in the log, or its enrolment.
+    claim: u64,
+    index: LogIndex,
+    hash: Digest,
+}
+
+impl Head {
+    /// How many records come before it.
+    pub fn index(&self) -> u64 {
+        self.index.0
+    }
+}
+
+/// What the row has shown of a log, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// It has every vote that has left.
+    Whole,
+    /// Nothing shows whether it has.
+    Doubted,
+    /// Another log has got further.
+    Old,
+}
+
+/// The running hash of a log. It is logged to begin the hash, to claim the row, and before older records are pruned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    claim: u64,
+    hash: Digest,
+    /// This lasts until the validator joins, or begins a recovery.
+    pub(crate) standing: Standing,
+}
+
+impl Mark {
+    /// The first mark of a log that is known to be whole, from random bytes. Only an operator's command writes it.
+    pub fn enrolling(entropy: [u8; 32]) -> Self {
+        Self::claiming(Digest(entropy), Standing::Whole)
+    }
+
+    fn claiming(hash: Digest, standing: Standing) -> Self {
+        let claim = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has eight bytes"));
+        Self {
+            claim,
+            hash,
+            standing,
+        }
+    }
+
+    /// The head of a log that has this mark after so many records.
+    pub fn head_at(&self, end: LogIndex) -> Head {
+        Head {
+            claim: self.claim,
+            index: end,
+            hash: self.hash,
+        }
+    }
+
+    /// This mark, with `bytes` hashed in.
+    pub(crate) fn with(self, bytes: &[u8]) -> Self {
+        let hash = Digest::of(&[&self.hash.0, bytes]);
+        Self { hash, ..self }
+    }
+
+    /// What `mark` becomes with one more record. A log has none until it is enrolled.
+    pub(crate) fn after(mark: Option<Self>, record: &Record) -> Option<Self> {
+        if let Record::Anchor(logged) = record {
+            return Some(*logged);
+        }
+        let mut mark = mark?.with(&fingerprint(record));
+        if matches!(record, Record::Recovery(state) if !state.is_restarting()) {
+            mark.standing = Standing::Whole;
+        }
+        Some(mark)
+    }
+}
+
+/// Bytes that tell a record from any that means something else. A batch is named by its header, so that its transfers are not
+/// hashed again. A receipt is named alike whether it is whole, as in a replay, or extends another.
+fn fingerprint(record: &Record) -> Vec<u8> {
+    match record {
+        Record::Voted(signed, shortfalls) => encode(&(0u8, signed.batch.header(), shortfalls)),
+        Record::Learnt(entry) => match &**entry {
+            Entry::Batch(_, certificate) => encode(&(1u8, certificate)),
+            Entry::Receipt(run) => encode(&(2u8, Digest::of(&[&encode(run.receipt())]))),
+        },
+        Record::Extends(extension) => encode(&(2u8, extension.hash)),
+        record => encode(&(3u8, record)),
+    }
+}
+
+/// What the anchor holds for one key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Row {
+    /// Nothing.
+    #[default]
+    Empty,
+    /// A head, and a count of the swaps, which shows whether a process is alive.
+    Held(Head, u64),
+    /// The key has left this anchor, which no longer knows of its votes. No swap succeeds.
+    Left,
+}
+
+impl Row {
+    /// Its head, if it has one.
+    pub fn head(&self) -> Option<Head> {
+        match self {
+            Self::Held(head, _) => Some(*head),
+            Self::Empty | Self::Left => None,
+        }
+    }
+}
+
+/// A request to move the row. It is safe to repeat, and to deliver at any later time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Swap {
+    /// The head that the row must have, or none if it must be empty.
+    pub expects: Option<Head>,
+    /// The head that it gets. The log is durable up to there.
+    pub new: Head,
+}
+
+impl Swap {
+    /// What the anchor must make of `row`, atomically and durably, before it answers with that.
+    pub fn apply(&self, row: Row) -> Row {
+        match row {
+            Row::Empty if self.expects.is_none() => Row::Held(self.new, 0),
+            Row::Held(head, swaps) if self.expects == Some(head) || self.new == head => {
+                Row::Held(self.new, swaps + 1)
+            }
+            _ => row,
+        }
+    }
+}
+
+/// A request to make the log durable and anchored, up to where it ended when this was made.
+#[derive(Debug)]
+pub struct Round {
+    pub(crate) number: u64,
+    pub(crate) head: Head,
+}
+
+impl Round {
+    /// The records before this index must be durable first.
+    pub fn end(&self) -> u64 {
+        self.head.index()
+    }
+}
+
+/// A round that the row has confirmed. Only a [`Holder`] makes one.
+#[derive(Debug)]
+pub struct Confirmed(pub(crate) Round);
+
+/// The row is not what this process left there. It must end, and start again from its disk.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Displaced;
+
+/// Moves the row along a running validator's log. It keeps one swap under way, and later rounds share the next.
+#[derive(Debug)]
+pub struct Holder {
+    held: Head,
+    sent: Option<Round>,
+    next: Option<Round>,
+}
+
+impl Holder {
+    /// The records of `round` are durable. Rounds come in order.
+    pub fn on_durable(&mut self, round: Round) {
+        self.next = Some(round);
+    }
+
+    /// The swap to send now, if a round waits. It is the same one until [`Self::on_answer`].
+    pub fn swap(&mut self) -> Option<Swap> {
+        self.sent = self.sent.take().or_else(|| self.next.take());
+        self.sent.as_ref().map(|round| Swap {
+            expects: Some(self.held),
+            new: round.head,
+        })
+    }
+
+    /// Takes the row as it stood after a request that carried that swap, and that was sent after the swap was made.
+    pub fn on_answer(&mut self, row: Row) -> Result<Confirmed, Displaced> {
+        let round = self.sent.take().expect("a swap was sent");
+        if row.head() != Some(round.head) {
+            return Err(Displaced);
+        }
+        self.held = round.head;
+        Ok(Confirmed(round))
+    }
+}
+
+impl Replay {
+    /// The head of the log so far, unless it was never enrolled.
+    pub fn head(&self) -> Option<Head> {
+        self.heads.last().copied()
+    }
+
+    /// Holds the whole replayed log against the row's head.
+    pub fn judge(&self, anchored: Option<Head>) -> Standing {
+        let is_pruned = |head: &Head| {
+            (self.heads.first())
+                .is_some_and(|first| head.claim == first.claim && head.index < first.index)
+        };
+        match anchored {
+            Some(head) if self.heads.contains(&head) => Standing::Whole,
+            // Records are pruned only once the row has passed them. So it is the row that has gone back.
+            Some(head) if is_pruned(&head) => Standing::Doubted,
+            Some(_) => Standing::Old,
+            None => Standing::Doubted,
+        }
+    }
+
+    /// The record with which a log that is not whole claims the row. It is replayed here, and the caller must make it durable.
+    pub fn claim(
+        &mut self,
+        standing: Standing,
+        displaced: Option<Head>,
+        entropy: Digest,
+    ) -> Record {
+        assert_ne!(standing, Standing::Whole);
+        let hash = Digest::of(&[&entropy.0, &encode(&(self.head(), displaced))]);
+        let mark = Mark::claiming(hash, standing);
+        self.pass(Some(mark));
+        Record::Anchor(mark)
+    }
+
+    /// Makes the validator an anchored one, if the row is at the very end of its log.
+    pub fn hold(&mut self, row: Row) -> Option<Holder> {
+        let held = self.head().filter(|&head| row.head() == Some(head))?;
+        self.safety.wal.anchor();
+        Some(Holder {
+            held,
+            sent: None,
+            next: None,
+        })
+    }
+
+    /// What the log says of itself, once it holds the row.
+    pub fn standing(&self) -> Option<Standing> {
+        self.safety.wal.anchored_mark().map(|mark| mark.standing)
+    }
+}
+
+#[cfg(test)]
+mod tests;

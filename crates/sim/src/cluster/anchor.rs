@@ -1,0 +1,243 @@
+//! Anchors: each operator's database, and what a validator's process does with it. The rules are the ones that ship, in
+//! [`Anchoring`] and [`Holder`]. This only carries their requests, which may be slow, or outlive their sender.
+
+use super::{
+    Action, Cluster, Party,
+    host::{Load, Loaded, Task},
+};
+use lantern_protocol::{Millis, ValidatorId};
+use lantern_validator_rules::{
+    Anchoring, Input, LogIndex, Record, Step, Testimony,
+    anchor::{Displaced, Holder, Mark, Round, Row, Swap},
+};
+
+/// How long a process waits for an answer, and how long after a failure it asks again or is started again.
+const TIMEOUT: Millis = 2_000;
+const RETRY: Millis = 100;
+
+/// One validator's anchor. Its twins share it.
+pub(super) struct Server {
+    row: Row,
+    is_down: bool,
+    /// How long a request may take, and as long its answer.
+    latency: Millis,
+}
+
+/// How far a process has got with its anchor.
+pub(super) enum Hold {
+    /// It is stopped, or has no anchor.
+    Nothing,
+    Starting(Box<(Loaded, Anchoring)>),
+    /// It has given way to another process, or its key has left.
+    Yielded,
+    Running {
+        holder: Holder,
+        is_asking: bool,
+    },
+}
+
+pub(super) enum AnchorTask {
+    Ask(Option<Swap>),
+    Answer(Row),
+    Restart,
+}
+
+pub(super) struct Request {
+    id: ValidatorId,
+    swap: Option<Swap>,
+    /// Who waits for the answer, in which life, and how long that takes.
+    asker: Option<(Party, u32, Millis)>,
+}
+
+/// What a test can do with anchors.
+impl Cluster {
+    /// Gives a validator an anchor, as `lantern anchor enrol` does. Its disk must be whole. If it was running, it is restarted.
+    pub fn anchor(&mut self, validator: ValidatorId) {
+        let was_running = self.is_running(validator);
+        if was_running {
+            self.crash(validator);
+        }
+        let mark = Mark::enrolling(self.dice.bytes());
+        let host = self.host_mut(validator);
+        host.disk.append(&Record::Anchor(mark));
+        let end = host.disk.end();
+        host.disk.sync(end);
+        host.testimony = Testimony::Word(end);
+
+        let server = Server {
+            row: Row::Held(mark.head_at(LogIndex(end)), 0),
+            is_down: false,
+            latency: 1,
+        };
+        self.anchors.insert(validator, server);
+        if was_running {
+            self.start(validator);
+        }
+    }
+
+    /// Whether a validator, or the one whose twin this is, has an anchor.
+    pub fn is_anchored(&self, validator: Party) -> bool {
+        self.anchors.contains_key(&self.host(validator).id)
+    }
+
+    /// Whether a process has found that it must not run, and has given up until it is next started.
+    pub fn has_yielded(&self, validator: Party) -> bool {
+        matches!(self.host(validator).hold, Hold::Yielded)
+    }
+
+    /// What a validator's anchor holds. A copy of it is a backup.
+    pub fn anchor_row(&self, validator: ValidatorId) -> Row {
+        self.anchors[&validator].row
+    }
+
+    /// Restores an anchor from a backup, or empties it.
+    pub fn set_anchor_row(&mut self, validator: ValidatorId, row: Row) {
+        self.server(validator).row = row;
+    }
+
+    /// Kills an anchor, or starts it again with all that it had confirmed.
+    pub fn set_anchor_down(&mut self, validator: ValidatorId, is_down: bool) {
+        self.server(validator).is_down = is_down;
+    }
+
+    /// Sets how long a request to an anchor may take, and as long its answer.
+    pub fn set_anchor_latency(&mut self, validator: ValidatorId, latency: Millis) {
+        self.server(validator).latency = latency;
+    }
+
+    fn server(&mut self, id: ValidatorId) -> &mut Server {
+        self.anchors.get_mut(&id).expect("it has an anchor")
+    }
+}
+
+/// The process's side.
+impl Cluster {
+    pub(super) fn begin_anchoring(&mut self, validator: Party, loaded: Loaded) {
+        let host = self.host_mut(validator);
+        let is_reload = !matches!(loaded.load, Load::Start);
+        let entropy = loaded.identity.entropy;
+        let anchoring = Anchoring::new(host.testimony, host.trusts_disk, is_reload, entropy);
+
+        // A snapshot of memory believes that it still holds the row.
+        let believed = (loaded.restore.head()).filter(|_| matches!(loaded.load, Load::Memory(_)));
+        host.hold = Hold::Starting(Box::new((loaded, anchoring)));
+        match believed {
+            Some(head) => (0..2).for_each(|_| self.on_row(validator, Row::Held(head, 0), true)),
+            None => self.ask_anchor(validator, None),
+        }
+    }
+
+    /// The records of `round` are durable.
+    pub(super) fn anchor_round(&mut self, validator: Party, round: Round) {
+        if let Hold::Running { holder, .. } = &mut self.host_mut(validator).hold {
+            holder.on_durable(round);
+        }
+        self.swap_if_idle(validator);
+    }
+
+    fn swap_if_idle(&mut self, validator: Party) {
+        if let Hold::Running { holder, is_asking } = &mut self.host_mut(validator).hold
+            && !*is_asking
+            && let Some(swap) = holder.swap()
+        {
+            *is_asking = true;
+            self.ask_anchor(validator, Some(swap));
+        }
+    }
+
+    pub(super) fn do_anchor_task(&mut self, validator: Party, task: AnchorTask) {
+        match task {
+            AnchorTask::Ask(swap) => self.ask_anchor(validator, swap),
+            AnchorTask::Answer(row) => self.on_row(validator, row, false),
+            AnchorTask::Restart => self.start(validator),
+        }
+    }
+
+    fn on_row(&mut self, validator: Party, row: Row, is_imagined: bool) {
+        match &mut self.host_mut(validator).hold {
+            Hold::Starting(starting) => {
+                let (loaded, anchoring) = &mut **starting;
+                match anchoring.on_row(&mut loaded.restore, row) {
+                    Step::Ask(..) if is_imagined => {}
+                    step => self.take_step(validator, step),
+                }
+            }
+            Hold::Running { holder, is_asking } => match holder.on_answer(row) {
+                Ok(confirmed) => {
+                    *is_asking = false;
+                    self.swap_if_idle(validator);
+                    self.handle(validator, Input::Anchored(confirmed));
+                }
+                Err(Displaced) => {
+                    self.narrate(format_args!("validator {validator}: displaced"));
+                    self.reach("displaced");
+                    self.crash(validator);
+                    self.after(validator, RETRY, AnchorTask::Restart);
+                }
+            },
+            Hold::Nothing | Hold::Yielded => unreachable!("it has asked nothing in this life"),
+        }
+    }
+
+    fn take_step(&mut self, validator: Party, step: Step) {
+        let host = self.host_mut(validator);
+        match step {
+            Step::Ask(wait, swap) => self.after(validator, wait, AnchorTask::Ask(swap)),
+            Step::Claim(record, swap) => {
+                host.disk.append(&record);
+                host.disk.sync(host.disk.end());
+                self.narrate(format_args!("validator {validator}: claims its anchor"));
+                self.reach("claimed_an_anchor");
+                self.after(validator, self.conditions.sync, AnchorTask::Ask(Some(swap)));
+            }
+            Step::Hold(held) => {
+                let running = Hold::Running {
+                    holder: held.holder,
+                    is_asking: false,
+                };
+                let Hold::Starting(starting) = std::mem::replace(&mut host.hold, running) else {
+                    unreachable!("only a start takes steps");
+                };
+                self.run_loaded(validator, starting.0, held.witness, held.start);
+            }
+            Step::Yield | Step::Left => {
+                host.hold = Hold::Yielded;
+                self.narrate(format_args!("validator {validator}: yields"));
+                self.reach("yielded_to_a_twin");
+            }
+        }
+    }
+
+    fn ask_anchor(&mut self, validator: Party, swap: Option<Swap>) {
+        let id = self.host(validator).id;
+        let latency = self.anchors[&id].latency;
+        let [there, back] = [(); 2].map(|()| self.dice.within(1..=latency));
+        let life = self.party_state(validator).life;
+        let asker = (there + back <= TIMEOUT).then_some((validator, life, back));
+        if asker.is_none() {
+            self.reach("anchor_timed_out");
+            self.after(validator, TIMEOUT, AnchorTask::Ask(swap));
+        }
+        let request = Action::AtAnchor(Request { id, swap, asker });
+        self.schedule(self.now + there, self.client(), request);
+    }
+
+    pub(super) fn serve_at_anchor(&mut self, Request { id, swap, asker }: Request) {
+        let server = self.server(id);
+        let (delay, outcome) = if server.is_down {
+            (RETRY, AnchorTask::Ask(swap))
+        } else {
+            server.row = swap.map_or(server.row, |swap| swap.apply(server.row));
+            (0, AnchorTask::Answer(server.row))
+        };
+        if let Some((validator, life, back)) = asker
+            && self.party_state(validator).life == life
+        {
+            self.after(validator, back + delay, outcome);
+        }
+    }
+
+    fn after(&mut self, validator: Party, wait: Millis, task: AnchorTask) {
+        self.schedule(self.now + wait, validator, Action::Task(Task::Anchor(task)));
+    }
+}
