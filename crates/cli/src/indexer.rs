@@ -2,7 +2,7 @@
 
 use crate::{options::FolderOptions, output::Output};
 use anyhow::Result;
-use lantern_indexer::{Config, Database, Server};
+use lantern_indexer::{Config, Database, Server, VaultAddress};
 use serde_json::json;
 use std::{
     net::{IpAddr, SocketAddr},
@@ -39,6 +39,10 @@ pub struct Args {
     /// Another indexer to fill holes from, which need not be trusted; may be repeated
     #[arg(long, value_name = "URL")]
     peer: Vec<String>,
+    /// A vault to fill holes from, which need not be trusted: a folder, or https://ENDPOINT/BUCKET. A private bucket's
+    /// keys go in LANTERN_VAULT_KEY_ID and LANTERN_VAULT_SECRET; may be repeated
+    #[arg(long, value_name = "PLACE")]
+    vault: Vec<VaultAddress>,
     /// A proxy whose X-Forwarded-For is believed; may be repeated
     #[arg(long, value_name = "IP")]
     proxy: Vec<IpAddr>,
@@ -62,6 +66,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         listen: args.listen,
         admin: args.admin,
         peers: args.peer,
+        vaults: args.vault,
         proxies: args.proxy,
         queries: args
             .queries

@@ -1,5 +1,6 @@
 //! An indexer's settings.
 
+use lantern_vault::VaultAddress;
 use std::{
     net::{IpAddr, SocketAddr},
     path::PathBuf,
@@ -28,6 +29,8 @@ pub struct Config {
     pub admin: Option<SocketAddr>,
     /// The URLs of other indexers, from which to fill holes. They need not be trusted.
     pub peers: Vec<String>,
+    /// The vaults from which to fill holes. They need not be trusted either.
+    pub vaults: Vec<VaultAddress>,
     /// The proxies whose `X-Forwarded-For` is believed, so that their clients each get a share.
     pub proxies: Vec<IpAddr>,
     /// How many queries may use the database at once.
@@ -54,6 +57,7 @@ impl Config {
             listen,
             admin: None,
             peers: Vec::new(),
+            vaults: Vec::new(),
             proxies: Vec::new(),
             queries: Self::DEFAULT_QUERIES,
             allows_unsynced: false,

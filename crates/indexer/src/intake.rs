@@ -151,12 +151,28 @@ impl Intake {
         let new: Result<usize, _> =
             blocking(move || entries.into_iter().map(|entry| this.add_one(entry)).sum()).await;
 
-        if 2 * new? <= brought {
+        self.rest_if_stale(new?, brought, began).await;
+        Ok(())
+    }
+
+    /// The same, but it goes on past an entry that does not verify. Returns how many do.
+    pub async fn add_sound(self: &Arc<Self>, entries: Vec<Entry>) -> usize {
+        let began = Instant::now();
+        let brought: usize = entries.iter().map(|entry| entry.transfers().len()).sum();
+        let this = self.clone();
+        let add = move || Vec::from_iter(entries.into_iter().flat_map(|entry| this.add_one(entry)));
+        let new = blocking(add).await;
+
+        self.rest_if_stale(new.iter().sum(), brought, began).await;
+        new.len()
+    }
+
+    async fn rest_if_stale(&self, new: usize, brought: usize, began: Instant) {
+        if 2 * new <= brought {
             let work = began.elapsed();
             let _turn = self.resting.lock().await;
             sleep(work).await;
         }
-        Ok(())
     }
 
     /// Returns how many of its transfers are new.

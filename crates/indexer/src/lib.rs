@@ -5,14 +5,14 @@
 //!
 //! ```text
 //! validators ──▶ follow ──┐                                       ┌──▶ search ──▶ http
-//!                         ├──▶ intake ──▶ writer ──▶ store ───────┤
+//! vaults ──────▶ import ──┼──▶ intake ──▶ writer ──▶ store ───────┤
 //! indexers ────▶ repair ──┘    (ledger)              (database)   └──▶ audit ◀── checkpoints
 //! ```
 //!
 //! - `follow` lists every validator's feed, and fetches each entry from one of them.
 //! - `intake` drops the transfers that the `ledger` of slots already has, and queues the rest.
 //! - `writer` commits that queue to the `store`, which is SQLite or ClickHouse.
-//! - `audit` compares what is stored with each checkpoint, and `repair` fills the holes that it finds.
+//! - `audit` compares what is stored with each checkpoint, and `repair` and `import` fill the holes that it finds.
 //! - `check` reads rows back with their receipts, `census` makes sure of their keys, and `mend` turns what is damaged into holes.
 //!
 //! The database holds all of the state. So the process may be killed at any moment, or moved to another machine.
@@ -25,6 +25,7 @@ mod cursor;
 mod follow;
 mod genesis;
 mod http;
+mod import;
 mod intake;
 mod ledger;
 mod mend;
@@ -41,4 +42,5 @@ mod writer;
 
 pub use config::{Config, Database};
 pub use http::openapi_json;
+pub use lantern_vault::VaultAddress;
 pub use server::{Error, Server};

@@ -3,6 +3,7 @@
 use crate::{Config, http, shared::Shared, writer};
 use lantern_client::History;
 use lantern_net::{FileError, NetworkFolder};
+use lantern_vault::{Access, Vault, VaultError};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -19,6 +20,8 @@ pub enum Error {
     Listen(SocketAddr, io::Error),
     #[error("`{0}` is not an indexer's URL, such as https://history.example")]
     Peer(String),
+    #[error(transparent)]
+    Vault(#[from] VaultError),
     #[error("{0}")]
     Database(String),
 }
@@ -27,6 +30,7 @@ pub enum Error {
 pub struct Server {
     shared: Arc<Shared>,
     peers: Vec<History>,
+    vaults: Vec<Vault>,
     address: SocketAddr,
     listener: TcpListener,
     admin: Option<TcpListener>,
@@ -42,10 +46,13 @@ impl Server {
             History::new(network.clone(), &[url]).map_err(|_| Error::Peer(url.clone()))
         };
         let peers = config.peers.iter().map(peer).collect::<Result<_, _>>()?;
+        let vault = |address| Vault::open(address, network.id(), Access::Read);
+        let vaults = config.vaults.iter().map(vault).collect::<Result<_, _>>()?;
 
         let listener = listen(config.listen)?;
         Ok(Self {
             peers,
+            vaults,
             address: listener
                 .local_addr()
                 .map_err(|error| Error::Listen(config.listen, error))?,
@@ -65,7 +72,7 @@ impl Server {
     pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let _forget_intake = Closing(self.shared.clone());
         let mut writing = JoinSet::new();
-        writing.spawn(writer::run(self.shared.clone(), self.peers));
+        writing.spawn(writer::run(self.shared.clone(), self.peers, self.vaults));
         let mut admin = JoinSet::new();
         if let Some(listener) = self.admin {
             admin.spawn(http::serve_admin(self.shared.clone(), listener));

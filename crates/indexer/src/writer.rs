@@ -8,6 +8,7 @@
 use crate::{
     audit::{Auditor, Checkpoints, Proved},
     follow::{Cursor, Followers},
+    import::Import,
     intake::{Intake, Taken},
     ledger::{Ledger, PARTS, Part, part_of},
     mend::{Damage, Survey, look_out, review, scrub},
@@ -20,6 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::TryStreamExt as _;
 use lantern_client::History;
 use lantern_protocol::{Entry, decode, encode};
+use lantern_vault::Vault;
 use std::{
     convert::Infallible,
     sync::{
@@ -59,10 +61,10 @@ fn part_note(part: usize) -> String {
 }
 
 /// Keeps the history up to date. It ends only if the operator must step in, and says why.
-pub async fn run(shared: Arc<Shared>, peers: Vec<History>) -> String {
+pub async fn run(shared: Arc<Shared>, peers: Vec<History>, vaults: Vec<Vault>) -> String {
     let mut survey = None;
     loop {
-        let ended = session(&shared, &peers, survey.take()).await;
+        let ended = session(&shared, &peers, &vaults, survey.take()).await;
         *shared.view.lock() = None;
         *shared.intake.lock() = None;
         match ended {
@@ -81,6 +83,7 @@ pub async fn run(shared: Arc<Shared>, peers: Vec<History>) -> String {
 async fn session(
     shared: &Arc<Shared>,
     peers: &[History],
+    vaults: &[Vault],
     survey: Option<Survey>,
 ) -> Result<Survey, StoreError> {
     let network = shared.network();
@@ -113,6 +116,9 @@ async fn session(
     }
     for peer in peers {
         sources.spawn(Repair::new(intake.clone(), checkpoints.clone(), peer.clone()).run());
+    }
+    for vault in vaults {
+        sources.spawn(Import::new(intake.clone(), checkpoints.clone(), vault.clone()).run());
     }
 
     let auditor = Auditor {

@@ -2,6 +2,7 @@
 
 use lantern_net::{FileError, read_toml, write_toml};
 use lantern_protocol::{Address, Backend};
+use lantern_vault::VaultAddress;
 use serde::{Deserialize, Serialize};
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -31,6 +32,8 @@ pub struct Config {
     pub disk_budget_mib: NonZeroU32,
     /// Whether to keep the whole log for ever. The budget is then ignored.
     pub archive: bool,
+    /// Where to copy every receipt before the log is pruned.
+    pub vault: Option<VaultAddress>,
     /// What checks signatures.
     pub signatures: Backend,
     /// The keys of gateways that go before strangers when the validator is busy, and whose vouches it uses.
@@ -61,6 +64,7 @@ impl Default for Config {
             admin: (Ipv4Addr::LOCALHOST, 7401).into(),
             disk_budget_mib: const { NonZeroU32::new(17 << 10).unwrap() },
             archive: false,
+            vault: None,
             signatures: Backend::default(),
             gateways: Vec::new(),
             max_strangers: const { NonZeroU16::new(256).unwrap() },
@@ -83,6 +87,7 @@ impl Config {
         for named in always.into_iter().chain(&mut config.witness) {
             *named = path.with_file_name("").join(&*named);
         }
+        config.vault = (config.vault).map(|vault| vault.within(&path.with_file_name("")));
         Ok(config)
     }
 

@@ -15,6 +15,7 @@
 
 use crate::{
     Error,
+    copier::{Copier, Progress},
     disk::{Storage, or_halt},
     fair::Lane,
     hub::{Work, spawn},
@@ -62,6 +63,7 @@ pub(crate) struct Pruner {
     told: Arc<Told>,
     stop: mpsc::Sender<()>,
     thread: JoinHandle<()>,
+    copier: Option<Copier>,
     /// Whether the rules were last told of a limit on their room.
     has_told_room: bool,
 }
@@ -69,7 +71,7 @@ pub(crate) struct Pruner {
 /// What the rules last said, and the answer.
 #[derive(Default)]
 pub(crate) struct Told {
-    keep_from: AtomicU64,
+    progress: Arc<Progress>,
     is_indispensable: AtomicBool,
     /// All the bytes that they have appended, what that was at the last look, and what it may come to.
     appended: AtomicU64,
@@ -93,7 +95,12 @@ impl Told {
     /// Prunes until the log and what is `reserved` fit in `room`, or the rules need all the rest.
     fn prune(&self, storage: &Storage, reserved: u64, room: u64) {
         let _alone = self.pruning.lock();
-        let (log, keep_from) = (&storage.log, self.keep_from.load(Relaxed));
+        let (log, keep_from) = (&storage.log, self.progress.keep_from.load(Relaxed));
+        // A vault that is a little behind may use half of the margin. One that is further behind loses its turn.
+        let room = match self.progress.is_behind() {
+            true => room + (room / 14).min(SPARE_BYTES / 2),
+            false => room,
+        };
         while reserved + log.bytes_from(0) > room
             && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
         {
@@ -232,10 +239,11 @@ impl Pruner {
     pub fn start(storage: Arc<Storage>, keep_from: u64) -> Self {
         let (stop, stopped) = mpsc::channel();
         let told = Arc::new(Told {
-            keep_from: keep_from.into(),
             ceiling: u64::MAX.into(),
             ..Told::default()
         });
+        told.progress.keep_from.store(keep_from, Relaxed);
+        let copier = Copier::start(storage.clone(), told.progress.clone());
         let heard = told.clone();
         let thread = spawn("pruner", move || {
             let mut watch = Watch::default();
@@ -254,6 +262,7 @@ impl Pruner {
             told,
             stop,
             thread,
+            copier,
             has_told_room: false,
         }
     }
@@ -283,7 +292,7 @@ impl Pruner {
 
     /// Lets the records before `keep_from` go, when their room is wanted.
     pub fn permit(&self, keep_from: u64) {
-        self.told.keep_from.store(keep_from, Relaxed);
+        self.told.progress.keep_from.store(keep_from, Relaxed);
     }
 
     /// Says whether the others are too few to make a checkpoint without this validator.
@@ -292,6 +301,9 @@ impl Pruner {
     }
 
     pub fn finish(self) {
+        if let Some(copier) = self.copier {
+            copier.finish();
+        }
         drop(self.stop);
         self.thread.join().expect("a panic ends the process");
     }
@@ -327,7 +339,7 @@ pub(crate) fn would_first_prune(
 }
 
 fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
-    let keep_from = told.keep_from.load(Relaxed);
+    let keep_from = told.progress.keep_from.load(Relaxed);
     // This is read first, so that what comes meanwhile may be counted twice, and is never missed.
     let appended = told.appended.load(Acquire);
     let Storage {
@@ -428,10 +440,8 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
             log.append(|bytes| bytes.extend([0; 1 << 16]));
             log.sync().unwrap();
         }
-        let told = Arc::new(Told {
-            keep_from: log.end().into(),
-            ..Told::default()
-        });
+        let told = Arc::new(Told::default());
+        told.progress.keep_from.store(log.end(), Relaxed);
         let identity = Identity {
             network: hub.network.clone(),
             me: 0,

@@ -158,10 +158,10 @@ impl Installed {
 }
 
 /// An entry was recorded, but it or its batch has been pruned.
-pub(super) struct Gone;
+pub struct Gone;
 
 /// The entry in the record at `index`, if that record is one.
-pub(super) fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entry>, Gone> {
+pub fn read_entry(disk: &dyn Disk, index: LogIndex) -> Result<Option<Entry>, Gone> {
     read_entry_with(disk, index, |record| read_batch(disk, record))
 }
 

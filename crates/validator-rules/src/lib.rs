@@ -41,7 +41,7 @@ mod witness;
 
 pub use anchoring::{Anchoring, Held, Step};
 pub use caller::{Caller, Connection, Source};
-pub use disk::{Disk, DiskPressure, Leeway, Snapshot};
+pub use disk::{Disk, DiskPressure, Leeway, Snapshot, read_entry};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};

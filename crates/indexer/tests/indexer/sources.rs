@@ -316,16 +316,3 @@ async fn a_state_that_a_liar_sends_slowly_gives_way_to_one_that_is_surely_held()
     let status = indexer.wait_for("the next proof", is_beyond).await;
     assert_eq!(status.complete.map(|proved| proved.transfers), Some(115));
 }
-
-/// Validators' disks are bounded, so this needs an archive or a second indexer that stayed up.
-#[tokio::test]
-#[should_panic(expected = "65 receipts are lost")]
-async fn what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive() {
-    let world = World::new().await;
-    let (indexer, _) = with_holes(&world, None).await;
-    let has_all_there_is = |status: &IndexerStatus| {
-        status.transfers >= 33 && status.checked.is_some_and(|at| at.transfers == 90)
-    };
-    let missing = indexer.wait_for("an audit", has_all_there_is).await.missing;
-    assert!(missing == 0, "{missing} receipts are lost");
-}

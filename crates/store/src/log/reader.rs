@@ -1,6 +1,9 @@
 //! The log as other threads see it: they read records, and prune old ones, while it grows.
 
-use super::segment::{self, Segment};
+use super::{
+    BOOKMARK,
+    segment::{self, Segment},
+};
 use crate::{Error, error::At as _, file};
 use parking_lot::RwLock;
 use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
@@ -50,6 +53,24 @@ impl LogReader {
     /// The indexes of the records that are written and not pruned.
     pub fn held(&self) -> Range<u64> {
         self.layout.read().held()
+    }
+
+    /// Where the full segments end.
+    pub fn closed_until(&self) -> u64 {
+        self.layout.read().open
+    }
+
+    /// The index that was last saved with [`Self::set_bookmark`], unless that is lost.
+    pub fn bookmark(&self) -> Result<Option<u64>, Error> {
+        match file::read_checked(&self.folder.join(BOOKMARK)) {
+            Err(Error::Damaged { .. }) => Ok(None),
+            bytes => Ok(bytes?.try_into().ok().map(u64::from_le_bytes)),
+        }
+    }
+
+    /// Saves a reader's place. It is kept in the log's folder, so that it is wiped or restored with the log.
+    pub fn set_bookmark(&self, index: u64) -> Result<(), Error> {
+        file::replace(&self.folder.join(BOOKMARK), &index.to_le_bytes())
     }
 
     /// How much disk the log would take, once pruned to `index`.

@@ -1,0 +1,131 @@
+//! Filling holes from a [vault](lantern_vault).
+//!
+//! A hole lies after the last checkpoint that was proved, so its parcel was most likely made after that checkpoint's time.
+//! Those hours are read first. But a parcel's time is only its maker's clock, so while holes remain, the earlier hours are
+//! read too, from the latest back.
+//!
+//! Each vault has a task of its own, and each entry is verified. So a vault that is forged or damaged wastes only that task's time.
+
+use crate::{audit::Checkpoints, intake::Intake, position, shared::blocking};
+use futures_util::{StreamExt as _, stream};
+use lantern_protocol::{Entry, Millis};
+use lantern_vault::{Hour, Parcel, ParcelName, Vault, VaultError};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::sleep;
+
+/// How long between tries. Most holes are only entries that are still on their way from a validator.
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// Parcels may still come for an hour this long after it has ended.
+const OPEN_FOR: Millis = 3_600_000;
+
+/// How many parcels are fetched and verified at once.
+const PARCELS_AT_ONCE: usize = 4;
+
+pub struct Import {
+    intake: Arc<Intake>,
+    checkpoints: Arc<Checkpoints>,
+    vault: Vault,
+    /// The parcels that have been read, of the hours that are not finished.
+    read: BTreeMap<Hour, BTreeSet<ParcelName>>,
+    /// The hours that are over, and of which every parcel has been read.
+    finished: BTreeSet<Hour>,
+}
+
+impl Import {
+    pub fn new(intake: Arc<Intake>, checkpoints: Arc<Checkpoints>, vault: Vault) -> Self {
+        Self {
+            intake,
+            checkpoints,
+            vault,
+            read: BTreeMap::new(),
+            finished: BTreeSet::new(),
+        }
+    }
+
+    pub async fn run(mut self) -> Infallible {
+        loop {
+            sleep(PAUSE).await;
+            if self.intake.missing() > 0
+                && let Err(error) = self.fill().await
+            {
+                tracing::warn!("cannot fill holes from a vault: {error}");
+            }
+        }
+    }
+
+    async fn fill(&mut self) -> Result<(), VaultError> {
+        let proved = self.checkpoints.last_proof();
+        let since = Hour::of(proved.map_or(0, |proved| proved.milestone().time));
+        let mut earlier = self.vault.hours().await?;
+        if earlier.is_empty() {
+            tracing::warn!("a vault holds nothing of this network");
+        }
+        earlier.retain(|hour| !self.finished.contains(hour));
+        let likely = earlier.split_off(earlier.partition_point(|hour| *hour < since));
+
+        for hour in likely {
+            self.read_hour(hour).await?;
+        }
+        // The parcel that is wanted may be yet to come, so this goes only one hour further back in each try.
+        for hour in earlier.into_iter().rev() {
+            if self.read_hour(hour).await? > 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in the parcels of `hour` that are unread, while there are holes. Returns how many it has read.
+    async fn read_hour(&mut self, hour: Hour) -> Result<usize, VaultError> {
+        let (intake, vault) = (&self.intake, &self.vault);
+        if intake.missing() == 0 {
+            return Ok(0);
+        }
+        let is_over = hour < Hour::of(position::now().saturating_sub(OPEN_FOR));
+        let mut unread = vault.parcels(&hour).await?;
+        let read = self.read.entry(hour.clone()).or_default();
+        unread.retain(|name| !read.contains(name));
+
+        let wanted = unread.len();
+        let taken = stream::iter(unread)
+            .take_while(|_| std::future::ready(intake.missing() > 0))
+            .map(|name| async move { take_in(intake, vault, &name).await.then_some(name) })
+            .buffered(PARCELS_AT_ONCE);
+        let before = read.len();
+        read.extend(taken.collect::<Vec<_>>().await.into_iter().flatten());
+
+        let count = read.len() - before;
+        if is_over && count == wanted {
+            self.read.remove(&hour);
+            self.finished.insert(hour);
+        }
+        Ok(count)
+    }
+}
+
+/// Takes in each entry of a parcel that verifies. Returns false if the parcel must be asked for again.
+async fn take_in(intake: &Arc<Intake>, vault: &Vault, name: &ParcelName) -> bool {
+    intake.room().await;
+    let parcel: Parcel = match vault.get(name).await {
+        Ok(parcel) => parcel,
+        Err(error) => {
+            tracing::warn!("cannot read a parcel: {error}");
+            return matches!(error, VaultError::NotAParcel(_));
+        }
+    };
+
+    let decode = move || parcel.entries().map(Result::ok).collect();
+    let entries: Vec<Option<Entry>> = blocking(decode).await;
+    let count = entries.len();
+    let sound = (intake.add_sound(entries.into_iter().flatten().collect())).await;
+    if sound < count {
+        tracing::warn!(parcel = %name, entries = count - sound, "a vault holds entries that do not verify");
+    }
+    true
+}

@@ -1,0 +1,110 @@
+//! Holes that only a vault can fill.
+
+use crate::{indexer::Indexer, world::World};
+use lantern_indexer::{Database, VaultAddress};
+use lantern_protocol::{Certificate, Entry, Millis, history::IndexerStatus};
+use lantern_vault::{Access, Parcel, Vault};
+use std::{fs, path::PathBuf, time::SystemTime};
+
+/// An indexer has proved 25 transfers, and is down while five entries come and are pruned. Returns those.
+async fn away(world: &World) -> (Database, Vec<Entry>) {
+    let indexer = Indexer::start(world);
+    world.pay(25);
+    world.checkpoint();
+    indexer.proved_complete(world).await;
+    let database = indexer.crash().await;
+
+    (0..5).for_each(|_| _ = world.pay(13));
+    let feed = world.script.lock().feeds[0].entries.clone();
+    world.prune();
+    world.pay(8);
+    let missed = feed.into_iter().skip(1).map(|(_, entry)| entry);
+    (database, missed.collect())
+}
+
+fn folder(world: &World) -> PathBuf {
+    world.root.path().join("vault")
+}
+
+fn with_the_vault(world: &World, database: Database) -> Indexer {
+    Indexer::with(world, database, |config| {
+        config.vaults = vec![VaultAddress::folder(folder(world))]
+    })
+}
+
+fn now() -> Millis {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as Millis
+}
+
+async fn put(world: &World, entries: &[Entry], first: u64, time: Millis) {
+    fs::create_dir_all(folder(world)).unwrap();
+    let address = VaultAddress::folder(folder(world));
+    let vault = Vault::open(&address, world.network.id(), Access::Write).unwrap();
+    let mut parcel = Parcel::default();
+    entries.iter().for_each(|entry| parcel.push(entry.clone()));
+    vault.put(parcel, 0, first, time).await.unwrap();
+}
+
+async fn assert_lacks(indexer: &Indexer, missing: u64) {
+    let has_all_there_is = |status: &IndexerStatus| {
+        status.transfers == 98 - missing && status.checked.is_some_and(|at| at.transfers == 90)
+    };
+    let status = indexer.wait_for("an audit", has_all_there_is).await;
+    assert_eq!(status.missing, missing);
+    assert!(missing == 0 || status.incomplete.is_some());
+}
+
+#[tokio::test]
+async fn what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive() {
+    let world = World::new().await;
+    let (database, missed) = away(&world).await;
+
+    // The vault is away at first.
+    let indexer = with_the_vault(&world, database);
+    assert_lacks(&indexer, 65).await;
+
+    // One maker's clock is years slow.
+    put(&world, &missed[..2], 0, 1_000_000_000_000).await;
+    put(&world, &missed[2..], 2, now()).await;
+    assert_lacks(&indexer, 0).await;
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    indexer.assert_exact(&world).await;
+}
+
+#[tokio::test]
+async fn a_vault_that_is_forged_or_damaged_adds_nothing_false_and_hides_nothing_sound() {
+    let world = World::new().await;
+    let (database, mut missed) = away(&world).await;
+    let Entry::Batch(batch, certificate) = missed[0].clone() else {
+        unreachable!()
+    };
+    let too_few = Certificate {
+        votes: certificate.votes[1..].to_vec(),
+        ..certificate
+    };
+    let sound = std::mem::replace(&mut missed[0], Entry::Batch(batch, too_few));
+    put(&world, &missed, 0, now()).await;
+
+    // The parcel loses the end of its last entry, and gets neighbours that are no parcels.
+    let only = |folder| {
+        fs::read_dir(folder)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path()
+    };
+    let parcel = only(only(only(folder(&world))));
+    let bytes = fs::read(&parcel).unwrap();
+    fs::write(&parcel, &bytes[..bytes.len() - 1]).unwrap();
+    fs::write(parcel.with_file_name("0-notes.txt"), "notes").unwrap();
+    let huge = fs::File::create(parcel.with_file_name("0-huge")).unwrap();
+    huge.set_len(1 << 36).unwrap();
+
+    let indexer = with_the_vault(&world, database);
+    assert_lacks(&indexer, 26).await;
+    put(&world, &[sound, missed[4].clone()], 1, now()).await;
+    assert_lacks(&indexer, 0).await;
+    indexer.assert_exact(&world).await;
+}

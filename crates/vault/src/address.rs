@@ -1,0 +1,136 @@
+//! Where a vault is, as an operator writes it.
+
+use crate::VaultError;
+use object_store::path::Path as ObjectPath;
+use reqwest::Url;
+use serde::{Deserialize, Serialize};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+/// Stores that have no regions accept this one.
+const DEFAULT_REGION: &str = "us-east-1";
+
+/// A folder, or `https://ENDPOINT/BUCKET[/PREFIX][?region=REGION]`. It never holds a secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct VaultAddress {
+    text: String,
+    place: Place,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    Folder(PathBuf),
+    Bucket {
+        endpoint: String,
+        bucket: String,
+        region: String,
+        prefix: ObjectPath,
+    },
+}
+
+impl VaultAddress {
+    /// The vault in `folder`.
+    pub fn folder(folder: impl Into<PathBuf>) -> Self {
+        let folder = folder.into();
+        Self {
+            text: folder.display().to_string(),
+            place: Place::Folder(folder),
+        }
+    }
+
+    /// The same vault, if a relative path starts from `base`.
+    pub fn within(self, base: &Path) -> Self {
+        match &self.place {
+            Place::Folder(folder) => Self::folder(base.join(folder)),
+            Place::Bucket { .. } => self,
+        }
+    }
+
+    pub(crate) fn place(&self) -> &Place {
+        &self.place
+    }
+}
+
+fn bucket_at(text: &str) -> Option<Place> {
+    let url = Url::parse(text).ok()?;
+    let is_plain = url.username().is_empty() && url.password().is_none();
+    if !is_plain || url.fragment().is_some() || !matches!(url.scheme(), "http" | "https") {
+        return None;
+    }
+
+    let region = match &Vec::from_iter(url.query_pairs())[..] {
+        [] => DEFAULT_REGION.to_owned(),
+        [(name, region)] if name == "region" => region.to_string(),
+        _ => return None,
+    };
+    let path = ObjectPath::from_url_path(url.path()).ok()?;
+    let mut parts = path.parts();
+    Some(Place::Bucket {
+        endpoint: url.origin().ascii_serialization(),
+        bucket: parts.next()?.as_ref().to_owned(),
+        region,
+        prefix: parts.collect(),
+    })
+}
+
+impl FromStr for VaultAddress {
+    type Err = VaultError;
+
+    fn from_str(text: &str) -> Result<Self, VaultError> {
+        if !text.is_empty() && !text.contains("://") {
+            return Ok(Self::folder(text));
+        }
+        Ok(Self {
+            text: text.to_owned(),
+            place: bucket_at(text).ok_or(VaultError::Malformed)?,
+        })
+    }
+}
+
+impl TryFrom<String> for VaultAddress {
+    type Error = VaultError;
+
+    fn try_from(text: String) -> Result<Self, VaultError> {
+        text.parse()
+    }
+}
+
+impl From<VaultAddress> for String {
+    fn from(address: VaultAddress) -> Self {
+        address.text
+    }
+}
+
+impl fmt::Display for VaultAddress {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.text.fmt(out)
+    }
+}
+
+#[test]
+fn a_url_must_name_its_endpoint_and_bucket_and_hold_no_secret() {
+    let place = |text: &str| text.parse::<VaultAddress>().ok().map(|it| it.place);
+    let bucket = Place::Bucket {
+        endpoint: "https://s3.example:9000".into(),
+        bucket: "receipts".into(),
+        region: "eu-west-1".into(),
+        prefix: "a/b".into(),
+    };
+    let url = "https://s3.example:9000/receipts/a/b/?region=eu-west-1";
+    assert_eq!(place(url), Some(bucket));
+    assert_eq!(place("vault"), Some(Place::Folder("vault".into())));
+
+    for malformed in [
+        "",
+        "s3://receipts/a",
+        "https://s3.example/",
+        "https://id:secret@s3.example/receipts",
+        "https://s3.example/receipts?reigon=eu-west-1",
+    ] {
+        assert_eq!(place(malformed), None, "{malformed}");
+    }
+}

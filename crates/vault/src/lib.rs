@@ -1,0 +1,196 @@
+//! The vault: a folder or an S3 bucket that keeps receipts after validators have pruned them.
+//!
+//! Validators put [parcels](Parcel) there, and indexers fill their holes from those. Nobody need trust a vault, since each
+//! entry proves itself. `docs/history.md` is the guide.
+//!
+//! ```text
+//! NETWORK/2027-01-08T12/1799411820000-7-4096    the hour and the time of the copy, the validator, and its first record
+//! ```
+//!
+//! Nothing is ever changed or deleted. No name is used twice, so any number of validators may share a vault.
+
+mod address;
+mod parcel;
+mod transport;
+
+pub use address::VaultAddress;
+pub use parcel::Parcel;
+
+use address::Place;
+use jiff::Timestamp;
+use lantern_protocol::{Digest, Millis, ValidatorId};
+use object_store::{
+    ListResult, ObjectStore, ObjectStoreExt as _, RetryConfig, aws::AmazonS3Builder,
+    local::LocalFileSystem, path::Path,
+};
+use std::{env, path::PathBuf, sync::Arc};
+use transport::Transport;
+
+const KEY_ID: &str = "LANTERN_VAULT_KEY_ID";
+const SECRET: &str = "LANTERN_VAULT_SECRET";
+
+/// Why a vault cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum VaultError {
+    #[error(
+        "a vault is a folder, or a URL of the form https://ENDPOINT/BUCKET[/PREFIX][?region=REGION]; \
+         its keys belong in {KEY_ID} and {SECRET}"
+    )]
+    Malformed,
+    #[error("set both {KEY_ID} and {SECRET}, for the vault")]
+    NoKeys,
+    #[error("{0} is not a parcel that this version can read")]
+    NotAParcel(String),
+    #[error(transparent)]
+    Http(#[from] reqwest::Error),
+    #[error(transparent)]
+    Store(#[from] object_store::Error),
+}
+
+/// What its user will do with a vault.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Only read it. With no keys, a bucket is taken to be public.
+    Read,
+    /// Add to it.
+    Write,
+}
+
+/// One network's part of a vault.
+#[derive(Clone)]
+pub struct Vault {
+    backend: Backend,
+    root: Path,
+}
+
+#[derive(Clone)]
+enum Backend {
+    Folder(PathBuf),
+    Bucket(Arc<dyn ObjectStore>),
+}
+
+/// The parcels that were made in one hour, by their makers' clocks. Hours sort in order of time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hour(String);
+
+impl Hour {
+    /// The one that holds `time`.
+    pub fn of(time: Millis) -> Self {
+        let time = Timestamp::from_millisecond(time as i64).unwrap_or(Timestamp::MAX);
+        Self(time.strftime("%Y-%m-%dT%H").to_string())
+    }
+}
+
+/// Where a parcel is.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ParcelName(Path);
+
+impl Vault {
+    /// This sends nothing, so it works while the vault is away. A bucket's keys come from the environment.
+    pub fn open(
+        address: &VaultAddress,
+        network: Digest,
+        access: Access,
+    ) -> Result<Self, VaultError> {
+        let (backend, prefix) = match address.place() {
+            Place::Folder(folder) => (Backend::Folder(folder.clone()), Path::default()),
+            Place::Bucket {
+                endpoint,
+                bucket,
+                region,
+                prefix,
+            } => {
+                let retry = RetryConfig {
+                    // Whoever uses a vault tries again for ever, and must hear of each failure.
+                    max_retries: 0,
+                    ..RetryConfig::default()
+                };
+                let builder = with_keys(AmazonS3Builder::new(), access)?
+                    .with_endpoint(endpoint)
+                    .with_bucket_name(bucket)
+                    .with_region(region)
+                    .with_retry(retry)
+                    .with_http_connector(Transport::new(endpoint)?);
+                (Backend::Bucket(Arc::new(builder.build()?)), prefix.clone())
+            }
+        };
+        let root = prefix.join(network.to_string());
+        Ok(Self { backend, root })
+    }
+
+    /// A folder is looked for each time, and never made: if it is missing, its volume may not be mounted.
+    fn store(&self) -> Result<Arc<dyn ObjectStore>, VaultError> {
+        Ok(match &self.backend {
+            Backend::Folder(folder) => {
+                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
+            }
+            Backend::Bucket(bucket) => bucket.clone(),
+        })
+    }
+
+    /// Durably stores a parcel that `validator` has made `now`, of its log from the record `first`.
+    pub async fn put(
+        &self,
+        parcel: Parcel,
+        validator: ValidatorId,
+        first: u64,
+        now: Millis,
+    ) -> Result<(), VaultError> {
+        let folder = self.root.clone().join(Hour::of(now).0);
+        let name = folder.join(format!("{now}-{validator}-{first}"));
+        self.store()?.put(&name, parcel.into_bytes().into()).await?;
+        Ok(())
+    }
+
+    /// The hours that have parcels, oldest first.
+    pub async fn hours(&self) -> Result<Vec<Hour>, VaultError> {
+        let folders = self.list(&self.root).await?.common_prefixes;
+        let names = folders.iter().filter_map(Path::filename);
+        let mut hours = Vec::from_iter(names.map(|name| Hour(name.into())));
+        hours.sort_unstable();
+        Ok(hours)
+    }
+
+    /// The parcels of `hour`, oldest first.
+    pub async fn parcels(&self, hour: &Hour) -> Result<Vec<ParcelName>, VaultError> {
+        let listed = self.list(&self.root.clone().join(&*hour.0)).await?;
+        let mut names =
+            Vec::from_iter(listed.objects.into_iter().map(|it| ParcelName(it.location)));
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    async fn list(&self, folder: &Path) -> Result<ListResult, VaultError> {
+        Ok(self.store()?.list_with_delimiter(Some(folder)).await?)
+    }
+
+    /// Fetches a parcel. Nothing in it has been verified.
+    pub async fn get(&self, ParcelName(name): &ParcelName) -> Result<Parcel, VaultError> {
+        let not_a_parcel = || VaultError::NotAParcel(name.to_string());
+        let object = self.store()?.get(name).await?;
+        if object.meta.size > Parcel::MAX_BYTES as u64 {
+            return Err(not_a_parcel());
+        }
+        Parcel::from_bytes(object.bytes().await?.into()).ok_or_else(not_a_parcel)
+    }
+}
+
+impl std::fmt::Display for ParcelName {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// The library is always given keys, if only empty ones. With none, it would ask the cloud's metadata service for some.
+fn with_keys(builder: AmazonS3Builder, access: Access) -> Result<AmazonS3Builder, VaultError> {
+    let [id, secret] = [KEY_ID, SECRET].map(|name| env::var(name).unwrap_or_default());
+    let is_public = id.is_empty() && secret.is_empty() && access == Access::Read;
+    if !is_public && (id.is_empty() || secret.is_empty()) {
+        return Err(VaultError::NoKeys);
+    }
+    Ok(builder
+        .with_access_key_id(id)
+        .with_secret_access_key(secret)
+        .with_skip_signature(is_public))
+}
