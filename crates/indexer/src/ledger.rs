@@ -1,13 +1,13 @@
 //! Which slots the indexer holds, and which it should.
 //!
-//! At most one transfer is ever certified for a slot, so this set is all that it takes to store each transfer once. A
-//! sender's sequences have no gaps, so the set is about one number for each sender. And a checkpoint gives each
-//! sender's next sequence, so comparing the two names every missing transfer exactly.
+//! At most one transfer is ever certified for a slot, so this set is all that it takes to store each transfer once. The
+//! sequences of a [lane](Lane) have no gaps, so the set is about one number for each lane. And a checkpoint gives each
+//! lane's next sequence, so comparing the two names every missing transfer exactly.
 //!
 //! It is cut into parts by address. Each is saved by itself, so that saving 40 million senders never stops the intake.
 
 use ahash::RandomState;
-use lantern_protocol::{Address, Invalid, Slot, decode, encode, history::Hole};
+use lantern_protocol::{Address, Invalid, Lane, Slot, decode, encode, history::Hole};
 use std::collections::{BTreeMap, HashMap};
 
 /// With 40 million senders, a part is saved as 25 MB.
@@ -18,7 +18,8 @@ pub fn part_of(sender: &Address) -> usize {
     usize::from(sender.0[0]) * PARTS / 256
 }
 
-#[derive(Clone, Copy, Default)]
+/// One lane. Only its own sequences count in what follows.
+#[derive(Clone, Copy)]
 struct Sender {
     /// Every sequence below this is held, and this one is not.
     next: u64,
@@ -28,15 +29,25 @@ struct Sender {
     audited: u64,
 }
 
+impl Sender {
+    fn new(lane: Lane) -> Self {
+        Self {
+            next: lane.first(),
+            due: 0,
+            audited: 0,
+        }
+    }
+}
+
 /// The slots of the senders in one range of addresses.
 pub struct Part {
-    senders: HashMap<Address, Sender, RandomState>,
+    senders: HashMap<Lane, Sender, RandomState>,
     /// The runs of slots that are held beyond a gap: the first of each, and the sequence after its last.
     islands: BTreeMap<Slot, u64>,
     missing: u64,
 }
 
-/// How a part is saved. What is due is left out, since the next audit learns it again.
+/// How a part is saved: each sender's `next` in lane 0, and every other run that is held. What is due is left out, since the next audit learns it again.
 type Saved = (Vec<(Address, u64)>, Vec<(Slot, u64)>);
 
 impl Default for Part {
@@ -52,34 +63,36 @@ impl Default for Part {
 
 impl Part {
     pub fn save(&self) -> Vec<u8> {
-        let senders = self.senders.iter().filter(|(_, sender)| sender.next > 0);
-        let saved: Saved = (
-            senders
-                .map(|(&address, sender)| (address, sender.next))
-                .collect(),
-            self.islands
-                .iter()
-                .map(|(&first, &end)| (first, end))
-                .collect(),
-        );
+        let mut saved: Saved = (Vec::new(), Vec::from_iter(self.islands.clone()));
+        for (lane, sender) in &self.senders {
+            match lane.number {
+                _ if sender.next == lane.first() => {}
+                0 => saved.0.push((lane.owner, sender.next)),
+                _ => saved.1.push((lane.slot(lane.first()), sender.next)),
+            }
+        }
         encode(&saved)
     }
 
     pub fn load(bytes: &[u8]) -> Result<Self, Invalid> {
-        let (senders, islands): Saved = decode(bytes)?;
+        let (senders, runs): Saved = decode(bytes)?;
         let mut part = Self::default();
         part.senders.reserve(senders.len());
         for (address, next) in senders {
-            part.senders.insert(
-                address,
-                Sender {
-                    next,
-                    ..Sender::default()
-                },
-            );
+            part.sender(address.lane(0)).next = next;
         }
-        part.islands.extend(islands);
+        for (first, end) in runs {
+            if first.opens() {
+                part.sender(first.lane()).next = end;
+            } else {
+                part.islands.insert(first, end);
+            }
+        }
         Ok(part)
+    }
+
+    fn sender(&mut self, lane: Lane) -> &mut Sender {
+        self.senders.entry(lane).or_insert(Sender::new(lane))
     }
 
     /// Begins the audit of another checkpoint.
@@ -90,7 +103,8 @@ impl Part {
     }
 
     fn insert(&mut self, slot: Slot) -> bool {
-        let sender = self.senders.entry(slot.sender).or_default();
+        let lane = slot.lane();
+        let sender = self.senders.entry(lane).or_insert(Sender::new(lane));
         if slot.sequence < sender.next {
             return false;
         }
@@ -98,10 +112,7 @@ impl Part {
         // The slot may extend the island before it, and may join that to the island after it.
         let mut first = slot;
         if slot.sequence > sender.next {
-            let start = Slot {
-                sequence: 0,
-                ..slot
-            };
+            let start = lane.slot(lane.first());
             match self.islands.range(start..=slot).next_back() {
                 Some((_, &end)) if end > slot.sequence => return false,
                 Some((&before, &end)) if end == slot.sequence => first = before,
@@ -124,25 +135,29 @@ impl Part {
         true
     }
 
-    fn expect(&mut self, address: Address, due: u64) {
-        let sender = self.senders.entry(address).or_default();
+    fn expect(&mut self, next: Slot) {
+        let (lane, due) = (next.lane(), next.sequence);
+        let sender = self.sender(lane);
         let from = sender.due.max(sender.next);
         sender.due = sender.due.max(due);
         sender.audited = due;
 
-        let holes = self.holes_between(address, from, due);
+        let holes = self.holes_between(lane, from, due);
         self.missing += holes.iter().map(|hole| hole.until - hole.from).sum::<u64>();
     }
 
-    /// What `sender` lacks from a sequence that is at least its `next`, up to `until`.
-    fn holes_between(&self, sender: Address, mut from: u64, until: u64) -> Vec<Hole> {
+    /// What `lane` lacks from a sequence that is at least its `next`, up to `until`.
+    fn holes_between(&self, lane: Lane, mut from: u64, until: u64) -> Vec<Hole> {
         let mut holes = Vec::new();
         if from >= until {
             return holes;
         }
 
-        let slot = |sequence| Slot { sender, sequence };
-        for (first, &end) in self.islands.range(slot(0)..slot(until)) {
+        let sender = lane.owner;
+        for (first, &end) in self
+            .islands
+            .range(lane.slot(lane.first())..lane.slot(until))
+        {
             if from < first.sequence {
                 let until = first.sequence;
                 holes.push(Hole {
@@ -164,25 +179,26 @@ impl Part {
         holes
     }
 
-    /// The holes of the first `most` senders that have any, `after` an address, in order of slot.
+    /// The holes of the first `most` lanes that have any, `after` an address, and of their owners' other lanes, in order of slot.
     pub fn holes(&self, after: Option<Address>, most: usize) -> Vec<Hole> {
         if self.missing == 0 {
             return Vec::new();
         }
 
-        let is_listed = |&(&address, sender): &(&Address, &Sender)| {
-            sender.next < sender.due && Some(address) > after
+        let is_listed = |&(lane, sender): &(&Lane, &Sender)| {
+            sender.next < sender.due && Some(lane.owner) > after
         };
         let mut lacking: Vec<_> = self.senders.iter().filter(is_listed).collect();
         if lacking.len() > most {
-            lacking.select_nth_unstable_by_key(most, |&(address, _)| address);
-            lacking.truncate(most);
+            let (_, &mut (last, _), _) =
+                lacking.select_nth_unstable_by_key(most - 1, |&(lane, _)| lane);
+            lacking.retain(|(lane, _)| lane.owner <= last.owner);
         }
-        lacking.sort_unstable_by_key(|&(address, _)| address);
+        lacking.sort_unstable_by_key(|&(lane, _)| lane);
 
         let holes = lacking
             .into_iter()
-            .flat_map(|(&address, sender)| self.holes_between(address, sender.next, sender.due));
+            .flat_map(|(&lane, sender)| self.holes_between(lane, sender.next, sender.due));
         holes.collect()
     }
 }
@@ -206,16 +222,16 @@ impl Ledger {
         self.parts[part_of(&slot.sender)].insert(slot)
     }
 
-    /// Notes that the checkpoint which is being audited holds every sequence of `sender` below `due`.
-    pub fn expect(&mut self, sender: Address, due: u64) {
-        if due > 0 {
-            self.parts[part_of(&sender)].expect(sender, due);
+    /// Notes that the checkpoint which is being audited holds every slot of a lane before its `next`.
+    pub fn expect(&mut self, next: Slot) {
+        if next.count() > 0 {
+            self.parts[part_of(&next.sender)].expect(next);
         }
     }
 
     /// Whether that checkpoint holds `slot`.
     pub fn is_audited(&self, slot: Slot) -> bool {
-        let sender = self.parts[part_of(&slot.sender)].senders.get(&slot.sender);
+        let sender = self.parts[part_of(&slot.sender)].senders.get(&slot.lane());
         sender.is_some_and(|sender| slot.sequence < sender.audited)
     }
 
@@ -248,7 +264,8 @@ mod tests {
 
             for _ in 0..200 {
                 let sender = Address([dice.random_range(0..3); 32]);
-                let sequence = dice.random_range(0..40);
+                let first = sender.lane(dice.random_range(0..3)).first();
+                let sequence = first + dice.random_range(0..20);
                 let slot = |sequence| Slot { sender, sequence };
                 match dice.random_range(0..20) {
                     0 => {
@@ -256,8 +273,8 @@ mod tests {
                         due.clear();
                     }
                     1 | 2 => {
-                        ledger.expect(sender, sequence);
-                        due.extend((0..sequence).map(slot));
+                        ledger.expect(slot(sequence));
+                        due.extend((first..sequence).map(slot));
                     }
                     _ => assert_eq!(ledger.insert(slot(sequence)), held.insert(slot(sequence))),
                 }
@@ -269,7 +286,11 @@ mod tests {
                                 }| {
                     (from..until).map(move |sequence| Slot { sender, sequence })
                 };
-                let holes = ledger.parts[0].holes(None, 3);
+                let mut holes = Vec::<Hole>::new();
+                for _ in 0..3 {
+                    let after = holes.last().map(|hole| hole.sender);
+                    holes.extend(ledger.parts[0].holes(after, 1));
+                }
                 let named: Vec<_> = holes.into_iter().flat_map(slots_of).collect();
                 assert_eq!(named, Vec::from_iter(due.difference(&held).copied()));
                 assert_eq!(ledger.missing(), named.len() as u64);
