@@ -1,25 +1,43 @@
 """Serves chdb, which is a current ClickHouse as a library, with as much of ClickHouse's HTTP interface as the indexer uses."""
 
-import queue
 import re
 import sys
 import tempfile
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
 from chdb.session import Session
 
-SESSIONS = 16
-
 folder, port = sys.argv[1], int(sys.argv[2])
-idle: queue.LifoQueue[Session] = queue.LifoQueue()
-for _ in range(SESSIONS):
-    idle.put(Session(folder))
 running: set[str] = set()
 running_lock = threading.Lock()
+
+
+class Worker(threading.local):
+    """Each thread has a session of its own."""
+
+    def __init__(self) -> None:
+        self.session = Session(folder)
+        # A server leaves mutations to the background, and the library would wait for them.
+        self.session.query("SET mutations_sync = 0, max_threads = 1")
+
+    def run(self, parameters: dict[str, str], body: bytes) -> bytes:
+        self.session.query(f"USE {parameters.get('database', 'default')}")
+        if "query" in parameters:
+            insert, form = parameters["query"].rsplit(" FORMAT ", 1)
+            with tempfile.NamedTemporaryFile(dir=folder) as block:
+                block.write(body)
+                block.flush()
+                self.session.query(f"{insert} SELECT * FROM file('{block.name}', {form})")
+            return b""
+
+        sql = body.decode()
+        form = "Native" if sql.endswith(" FORMAT Native") else "TSV"
+        return bytes(self.session.query(sql.removesuffix(" FORMAT Native"), form).bytes())
 
 
 @contextmanager
@@ -38,33 +56,21 @@ def alone(query_id: str | None) -> Iterator[None]:
         running.remove(query_id)
 
 
-def run(session: Session, parameters: dict[str, str], body: bytes) -> bytes:
-    session.query(f"USE {parameters.get('database', 'default')}")
-    if "query" in parameters:
-        insert, form = parameters["query"].rsplit(" FORMAT ", 1)
-        with tempfile.NamedTemporaryFile(dir=folder) as block:
-            block.write(body)
-            block.flush()
-            session.query(f"{insert} SELECT * FROM file('{block.name}', {form})")
-        return b""
-
-    sql = body.decode()
-    form = "Native" if sql.endswith(" FORMAT Native") else "TSV"
-    return bytes(session.query(sql.removesuffix(" FORMAT Native"), form).bytes())
-
-
 class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
     def do_POST(self) -> None:
-        body = self.rfile.read(int(self.headers["Content-Length"]))
+        length = int(self.headers["Content-Length"])
+        body = self.rfile.read(length)
+        if len(body) < length:
+            return
         parameters = dict(parse_qsl(urlsplit(self.path).query))
-        session = idle.get()
         try:
             with alone(parameters.get("query_id")):
-                status, answer = 200, run(session, parameters, body)
+                status, answer = 200, workers.submit(worker.run, parameters, body).result()
         except RuntimeError as error:
             status, answer = 500, re.sub(r"^.*?(?=Code: )", "", str(error)).encode()
-        finally:
-            idle.put(session)
         self.send_response(status)
         self.send_header("Content-Length", str(len(answer)))
         self.end_headers()
@@ -74,5 +80,6 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
+worker, workers = Worker(), ThreadPoolExecutor(16)
 ThreadingHTTPServer.request_queue_size = 128
 ThreadingHTTPServer(("127.0.0.1", port), Handler).serve_forever()
