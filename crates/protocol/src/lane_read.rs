@@ -77,6 +77,10 @@ pub struct LaneCounters {
     #[serde(with = "decimal")]
     #[schema(value_type = Amount)]
     pub lane_balance: u64,
+    /// Where that row stands on the account's line, or zero if it is not open. A refund must end below any failed opening.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Amount)]
+    pub lane_debited: u128,
     /// The highest lane's next sequence.
     pub next: u64,
     /// All that the account ever received, its opening balance included.
@@ -191,6 +195,7 @@ impl LaneProof {
             counters: LaneCounters {
                 lane_next: median(all().map(|one| one.lane_next)),
                 lane_balance: median(all().map(|one| one.lane_balance)),
+                lane_debited: median(all().map(|one| one.lane_debited)),
                 next: median(all().map(|one| one.next)),
                 credited: median(all().map(|one| one.credited)).max(debited),
                 debited,

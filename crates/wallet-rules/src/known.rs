@@ -31,15 +31,6 @@ impl Known {
     pub fn iter(&self) -> impl Iterator<Item = &Transfer> {
         self.0.values().flatten()
     }
-
-    /// The proper openings of lanes above `row`'s, each with its base, in order of lane and then of base.
-    pub(crate) fn openings_above(&self, row: &Row) -> impl Iterator<Item = (&Transfer, u128)> {
-        let above = self.0.range(row.sequences().end..).flat_map(|(_, it)| it);
-        above.filter_map(|it| {
-            let base = it.base()?;
-            (*it == Transfer::opening(it.lane(), base)).then_some((it, base))
-        })
-    }
 }
 
 impl FromIterator<Transfer> for Known {
@@ -64,18 +55,19 @@ impl Rules {
         (row.next..row.sequences().end).map_while(funded).collect()
     }
 
-    /// The known openings that may yet cut `row`: those that leave a reserve on each side, and pay their own unit.
+    /// The known openings that may yet cut `row`, each with its base, in order of lane and then of base. They are
+    /// those that leave a reserve on each side, and pay their own unit.
     pub(crate) fn live_openings<'a>(
         &self,
         row: &Row,
         known: &'a Known,
     ) -> impl Iterator<Item = (&'a Transfer, u128)> {
         let least = row.debited.saturating_add(self.reserve.into()).max(1);
-        let bases = least..=self.greatest_base(row);
-        (known.openings_above(row)).filter(move |(_, base)| bases.contains(base))
-    }
-
-    pub(crate) fn greatest_base(&self, row: &Row) -> u128 {
-        row.credited.saturating_sub(u128::from(self.reserve) + 1)
+        let bases = least..=self.account(row).greatest_base(self.reserve);
+        let above = known.0.range(row.sequences().end..).flat_map(|(_, it)| it);
+        let openings = above
+            .filter(|it| it.is_opening())
+            .map(|it| (it, it.weight()));
+        openings.filter(move |(_, base)| bases.contains(base))
     }
 }

@@ -20,7 +20,7 @@ pub use known::Known;
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};
 
-use lantern_protocol::Address;
+use lantern_protocol::{Account, Address};
 use std::time::Duration;
 
 /// How long a transfer that is on its way may take to settle, before a wallet gives it up for stuck. Validators finish
@@ -38,6 +38,15 @@ impl Rules {
     /// The rules for `owner`, on a network with this `reserve`.
     pub fn new(owner: Address, reserve: u64) -> Self {
         Self { owner, reserve }
+    }
+
+    fn account(&self, row: &Row) -> Account {
+        Account {
+            address: self.owner,
+            next: row.next,
+            balance: (row.credited.saturating_sub(row.debited).try_into()).unwrap_or(u64::MAX),
+            debited: row.debited,
+        }
     }
 
     /// What `row` can still pay.

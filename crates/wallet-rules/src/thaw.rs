@@ -4,14 +4,11 @@
 //! opens only on evidence that it cannot: its own signatures, and a validator's word that the slot is undecided.
 
 use crate::{Known, Row, Rules};
-use lantern_protocol::{BASE_DEPTH, Slot, Transfer, decimal};
+use lantern_protocol::{BASE_DEPTH, CannotOpen, Transfer, decimal};
 use serde::Serialize;
 
 /// How many lanes a wallet tries above one row without asking. Money above a failed opening may stay held.
 const TRIES: u16 = 2;
-
-/// How far above its row any account may open a lane.
-const WINDOW: u16 = BASE_DEPTH / 2;
 
 /// What the driver and its user bring to a [`Step`].
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -81,30 +78,19 @@ impl Rules {
 
     /// The least base for `lane` that every honest validator accepts, if it has locked only what is `known`.
     pub fn base(&self, row: &Row, known: &Known, lane: u16) -> u128 {
-        let claims = self.claims(row, known);
-        let heaviest = claims.iter().filter_map(|rivals| rivals.last());
-        let payments = row.debited + heaviest.map(Transfer::weight).sum::<u128>();
-        let openings = (self.live_openings(row, known))
-            .filter(|(opening, _)| opening.lane().number < lane)
-            .map(|(_, base)| base + 1);
-        (openings.fold(payments, u128::max) + u128::from(self.reserve)).max(1)
+        self.account(row)
+            .least_base(self.reserve, lane, known.iter())
     }
 
     /// The first lane that no known opening has used, at the least base.
     fn open(&self, row: &Row, known: &Known, wish: Wish) -> Step {
-        let tried = known.openings_above(row).last();
-        let lane = tried.map_or(row.lane(), |(opening, _)| opening.lane().number) + 1;
-        let tries = lane - row.lane();
-        if tries > WINDOW || self.owner.lane(lane).first() > Slot::MAX_SEQUENCE {
-            return Step::NoLane;
-        }
-
-        let base = self.base(row, known, lane);
-        let opening = Transfer::opening(self.owner.lane(lane), base);
-        match (base + u128::from(self.reserve) + 1).checked_sub(row.credited) {
-            Some(lacking @ 1..) => Step::Unfunded { lacking },
-            _ if tries > TRIES && !wish.consents => Step::Ask(opening),
-            _ => Step::Open(opening),
+        match (self.account(row)).next_opening(self.reserve, BASE_DEPTH, known.iter()) {
+            Ok(opening) if opening.lane().number - row.lane() > TRIES && !wish.consents => {
+                Step::Ask(opening)
+            }
+            Ok(opening) => Step::Open(opening),
+            Err(CannotOpen::Unfunded { lacks }) => Step::Unfunded { lacking: lacks },
+            Err(CannotOpen::NoLane) => Step::NoLane,
         }
     }
 }

@@ -115,7 +115,7 @@ fn openings() -> Vec<Value> {
         step("a third try needs consent", top, &twice, waited, Ask(open(3, 156))),
         step("with consent it is made", top, &twice, consents, Open(open(3, 156))),
         step("an opening that the row has passed stops nothing", top, &[open(1, 104)], waited, Pay),
-        step("its lane is not used again", top, &[open(1, 104)], lost, Open(open(2, 105))),
+        step("its lane is not used again", top, &[open(1, 104)], lost, Open(open(2, 110))),
         step("an unfunded opening stops nothing", top, &[open(1, 995)], waited, Pay),
         step("a payment in an opening's slot is no opening", top, &[pay(LANE, 200)], waited, Pay),
         step("the window ends", top, &[open(8, 105), open(8, 106)], consents, NoLane),
