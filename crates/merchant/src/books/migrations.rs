@@ -61,7 +61,7 @@ async fn version(db: &mut AnyConnection) -> Result<u64, Error> {
         "SELECT count(*) FROM sqlite_schema WHERE name = 'totals'"
     } else {
         // Instances that start together take turns. The number means nothing.
-        db.execute("SELECT pg_advisory_xact_lock(7370)").await?;
+        db.execute("SET LOCAL lock_timeout = 0; SET LOCAL application_name = DEFAULT; SELECT pg_advisory_xact_lock(7370)").await?;
         "SELECT count(*) FROM pg_tables WHERE tablename = 'totals' AND schemaname = current_schema()"
     };
     if sql::count(db, has_totals).await? == 0 {

@@ -1,10 +1,14 @@
 //! Connections to the database. No wait on one is endless.
 //!
 //! A server whose machine has lost power closes no socket, and may come back at another address. So each statement
-//! has a time limit, and a pool that has only dead connections is replaced.
+//! has a time limit, and a pool that has only dead connections is replaced. No connection to a standby is kept.
+//!
+//! A pooler may hand each transaction another session. So whatever guards a write is set by its own transaction.
 
 use super::sql;
-use sqlx::{Any, AnyPool, Error, Executor, Transaction, any::AnyPoolOptions, pool::PoolConnection};
+use sqlx::{
+    Any, AnyPool, Error, Executor, SqlStr, Transaction, any::AnyPoolOptions, pool::PoolConnection,
+};
 use std::{sync::RwLock, time::Duration};
 
 /// How long the wait for a connection may be. It allows for a slow server, and for a queue of searches.
@@ -17,49 +21,65 @@ const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode 
 /// PostgreSQL caches a prepared statement's plan, and one that was made while a table was small
 /// would go on scanning all of it. So sequential scans are forbidden. That inflates the estimated
 /// cost of any that remain, which would set off JIT compilation, so that is turned off too.
-const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off; \
-    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
+const POSTGRES_SETTINGS: &str = "SET enable_seqscan = off; SET jit = off";
+
+/// Begins a write, whose commit is synced. A stricter level of isolation would fail it after each wait for the lock.
+///
+/// An instance that is paused in the middle of a write holds the lock that every write needs. So a writer waits only
+/// 3 s, and then finds the other's transaction by this name, and ends it.
+const POSTGRES_BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; \
+    SET LOCAL application_name = 'lantern merchant writer'; SET LOCAL lock_timeout = '3s'; \
+    SET LOCAL enable_seqscan = off; SET LOCAL jit = off; \
+    SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'";
+
+const IS_READ_ONLY: &str = "SELECT count(*) WHERE current_setting('transaction_read_only') = 'on'";
 
 pub struct Pool(RwLock<AnyPool>);
 
 impl Pool {
-    /// Opens a pool. Its connections to PostgreSQL get `postgres_settings` beside the usual ones.
-    pub async fn connect(
-        url: &str,
-        connections: u32,
-        postgres_settings: &'static str,
-    ) -> Result<Self, Error> {
+    pub async fn connect(url: &str, connections: u32) -> Result<Self, Error> {
         let options = AnyPoolOptions::new()
             .max_connections(connections)
             .acquire_timeout(ACQUIRE_TIMEOUT)
-            .after_connect(move |db, _| {
+            .after_connect(|db, _| {
                 Box::pin(async move {
                     if sql::is_sqlite(db) {
                         return db.execute(SQLITE_SETTINGS).await.map(drop);
                     }
-                    db.execute(POSTGRES_SETTINGS).await?;
-                    db.execute(postgres_settings).await.map(drop)
+                    // The pool tries again, and so follows an address that moves to the new primary.
+                    if sql::count(db, IS_READ_ONLY).await? > 0 {
+                        return Err(Error::Configuration(
+                            "the server is a standby, or read-only".into(),
+                        ));
+                    }
+                    db.execute(POSTGRES_SETTINGS).await.map(drop)
                 })
             });
         Ok(Self(RwLock::new(options.connect(url).await?)))
     }
 
     pub async fn acquire(&self) -> Result<PoolConnection<Any>, Error> {
-        let pool = self.current();
-        let connection = pool.acquire().await;
+        let connection = self.current().acquire().await;
 
         // sqlx waits for ever on a dead connection that is handed back, which keeps its place in the pool.
         if matches!(connection, Err(Error::PoolTimedOut)) {
-            let (options, address) = (pool.options().clone(), pool.connect_options());
-            let fresh = options.connect_lazy_with((*address).clone());
-            *self.0.write().expect("nothing panics with the lock") = fresh;
+            self.renew();
         }
         connection
     }
 
+    /// Gives up every connection.
+    pub fn renew(&self) {
+        let pool = self.current();
+        let (options, address) = (pool.options().clone(), pool.connect_options());
+        let fresh = options.connect_lazy_with((*address).clone());
+        *self.0.write().expect("nothing panics with the lock") = fresh;
+    }
+
     pub async fn begin(&self) -> Result<Transaction<'static, Any>, Error> {
         let connection = self.acquire().await?;
-        sql::in_time(Transaction::begin(connection, None)).await
+        let begin = (!sql::is_sqlite(&connection)).then_some(SqlStr::from_static(POSTGRES_BEGIN));
+        sql::in_time(Transaction::begin(connection, begin)).await
     }
 
     pub async fn close(self) {
