@@ -6,6 +6,7 @@
 //!
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
+//! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //!
 //! Each can be given one *flaw*, a rule weakened as in an earlier draft. Every flaw must lead to a
 //! counterexample, which shows both that the rule is needed and that the model can fail.
@@ -15,6 +16,7 @@
 
 pub mod checkpoints;
 pub mod payments;
+pub mod send_log;
 
 use stateright::{Checker as _, HasDiscoveries, Model};
 use std::{fmt::Debug, hash::Hash};
@@ -59,6 +61,7 @@ pub trait Searchable:
 
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
+impl Searchable for send_log::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
 pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {
