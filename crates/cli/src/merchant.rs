@@ -4,9 +4,9 @@ use crate::{
     options::{FolderOptions, cannot_write, passphrase, with_tokens},
     output::Output,
 };
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
-use lantern_merchant::{ApiKey, Config, Endpoint, Merchant, Scope};
+use lantern_merchant::{ApiKey, Config, Endpoint, Enrolment, Merchant, Scope};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Address, Counters};
 use serde_json::json;
@@ -14,11 +14,12 @@ use std::{
     fs::File,
     io::Write as _,
     net::SocketAddr,
-    os::unix::fs::OpenOptionsExt as _,
+    os::unix::fs::{MetadataExt as _, OpenOptionsExt as _, fchown},
     path::{Path, PathBuf, absolute},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::net::TcpListener;
+use toml_edit::DocumentMut;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,11 +41,17 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write the settings, with a new API key and webhook secret
-    Init(Init),
+    Init(Box<Init>),
     /// Add an API key to the settings, and print its secret
     Key(NewKey),
     /// Keep the service from signing until an operator resumes it, as after restoring a whole machine
     Halt,
+    /// Move a stopped service's send log to a PostgreSQL table, or vouch for the books after that table has gone back
+    SendLog {
+        /// The table's postgres:// URL [default: the one in the settings]
+        #[arg(value_name = "URL")]
+        table: Option<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -73,6 +80,9 @@ struct Init {
     /// A SQLite file, or a postgres:// URL [default: merchant.db]
     #[arg(long)]
     database: Option<String>,
+    /// The postgres:// URL of a server on another machine, for the send log, or `none` to keep that on this disk
+    #[arg(long, value_name = "URL")]
+    send_log_table: Option<String>,
     /// Where to listen
     #[arg(long, default_value = "127.0.0.1:7370")]
     listen: SocketAddr,
@@ -108,6 +118,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     match args.command {
         Some(Command::Key(key)) => return key.add(&args.config, config, &client, out),
         Some(Command::Halt) => return halt(config, client, out).await,
+        Some(Command::SendLog { table }) => {
+            return enrol(&args.config, config, table, &client, out).await;
+        }
         _ => {}
     }
 
@@ -147,6 +160,60 @@ async fn halt(config: Config, client: Client, out: Output) -> Result<()> {
     let prose = "Halted. Nothing will be signed until POST /v1/treasury/resume.";
     out.print(&json!({ "halted": true }), prose);
     Ok(())
+}
+
+async fn enrol(
+    path: &Path,
+    mut config: Config,
+    table: Option<String>,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let _alone = TcpListener::bind(config.listen).await.with_context(|| {
+        format!(
+            "cannot listen on {}; stop this instance of the service first",
+            config.listen
+        )
+    })?;
+    let mut settings: DocumentMut = std::fs::read_to_string(path)?.parse()?;
+    let is_new = table.is_some() && table != config.send_log_table;
+    config.send_log_table = table.or(config.send_log_table);
+    let enrolment = Merchant::enrol(&config, client.network(), config.wallet.as_deref()).await?;
+
+    if let Some(table) = config.send_log_table.filter(|_| is_new) {
+        settings["send_log_table"] = toml_edit::value(table);
+        replace_settings(path, &settings.to_string()).with_context(|| cannot_write(path))?;
+    }
+    let prose = match enrolment {
+        Enrolment::Unchanged => "The books follow that table already. Start the service.",
+        Enrolment::Moved => {
+            "The send log is now in that table. Back the database up, and start the service.\n\
+             Any other instance has stopped serving: run this command for it too."
+        }
+        Enrolment::BegunAnew => {
+            "That table now goes on from these books. Back the database up, and start the service.\n\
+             Signing is halted: see \"When it halts\" in docs/exchanges.md."
+        }
+    };
+    out.print(&json!({ "send_log": enrolment }), prose);
+    Ok(())
+}
+
+/// After a power cut the file is the old one or the new. Its owner and its mode stay.
+fn replace_settings(path: &Path, text: &str) -> std::io::Result<()> {
+    let path = path.canonicalize()?;
+    let (old, draft) = (path.metadata()?, path.with_extension("new"));
+    let mut options = File::options();
+    let file = options
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(old.mode())
+        .open(&draft)?;
+    fchown(&file, Some(old.uid()), Some(old.gid()))?;
+    write_durably(file, &draft, text)?;
+    std::fs::rename(draft, &path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
 /// Writes `text` to `file`, which is at `path`, so that it survives a power cut. Its secrets are shown only then.
@@ -207,6 +274,12 @@ impl Init {
             .account
             .or(of_wallet)
             .expect("clap requires one of the two");
+        let network = self.folder.load()?.network;
+        ensure!(
+            network.genesis().test || self.wallet.is_none() || self.send_log_table.is_some(),
+            "a service that holds a key needs --send-log-table: the postgres:// URL of a server on another machine, or \
+             `none`. With `none`, a snapshot of this machine can send a payout that was cancelled, and a reboot halts signing"
+        );
         // A payment that the read misses was issued at most this long before it, unless someone held it back.
         let opened_at = (SystemTime::now() - Duration::from_secs(60)).duration_since(UNIX_EPOCH)?;
         let opening = self.opening(account).await?;
@@ -228,6 +301,8 @@ impl Init {
             config.send_logs = Some("send-logs".into());
         }
 
+        config.send_log_table = self.send_log_table;
+
         let text = toml::to_string(&config)?;
         let file = File::options()
             .write(true)
@@ -236,6 +311,10 @@ impl Init {
             .open(path);
         file.and_then(|file| write_durably(file, path, &text))
             .with_context(|| cannot_write(path))?;
+        if let Err(error) = Merchant::begin_send_log(&config, &network).await {
+            std::fs::remove_file(path)?;
+            return Err(error.into());
+        }
 
         let path = path.display();
         let prose = format!(

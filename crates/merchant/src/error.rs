@@ -31,6 +31,24 @@ pub enum Error {
     /// The send log cannot be read or written.
     #[error("Cannot use the send log in {0}: {1}")]
     SendLog(std::path::PathBuf, std::io::Error),
+    /// The send log's table did not answer, or its server is unfit.
+    #[error("Cannot use the send log's table: {0}")]
+    Table(sqlx::Error),
+    /// That table cannot be used as it is.
+    #[error("Cannot use the send log's table: {0}.")]
+    TableUnfit(&'static str),
+    /// That table has gone back in time, or was never set up.
+    #[error(
+        "The send log's table is empty, or lacks entries that it once had. Bring them back, or stop the service and \
+         run `lantern merchant send-log`."
+    )]
+    TableLost,
+    /// The send log is in a table, and the settings name none.
+    #[error(
+        "This service's send log has moved to a table. Set `send_log_table`, or finish the move with \
+         `lantern merchant send-log`."
+    )]
+    TableUnnamed,
     /// There is no such record.
     #[error("There is no such {0}.")]
     NotFound(&'static str),
@@ -137,6 +155,10 @@ impl Error {
             | Self::Database(_)
             | Self::Client(_)
             | Self::Setup(_)
+            | Self::Table(_)
+            | Self::TableUnfit(_)
+            | Self::TableLost
+            | Self::TableUnnamed
             | Self::SendLog(..) => (
                 503,
                 "unavailable",
@@ -172,13 +194,18 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let (status, code, next) = error.advice();
-        let detail = if !matches!(error, Error::Database(_)) {
+        let detail = if !matches!(error, Error::Database(_) | Error::Table(_)) {
             error.to_string()
         } else {
             // Anyone can reach some routes, so a database's error goes to the log and not into the
             // answer.
             tracing::error!("{error}");
-            "The service cannot use its database.".into()
+            let name = if matches!(error, Error::Table(_)) {
+                "send log's table"
+            } else {
+                "database"
+            };
+            format!("The service cannot use its {name}.")
         };
         Self {
             code,

@@ -19,6 +19,7 @@ mod feed;
 mod history;
 mod http;
 mod invoice;
+mod keeping;
 mod keys;
 mod links;
 mod orders;
@@ -38,15 +39,16 @@ pub use config::{Cold, Config, Limits};
 pub use error::Error;
 pub use http::openapi_json;
 pub use invoice::{Exception, Hold, Invoice, Status, Terms};
+pub use keeping::Enrolment;
 pub use keys::{ApiKey, Scope};
 pub use payout::{Payout, PayoutKind, PayoutStatus};
 pub use webhooks::Endpoint;
 
 use books::{Books, Order};
 use history::Indexer;
+use keeping::Keeping;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::{Millis, Reference};
-use send_log::SendLog;
 use std::{
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -57,7 +59,6 @@ use tokio::{
     task::JoinSet,
 };
 use webhooks::Courier;
-use witness::Witnesses;
 use write_queue::WriteQueue;
 
 /// One shop's service.
@@ -105,26 +106,15 @@ impl Merchant {
 
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let network = client.network();
-        let log;
-        let mut salt = Reference(rand::random());
-        if let Some(wallet) = &wallet {
-            let logs = wallet.folder().join(format!("send-logs-{}", network.id()));
-            let witnesses = Witnesses::of(&logs, &config);
-            log = SendLog::open(logs.join(config.instance_name()), witnesses)?;
-            if let Ok(secret) = wallet.secret_for("deposit links") {
-                salt = payout::hashed_reference(&[&secret.0]);
-            }
-        } else if let (None, Some(logs)) = (&config.wallet, &config.send_logs) {
-            let name = records::Instance::KEYLESS.to_owned() + &config.instance_name();
-            log = SendLog::open(logs.join(name), Witnesses::of(logs, &config))?;
-        } else {
-            return Err(Error::Setup(
-                "Give the service its `wallet`, or leave that out and set `send_logs`. With no send log, a restore of \
-                 the database would forget invoices."
-                    .into(),
-            ));
-        }
-        let books = Books::open(&config, network, Some(log), salt).await?;
+        let keeping = Keeping::of(&config, network, wallet.as_ref().map(Wallet::folder)).await?;
+        let secret = wallet
+            .as_ref()
+            .map(|wallet| wallet.secret_for("deposit links"));
+        let salt = match secret {
+            Some(Ok(secret)) => payout::hashed_reference(&[&secret.0]),
+            _ => Reference(rand::random()),
+        };
+        let books = Books::open(&config, network, keeping, salt).await?;
         Ok(Arc::new(Self {
             outdated_comparison: books.totals().await?.reconciled_at,
             is_searching: AtomicBool::new(false),
@@ -179,10 +169,15 @@ impl Merchant {
         self.books.halt(reason).await
     }
 
-    /// As [`Self::halt`], whether or not a service runs. It needs no key, and touches no send log.
+    /// As [`Self::halt`], whether or not a service runs. It needs no key, and touches no file of a send log.
     pub async fn halt_books(config: &Config, client: &Client, reason: &str) -> Result<(), Error> {
         config.check(client.network())?;
-        let books = Books::open(config, client.network(), None, Reference(rand::random())).await?;
+        let network = client.network();
+        let keeping = match config.table_url() {
+            Some(url) => Keeping::Table(books::Table::open(url, config, network).await?, None),
+            None => Keeping::Nowhere,
+        };
+        let books = Books::open(config, network, keeping, Reference(rand::random())).await?;
         books.halt(reason).await
     }
 

@@ -1,4 +1,5 @@
-//! The send log: what this instance has sent and written, kept on its own disk, apart from the database.
+//! The send log: what this instance has sent and written, kept on its own disk, apart from the database. A service
+//! that names a table keeps the same entries there instead (`books/table.rs`).
 //!
 //! **A signed transfer leaves this instance only after it is in the log,** and a write to the books is acknowledged
 //! only after its [`Entry`] is. So if the database forgets either, the log still has it (`books/recall.rs`).
@@ -78,6 +79,12 @@ pub struct Entry {
     pub payouts: Vec<Payout>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub payout_bundles: Vec<PayoutBundle>,
+    /// In a table, the transfers that were signed or adopted. A file log keeps its last run apart.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub signed: Vec<SignedTransfer>,
+    /// In a table, where an operator has vouched for the books.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub beginning: Option<Beginning>,
     /// Whether signing is halted, if that is news to the log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub switch: Option<Switch>,
@@ -93,6 +100,15 @@ pub struct Entry {
     /// Whether signing was resumed anywhere in a stretch.
     #[serde(skip)]
     pub has_resumed: bool,
+}
+
+/// What books from before a table's log began must hold, since the table does not.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Beginning {
+    /// For each instance that had a file log, the position from which that was moved to the table.
+    pub needs: BTreeMap<String, u64>,
+    /// Whether an earlier log was lost, so that no older books will do.
+    pub follows_loss: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,7 +189,7 @@ impl Entry {
         format!("\n{json}\n")
     }
 
-    fn followed_by(mut self, next: Self) -> Self {
+    pub fn followed_by(mut self, next: Self) -> Self {
         self.is_loss = next.leaves_loss(self.is_loss);
         self.has_resumed |= next.switch == Some(Switch::Resumed);
         self.number = self.number.max(next.number);
@@ -182,6 +198,7 @@ impl Entry {
         self.received.extend(next.received);
         self.payouts.extend(next.payouts);
         self.payout_bundles.extend(next.payout_bundles);
+        self.signed.extend(next.signed);
         self.switch = next.switch.or(self.switch);
         self.instances = next.instances.or(self.instances);
         self.opening = next.opening.or(self.opening);

@@ -31,9 +31,10 @@ fn plan_of(instance: &str) -> String {
 }
 
 impl PayoutWrite<'_> {
-    /// Whether another instance, even a new one, could undo this write. A snapshot of SQLite's memory includes the service's own.
+    /// Whether another instance, even a new one, could undo this write. A snapshot of SQLite's memory includes the
+    /// service's own, and a table has the entry of any write that could come back.
     pub fn needs_plan(&self) -> bool {
-        self.inner.books.config.is_postgres()
+        self.inner.books.config.is_postgres() && self.inner.books.table.is_none()
     }
 
     fn own_plan(&self) -> String {

@@ -7,7 +7,8 @@
 
 use super::sql;
 use sqlx::{
-    Any, AnyPool, Error, Executor, SqlStr, Transaction, any::AnyPoolOptions, pool::PoolConnection,
+    Any, AnyConnection, AnyPool, Connection as _, Error, Executor, SqlStr, Transaction,
+    any::AnyPoolOptions, pool::PoolConnection,
 };
 use std::{sync::RwLock, time::Duration};
 
@@ -41,21 +42,13 @@ impl Pool {
         let options = AnyPoolOptions::new()
             .max_connections(connections)
             .acquire_timeout(ACQUIRE_TIMEOUT)
-            .after_connect(|db, _| {
-                Box::pin(async move {
-                    if sql::is_sqlite(db) {
-                        return db.execute(SQLITE_SETTINGS).await.map(drop);
-                    }
-                    // The pool tries again, and so follows an address that moves to the new primary.
-                    if sql::count(db, IS_READ_ONLY).await? > 0 {
-                        return Err(Error::Configuration(
-                            "the server is a standby, or read-only".into(),
-                        ));
-                    }
-                    db.execute(POSTGRES_SETTINGS).await.map(drop)
-                })
-            });
-        Ok(Self(RwLock::new(options.connect(url).await?)))
+            .after_connect(|db, _| Box::pin(prepare(db)));
+        let pool = options.connect(url).await;
+        // The pool does not say why it gave up.
+        if matches!(pool, Err(Error::PoolTimedOut)) {
+            prepare(&mut sql::in_time(AnyConnection::connect(url)).await?).await?;
+        }
+        Ok(Self(RwLock::new(pool?)))
     }
 
     pub async fn acquire(&self) -> Result<PoolConnection<Any>, Error> {
@@ -89,4 +82,17 @@ impl Pool {
     fn current(&self) -> AnyPool {
         self.0.read().expect("nothing panics with the lock").clone()
     }
+}
+
+/// If this fails the pool tries again, and so follows an address that moves to a new primary.
+async fn prepare(db: &mut AnyConnection) -> Result<(), Error> {
+    if sql::is_sqlite(db) {
+        return db.execute(SQLITE_SETTINGS).await.map(drop);
+    }
+    if sql::count(db, IS_READ_ONLY).await? > 0 {
+        return Err(Error::Configuration(
+            "the server is a standby, or read-only".into(),
+        ));
+    }
+    db.execute(POSTGRES_SETTINGS).await.map(drop)
 }

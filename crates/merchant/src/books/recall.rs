@@ -14,6 +14,7 @@ use super::{
     Books, Write,
     absences::Watch,
     deposits::revision_row,
+    following::Place,
     payouts::{PayoutWrite, Refunded},
     slots::outbox_row,
     sql,
@@ -51,7 +52,7 @@ const COPIED: &str =
 const MENDED: &str = "The send log had gone back in time, and all that this machine had logged has been brought back \
     from its memory. Resume unless that log has been used on another machine since.";
 
-const LACKING: &str = "The books lack entries that a send log has lost too.";
+pub(super) const LACKING: &str = "The books lack entries that a send log has lost too.";
 
 pub(super) const UNREMEMBERED: &str = "The account sent a transfer that neither the books nor any send log remembers. \
     Either both were restored from a backup, or the key is in use elsewhere.";
@@ -84,13 +85,15 @@ pub(super) struct Memory {
     pub witnessed: Witnessed,
     pub watch: Watch,
     /// How many times the books have been seen to go back.
-    lapses: u64,
+    pub lapses: u64,
+    /// The latest era that a read has found.
+    era: u64,
     /// Whether they have done so under one lineage, which other instances may not notice.
     is_lapse_hidden: bool,
     /// What `lapses` was at the last check-in.
-    checked_in_after: Option<u64>,
+    pub checked_in_after: Option<u64>,
     /// How many times this process has checked in.
-    check_ins: u64,
+    pub check_ins: u64,
     /// What that was when the books were last compared with a quorum's count of the account's transfers.
     surveyed_after: u64,
 }
@@ -115,7 +118,11 @@ impl Memory {
 
     /// Grows whenever the books have gone back, or may have.
     pub fn upsets(&mut self) -> u64 {
-        self.lapses + self.watch.absences()
+        self.lapses + self.watch.absences() + self.era
+    }
+
+    pub fn see_era(&mut self, era: u64) {
+        self.era = self.era.max(era);
     }
 
     pub fn is_of(&self, lineage: &str) -> bool {
@@ -218,7 +225,14 @@ impl Books {
             return Ok(());
         }
 
+        if let Some(table) = &self.table {
+            return self.check_in_with(table).await;
+        }
+
         let mut write = self.begin().await?;
+        if Place::read(&mut write.db).await?.is_some() {
+            return Err(Error::TableUnnamed);
+        }
         let lapses = self.memory().lapses;
         let logs = write.logs_at_hand().await?;
         let has_started = self.check_ins() == 0;
@@ -286,7 +300,9 @@ impl Books {
         write.commit_anyway().await?;
         self.memory().checked_in_after = Some(lapses);
         if has_started && !logs.is_empty() {
-            self.send_log().await?.adopt_folder().await?;
+            if let Some(mut own) = self.send_log().await {
+                own.adopt_folder().await?;
+            }
             for (mut log, _) in logs.into_iter().skip(1) {
                 log.adopt_folder().await?;
             }
@@ -311,39 +327,14 @@ impl Books {
                 Some(Switch::Resumed) => halt = None,
                 None => {}
             }
-            self.restore(stretch, log.run()).await?;
+            let write = self.begin().await?.restore(stretch, log.run()).await?;
+            write.commit_anyway().await?;
         }
         Ok(Copied {
             halt,
             has_loss,
             lacks_entries,
         })
-    }
-
-    /// Three writes, since each needs the records of the one before.
-    async fn restore(&self, stretch: Entry, run: &[SignedTransfer]) -> Result<(), Error> {
-        let mut write = self.begin().await?;
-        write.totals.era = write.totals.era.max(stretch.number);
-        let invoices = stretch.invoices.iter().map(|invoice| invoice.created_at);
-        let payouts = stretch.payouts.iter().map(|payout| payout.created_at);
-        write.extend_loss(invoices.chain(payouts).max()).await?;
-        if let Some(opening) = stretch.opening {
-            write.restore_opening(opening);
-        }
-        write.restore_instances(stretch.instances).await?;
-        write.restore_invoices(stretch.invoices).await?;
-        write.restore_links(stretch.links).await?;
-        write.commit().await?;
-
-        let mut write = self.begin().await?;
-        write.restore_payments(stretch.received).await?;
-        write.commit().await?;
-
-        let mut write = PayoutWrite::within(self.begin().await?).await?;
-        write.restore(stretch.payouts, run).await?;
-        let bundles = latest(stretch.payout_bundles, |bundle| bundle.id);
-        sql::put(&mut write.inner.db, &bundles).await?;
-        write.commit_anyway().await
     }
 }
 
@@ -353,7 +344,42 @@ fn latest<R, K: Ord>(records: Vec<R>, key: impl Fn(&R) -> K) -> Vec<R> {
     by_key.into_values().collect()
 }
 
-impl Write<'_> {
+impl<'a> Write<'a> {
+    /// Takes in the records of `stretch`. `run` has the signatures of its payouts that may be undecided.
+    pub(super) async fn restore(
+        mut self,
+        stretch: Entry,
+        run: &[SignedTransfer],
+    ) -> Result<PayoutWrite<'a>, Error> {
+        self.totals.era = self.totals.era.max(stretch.number);
+        let invoices = stretch.invoices.iter().map(|invoice| invoice.created_at);
+        let payouts = stretch.payouts.iter().map(|payout| payout.created_at);
+        self.extend_loss(invoices.chain(payouts).max()).await?;
+        if let Some(opening) = stretch.opening {
+            self.restore_opening(opening);
+        }
+        self.restore_instances(stretch.instances).await?;
+        self.restore_invoices(stretch.invoices).await?;
+        self.restore_links(stretch.links).await?;
+        self.store_invoices().await?;
+        self.restore_payments(stretch.received).await?;
+        self.store_invoices().await?;
+
+        let mut write = PayoutWrite::within(self).await?;
+        write.restore(stretch.payouts, run).await?;
+        let bundles = latest(stretch.payout_bundles, |bundle| bundle.id);
+        sql::put(&mut write.inner.db, &bundles).await?;
+        Ok(write)
+    }
+
+    /// Stores the invoices that have changed so far, for the next step to read.
+    async fn store_invoices(&mut self) -> Result<(), Error> {
+        let invoices = std::mem::take(&mut self.invoices);
+        self.restored
+            .extend(invoices.iter().map(|invoice| invoice.id));
+        Ok(sql::put(&mut self.db, &invoices).await?)
+    }
+
     fn row_of(&self, log: &SendLog) -> Option<&Instance> {
         self.instances.iter().find(|row| row.id == log.instance())
     }
@@ -394,7 +420,7 @@ impl Write<'_> {
 
     /// This instance's log, and how much of it the books hold. SQLite serves one machine, so the logs that this
     /// machine kept under other names are read too: nobody else will.
-    async fn logs_at_hand(&mut self) -> Result<Vec<(SendLog, u64)>, Error> {
+    pub(super) async fn logs_at_hand(&mut self) -> Result<Vec<(SendLog, u64)>, Error> {
         let Some(own) = &self.turn.log else {
             return Ok(Vec::new());
         };

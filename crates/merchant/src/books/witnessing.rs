@@ -73,6 +73,9 @@ impl Books {
 
     /// Waits until whatever has been read from the books so far is in a send log too.
     pub(super) async fn logged(&self) -> Result<(), Error> {
+        if let Some(table) = &self.table {
+            return Box::pin(self.reach_end_of(table)).await;
+        }
         if self.instance.is_none() {
             return Ok(());
         }
@@ -106,7 +109,7 @@ impl Write<'_> {
             .books
             .instance
             .as_ref()
-            .filter(|_| self.is_logged && !self.is_stranger)
+            .filter(|_| self.is_logged && !self.is_stranger && self.books.table.is_none())
         else {
             return Ok(Vec::new());
         };

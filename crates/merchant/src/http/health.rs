@@ -83,6 +83,7 @@ pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Er
 
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
+    books.follow_table().await?;
     let stale = now().saturating_sub(STALE_MS);
     // Before the totals, since a search that has ended has left its outcome there.
     let is_searching = merchant.is_searching.load(SeqCst);

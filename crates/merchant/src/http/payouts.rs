@@ -346,6 +346,7 @@ pub struct InstanceView {
 impl TreasuryView {
     pub async fn of(merchant: &Merchant) -> Result<Self, Error> {
         let books = &merchant.books;
+        books.follow_table().await?;
         let mut standing = books.standing().await?;
         // A halt is shown once it is logged. But whoever must retire an instance has to see its id.
         if standing.treasury.halted.is_some() && standing.absent.is_empty() {

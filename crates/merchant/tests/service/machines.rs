@@ -77,7 +77,7 @@ impl Shop {
     }
 
     /// Checks that the treasury has halted, and does what the guide says: cancels `path` again, and resumes.
-    async fn assert_halts_for(&self, path: &str) {
+    pub async fn assert_halts_for(&self, path: &str) {
         self.assert_held_in("halted").await;
         self.cancel(path).await;
         self.insist("/v1/treasury/resume", "k", json!({})).await;
@@ -89,7 +89,7 @@ impl Shop {
         self.paid("after the halt", 100).await;
     }
 
-    async fn cancel(&self, path: &str) {
+    pub async fn cancel(&self, path: &str) {
         let answer = self.insist(&format!("{path}/cancel"), "k", json!({})).await;
         assert_eq!(answer["status"], "cancelled");
     }
@@ -142,19 +142,43 @@ async fn a_reboot_needs_nobody_if_the_disk_never_goes_back_but_a_witness_is_stil
     shop.assert_halts_for(&path).await;
 }
 
-/// A known issue (Z192): nothing tells this from a boot from a snapshot.
+/// With files, nothing tells this from a boot from a snapshot (Z192).
 #[tokio::test]
-#[should_panic(expected = "it waits for its operator")]
 async fn a_reboot_with_no_restore_needs_nobody() {
-    let mut shop = Shop::funded(1_000).await;
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
     shop.reboot().await;
     let state = shop.state_once_learnt().await;
     assert_ne!(state, "halted", "it waits for its operator");
+    shop.paid("after the reboot", 100).await;
 }
 
-/// A known issue (Z193), and only on PostgreSQL: nothing tells this from books that have lost the first one's last writes.
+/// With files, nothing tells this from books that have lost the first one's last writes (Z193).
 #[tokio::test]
-async fn an_instance_that_returns_alone_is_expected_not_to_take_over() {
+async fn an_instance_that_returns_alone_takes_over() {
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
+    if !shop.is_on_postgres() {
+        return;
+    }
+    shop.start_apart("b").await;
+    shop.treasury_once("signing").await;
+    shop.stop_last().await;
+    shop.paid("by the first", 100).await;
+    shop.stop().await;
+
+    shop.start_apart("b").await;
+    let state = shop.state_once_learnt().await;
+    assert_eq!(state, "signing");
+    shop.paid("by the second alone", 100).await;
+    shop.start_apart("a").await;
+    shop.paid("with both back", 100).await;
+}
+
+#[tokio::test]
+async fn without_a_table_an_instance_that_returns_alone_awaits_the_other() {
     let mut shop = Shop::funded(1_000).await;
     if !shop.is_on_postgres() {
         return;
@@ -168,7 +192,7 @@ async fn an_instance_that_returns_alone_is_expected_not_to_take_over() {
 
     shop.start_apart("b").await;
     let state = shop.state_once_learnt().await;
-    assert_eq!(state, "awaiting_instances", "Z193 is fixed: want signing");
+    assert_eq!(state, "awaiting_instances");
     shop.start_apart("a").await;
     shop.paid("with both back", 100).await;
 }
@@ -233,15 +257,18 @@ async fn a_copy_of_a_witness_is_not_believed() {
     shop.assert_halts_for(&path).await;
 }
 
-/// A known issue: the machine is in every way as it was, so no record of the cancellation is left anywhere.
+/// The machine is in every way as it was, so only the table has the cancellation (Z50).
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout was sent")]
 async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
-    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    let Some((mut shop, path)) = Shop::with_a_table_and_a_waiting_payout().await else {
+        return;
+    };
     shop.stop().await;
     let witness = shop.witnesses("a-").remove(0);
     let memory = fs::read_to_string(&witness).unwrap();
-    let files = shop.read_send_log();
+    let mut files = shop.read_send_log();
+    let note = shop.send_log("in-table/a");
+    files.push((fs::read(&note).unwrap(), note));
     shop.dump().await;
     shop.start().await;
     shop.cancel(&path).await;
@@ -250,13 +277,7 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
     shop.revert().await;
     Shop::write_witness(&witness, &memory);
     shop.start().await;
-    shop.pay(NO_REFERENCE, 10_000);
-    let has_ended = async || {
-        let is_halted = shop.get("/v1/treasury").await["state"] == "halted";
-        (is_halted || !shop.sent().is_empty()).then_some(())
-    };
-    eventually(has_ended).await;
-    assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
+    shop.assert_nothing_waits().await;
 }
 
 #[tokio::test]
@@ -272,11 +293,12 @@ async fn a_request_that_a_snapshot_forgot_is_still_cancelled() {
     assert_eq!(payout["status"], "cancelled");
 }
 
-/// A known issue: the machine is exactly as if that payout had never been asked for.
+/// The machine is exactly as if that payout had never been asked for (Z50).
 #[tokio::test]
-#[should_panic(expected = "it was opened anew")]
 async fn a_request_that_a_snapshot_forgot_is_still_cancelled_after_a_reboot() {
-    let mut shop = Shop::funded(1_000).await;
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
     let snapshot = shop.snapshot().await;
     shop.cancel(&shop.withdraw("large", 2_000).await).await;
     shop.roll_back(snapshot).await;
@@ -1503,12 +1525,13 @@ async fn a_record_that_comes_back_after_a_loss_is_in_doubt_too() {
     shop.assert_halts_for(&payout).await;
 }
 
-/// A known issue: the service moves to another machine and takes an order. Then the first machine, which has not
-/// rebooted, gets a backup from before the move, of the log and of the database.
+/// The service moves to another machine and takes an order. Then the first machine, which has not rebooted, gets a
+/// backup from before the move, of the log and of the database (Z118).
 #[tokio::test]
-#[should_panic(expected = "it denies an invoice that it made")]
 async fn what_was_done_on_another_machine_is_not_denied() {
-    let mut shop = Shop::funded(1_000).await;
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
     let snapshot = shop.snapshot().await;
     shop.invoice(900).await;
     shop.stop().await;
@@ -1523,7 +1546,7 @@ async fn what_was_done_on_another_machine_is_not_denied() {
     shop.roll_back(snapshot).await;
     shop.config.witnesses = first;
     shop.start().await;
-    shop.treasury_once("halted").await;
+    shop.treasury_once("signing").await;
     let code = &shop.get(&path).await["code"];
     assert_ne!(code, "not_found", "it denies an invoice that it made");
 }
@@ -1724,12 +1747,13 @@ async fn a_tail_that_ended_long_ago_does_not_vouch_for_the_time_since() {
     assert_eq!(shop.get(&forgotten).await["code"], "not_found");
 }
 
-/// A known issue: the service comes back to the machine that it had left, and to the log and the database as they
-/// were then. Nothing that it can read has changed: not its files, its memory or the ledger.
+/// The service comes back to the machine that it had left, and to the log and the database as they were then.
+/// Only the table has changed: not its files, its memory or the ledger (Z118).
 #[tokio::test]
-#[should_panic(expected = "it denies an invoice that it made")]
 async fn a_log_that_was_left_behind_denies_nothing() {
-    let mut shop = Shop::funded(1_000).await;
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
     let snapshot = shop.last_snapshot().await;
     let witness = shop.witnesses("a-").remove(0);
     let memory = [witness, shop.newer_tail()];
@@ -1781,19 +1805,18 @@ async fn a_witness_that_was_hidden_for_one_run_is_not_believed() {
     assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
 }
 
-/// A known issue (Z169): as that, but no path that the log knows leads to the witness, as under another mount.
+/// No path that the log knows leads to the witness for one run, as under another mount (Z169).
 #[tokio::test]
-#[should_panic(expected = "a cancelled payout was sent")]
-async fn nor_is_one_that_was_out_of_reach_for_one_run() {
-    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+async fn a_cancellation_holds_though_the_witness_was_out_of_reach_for_its_run() {
+    let Some((mut shop, path)) = Shop::with_a_table_and_a_waiting_payout().await else {
+        return;
+    };
     let memory = tempfile::tempdir().unwrap();
     let [usual, aside] = ["usual", "aside"].map(|name| memory.path().join(name));
     fs::create_dir(&usual).unwrap();
     shop.stop().await;
     shop.config.witnesses = Some(usual.clone());
     shop.start().await;
-    // The change of folder counts as a reboot.
-    shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.treasury_once("signing").await;
     let snapshot = shop.last_snapshot().await;
 
@@ -1805,13 +1828,7 @@ async fn nor_is_one_that_was_out_of_reach_for_one_run() {
     fs::rename(&usual, memory.path().join("cover")).unwrap();
     fs::rename(&aside, &usual).unwrap();
     shop.start().await;
-    shop.pay(NO_REFERENCE, 10_000);
-    let has_ended = async || {
-        let is_halted = shop.get("/v1/treasury").await["state"] == "halted";
-        (is_halted || !shop.sent().is_empty()).then_some(())
-    };
-    eventually(has_ended).await;
-    assert_eq!(shop.sent(), [0; 0], "a cancelled payout was sent");
+    shop.assert_nothing_waits().await;
 }
 
 /// The first instance has found that it was called absent, and the second's log still says so. An old disk takes away
