@@ -57,6 +57,76 @@ fn a_service_without_the_key_never_runs_without_a_send_log() {
     net.run("merchant --config b.toml").fails("set `send_logs`");
 }
 
+#[test]
+fn on_a_real_network_a_service_with_a_key_names_a_table_elsewhere_or_declines() {
+    let net = Net::prepare("");
+    let genesis = net.path("localnet/network/genesis.json");
+    let mut real: Value = serde_json::from_slice(&fs::read(&genesis).unwrap()).unwrap();
+    real["test"] = false.into();
+    fs::write(genesis, real.to_string()).unwrap();
+
+    let init = "merchant init --name Shop --wallet localnet/wallets/bob --opening-balance 0";
+    net.run(init).fails("--send-log-table");
+    net.run(&format!("{init} --send-log-table log.db"))
+        .fails("postgres://");
+    net.run(&format!(
+        "{init} --send-log-table postgres://localhost:1/log"
+    ))
+    .fails("on this machine");
+    assert!(!net.path("merchant.toml").exists());
+    net.run(&format!("{init} --send-log-table none")).ok();
+}
+
+/// `scripts/test-postgres` names a server.
+#[test]
+fn one_command_moves_the_send_log_to_a_table() {
+    let Ok(server) = std::env::var("LANTERN_TEST_TABLE") else {
+        return;
+    };
+    let net = Net::prepare("");
+    let listen = harness::reserve_address();
+    let init = "merchant init --name Shop --wallet localnet/wallets/bob --opening-balance 0";
+    net.run(&format!("{init} --listen {listen} --send-log-table none"))
+        .ok();
+    let config = Config::load(&net.path("merchant.toml")).unwrap();
+    let serve = || {
+        let service = Process::spawn(net.command("merchant").env("RUNTIME_DIRECTORY", "."));
+        eventually("it serves", || {
+            open_invoice(&config).is_ok_and(|invoice| invoice["id"].is_string())
+        });
+        service
+    };
+
+    let service = serve();
+    let invoice = open_invoice(&config).unwrap();
+    let command = format!("merchant send-log {server}/postgres");
+    net.run(&command).fails("stop this instance");
+    drop(service);
+    assert_eq!(net.run(&command).ok()["send_log"], "moved");
+    assert_eq!(net.run("merchant send-log").ok()["send_log"], "unchanged");
+    net.run(&format!(
+        "{init} --config second.toml --send-log-table {server}/postgres"
+    ))
+    .fails("already");
+
+    // The machine is lost, but for its settings and its key.
+    fs::remove_dir_all(net.path(&format!(
+        "localnet/wallets/bob/send-logs-{}",
+        net.network().id()
+    )))
+    .unwrap();
+    for suffix in ["", "-wal", "-shm"] {
+        fs::remove_file(net.path(&format!("merchant.db{suffix}"))).ok();
+    }
+    let _service = serve();
+    let page = format!(
+        "GET /pay/{} HTTP/1.0\r\n\r\n",
+        invoice["id"].as_str().unwrap()
+    );
+    let page = io::read_to_string(send(listen, &page).unwrap()).unwrap();
+    assert!(page.starts_with("HTTP/1.0 200"), "{page}");
+}
+
 /// The settings are a pipe here, which takes a write and refuses to sync it.
 #[test]
 fn a_key_is_shown_only_once_it_would_survive_a_power_cut() {

@@ -28,6 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The arguments of `lantern-lab treasury`.
 #[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("shared").multiple(true))]
 pub struct Args {
     #[command(flatten)]
     shape: Shape,
@@ -37,12 +38,15 @@ pub struct Args {
     /// For how long.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=3_600))]
     seconds: u64,
-    /// How many instances of the service share the database.
-    #[arg(long, default_value_t = 1, requires = "postgres", value_parser = clap::value_parser!(u8).range(1..=8))]
+    /// How many instances of the service run. They share PostgreSQL, or else are twins, each with its own SQLite books.
+    #[arg(long, default_value_t = 1, requires = "shared", value_parser = clap::value_parser!(u8).range(1..=8))]
     instances: u8,
     /// The URL of an empty PostgreSQL database to use, instead of SQLite. Backups need pg_dump and psql.
-    #[arg(long)]
+    #[arg(long, group = "shared")]
     postgres: Option<String>,
+    /// The URL of a PostgreSQL database for the send log's table. With SQLite, a restore is then of the whole machine.
+    #[arg(long, group = "shared")]
+    table: Option<String>,
     /// A fault and its second, in order: kill, pause or resume the leader, back-up, restore, or run=COMMAND.
     /// [default: one kill half way]
     #[arg(long, value_name = "SECOND:FAULT")]

@@ -4,7 +4,7 @@ use super::{Args, Fault};
 use crate::testnet::{HOST, Process, lantern};
 use anyhow::{Result, ensure};
 use lantern_client::{KeyFile, Phrase};
-use lantern_merchant::{Config, Endpoint};
+use lantern_merchant::{Config, Endpoint, Merchant};
 use lantern_net::NetworkFolder;
 use std::{
     fs,
@@ -49,6 +49,8 @@ impl Service {
         shared.webhook = Some(Endpoint::new(format!("http://{}", hooks.local_addr()?)));
         shared.witnesses = Some(".".into());
         shared.database = args.postgres.clone().unwrap_or(shared.database);
+        shared.send_log_table = args.table.clone();
+        Merchant::begin_send_log(&shared, &network.network).await?;
 
         let mut service = Self {
             root: root.into(),
@@ -62,7 +64,13 @@ impl Service {
         for (index, port) in (first_port..).take(args.instances.into()).enumerate() {
             let name = format!("merchant-{index}");
             KeyFile::create(&root.join(&name), &phrase, 0, None)?;
+            let is_twin = index > 0 && args.postgres.is_none();
             let config = Config {
+                database: if is_twin {
+                    format!("{name}.db")
+                } else {
+                    shared.database.clone()
+                },
                 listen: (Ipv4Addr::LOCALHOST, port).into(),
                 public_url: format!("http://{}:{port}", Ipv4Addr::LOCALHOST),
                 wallet: Some(name.clone().into()),
@@ -95,6 +103,17 @@ impl Service {
         self.processes[0]
             .iter()
             .try_for_each(|process| process.pause(paused))
+    }
+
+    /// Without a table, the wallet's folder has the send log, and must not go back.
+    async fn copy_wallet(&self, from: &str, to: &str) -> Result<()> {
+        if self.configs[0].send_log_table.is_none() {
+            return Ok(());
+        }
+        run(Command::new("cp")
+            .args(["-aT", from, to])
+            .current_dir(&self.root))
+        .await
     }
 
     pub async fn suffer(&mut self, fault: &Fault) -> Result<()> {
@@ -141,6 +160,7 @@ impl Service {
                 for name in SQLITE_FILES {
                     fs::copy(self.root.join(name), backup(name))?;
                 }
+                self.copy_wallet("merchant-0", "wallet.backup").await?;
                 self.pause(false)
             }
             (Fault::Restore, None) => {
@@ -149,6 +169,7 @@ impl Service {
                 for name in SQLITE_FILES {
                     fs::copy(backup(name), self.root.join(name))?;
                 }
+                self.copy_wallet("wallet.backup", "merchant-0").await?;
                 self.processes[0] = Some(self.launch(0)?);
                 Ok(())
             }
