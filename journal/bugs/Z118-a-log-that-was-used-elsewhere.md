@@ -1,6 +1,6 @@
 # Z118: A service that moved, and comes back to its old machine without its data, denies what it did on the new one
 
-> 2027-01-02, `f38c1b5`. **Partly fixed.**
+> 2027-01-02, `f38c1b5`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. The rest of this page is about a log in files, where it is a stated limit.
 
 ## How it showed
 A service is moved to another machine, makes an invoice there, and cancels a payout. It comes back to the first machine, which has not rebooted, with a send log and a database from before the move.

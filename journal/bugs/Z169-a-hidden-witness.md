@@ -1,6 +1,6 @@
 # Z169: A witness that was hidden for one run vouches for an old disk
 
-> 2027-01-03, `3287250`. **Partly fixed.**
+> 2027-01-03, `3287250`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. Its test is now `a_cancellation_holds_though_the_witness_was_out_of_reach_for_its_run`. The rest of this page is about a log in files, where it is a stated limit.
 
 ## How it showed
 The service was stopped, and a snapshot taken. Another tmpfs was mounted over the witnesses' folder. The service started, halted as after a reboot, and a payout was cancelled.

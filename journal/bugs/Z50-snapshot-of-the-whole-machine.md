@@ -1,6 +1,6 @@
 # Z50: A snapshot that takes the database and the send log back together goes unnoticed
 
-> 2027-01-02, `dc35bdc`. **Partly fixed.**
+> 2027-01-02, `dc35bdc`. **Fixed** on 2027-01-08, by [a send log in a shared table](../decisions/a-shared-send-log.md), with which the tests below pass. The rest of this page is about a log in files, where it is a stated limit.
 
 ## How it showed
 A payout is cancelled, and the machine's disk is put back as it was before. The payout is sent. A slot whose transfer only a gateway holds is signed again.

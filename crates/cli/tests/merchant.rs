@@ -63,6 +63,7 @@ fn on_a_real_network_a_service_with_a_key_names_a_table_elsewhere_or_declines() 
     let genesis = net.path("localnet/network/genesis.json");
     let mut real: Value = serde_json::from_slice(&fs::read(&genesis).unwrap()).unwrap();
     real["test"] = false.into();
+    real["parameters"]["reserve"] = "10".into();
     fs::write(genesis, real.to_string()).unwrap();
 
     let init = "merchant init --name Shop --wallet localnet/wallets/bob --opening-balance 0";

@@ -53,7 +53,7 @@ impl Shop {
     }
 
     /// Funds the account, and checks that nothing more is sent while the treasury is in `state`.
-    async fn assert_held_in(&self, state: &str) {
+    pub async fn assert_held_in(&self, state: &str) {
         let (before, since) = (self.sent(), now());
         self.pay(NO_REFERENCE, 10_000);
         let treasury = eventually(async || {

@@ -305,7 +305,7 @@ async fn a_table_that_goes_back_stops_everything_until_its_rows_are_back_or_the_
     // The table never got that cancellation back, and these books never had it.
     shop.go_back_to(backup).await;
     shop.start().await;
-    shop.assert_halts_for(&path).await;
+    shop.assert_held_in("halted").await;
 }
 
 #[tokio::test]
