@@ -1,5 +1,7 @@
 # A shared send log
 
+> 2027-01-08, `1ed52598`. **Holds.**
+
 ## The problem
 
 The merchant service's send log was a folder on each instance's disk. A snapshot of the whole machine took it back with the books, and five bugs came of that:
