@@ -1,6 +1,8 @@
 # J22: After a lost disk, a validator may sign a second transfer where its first vote can never count
 
-> 2027-01-02, `c5ff2a6`. **No fix is possible.**
+> 2027-01-02, `c5ff2a6`. **A stated limit.**
+
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** It is [a stated limit](../../docs/security.md#old-and-lost-disks), and no longer a known issue. Its test checks that the first vote can never count. The rest of this page is from before.
 
 ## How it showed
 

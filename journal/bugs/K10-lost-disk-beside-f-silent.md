@@ -1,6 +1,8 @@
 # K10: A lost disk beside `f` silent validators stops the network
 
-> 2027-01-02, `c5ff2a6`. **No fix is possible.**
+> 2027-01-02, `c5ff2a6`. **Fixed for a reboot with an anchor, and where `n > 3f + 1`; a stated limit otherwise.**
+
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** A recovery needs `2f + 1` reports, and not `n − f`, so the argument below holds only at `n = 3f + 1`. An anchored validator needs no report after a reboot. What is left is [a stated limit](../../docs/security.md#old-and-lost-disks), and its tests check that the validator waits, and then votes once a peer returns or its operator speaks. The rest of this page is from before.
 
 ## How it showed
 

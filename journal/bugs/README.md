@@ -9,7 +9,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 
 | Id | Rank | What happened | Status |
 |---|---|---|---|
-| [V1](V1-old-disk.md) | 1 | An old disk that nobody declared votes again | Partly fixed |
+| [V1](V1-old-disk.md) | 1 | An old disk that nobody declared votes again | Fixed with anchors; a stated limit without |
 | [V2](V2-slow-clock.md) | 1 | A recovery on a slow clock lets money be spent twice | Fixed |
 | [N3](N3-fast-clock-remedy.md) | 1 | The runbook's remedy for a fast clock lets money be spent twice | Fixed |
 | [V3](V3-watermark.md) | 1 | After a power cut, damage drops synced votes in silence | Fixed |
@@ -129,8 +129,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J19](J19-slow-drains.md) | 3 | A backlog sometimes drains more slowly than its scenario allows | Open |
 | [J20](J20-image-never-built.md) | 3 | The container image has never been built | Open |
 | [J21](J21-split-vote-read.md) | 3 | A read does not count an equivocator's withheld certificate when the votes are split | No fix is possible |
-| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | No fix is possible |
-| [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | No fix is possible |
+| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | A stated limit |
+| [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | Fixed for a reboot with an anchor, and where `n > 3f + 1`; a stated limit otherwise |
 | [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
 | [Z2](Z2-an-archive-stays-behind.md) |  | An archive that waited in vain for its receipts stayed behind | Fixed |
 | [Z3](Z3-a-liar-keeps-an-archive-waiting.md) |  | A liar could keep an archive behind for ten minutes, and payments with it | Fixed |
@@ -183,7 +183,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z63](Z63-a-backup-stalls-an-indexer.md) |  | A backup stalls a SQLite indexer | Fixed |
 | [Z64](Z64-healthy-before-it-knows.md) |  | The merchant service says that it is healthy before it knows | Fixed |
 | [Z65](Z65-a-mutation-under-way.md) |  | A slow mutation on ClickHouse hides transfers from a statement | Fixed |
-| [Z66](Z66-clocks-at-the-edge.md) |  | A validator whose clock is almost Δ slow does not come back from a reboot | Open |
+| [Z66](Z66-clocks-at-the-edge.md) |  | A validator whose clock is almost Δ slow does not come back from a reboot | Fixed with anchors; a stated limit without |
 | [Z70](Z70-full-witness-disk.md) |  | A validator that has no room for its witness does not say that the disk is full | Fixed |
 | [Z71](Z71-a-flood-from-many-addresses.md) |  | A flood from very many addresses starves honest payments | No fix is possible |
 | [Z72](Z72-a-liar-fences-out-a-slow-link.md) |  | One liar can stop the payments of a gateway whose links take over five seconds | Open |
@@ -267,8 +267,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | Fixed |
 | [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | Fixed |
 | [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Open |
-| [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Open |
-| [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Open |
+| [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Fixed with anchors; a stated limit without |
+| [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Fixed |
 | [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Partly fixed |
 | [Z217](Z217-tests-that-look-too-soon.md) |  | Tests of the demo and of the browser wallet looked too soon | Fixed |
 | [Z222](Z222-tests-that-failed-now-and-then.md) |  | Some tests' set-ups could fail now and then | Fixed |
@@ -283,12 +283,12 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Open |
 | [Z258](Z258-an-opening-time-that-is-yet-to-come.md) |  | An `opened_at` that was yet to come let a paid invoice expire | Fixed |
 | [Z261](Z261-a-download-that-was-put-off.md) |  | A download that was put off let two old disks spend twice | Fixed |
-| [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Partly fixed |
+| [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Fixed |
 | [Z263](Z263-a-pause-used-up-the-wait.md) |  | A pause used up the time that two old disks give to a report | Fixed |
 | [Z264](Z264-a-test-that-killed-before-the-first-prune.md) |  | A test killed a validator before it had first pruned | Fixed |
 | [Z267](Z267-a-repeat-skips-an-earlier-lock.md) |  | A repeated payment does not send the lock before it, and stays pending | Partly fixed |
 | [Z269](Z269-a-pause-before-a-peer-was-heard.md) |  | A pause used up the time in which two old disks would have heard from a voter | Fixed |
-| [Z272](Z272-a-full-disk-holds-up-a-reboot-of-all.md) |  | One full disk that is behind keeps a rebooted network of four from voting | Open |
+| [Z272](Z272-a-full-disk-holds-up-a-reboot-of-all.md) |  | One full disk that is behind keeps a rebooted network of four from voting | Fixed |
 | [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |
 | [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock used up the last 3 s of a doubt | Fixed |
-| [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Open |
+| [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Fixed with anchors, and without if clocks are set during the doubt |

@@ -1,6 +1,8 @@
 # Z201: With checkpoints every few seconds, a rebooted validator may never vote
 
-> 2027-01-03, `5dae763`. **Open.**
+> 2027-01-03, `5dae763`. **Fixed.**
+
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** The fence of a doubt is handed to the validator that is loaded after an install, so its wait does not begin again. Both open tests are plain ones. The rest of this page is from before.
 
 ## How it showed
 

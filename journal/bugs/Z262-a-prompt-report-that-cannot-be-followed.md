@@ -1,6 +1,8 @@
 # Z262: Two old disks do without a prompt report whose feed they cannot follow
 
-> 2027-01-03, `8c79882`. **Partly fixed.**
+> 2027-01-03, `8c79882`. **Fixed.**
+
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** The wait that such a report could miss is gone. A peer whose feed has not been followed is missing, for as long as that takes. Both open tests are plain ones. The rest of this page is from before.
 
 ## How it showed
 

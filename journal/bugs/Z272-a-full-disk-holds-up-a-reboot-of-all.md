@@ -1,6 +1,8 @@
 # Z272: One full disk that is behind keeps a rebooted network of four from voting
 
-> 2027-01-03, `c5926e7`. **Open.**
+> 2027-01-03, `c5926e7`. **Fixed.**
+
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** A validator in doubt reports once it has logged the asker's fence, and need not have caught up. The open test is a plain one. The rest of this page is from before.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Z66: A validator whose clock is almost Δ slow does not come back from a reboot
 
-> 2027-01-02, `6984430`. **Open.**
+> 2027-01-02, `6984430`. **Fixed with anchors; a stated limit without.**
+
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator needs no clock after a reboot, and the open test passes so. Without an anchor, or after a lost disk, nothing has changed: the design now states the true bound, which is Δ less a message's delay. The rest of this page is from before.
 
 ## How it showed
 

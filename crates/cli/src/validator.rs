@@ -21,6 +21,15 @@ pub struct RunArgs {
     command: Option<Command>,
 }
 
+#[derive(clap::Args)]
+pub struct RecoverArgs {
+    #[command(flatten)]
+    args: Args,
+    /// Give up a recovery that waits for others that have lost their disks too. What only those disks knew may be spent again
+    #[arg(long)]
+    accept_loss: bool,
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Print a validator.toml that explains every setting
@@ -52,8 +61,19 @@ pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Res
     Ok(lantern_node::run(Config::load(&args.config)?).await?)
 }
 
-pub fn recover(args: Args, out: Output) -> anyhow::Result<()> {
+pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
+    if accept_loss {
+        let validator = lantern_node::accept_loss(&config)?;
+        out.print(
+            &json!({ "validator": validator, "store": config.store }),
+            format_args!(
+                "Validator {validator} will doubt its disk at its next start, and votes once nearly all the others have answered.\n\
+                 A payment that only the lost disks knew of may then be spent again. To take this back, run `lantern recover`."
+            ),
+        );
+        return Ok(());
+    }
     let validator = lantern_node::recover(&config)?;
     out.print(
         &json!({ "validator": validator, "store": config.store }),

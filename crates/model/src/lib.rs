@@ -6,6 +6,7 @@
 //!
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
+//! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //!
 //! Each can be given one *flaw*, a rule weakened as in an earlier draft. Every flaw must lead to a
@@ -15,6 +16,7 @@
 //! They leave out paging, timers, floods, clocks that step back, and the witness, which only picks the kind of start.
 
 pub mod checkpoints;
+pub mod doubt;
 pub mod payments;
 pub mod send_log;
 
@@ -61,6 +63,7 @@ pub trait Searchable:
 
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
+impl Searchable for doubt::Scenario {}
 impl Searchable for send_log::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.

@@ -59,7 +59,7 @@ pub enum Standing {
 /// The running hash of a log. It is logged to begin the hash, to claim the row, and before older records are pruned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
-    claim: u64,
+    pub(crate) claim: u64,
     hash: Digest,
     /// This lasts until the validator joins, or begins a recovery.
     pub(crate) standing: Standing,

@@ -47,7 +47,7 @@ pub enum Event {
     OldDisk,
     /// It began to recover.
     Recovering,
-    /// It doubts its disk, and no quorum of voters has reported in time.
+    /// It doubts its disk, and so do peers, or too few have reported for long.
     DoubtLasts,
     /// It raised its fence for a peer.
     Fenced,

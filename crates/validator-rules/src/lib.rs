@@ -47,7 +47,8 @@ pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
 pub use lantern_core::Time;
 pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor};
-pub use replica::{Located, PeerClocks};
+pub use rejoin::Handover;
+pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore};
 pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
 pub use weight::record_weight;
@@ -165,9 +166,6 @@ impl Validator {
         replica.forget_old();
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
-        if self.checkpoints.is_bound_to_install() {
-            self.rejoin.allow_for_download(replica, follower);
-        }
         self.rejoin.tick(replica, net, follower);
 
         if replica.is_voting() {
@@ -219,11 +217,14 @@ impl Validator {
                 checkpoints.on_export(replica, net, &mut self.room, peer, id, page)
             }
             Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
-            Reply::Status(status) => self.rejoin.on_status(replica, peer, id, &status),
+            Reply::Status(status) => self.rejoin.on_status(replica, net, peer, id, &status),
             Reply::Blob(bytes) => {
                 checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
             }
-            Reply::Rejected(_) => checkpoints.on_blob(replica, net, follower, peer, id, None),
+            Reply::Rejected(reason) => {
+                self.rejoin.on_refusal(replica, peer, id, reason);
+                checkpoints.on_blob(replica, net, follower, peer, id, None)
+            }
             // A validator asks for nothing else.
             _ => {}
         }
@@ -253,11 +254,11 @@ impl Validator {
 
 /// What a driver may ask of it.
 impl Validator {
-    /// Votes at once, after an [`Effect::Reload`] that says so. The disk has been in this process's hands since it last
-    /// voted, so there is nothing to ask of its peers, unless it was damaged.
-    pub fn resume(&mut self, peer_clocks: PeerClocks) {
-        self.replica.set_peer_clocks(peer_clocks);
-        self.replica.resume();
+    /// Goes on where the validator before left off, after an [`Effect::Reload`] that says so. The disk has been in this process's
+    /// hands meanwhile. So unless it was damaged, a voter votes at once, and a doubter keeps its fence.
+    pub fn resume(&mut self, handover: Handover) {
+        self.rejoin
+            .resume(&mut self.replica, &mut self.net, handover);
     }
 
     /// Makes it an archive, which fetches a checkpoint's receipts from its peers' logs rather than skip them.
@@ -265,9 +266,9 @@ impl Validator {
         self.checkpoints.keep_every_receipt();
     }
 
-    /// What [`Self::resume`] needs of the validator before. Without it, a fast clock would go unchecked for a moment.
-    pub fn peer_clocks(&self) -> PeerClocks {
-        self.replica.peer_clocks().clone()
+    /// What [`Self::resume`] needs of the validator before.
+    pub fn handover(&self) -> Handover {
+        Handover::of(&self.replica)
     }
 
     /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.

@@ -2,13 +2,13 @@
 
 use crate::{
     Event, Job, Validator, caller::Return, jobs::Lookup, net::Relayed, reads::Wanted,
-    rejoin::ReportRequest, replica::Fence, serve,
+    rejoin::ReportRequest, serve,
 };
 use lantern_protocol::{
     Read, Slot, ValidatorId,
     wire::{Phase, Purpose, Reply, Request, RequestError},
 };
-use lantern_safety::WallTime;
+use lantern_safety::{Fence, WallTime};
 
 impl Validator {
     /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
@@ -38,9 +38,9 @@ impl Validator {
             (_, R::Certify(_) | R::Checkpoint | R::Blob(_)) => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
-            (Purpose::Sync, _) | (_, R::Report { fence: false, .. } | R::ReportInDoubt { .. }) => {
-                phase != Phase::Recovering
-            }
+            (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => phase != Phase::Recovering,
+            // `Safety` says who may give these.
+            (_, R::Report { .. } | R::ReportInDoubt { .. }) => true,
             (Purpose::Payment | Purpose::Read | Purpose::Peer, _) => phase == Phase::Voting,
         };
         if is_ready {

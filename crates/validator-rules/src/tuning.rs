@@ -1,7 +1,7 @@
 //! Every timeout and cap of the validator, each with its reason.
 //!
-//! None of them bears on safety: a bad value costs time or memory, and never a right answer. The few times that
-//! validators must agree on are parameters of the genesis instead. "The full load" is 150,000 transfers a second.
+//! One of them bears on safety: [`rejoin::QUARANTINE_SKEWS`], which must not be lowered. A bad value of any other costs time or
+//! memory, and never a right answer. The few times that validators must agree on are parameters of the genesis instead. "The full load" is 150,000 transfers a second.
 
 use lantern_safety::Duration;
 
@@ -426,16 +426,16 @@ pub mod rejoin {
     /// How often peers are asked for the time. A step of our own clock shows at once, against the steady one.
     pub const CLOCK_INTERVAL: Duration = Duration(5_000);
 
-    /// How long a validator that doubts its disk counts only voters' reports, from when it first asks for them. With the
-    /// usual genesis, that is until ten seconds after it fenced.
-    pub const DOUBT_TIMEOUT: Duration = Duration(3_000);
+    /// How long peers have to report to a validator whose operator has set `trust_disk`. They may yet make up for that word
+    /// being wrong. Without it, a doubt waits for them however long they take.
+    pub const TRUSTED_DISK_WAIT: Duration = Duration(3_000);
 
     /// How many times Δ must pass between an old process and a fence that rests on peers' clocks. That process's time may
     /// have been Δ ahead of one honest peer's, that peer Δ ahead of another, and we may now be Δ behind that one.
     pub const QUARANTINE_SKEWS: u64 = 3;
 
     /// How far a fast clock may put our own fence ahead, and so how long it can delay our votes once it has been set. With a
-    /// clock that is faster we take no fence, and one that a recovery began with is taken again.
+    /// clock that is faster we take no fence, and one that we took with it is taken again.
     pub const MAX_FENCE_LEAD: Duration = Duration(60_000);
 
     /// How many earlier questions about the time may still be answered.

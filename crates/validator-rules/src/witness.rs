@@ -72,6 +72,7 @@ impl Witness {
             Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
             Testimony::Word(index) if end.index == index => (Start::Restart, end),
             _ if replay.standing() == Some(Standing::Doubted) => (Start::Doubt, end),
+            _ if replay.has_accepted_loss() => (Start::Doubt, end),
             Testimony::Seen { written, .. } if end <= written => (Start::Restart, written),
             _ if replay.standing().is_some() && !testimony.exposes(end) => (Start::Restart, end),
             _ => (Start::Doubt, end),
@@ -80,8 +81,10 @@ impl Witness {
         if !replay.is_trusted() || (start == Start::Doubt && replay.is_recovering()) {
             start = Start::Recovery;
         }
-        if matches!(start, Start::Recovery | Start::Rollback) {
-            replay.distrust(WallTime(latest.incarnation));
+        match start {
+            Start::Recovery => replay.distrust(WallTime(latest.incarnation)),
+            Start::Rollback => replay.condemn(WallTime(latest.incarnation)),
+            Start::Restart | Start::Doubt => {}
         }
 
         let synced = match (start, testimony) {

@@ -184,7 +184,7 @@ impl Cluster {
 
     pub fn lantern(&self, id: ValidatorId, command: &str) -> Output {
         Command::new(LANTERN)
-            .arg(command)
+            .args(command.split(' '))
             .current_dir(self.path(id, ""))
             .output()
             .unwrap()

@@ -12,7 +12,8 @@ enum Stage {
     Storm,
     /// A validator cannot vote while it recovers, so for liveness it counts among the `f`. While
     /// those and the liars are more than `f`, nothing could be promised, so the liars behave. One
-    /// that doubts its disk needs one more peer than that. If there is none, its operator vouches for it.
+    /// that doubts its disk needs one more peer than that, and many that do need nearly all. If too few can
+    /// answer, their operators vouch for them.
     Truce,
     /// Gateways reach every validator, and no validator reaches another. Payments must go through.
     Islands,
@@ -167,7 +168,16 @@ impl Calm {
         let needs_truce = away > 0 && away + scene.plan.faulty.len() > faults;
         let forgetful_faulty =
             (scene.plan.faulty.values()).filter(|role| !matches!(role, Role::Liar(_)));
-        if recovering + forgetful_faulty.count() >= faults {
+        let unhelpful = recovering + forgetful_faulty.count();
+
+        // Doubters count each other only if nearly everyone answers.
+        let missing = match needs_truce {
+            true => unhelpful,
+            false => recovering + scene.plan.faulty.len(),
+        };
+        let voters = scene.cluster.founding.network.size() - missing - doubting.len();
+        let is_deadlocked = voters <= 2 * faults && missing > faults.saturating_sub(1) / 2;
+        if unhelpful >= faults || is_deadlocked {
             doubting
                 .into_iter()
                 .for_each(|id| scene.cluster.vouch_for_disk(id));

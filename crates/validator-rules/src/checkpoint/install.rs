@@ -55,7 +55,7 @@ impl Checkpoints {
 
     /// Whether a download is sure to succeed. No other may stand in the way of a cut, since Byzantine validators can keep
     /// a checkpoint to themselves until nobody honest holds its blobs, and then show it and serve nothing.
-    pub fn is_bound_to_install(&self) -> bool {
+    pub(super) fn is_bound_to_install(&self) -> bool {
         let download = self.download.as_ref();
         download.is_some_and(|download| download.is_backed() || download.is_complete())
     }

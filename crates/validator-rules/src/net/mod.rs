@@ -391,7 +391,7 @@ impl Net {
 
     /// Has the driver rebuild this validator from its disk, once the log is durable.
     pub fn reload(&mut self, replica: &Replica) {
-        let resumes = replica.is_voting();
+        let resumes = replica.is_voting() || replica.safety().is_doubting();
         self.hold_effect(
             replica,
             replica.safety().wal().hold(Effect::Reload { resumes }),

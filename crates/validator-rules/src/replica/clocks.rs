@@ -26,7 +26,7 @@ struct Bounds {
 
 /// What one process has learnt of them.
 #[derive(Clone, Debug, Default)]
-pub struct PeerClocks {
+pub(crate) struct PeerClocks {
     peers: BTreeMap<ValidatorId, Bounds>,
     /// What an honest peer has reached. There is none for as long as liars could have made it low.
     floor: Option<Offset>,

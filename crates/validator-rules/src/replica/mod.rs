@@ -31,11 +31,12 @@ mod parking;
 mod prefetch;
 mod pruning;
 mod query;
+mod rejoining;
 mod settling;
 mod undo;
 
 pub(super) use certified_sets::Unfetched;
-pub use clocks::PeerClocks;
+pub(super) use clocks::PeerClocks;
 pub(super) use feed::{Feed, Listed};
 pub(super) use indexes::Indexes;
 pub use locator::Located;
@@ -57,12 +58,11 @@ use delay::CertificateDelay;
 use intake::{Bringer, Intake};
 use lantern_core::MAX_BATCH_AGE;
 use lantern_protocol::{
-    Equivocation, Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
-    wire::{Phase, Report, RequestError, VoteRefusal},
+    Equivocation, Lane, Network, Position, Signed, SignedBatch, Transfer, ValidatorId, Vote,
+    wire::{Phase, RequestError, VoteRefusal},
 };
 use lantern_safety::{
-    Accepted, Cursors, Duration, Hasher, ImpossibleLock, Instant, LogIndex, Now, Pending, Record,
-    Rows, Safety, WallTime,
+    Accepted, Duration, Hasher, Instant, LogIndex, Now, Pending, Record, Rows, Safety, WallTime,
 };
 use leftovers::Leftovers;
 use long_runs::LongRuns;
@@ -79,22 +79,6 @@ pub(super) struct Parts {
     pub feed: Feed,
     pub snapshot: Option<Snapshot>,
     pub parked_limit: usize,
-}
-
-/// A fence that a peer asks for.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Fence {
-    /// It wants a report only if we vote.
-    OfVoters(WallTime),
-    /// It doubts its disk, and wants one even if we doubt ours.
-    InDoubt(WallTime),
-}
-
-impl Fence {
-    pub fn time(self) -> WallTime {
-        let (Self::OfVoters(time) | Self::InDoubt(time)) = self;
-        time
-    }
 }
 
 #[derive(Debug)]
@@ -483,110 +467,6 @@ impl Replica {
     /// Notes when an account's locks were last in a batch on which someone collects votes.
     pub fn set_tried_at(&mut self, sender: &Lane, at: Instant) {
         self.safety.set_tried_at(sender, at);
-    }
-}
-
-/// Recovery. Most of these call the method of [`Safety`] that has the same name.
-impl Replica {
-    pub fn report_locks(
-        &mut self,
-        fence: Option<Fence>,
-        after: Option<Slot>,
-        theirs: Option<Signed<Position>>,
-    ) -> Result<Pending<Report>, RequestError> {
-        let old_fence = self.safety.fence();
-        let (safety, now) = (&mut self.safety, self.now.wall);
-        let report = match fence {
-            Some(Fence::InDoubt(fence)) => safety.report_locks_in_doubt(now, fence, after, theirs),
-            _ => safety.report_locks(now, fence.map(Fence::time), after, theirs),
-        }?;
-        if self.safety.fence() > old_fence {
-            self.count(Event::Fenced);
-        }
-        Ok(report)
-    }
-
-    /// Returns the slot after which the next page begins, unless this was the last.
-    pub fn adopt_report(
-        &mut self,
-        peer: ValidatorId,
-        report: &Report,
-        cursor: Position,
-    ) -> Result<Option<Slot>, ImpossibleLock> {
-        let adopted = self.safety.adopt_report(peer, report, cursor);
-        let adopted = adopted.inspect_err(|_| self.count(Event::ReportRefused))?;
-
-        for locks in
-            (adopted.changed).chunk_by(|a, b| a.signed.transfer.lane() == b.signed.transfer.lane())
-        {
-            for lock in locks {
-                match lock.equivocation() {
-                    None => self.count(Event::Adopted),
-                    Some(proof) => {
-                        self.count(Event::Silenced);
-                        self.learn_equivocation(proof);
-                    }
-                }
-            }
-            self.make_overdue(locks[0].signed.transfer.lane());
-        }
-
-        // Even if no lock changed, this peer's feed may have brought the credit that funds what it reported.
-        if self.safety.fence_to_request().is_some() {
-            for held in (report.held).chunk_by(|a, b| a.slot().lane() == b.slot().lane()) {
-                self.indexes
-                    .dropped
-                    .bound(&self.safety, held[0].slot().lane());
-            }
-        }
-        Ok(adopted.next_page)
-    }
-
-    pub fn try_join(&mut self) {
-        if self.safety.try_join(self.now.steady) {
-            self.count(Event::Joined);
-        }
-    }
-
-    pub fn fence_again(&mut self) {
-        self.safety.fence_again(self.own_clock);
-    }
-
-    pub fn fence_in_doubt(&mut self) {
-        self.safety.fence_in_doubt(self.own_clock);
-    }
-
-    pub fn count_itself(&mut self) {
-        self.safety.count_itself(self.now.steady);
-        self.count(Event::Joined);
-    }
-
-    pub fn resume(&mut self) {
-        if self.safety.resume(self.now.steady) {
-            self.count(Event::Joined);
-        }
-    }
-
-    pub fn check_for_old_disk(&mut self, shown: &Signed<Position>) -> bool {
-        let is_old = self.safety.check_for_old_disk(self.own_clock, shown);
-        if is_old {
-            self.count(Event::OldDisk);
-            self.count(Event::Recovering);
-        }
-        is_old
-    }
-
-    /// As [`Safety::sign_end`], but it signs each position only once.
-    pub fn signed_end(&mut self) -> Option<Signed<Position>> {
-        let end = self.safety.synced_position();
-        if (self.signed_end.as_ref()).is_none_or(|signed| signed.statement != end) {
-            self.signed_end = self.safety.sign_end();
-        }
-        self.signed_end.clone()
-    }
-
-    pub fn log_cursors(&mut self, cursors: Cursors) {
-        self.safety.log_note(Record::Cursors(cursors));
     }
 }
 

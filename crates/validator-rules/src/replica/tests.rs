@@ -8,7 +8,10 @@ mod weight;
 
 use super::*;
 use crate::{Disk, Identity, Restore, tuning::replica::STAKE_ADDRESSES, weight::entry_weight};
-use lantern_protocol::{wire::ReportedLock, *};
+use lantern_protocol::{
+    wire::{Report, ReportedLock},
+    *,
+};
 use lantern_safety::{CertifiedEntry, Hints, Known, Permit, Replay, Row, SHARDS, Setup};
 
 pub(crate) const ALICE: Address = Address([0x11; 32]);
@@ -202,6 +205,6 @@ fn adopt(
         yours: None,
     };
     replica
-        .adopt_report(peer, &report, report.position)
+        .adopt_report(replica.safety().question(peer), &report, report.position)
         .unwrap();
 }

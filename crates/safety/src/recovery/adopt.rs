@@ -1,0 +1,171 @@
+//! Step 3: asking a peer for its report, and taking on its locks.
+//!
+//! A report says nothing of what it answers. So each is adopted with its [`Question`], which names the peer, the fence and the
+//! page. Only adopting one page gives the question for the next.
+
+use super::{Fence, Stage};
+use crate::{Lock, Record, Row, Safety};
+use lantern_protocol::{
+    BASE_DEPTH, Position, Slot, ValidatorId,
+    wire::{Report, ReportedLock, Request, RequestError},
+};
+
+/// What one peer is asked for. It is good until [`Safety::fence_to_request`] changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Question {
+    peer: ValidatorId,
+    fence: Option<Fence>,
+    /// The last slot of the page before.
+    after: Option<Slot>,
+}
+
+impl Question {
+    /// The fence that it asks for, if any.
+    pub fn fence(&self) -> Option<Fence> {
+        self.fence
+    }
+
+    /// The same question, from the start.
+    pub fn first_page(self) -> Self {
+        Self {
+            after: None,
+            ..self
+        }
+    }
+
+    /// The message that asks it.
+    pub fn request(&self) -> Request {
+        let (through, after) = (self.fence.map_or(0, |fence| fence.time().0), self.after);
+        match self.fence {
+            Some(Fence::InDoubt(_)) => Request::ReportInDoubt { through, after },
+            fence => Request::Report {
+                through,
+                fence: fence.is_some(),
+                after,
+            },
+        }
+    }
+}
+
+/// What came of one page of a peer's report.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Adopted {
+    /// The locks that changed, as they now stand.
+    pub changed: Vec<Lock>,
+    /// What to ask next, unless this was the last page.
+    pub next_page: Option<Question>,
+}
+
+/// A report held a lock that no honest validator can hold, so none of it was adopted.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ImpossibleLock;
+
+impl Safety {
+    /// Asks `peer` for the first page of its report.
+    pub fn question(&self, peer: ValidatorId) -> Question {
+        assert!(peer != self.me, "a report comes from another validator");
+        let (fence, after) = (self.fence_to_request().map(Fence::OfVoters), None);
+        Question { peer, fence, after }
+    }
+
+    /// The same, for a `peer` that doubts its disk. There is none unless we have fenced in a doubt of our own.
+    pub fn question_for_doubter(&self, peer: ValidatorId) -> Option<Question> {
+        let Stage::Doubting(doubt) = &self.recovery.stage else {
+            return None;
+        };
+        let fence = Some(Fence::InDoubt(doubt.fence?));
+        Some(Question {
+            fence,
+            ..self.question(peer)
+        })
+    }
+
+    /// Notes a peer's latest answer to `question`: a report, or a `refusal` that may say that it has forgotten its votes.
+    pub fn note_answer(&mut self, question: Question, refusal: Option<RequestError>) {
+        if let Some(roll) = self.recovery.stage.roll_mut() {
+            roll.set_lost(question.peer, refusal == Some(RequestError::NotKept));
+        }
+    }
+
+    /// Takes on the locks in the page that answered `question`. We hold all of that peer's feed before `cursor`.
+    pub fn adopt_report(
+        &mut self,
+        question: Question,
+        report: &Report,
+        cursor: Position,
+    ) -> Result<Adopted, ImpossibleLock> {
+        assert_eq!(
+            question.fence.map(Fence::time),
+            self.fence_to_request(),
+            "the report is for our present fence"
+        );
+        assert!(
+            cursor.has_reached(report.position),
+            "the locks that the peer has released are settled here"
+        );
+
+        let mut adopted = Adopted::default();
+        if question.fence.is_some() {
+            // A Byzantine peer could fill our memory with transfers that an accomplice has signed. But we hold all that
+            // the peer had settled, so an honest peer's locks lie within the depth of an account that we know. Any other
+            // report is refused whole. To drop only the locks that look too deep would turn a mistake about depth into a
+            // double spend, where this turns it into a stall.
+            let accounts = report
+                .held
+                .chunk_by(|a, b| a.slot().lane() == b.slot().lane());
+            if !accounts.clone().all(|locks| self.is_within_depth(locks)) {
+                return Err(ImpossibleLock);
+            }
+
+            for locks in accounts {
+                adopted.changed.extend(self.adopt_locks(locks));
+            }
+            if let Some(last) = report.held.last().filter(|_| report.more) {
+                let after = Some(last.slot());
+                adopted.next_page = Some(Question { after, ..question });
+            }
+        }
+
+        if adopted.next_page.is_none()
+            && let Some(roll) = self.recovery.stage.roll_mut()
+        {
+            let is_voter = matches!(question.fence, Some(Fence::OfVoters(_)));
+            roll.add(question.peer, is_voter);
+        }
+        Ok(adopted)
+    }
+
+    /// Whether an honest validator could hold `locks`, which are one account's, in order.
+    fn is_within_depth(&self, locks: &[ReportedLock]) -> bool {
+        let last = locks[locks.len() - 1].slot();
+        let lane = last.lane();
+        let Some(account) = self.ledger.row(&lane, Row::UNKNOWN) else {
+            let below = self.ledger.below(&lane);
+            return last.opens() && below.is_some_and(|row| self.is_near(row, &lane));
+        };
+        let ahead = last.sequence.saturating_sub(account.next);
+        ahead < BASE_DEPTH.into() || ahead < self.depth(&lane).into()
+    }
+
+    /// Takes on those of one account's `locks` that have not settled. Logs and returns only the changes, so that repeats
+    /// cost no disk.
+    fn adopt_locks(&mut self, locks: &[ReportedLock]) -> Vec<Lock> {
+        let lane = locks[0].slot().lane();
+        if self.is_spent(&lane) {
+            return Vec::new();
+        }
+        let next = self.ledger.next(&lane);
+        let open = locks.iter().filter(|held| held.slot().sequence >= next);
+        let is_doubting = self.is_doubting();
+        let adopt = |held| match is_doubting {
+            true => self.locks.adopt_in_doubt(held),
+            false => self.locks.adopt(held),
+        };
+        let changed: Vec<_> = open.filter_map(adopt).collect();
+
+        if !changed.is_empty() {
+            self.wal.append(Record::Locks(changed.clone()));
+        }
+        changed
+    }
+}

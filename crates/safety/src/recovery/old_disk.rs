@@ -1,0 +1,45 @@
+//! A safety net under the witness.
+//!
+//! A running validator signs the end of its log for its peers, and at any start each shows it the latest that it has. If this
+//! log cannot have signed that, the disk is old, and it recovers in full. That holds for an answer that comes after it has
+//! joined, too. And it asks again whenever a peer follows its log from beyond the end, as after a snapshot of its memory is resumed.
+
+use super::Loss;
+use crate::{Safety, WallTime};
+use lantern_protocol::{Position, Signed, Verify};
+
+impl Safety {
+    /// Begins a recovery if `shown` is a position that we signed, and that this log cannot account for. Returns whether it
+    /// did. A peer passes these on unchecked, so this one signature is verified here.
+    ///
+    /// This is the one way for a validator to stop voting. The caller must then drop all work that it began as a voter.
+    pub fn check_for_old_disk(&mut self, now: WallTime, shown: &Signed<Position>) -> bool {
+        let is_old = !self.may_have_signed(shown.statement)
+            && shown.signer == self.me
+            && shown.verify(&self.network).is_ok();
+        if is_old {
+            // The new incarnation must follow the one shown, whatever our clock says. Otherwise the same position could
+            // begin one recovery after another.
+            (self.recovery.state).follow(WallTime(shown.statement.incarnation));
+            self.begin_recovery(now, Loss::Certain);
+        }
+        is_old
+    }
+
+    /// Whether [`Self::sign_end`] can have signed `position` on this log: before this start, or since joining.
+    fn may_have_signed(&self, position: Position) -> bool {
+        let is_since = |joined_at| {
+            self.position_at(joined_at) < position && position <= self.synced_position()
+        };
+        position <= self.recovery.signed_until || self.joined_at().is_some_and(is_since)
+    }
+
+    /// Signs the end of the durable log, for peers to keep and show to [`Self::check_for_old_disk`].
+    ///
+    /// It signs nothing until its joining is durable. Before that its disk may be old, and a position signed on that
+    /// disk could replace, at its peers, the one that shows it.
+    pub fn sign_end(&self) -> Option<Signed<Position>> {
+        let may_sign = self.has_joined_durably();
+        may_sign.then(|| self.sign(self.synced_position()))
+    }
+}

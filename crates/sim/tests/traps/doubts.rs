@@ -1,0 +1,273 @@
+//! Whose reports end a recovery or a doubt, when validators have no anchor. No wait changes the count.
+
+use super::{
+    reboots::{DAY, reboot, spends_again},
+    *,
+};
+use lantern_protocol::wire::{Request, RequestError};
+use std::ops::Range;
+
+fn of_size(size: ValidatorId) -> Cluster {
+    let founding = Founding::new(size.into(), &[100, 100, 0, 0], Parameters::default());
+    Cluster::new(founding)
+}
+
+/// Has `voters` and `liars` certify Alice's payment of all her money, while no validator can reach another.
+fn pays_in_secret(cluster: &mut Cluster, voters: &[ValidatorId], liars: &[ValidatorId]) {
+    cluster.validators().for_each(|id| cluster.isolate(id));
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
+    let certificate = cluster.collect(&batch, voters, liars);
+    assert!(certificate.covers(&cluster.founding.network, 0, 0));
+}
+
+fn all_join(cluster: &mut Cluster, validators: Range<ValidatorId>) {
+    validators.for_each(|id| joins(cluster, id));
+}
+
+fn none_joins(cluster: &mut Cluster, validators: Range<ValidatorId>) {
+    let one_votes = |cluster: &Cluster| validators.clone().any(|id| cluster.is_voting(id));
+    assert!(!cluster.run_until(120_000, one_votes), "one did not wait");
+}
+
+fn bob_pays(cluster: &mut Cluster, voters: Range<ValidatorId>) {
+    let next = cluster.account(voters.start, BOB).next;
+    let payment = cluster.founding.transfer(BOB, next, BOB, 1);
+    cluster.pay(payment, &Vec::from_iter(voters));
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+/// Among thirteen, one may be missing.
+#[test]
+fn a_reboot_of_all_needs_nobody_beside_m_dark() {
+    let mut cluster = of_size(13);
+    cluster.crash(0);
+    (1..13).for_each(|id| reboot(&mut cluster, id));
+    all_join(&mut cluster, 1..13);
+    bob_pays(&mut cluster, 1..13);
+}
+
+/// Operators must vouch until `2f + 1` validators vote. The rest then need nobody.
+#[test]
+fn a_mass_reboot_beside_more_dark_waits_until_operators_vouch() {
+    for (size, dark, rebooted, vouched) in [(7, 1, 6, 5), (7, 1, 2, 1), (13, 2, 3, 1)] {
+        let mut cluster = of_size(size);
+        (0..dark).for_each(|id| cluster.crash(id));
+        (dark..dark + rebooted).for_each(|id| reboot(&mut cluster, id));
+        for id in dark..dark + vouched {
+            none_joins(&mut cluster, id..dark + rebooted);
+            cluster.vouch_for_disk(id);
+        }
+        all_join(&mut cluster, dark..size);
+        bob_pays(&mut cluster, dark..size);
+    }
+}
+
+#[test]
+fn a_mass_reboot_that_waits_ends_by_itself_once_the_dark_one_returns() {
+    let mut cluster = of_size(7);
+    cluster.crash(0);
+    (1..7).for_each(|id| reboot(&mut cluster, id));
+    none_joins(&mut cluster, 1..7);
+    cluster.start(0);
+    all_join(&mut cluster, 0..7);
+    bob_pays(&mut cluster, 0..7);
+}
+
+/// Validator 1's word is not enough while it doubts, with validator 0 dark.
+#[test]
+fn a_doubter_that_has_reported_is_asked_again_once_it_votes() {
+    let mut cluster = of_size(7);
+    cluster.crash(0);
+    (1..3).for_each(|id| reboot(&mut cluster, id));
+    none_joins(&mut cluster, 1..3);
+    cluster.vouch_for_disk(1);
+    joins(&mut cluster, 2);
+}
+
+#[test]
+fn one_lost_disk_does_not_hold_up_a_reboot_of_all() {
+    let mut cluster = of_size(7);
+    cluster.wipe(0);
+    (0..7).for_each(|id| reboot(&mut cluster, id));
+    all_join(&mut cluster, 0..7);
+    bob_pays(&mut cluster, 0..7);
+}
+
+/// Two old disks among seven. Validator 2 is in their reach, and has the lock. It recovers needlessly, on its whole store.
+#[test]
+fn a_peer_that_recovers_on_a_whole_store_is_not_passed_over() {
+    let mut cluster = of_size(7);
+    cluster.run(30_000);
+    let backups = [0, 1].map(|id| cluster.disk(id).clone());
+    pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
+
+    let whole = cluster.disk(2).clone();
+    cluster.roll_back(2, whole, true);
+    cluster.start(2);
+    for (id, backup) in (0..).zip(backups) {
+        cluster.roll_back_in_silence(id, backup);
+        reboot(&mut cluster, id);
+    }
+    cluster.heal();
+    none_joins(&mut cluster, 0..2);
+
+    // Its operator gives the recovery up, and it reports what it has.
+    cluster.accept_loss(2);
+    all_join(&mut cluster, 0..3);
+    assert!(!spends_again(&mut cluster, &[0, 3, 4], &[5, 6]));
+    settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
+}
+
+/// Among four, both honest voters of a payment forget it. One knows that, and so must not take the other's word.
+#[test]
+fn a_recovery_never_counts_a_doubter() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    let backup = cluster.disk(1).clone();
+    pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
+    cluster.wipe(0);
+    cluster.roll_back_in_silence(1, backup);
+    (0..2).for_each(|id| reboot(&mut cluster, id));
+    cluster.heal();
+    none_joins(&mut cluster, 0..2);
+}
+
+/// The clock is a day fast for the first second after a boot. One liar keeps asking for a fence just behind it.
+#[test]
+fn a_liar_cannot_fence_a_doubter_into_the_future() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    cluster.skew(0, DAY);
+    reboot(&mut cluster, 0);
+    for _ in 0..100 {
+        let (through, after) = (cluster.time(LIAR).wall + DAY as u64 - 10_000, None);
+        cluster.tell(LIAR, [0], Request::ReportInDoubt { through, after });
+        cluster.run(10);
+    }
+    cluster.skew(0, 0);
+    joins(&mut cluster, 0);
+    bob_pays(&mut cluster, 0..3);
+}
+
+/// Every peer is up and voting. The operator has set `trust_disk`, and later restores a backup.
+#[test]
+fn a_trusted_disk_still_asks_the_voters_that_are_there() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    let backup = cluster.disk(0).clone();
+    pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
+    cluster.roll_back_in_silence(0, backup);
+    cluster.trust_disk(0);
+    cluster.heal();
+    cluster.cut(1, 2);
+    cluster.cut(1, LIAR);
+    reboot(&mut cluster, 0);
+    joins(&mut cluster, 0);
+    assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
+}
+
+/// K10 needs `n = 3f + 1` exactly.
+#[test]
+fn with_one_spare_validator_a_reboot_or_a_lost_disk_beside_f_dark_needs_nobody() {
+    for (size, dark, wipes) in [(5, 1, false), (5, 1, true), (8, 2, false), (8, 2, true)] {
+        let mut cluster = of_size(size);
+        (0..dark).for_each(|id| cluster.crash(id));
+        bob_pays(&mut cluster, dark..size);
+        if wipes {
+            cluster.wipe(dark);
+        }
+        reboot(&mut cluster, dark);
+        joins(&mut cluster, dark);
+        bob_pays(&mut cluster, dark..size);
+    }
+}
+
+/// With `n > 3f + 1`, the fewest reporters that may end a recovery hold just one honest voter. It is the last to be reached.
+#[test]
+fn reports_from_2f_plus_1_voters_restore_a_vote_and_a_read() {
+    for size in [5, 6, 8, 9] {
+        let faults = (size - 1) / 3;
+        let first_non_voter = size - 2 * faults;
+        let liars = Vec::from_iter(size - faults..size);
+        let mut cluster = of_size(size);
+        cluster.run(30_000);
+        pays_in_secret(&mut cluster, &Vec::from_iter(0..first_non_voter), &liars);
+        cluster.wipe(0);
+        (first_non_voter..size).for_each(|peer| cluster.mend(0, peer));
+        cluster.start(0);
+        none_joins(&mut cluster, 0..1);
+        cluster.mend(0, 1);
+        joins(&mut cluster, 0);
+
+        let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 100)]);
+        assert!(!cluster.vote(0, &rival).unwrap().0.covers(0, 0));
+        let mut readers = Vec::from_iter(first_non_voter..size);
+        readers.extend(0..size - 3 * faults);
+        cluster.heal();
+        let read = cluster.read(SHOP, &readers).unwrap().counters;
+        assert!(read.undecided || read.credited == 100, "{read:?}");
+    }
+}
+
+/// Two of four lose their disks. Validator 2 has the lock of a withheld payment, which they get back once their operators speak.
+#[test]
+fn more_than_f_lost_disks_wait_until_their_operators_accept_the_loss() {
+    lose_two_disks(honest_cluster());
+    lose_two_disks(anchored_cluster());
+}
+
+fn lose_two_disks(mut cluster: Cluster) {
+    bob_pays(&mut cluster, 0..4);
+    pays_in_secret(&mut cluster, &[0, 2], &[LIAR]);
+    for id in 0..2 {
+        cluster.wipe(id);
+        cluster.start(id);
+        (0..4).for_each(|peer| cluster.mend(id, peer));
+    }
+    for id in 0..2 {
+        none_joins(&mut cluster, 0..2);
+        cluster.accept_loss(id);
+    }
+    all_join(&mut cluster, 0..2);
+    assert!(!spends_again(&mut cluster, &[0, 1], &[LIAR]));
+    assert_eq!(cluster.account(0, BOB).next, 1);
+    cluster.heal();
+    bob_pays(&mut cluster, 0..4);
+    settles(&mut cluster, ALL, SHOP, 100);
+}
+
+/// Reboots every machine on a clock that is a day fast, and sets the clocks after a `span`.
+fn rebooted_on_fast_clocks(span: u64) -> Cluster {
+    let mut cluster = of_size(4);
+    for id in 0..4 {
+        cluster.unpin_clock(id);
+        cluster.skew(id, DAY);
+        reboot(&mut cluster, id);
+    }
+    cluster.run(span);
+    (0..4).for_each(|id| cluster.skew(id, 0));
+    all_join(&mut cluster, 0..4);
+    cluster
+}
+
+/// Z281.
+#[test]
+fn a_doubt_takes_its_fence_again_once_clocks_that_were_all_fast_are_set() {
+    bob_pays(&mut rebooted_on_fast_clocks(5_000), 0..4);
+}
+
+/// They have promised each other a fence that is a day ahead, and only a recovery may take that back.
+#[test]
+fn validators_that_joined_on_clocks_that_were_all_fast_vote_again_after_recovering_in_turn() {
+    let mut cluster = rebooted_on_fast_clocks(10_000);
+    cluster.run(60_000);
+    let batch = cluster.batch(&[cluster.founding.transfer(BOB, 0, BOB, 1)]);
+    assert_eq!(cluster.vote(0, &batch).err(), Some(RequestError::Fenced));
+    for id in 0..4 {
+        let whole = cluster.disk(id).clone();
+        cluster.roll_back(id, whole, true);
+        cluster.start(id);
+        joins(&mut cluster, id);
+    }
+    bob_pays(&mut cluster, 0..4);
+}

@@ -1,0 +1,76 @@
+//! Answering peers that rejoin.
+
+use crate::{
+    caller::Return, follow::Follower, net::Net, replica::Replica, tuning::rejoin::REPORT_INTERVAL,
+};
+use lantern_protocol::{
+    Slot, ValidatorId,
+    wire::{Reply, RequestError},
+};
+use lantern_safety::{Fence, Instant, WallTime};
+
+/// A peer's request for our report.
+pub(crate) struct ReportRequest {
+    pub to: Return,
+    pub asker: ValidatorId,
+    pub fence: Option<Fence>,
+    pub after: Option<Slot>,
+}
+
+/// Our part in others' rejoining.
+#[derive(Debug)]
+pub(crate) struct Reporter {
+    /// When each peer may next ask: on its own link, and through a relay. These are apart because any relay can repeat
+    /// a relayed message, and could otherwise use up all of that peer's chances.
+    may_ask_at: Vec<[Instant; 2]>,
+}
+
+impl Reporter {
+    pub fn new(validators: usize) -> Self {
+        Self {
+            may_ask_at: vec![[Instant::ZERO; 2]; validators],
+        }
+    }
+
+    /// Answers a request. `awaited_cut` is the time of a cut that we have taken up, and not yet begun on.
+    pub fn on_request(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        follower: &Follower,
+        request: ReportRequest,
+        awaited_cut: Option<WallTime>,
+    ) -> Result<(), RequestError> {
+        let ReportRequest {
+            to,
+            asker,
+            fence,
+            after,
+        } = request;
+        let now = replica.now().steady;
+
+        let may_ask_at =
+            &mut self.may_ask_at[usize::from(asker)][usize::from(to.relayed.is_some())];
+        if now < *may_ask_at {
+            return Err(RequestError::Busy);
+        }
+        *may_ask_at = now + REPORT_INTERVAL;
+
+        // A new fence must not forbid that cut, or any Byzantine validator could end every cut that takes us longer than
+        // a batch may. A cut is soon begun on or given up, so a peer that is really recovering waits only seconds.
+        if let Some((fence, cut)) = fence.map(Fence::time).zip(awaited_cut)
+            && fence > replica.safety().fence()
+            && fence >= cut
+        {
+            return Err(RequestError::Early);
+        }
+
+        let report = replica.report_locks(fence, after, follower.signed_end(asker))?;
+        net.reply_pending(
+            replica,
+            to,
+            report.map(|report| Reply::Report(Box::new(report))),
+        );
+        Ok(())
+    }
+}
