@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync } from "node:fs";
+import { appendFileSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -112,6 +112,43 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await press("Halt now");
   await page.getByText("The treasury is not signing.").waitFor();
   await look("halted");
+
+  await unfold("Statement");
+  await page.getByLabel("From").fill("2020-01-01");
+  await page.getByLabel("Until").fill("2020-02-01");
+  await look("statement");
+  const [download] = await Promise.all([page.waitForEvent("download"), press("Download")]);
+  assert.equal(readFileSync(await download.path(), "utf8").trim().split("\n").length, 1);
+
+  // A form that has been opened stays, however often the page looks for news.
+  const looked = () => page.waitForResponse((response) => response.request().resourceType() === "fetch");
+  const unsigned = await api("payouts", { recipient: address, amount: "100" });
+  await page.goto(`${url}/dashboard/payouts/${unsigned.id}`);
+  await unfold("Cancel payout");
+  await looked();
+  await looked();
+  await press("Yes, cancel it");
+  await page.locator(".badge", { hasText: "Cancelled" }).waitFor();
+
+  // A payout that waited on something shows its end with no reload by hand.
+  const waiting = await api("payouts", { recipient: address, amount: "6000" });
+  await page.goto(`${url}/dashboard/payouts/${waiting.id}`);
+  await page.getByText("It is waiting").waitFor();
+  await api(`payouts/${waiting.id}/cancel`, {});
+  await page.locator(".badge", { hasText: "Cancelled" }).waitFor();
+
+  // The checkout page goes on following an invoice that has closed.
+  const dropped = await api("invoices", { amount: "450" });
+  const checkout = await page.context().newPage();
+  await checkout.goto(dropped.checkout_url);
+  await api(`invoices/${dropped.id}/cancel`, {});
+  await checkout.getByRole("heading", { name: "The shop has cancelled this invoice" }).waitFor();
+  lantern("pay", dropped.payment_link.replace(/&shop=.*/, ""), ...alice);
+  await checkout.getByText("4.50 TEST is not lost").waitFor();
+  const [late] = await api(`payments?invoice=${dropped.id}`);
+  await api("refunds", { payment: late.id });
+  await checkout.getByText("Your money is being refunded").waitFor();
+  await checkout.close();
 
   await press("Log out");
   await page.goto(`${url}/dashboard/invoices`);

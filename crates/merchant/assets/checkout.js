@@ -10,7 +10,7 @@ function show(card) {
   const old = main.firstElementChild;
   deadline = Date.now() + Number(card.querySelector("[data-left]")?.dataset.left);
   // Replacing an unchanged card would take the keyboard's focus away.
-  if (card.dataset.state !== old.dataset.state || card.dataset.received !== old.dataset.received) {
+  if (card.dataset.state !== old.dataset.state || card.dataset.sums !== old.dataset.sums) {
     old.replaceWith(card);
     document.title = card.dataset.title;
     card.querySelector("h2").focus();
@@ -32,7 +32,11 @@ function follow() {
     offline.hidden = true;
     const card = new DOMParser().parseFromString(data, "text/html").body.firstElementChild;
     show(card);
-    if (["paid", "expired"].includes(card.dataset.state)) events.close();
+    // Late money and refunds still change a closed invoice. But a browser has few connections for all its tabs.
+    if (document.hidden && ["paid", "expired"].includes(card.dataset.state)) {
+      events.close();
+      document.addEventListener("visibilitychange", follow, { once: true });
+    }
   };
   // A browser gives up for good on a proxy's 502, so reconnect by hand.
   events.onerror = () => {

@@ -140,7 +140,9 @@ async fn authenticate(
     next: Next,
 ) -> Result<Response, Error> {
     let header = request.headers().get(header::AUTHORIZATION);
-    let secret = header.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let parts = header.and_then(|value| value.to_str().ok()?.split_once(' '));
+    let secret = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let secret = secret.map(|(_, secret)| secret.trim());
     let caller = Caller::by_secret(&merchant.config, secret.unwrap_or_default());
     request
         .extensions_mut()

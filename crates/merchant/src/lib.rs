@@ -16,11 +16,13 @@ mod books;
 mod config;
 mod error;
 mod feed;
+mod handed_in;
 mod history;
 mod http;
 mod invoice;
 mod keeping;
 mod keys;
+mod late_refunds;
 mod links;
 mod orders;
 mod payout;
@@ -35,6 +37,7 @@ mod webhooks;
 mod witness;
 mod write_queue;
 
+pub use books::refund_id;
 pub use config::{Cold, Config, Limits};
 pub use error::Error;
 pub use http::openapi_json;
@@ -104,6 +107,12 @@ impl Merchant {
             ));
         }
 
+        if config.refund_late && config.wallet.is_none() && wallet.is_none() {
+            return Err(Error::Setup(
+                "`refund_late` needs the account's `wallet`.".into(),
+            ));
+        }
+
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let network = client.network();
         let keeping = Keeping::of(&config, network, wallet.as_ref().map(Wallet::folder)).await?;
@@ -152,6 +161,8 @@ impl Merchant {
         tasks.spawn(keep("history", self.clone(), history::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
         tasks.spawn(keep("delivery", self.clone(), undecided::deliver));
+        tasks.spawn(keep("handed in", self.clone(), handed_in::deliver));
+        tasks.spawn(keep("late refunds", self.clone(), late_refunds::run));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));

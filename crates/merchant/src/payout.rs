@@ -64,7 +64,7 @@ pub enum PayoutStatus {
 /// Money that leaves the account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payout {
-    /// A hash of its idempotency key.
+    /// A hash of its idempotency key, and for a refund, of its payment.
     pub id: Reference,
     /// Why the money leaves.
     pub kind: PayoutKind,
@@ -102,6 +102,15 @@ pub struct Payout {
     pub confirmed_at: Option<u64>,
     /// No transfer below this sequence number paid it: a second key has resolved so, or it was cancelled then.
     pub resolved_below: Option<u64>,
+    /// When its transfer was made, by its receipt.
+    pub made_at: Option<u64>,
+    /// For a refund, a hash of its idempotency key alone.
+    pub key_hash: Option<Reference>,
+    /// For a refund, what was left of its payment when it was asked for.
+    pub refundable: Option<Amount>,
+    /// Its place in lists: a record that is stored later has a higher one. It is 0 for those from before version 6 of the books.
+    #[serde(default)]
+    pub position: u64,
 }
 
 impl Payout {
@@ -132,6 +141,11 @@ impl Payout {
             approved_at: None,
             confirmed_at: None,
             resolved_below: None,
+            made_at: None,
+            key_hash: None,
+            refundable: None,
+            // Saving it lowers this to the position of that write.
+            position: u64::MAX,
         }
     }
 
@@ -210,6 +224,9 @@ impl Payout {
             payment: request.payment.clone(),
             invoice: request.invoice,
             requested_by: request.requested_by.clone(),
+            key_hash: request.key_hash,
+            refundable: request.refundable,
+            position: self.position.min(request.position),
             ..self.clone()
         }
     }

@@ -67,8 +67,10 @@ pub struct Payment {
     pub reference: Reference,
     /// The invoice with that reference, if there is one.
     pub invoice: Option<Reference>,
-    /// The customer whose deposit link has that reference, if there is one.
+    /// The customer whose deposit link has that reference, or whose withdrawal it returns, if there is one.
     pub customer: Option<String>,
+    /// When it was made, by its receipt.
+    pub made_at: u64,
     /// When it was recorded.
     pub created_at: u64,
 }
@@ -77,6 +79,20 @@ impl Payment {
     /// The id of the payment in `slot`.
     pub fn id_of(slot: Slot) -> String {
         format!("{}-{}", slot.sender, slot.sequence)
+    }
+
+    /// The slot that `id` names, in whatever case it is written.
+    pub(crate) fn slot_of(id: &str) -> Option<Slot> {
+        let (sender, sequence) = id.split_once('-')?;
+        Some(Slot {
+            sender: sender.parse().ok()?,
+            sequence: sequence.parse().ok()?,
+        })
+    }
+
+    /// What is left of it to refund.
+    pub fn refundable(&self) -> u64 {
+        (self.amount - self.refunded).saturating_sub(self.refunding)
     }
 }
 
@@ -95,6 +111,9 @@ pub struct DepositLink {
     pub received: u128,
     /// When it was made.
     pub created_at: u64,
+    /// Its place in lists: a record that is stored later has a higher one. It is 0 for those from before version 6 of the books.
+    #[serde(default)]
+    pub position: u64,
 }
 
 /// What an event tells.
@@ -229,9 +248,9 @@ pub struct Totals {
 }
 
 impl Totals {
-    /// No payment or event has a higher number.
+    /// No payment or event has a higher number, and no record a higher position.
     pub(crate) fn highest_number(&self) -> u64 {
-        self.era + self.payments.max(self.events)
+        self.era + self.payments.max(self.events).max(self.writes)
     }
 
     /// How much of what the account was ever credited the books can explain.

@@ -149,6 +149,11 @@ pub struct Received {
     pub transfers: Vec<(Transfer, bool)>,
     /// The bundle as it was stored, unless all were dust.
     pub bundle: Option<String>,
+    /// When its batch was issued. Logs from before version 6 of the books lack it.
+    pub issued: Option<Millis>,
+    /// The customers whose withdrawals some of them return, by the payment's id.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub returned: std::collections::BTreeMap<String, String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -58,6 +58,7 @@ impl Books {
             metadata: Metadata::default(),
             received: 0,
             created_at: write.now,
+            position: write.position(),
         });
         link.metadata = order.metadata.unwrap_or(link.metadata);
         if is_revised {

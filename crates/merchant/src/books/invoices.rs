@@ -56,7 +56,10 @@ impl Books {
                 }
                 Some(_) => Err(Error::KeyReused),
                 None => {
-                    let invoice = Invoice::new(terms.clone(), key.clone(), write.now);
+                    let invoice = Invoice {
+                        position: write.position(),
+                        ..Invoice::new(terms.clone(), key.clone(), write.now)
+                    };
                     known.extend(key.clone().map(|key| (key, invoice.clone())));
                     write.invoices.push(invoice.clone());
                     Ok(invoice)

@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, Executor};
 
 /// Each step, with the version that it leads to. Versions 1 and 3 were never released, and cannot be migrated.
-const STEPS: [(u64, &str); 3] = [
+const STEPS: [(u64, &str); 4] = [
     (2, include_str!("../../migrations/2-invoices.sql")),
     (4, include_str!("../../migrations/4-treasury.sql")),
     (5, include_str!("../../migrations/5-recall.sql")),
+    (6, include_str!("../../migrations/6-dates.sql")),
 ];
 
 /// The version that this program reads and writes.
@@ -74,7 +75,7 @@ async fn version(db: &mut AnyConnection) -> Result<u64, Error> {
 
 pub fn refusal(found: u64) -> Error {
     Error::Setup(format!(
-        "This database has version {found} of the books, and this program reads versions 2, 4 and {VERSION}. \
+        "This database has version {found} of the books, and this program reads version 2, and 4 to {VERSION}. \
          Nothing was changed. Use the program that wrote it."
     ))
 }

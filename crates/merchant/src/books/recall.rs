@@ -519,6 +519,7 @@ impl<'a> Write<'a> {
                 let sums = own.map(|refund| Refunded::by(Some(refund)));
                 Invoice {
                     id: logged.id,
+                    position: logged.position,
                     refunding: sums.clone().map(|it| u128::from(it.pending)).sum(),
                     refunded: sums.map(|it| u128::from(it.confirmed)).sum(),
                     ..Invoice::new(logged.terms(), key, logged.created_at)
@@ -553,6 +554,7 @@ impl<'a> Write<'a> {
                 continue;
             }
             link.id = stored.map_or(link.id, |stored| stored.id);
+            link.position = stored.map_or(link.position, |it| it.position.min(link.position));
             link.received = stored.map_or(0, |stored| stored.received);
             revised.extend(revision.map(|revision| revision_row(link.id, revision)));
             links.push(link);
@@ -722,6 +724,7 @@ impl PayoutWrite<'_> {
             self.remove(holder).await?;
             if holder.status == PayoutStatus::Confirmed {
                 (payout.status, payout.confirmed_at) = (holder.status, holder.confirmed_at);
+                payout.made_at = holder.made_at;
             }
             return Ok(true);
         }

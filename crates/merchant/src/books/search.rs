@@ -1,25 +1,28 @@
 //! Listing and searching. The API and the dashboard ask the same questions, through [`Filter`].
 //!
 //! A page starts after a record, never at an offset, so it costs the same however deep it is, and records
-//! that arrive meanwhile shift nothing.
+//! that arrive meanwhile shift nothing. The order is that of commits, so whoever follows a list misses nothing.
 
-use super::{Books, HELD, PAGE, PENDING, Record};
+use super::{Books, HELD, PAGE, PENDING, Record, words::Matcher};
 use crate::{
-    Error, Invoice, Payout,
-    records::{DepositLink, Payment},
+    Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
+    records::{DepositLink, Payment, check_text},
 };
 use lantern_protocol::{Address, Reference};
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use utoipa::IntoParams;
+
+/// The most words in a search. Each is a pass over every text.
+const MAX_WORDS: usize = 16;
 
 /// Which records to list. All conditions must hold.
 #[derive(Clone, Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
-    /// An id or an address, or else words from a description, an order, a customer's name or metadata. A search
-    /// for words reads records until the page is full, so in a large table prefer the exact filters.
+    /// An id or an address. If it names no record, words in any case from a description, an order, a customer's name or
+    /// metadata. A search for words reads records until the page is full, so in a large table prefer the exact filters.
     pub q: Option<String>,
     /// Invoices and payouts with this status.
     pub status: Option<String>,
@@ -50,7 +53,7 @@ pub struct Filter {
 
 /// A record that can be listed.
 pub trait Listed: Record {
-    /// Whether it is ordered by its `number`. The others are by their time of creation, and then their id.
+    /// Whether it is ordered by its `number`. The others are by their `position`.
     const IS_NUMBERED: bool = false;
     /// The filters that apply to it.
     const FILTERS: &[&str];
@@ -58,27 +61,36 @@ pub trait Listed: Record {
     const BY_ID: &[&str];
     /// The columns that words are looked for in.
     const TEXTS: &[&str];
+
+    /// Refuses a status that no such record can have.
+    fn check_status(_status: &str) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 impl Listed for Invoice {
     const FILTERS: &[&str] = &["status", "order_id", "held"];
     const BY_ID: &[&str] = &[
-        "id = {}",
-        "order_id = {}",
-        "id = (SELECT invoice FROM payments WHERE id = {})",
+        "id IN {}",
+        "order_id IN {}",
+        "id = (SELECT invoice FROM payments WHERE id IN {})",
     ];
     const TEXTS: &[&str] = &["id", "description", "order_id", "metadata"];
+
+    fn check_status(status: &str) -> Result<(), Error> {
+        check_name::<Status>("status", status)
+    }
 }
 
 impl Listed for Payment {
     const IS_NUMBERED: bool = true;
     const FILTERS: &[&str] = &["customer", "invoice"];
     const BY_ID: &[&str] = &[
-        "id = {}",
-        "sender = {}",
-        "invoice = {}",
-        "customer = {}",
-        "(invoice IS NULL AND reference = {})",
+        "id IN {}",
+        "sender IN {}",
+        "invoice IN {}",
+        "customer IN {}",
+        "(invoice IS NULL AND reference IN {})",
     ];
     const TEXTS: &[&str] = &["id", "customer", "reference"];
 }
@@ -88,19 +100,55 @@ impl Listed for Payout {
         "status", "kind", "customer", "invoice", "payment", "pending",
     ];
     const BY_ID: &[&str] = &[
-        "id = {}",
-        "recipient = {}",
-        "invoice = {}",
-        "payment = {}",
-        "customer = {}",
+        "id IN {}",
+        "recipient IN {}",
+        "invoice IN {}",
+        "payment IN {}",
+        "customer IN {}",
     ];
     const TEXTS: &[&str] = &["id", "recipient", "customer", "metadata"];
+
+    fn check_status(status: &str) -> Result<(), Error> {
+        check_name::<PayoutStatus>("status", status)
+    }
 }
 
 impl Listed for DepositLink {
     const FILTERS: &[&str] = &["customer"];
-    const BY_ID: &[&str] = &["id = {}", "customer = {}"];
+    const BY_ID: &[&str] = &["id IN {}", "customer IN {}"];
     const TEXTS: &[&str] = &["id", "customer", "metadata"];
+}
+
+/// Refuses a `name` that `T` does not have, since an empty list would pass for an answer.
+fn check_name<T: DeserializeOwned>(filter: &str, name: &str) -> Result<(), Error> {
+    let parsed = serde_json::from_value::<T>(name.into());
+    parsed
+        .map(drop)
+        .map_err(|error| Error::Invalid(format!("`{filter}`: {error}.")))
+}
+
+/// An id or an address as the books write it, if `text` is one.
+fn as_id(text: &str) -> Option<String> {
+    let text = text.to_lowercase();
+    let is_id = text.parse::<Reference>().is_ok() || text.parse::<Address>().is_ok();
+    Payment::slot_of(&text)
+        .map(Payment::id_of)
+        .or(is_id.then_some(text))
+}
+
+impl Filter {
+    /// The same, with names and ids in the case that the books have.
+    fn in_our_case(&self) -> Self {
+        let lower = |text: &Option<String>| text.as_deref().map(str::to_lowercase);
+        Self {
+            status: lower(&self.status),
+            kind: lower(&self.kind),
+            invoice: lower(&self.invoice),
+            payment: lower(&self.payment),
+            after: lower(&self.after),
+            ..self.clone()
+        }
+    }
 }
 
 /// A `WHERE` clause under construction. What callers wrote goes only into `values`.
@@ -146,6 +194,11 @@ impl Conditions {
             }
         }
 
+        filter.status.as_deref().map_or(Ok(()), R::check_status)?;
+        if let Some(kind) = &filter.kind {
+            check_name::<PayoutKind>("kind", kind)?;
+        }
+
         for (name, is_set, term) in [
             ("held", filter.held, HELD),
             ("pending", filter.pending, PENDING),
@@ -177,38 +230,72 @@ impl Conditions {
         Ok(())
     }
 
-    fn search<R: Listed>(&mut self, words: &str) {
-        let address = words.split_once('-').map_or(words, |(sender, _)| sender);
-        let is_id = words.parse::<Reference>().is_ok() || address.parse::<Address>().is_ok();
-
-        let ways: Vec<_> = if is_id {
-            let id = self.bind(words);
-            R::BY_ID.iter().map(|way| way.replace("{}", &id)).collect()
-        } else {
-            let literal = words
-                .replace('!', "!!")
-                .replace('%', "!%")
-                .replace('_', "!_");
-            let pattern = self.bind(format!("%{literal}%"));
-            let contains = |column| format!("lower({column}) LIKE lower({pattern}) ESCAPE '!'");
-            R::TEXTS.iter().map(contains).collect()
-        };
+    /// Picks the records that `id` names. A caller's own names, such as orders, are matched as they were `written`.
+    fn id<R: Listed>(&mut self, id: &str, written: &str) {
+        let both = format!("({}, {})", self.bind(id), self.bind(written));
+        let ways = Vec::from_iter(R::BY_ID.iter().map(|way| way.replace("{}", &both)));
         self.terms.push(format!("({})", ways.join(" OR ")));
+    }
+
+    /// Picks the records that have each of `words` in some text.
+    fn words<R: Listed>(&mut self, words: &str, matcher: Matcher) -> Result<(), Error> {
+        let words = Vec::from_iter(words.split_whitespace());
+        if words.len() > MAX_WORDS {
+            return Err(Error::Invalid(format!(
+                "A search has at most {MAX_WORDS} words."
+            )));
+        }
+        for word in words {
+            let contains = |column: &&str| {
+                // Metadata is stored as JSON, which escapes these two.
+                let stored = match *column {
+                    "metadata" => word.replace('\\', "\\\\").replace('"', "\\\""),
+                    _ => word.into(),
+                };
+                format!(
+                    "{column} {} {}",
+                    matcher.operator(),
+                    self.bind(matcher.pattern(&stored))
+                )
+            };
+            let ways = Vec::from_iter(R::TEXTS.iter().map(contains));
+            self.terms.push(format!("({})", ways.join(" OR ")));
+        }
+        Ok(())
     }
 }
 
 impl Books {
+    /// Adds what `text` asks for. An id that names some record is looked up by index, and all else is searched for.
+    async fn search<R: Listed>(
+        &self,
+        text: &str,
+        conditions: &mut Conditions,
+    ) -> Result<(), Error> {
+        check_text(&text.replace(char::is_control, " "))?;
+        if let Some(id) = as_id(text) {
+            let mut named = Conditions::default();
+            named.id::<R>(&id, text);
+            let clause = format!("WHERE {} LIMIT 1", named.terms.join(" AND "));
+            if !self.select::<R>(&clause, &named.values).await?.is_empty() {
+                conditions.id::<R>(&id, text);
+                return Ok(());
+            }
+        }
+        let matcher = match self.config.is_postgres() {
+            true => Matcher::Regex,
+            false => Matcher::Glob,
+        };
+        conditions.words::<R>(text, matcher)
+    }
+
     /// One page of the records that `filter` picks.
     pub async fn list<R: Listed>(&self, filter: &Filter) -> Result<Vec<R>, Error> {
+        let filter = &filter.in_our_case();
         let mut conditions = Conditions::default();
         conditions.filter::<R>(filter)?;
-        if let Some(words) = filter
-            .q
-            .as_deref()
-            .map(str::trim)
-            .filter(|words| !words.is_empty())
-        {
-            conditions.search::<R>(words);
+        if let Some(text) = &filter.q {
+            self.search::<R>(text.trim(), &mut conditions).await?;
         }
 
         let (beyond, direction) = if filter.newest {
@@ -226,9 +313,10 @@ impl Books {
             }
             Some(id) => {
                 let last = json!(self.get::<R>(id).await?);
+                let position = conditions.bind(last["position"].clone());
                 let time = conditions.bind(last["created_at"].clone());
                 format!(
-                    "(created_at, id) {beyond} ({time}, {})",
+                    "(position, created_at, id) {beyond} ({position}, {time}, {})",
                     conditions.bind(id.as_str())
                 )
             }
@@ -238,7 +326,7 @@ impl Books {
         let order = if R::IS_NUMBERED {
             format!("number {direction}")
         } else {
-            format!("created_at {direction}, id {direction}")
+            format!("position {direction}, created_at {direction}, id {direction}")
         };
         let limit = conditions.bind(filter.limit.unwrap_or(PAGE).min(PAGE));
         let terms = conditions.terms.join(" AND ");

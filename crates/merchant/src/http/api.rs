@@ -257,7 +257,8 @@ pub async fn receipt(
 
 /// Hand in a payer's receipt
 ///
-/// No feed may ever have had it. It is recorded, and delivered to the validators. Scope: `invoices` or `deposits`.
+/// No feed may ever have had it. It is recorded, and delivered to the validators as soon as they can be reached.
+/// Scope: `invoices` or `deposits`.
 #[utoipa::path(
     post, path = "/receipts", tag = "Payments", request_body = Receipt,
     responses((status = 200, description = "Its payment", body = Payment)),
@@ -283,8 +284,7 @@ pub async fn take_receipt(State(merchant): Service, caller: Key, body: Bytes) ->
     let id = Payment::id_of(receipt.transfer().slot());
     let payment = merchant.look_up(&id).await?;
 
-    // The certificate may be in no validator's hands, and until it is the money cannot be spent.
-    merchant.client.deliver(&receipt).await?;
+    merchant.deliver_soon(&receipt).await?;
     Ok(Json(payment))
 }
 

@@ -72,28 +72,11 @@ impl<'a> Card<'a> {
         let what = match self.state {
             "open" => format!("Pay {}", self.merchant.money(self.invoice.due().into())),
             "paid" => "Paid".into(),
+            "expired" if self.invoice.is_cancelled() => "Cancelled".into(),
             "expired" => "Expired".into(),
             _ => "Checking for your payment".into(),
         };
         format!("{what} · {}", self.merchant.config.name)
-    }
-
-    /// What the shop holds beyond what it is owed, and has not yet undertaken to return.
-    fn surplus(&self) -> u128 {
-        let Invoice {
-            status,
-            amount,
-            received,
-            refunded,
-            refunding,
-            ..
-        } = self.invoice;
-        let owed = if status == Status::Expired {
-            0
-        } else {
-            amount.into()
-        };
-        received.saturating_sub(refunded + refunding + owed)
     }
 
     fn return_url(&self) -> Option<Url> {
@@ -214,6 +197,7 @@ pub async fn asset(Path(name): Path<String>) -> Result<impl IntoResponse, Error>
         "checkout.css" => ("text/css", include_str!("../../assets/checkout.css")),
         "dashboard.css" => ("text/css", include_str!("../../assets/dashboard.css")),
         "checkout.js" => ("text/javascript", include_str!("../../assets/checkout.js")),
+        "dashboard.js" => ("text/javascript", include_str!("../../assets/dashboard.js")),
         "lantern.svg" => ("image/svg+xml", include_str!("../../assets/lantern.svg")),
         _ => return Err(Error::NotFound("file")),
     };

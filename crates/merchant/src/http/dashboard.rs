@@ -1,4 +1,4 @@
-//! The dashboard. Its pages are drawn here, whole, and it has no scripts.
+//! The dashboard. Its pages are drawn here, whole, and work without scripts.
 //!
 //! One logs in with an API key, and can then do just what that key can do through the API: every action goes
 //! through `orders.rs`. A form carries its own idempotency key, so sending it twice refunds once.
@@ -112,11 +112,15 @@ async fn record(
 
 async fn download(
     State(merchant): Service,
-    _: Session,
+    session: Session,
     version: Version,
-) -> Result<impl IntoResponse, Error> {
-    let csv = statement::respond(merchant, version, statement::Period::default()).await?;
-    Ok(([(CONTENT_DISPOSITION, "attachment")], csv))
+    period: Options<statement::Period>,
+) -> Response {
+    let csv = async { statement::respond(merchant.clone(), version, period?.0).await };
+    match csv.await {
+        Ok(csv) => ([(CONTENT_DISPOSITION, "attachment")], csv).into_response(),
+        Err(error) => draw(&merchant, &session, async { Err(error) }).await,
+    }
 }
 
 /// What a button does.

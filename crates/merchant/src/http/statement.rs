@@ -4,7 +4,7 @@
 
 use super::{Key, Options, Service};
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, Scope, reconcile::checked_totals,
+    Error, Invoice, Merchant, Payout, PayoutKind, Scope, books::PAGE, reconcile::checked_totals,
     records::Payment, timestamp,
 };
 use axum::{
@@ -20,17 +20,14 @@ use lantern_protocol::{Address, Millis, Reference};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{collections::HashMap, sync::Arc, time::Duration};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount,customer\n";
-const PAYMENTS: &str = "WHERE created_at >= $1 AND created_at < $2 AND number > $3 AND number <= $4 ORDER BY number LIMIT 1000";
-const PAYOUTS: &str = "WHERE confirmed_at >= $1 AND confirmed_at < $2 AND (confirmed_at, id) > ($3, $4) \
-    ORDER BY confirmed_at, id LIMIT 1000";
 
 /// How long the opening line waits for a quorum read.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Period {
@@ -38,6 +35,58 @@ pub struct Period {
     from: Option<String>,
     /// The day after the last.
     until: Option<String>,
+    /// Which time dates each line.
+    #[serde(default)]
+    #[param(inline)]
+    dated: Dated,
+}
+
+/// A transfer has two times.
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Dated {
+    /// When it was made, by its receipt. One that the service learns of late joins an earlier day.
+    #[default]
+    Made,
+    /// When the service recorded it. A day that has ended never changes.
+    Recorded,
+}
+
+impl Dated {
+    fn payments(self) -> String {
+        let time = match self {
+            Self::Made => "made_at",
+            Self::Recorded => "created_at",
+        };
+        format!(
+            "WHERE {time} >= $1 AND {time} < $2 AND number > $3 AND number <= $4 ORDER BY number LIMIT {PAGE}"
+        )
+    }
+
+    fn payouts(self) -> String {
+        let time = match self {
+            Self::Made => "coalesce(made_at, confirmed_at)",
+            Self::Recorded => "confirmed_at",
+        };
+        format!(
+            "WHERE confirmed_at IS NOT NULL AND {time} >= $1 AND {time} < $2 AND {time} >= $3 AND ({time}, id) > ($3, $4) \
+             ORDER BY {time}, id LIMIT {PAGE}"
+        )
+    }
+
+    fn payment(self, payment: &Payment) -> Millis {
+        match self {
+            Self::Made => payment.made_at,
+            Self::Recorded => payment.created_at,
+        }
+    }
+
+    fn payout(self, payout: &Payout) -> Option<Millis> {
+        match self {
+            Self::Made => payout.made_at.or(payout.confirmed_at),
+            Self::Recorded => payout.confirmed_at,
+        }
+    }
 }
 
 /// What comes next.
@@ -81,7 +130,7 @@ pub async fn download(
 pub async fn respond(
     merchant: Arc<Merchant>,
     version: Version,
-    Period { from, until }: Period,
+    Period { from, until, dated }: Period,
 ) -> Result<Response, Error> {
     if version < Version::HTTP_11 {
         return Err(Error::Invalid(
@@ -89,10 +138,15 @@ pub async fn respond(
                 .into(),
         ));
     }
-    let period = [
-        from.map_or(Ok(0), midnight)?,
-        until.map_or(Ok(i64::MAX), midnight)?,
-    ];
+    // A form sends an empty day for "any".
+    let day =
+        |day: Option<String>, any| day.filter(|day| !day.is_empty()).map_or(Ok(any), midnight);
+    let period = [day(from, 0)?, day(until, i64::MAX)?];
+    if period[0] >= period[1] {
+        return Err(Error::Invalid(
+            "`until` is the day after the last, so it must come after `from`.".into(),
+        ));
+    }
     merchant.caught_up(true).await?;
     let check_ins = merchant.books.check_ins();
     let (credited, last) = match period[0] {
@@ -102,7 +156,14 @@ pub async fn respond(
     let pages = stream::try_unfold(Place::Header, move |place| {
         let merchant = merchant.clone();
         async move {
-            let page = page(&merchant, period.map(Value::from), (credited, last), place).await?;
+            let page = page(
+                &merchant,
+                period.map(Value::from),
+                dated,
+                (credited, last),
+                place,
+            )
+            .await?;
             // Pages from before a restore and from after it do not add up.
             merchant.caught_up(false).await?;
             let is_unbroken = merchant.books.check_ins() == check_ins;
@@ -131,6 +192,7 @@ fn midnight(day: String) -> Result<i64, Error> {
 async fn page(
     merchant: &Merchant,
     [from, until]: [Value; 2],
+    dated: Dated,
     (credited, last): (u128, u64),
     place: Place,
 ) -> Result<Option<(Vec<u8>, Place)>, Error> {
@@ -144,12 +206,12 @@ async fn page(
         ),
         Place::Payments(after) => {
             let payments: Vec<Payment> = books
-                .select(PAYMENTS, &[from, until, after.into(), last.into()])
+                .select(&dated.payments(), &[from, until, after.into(), last.into()])
                 .await?;
             let next = payments.last().map(|last| Place::Payments(last.number));
             let lines = payments
                 .into_iter()
-                .map(|payment| Line::of_payment(merchant, payment));
+                .map(|payment| Line::of_payment(merchant, payment, dated));
             (
                 lines.collect(),
                 next.unwrap_or(Place::Payouts(0, String::new())),
@@ -157,13 +219,19 @@ async fn page(
         }
         Place::Payouts(time, id) => {
             let payouts: Vec<Payout> = books
-                .select(PAYOUTS, &[from, until, json!(time), json!(id)])
+                .select(&dated.payouts(), &[from, until, json!(time), json!(id)])
                 .await?;
             let Some(last) = payouts.last() else {
                 return Ok(None);
             };
-            let next = Place::Payouts(last.confirmed_at.unwrap_or_default(), last.id.to_string());
-            (payouts.into_iter().map(Line::of_payout).collect(), next)
+            let next = Place::Payouts(dated.payout(last).unwrap_or_default(), last.id.to_string());
+            (
+                payouts
+                    .into_iter()
+                    .map(|payout| Line::of_payout(payout, dated))
+                    .collect(),
+                next,
+            )
         }
     };
     Ok(Some((write(merchant, lines).await?, next)))
@@ -210,9 +278,9 @@ async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> 
     Ok(csv.into_inner().expect("a vector takes any write"))
 }
 
-/// `text`, in a form that a spreadsheet will not run as a formula.
+/// `text`, in a form that a spreadsheet will not run as a formula. Taking off a first apostrophe gives it back.
 fn inert(text: &str) -> String {
-    if text.starts_with(['=', '+', '-', '@']) {
+    if text.starts_with(['=', '+', '-', '@', '\'']) {
         format!("'{text}")
     } else {
         text.into()
@@ -220,9 +288,9 @@ fn inert(text: &str) -> String {
 }
 
 impl Line {
-    fn of_payment(merchant: &Merchant, payment: Payment) -> Self {
+    fn of_payment(merchant: &Merchant, payment: Payment, dated: Dated) -> Self {
         Self {
-            time: Some(payment.created_at),
+            time: Some(dated.payment(&payment)),
             kind: payment_kind(merchant, &payment),
             id: payment.id,
             invoice: payment.invoice,
@@ -233,9 +301,9 @@ impl Line {
         }
     }
 
-    fn of_payout(payout: Payout) -> Self {
+    fn of_payout(payout: Payout, dated: Dated) -> Self {
         Self {
-            time: payout.confirmed_at,
+            time: dated.payout(&payout),
             kind: payout.kind.into(),
             id: payout.id.to_string(),
             invoice: payout.invoice,

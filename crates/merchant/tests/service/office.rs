@@ -2,7 +2,7 @@
 
 use crate::{
     gateway::key,
-    shop::{Shop, TABLES},
+    shop::{BACK_TO_VERSION_5, Shop, TABLES},
 };
 use lantern_merchant::{Merchant, Scope, openapi_json};
 use lantern_protocol::Digest;
@@ -177,6 +177,50 @@ async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
 }
 
 #[tokio::test]
+async fn the_dashboard_offers_only_the_excess_of_an_overpaid_invoice_and_keeps_to_a_period() {
+    let shop = Shop::open().await;
+    let invoice = shop.invoice(900).await;
+    shop.pay(&invoice, 1_300);
+    shop.invoice_once(&invoice, "status", "paid").await;
+    let payment = shop.payment_of(&invoice).await;
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    visitor.log_in(&shop.config.api_key).await.unwrap();
+    let text = async |path: &str| visitor.send(path, None).await.text().await.unwrap();
+    let offers = async |amount: &str| {
+        for path in [
+            format!("invoices/{invoice}"),
+            format!("payments/{}", payment.as_str().unwrap()),
+        ] {
+            let page = text(&path).await;
+            assert!(
+                page.contains(&format!(r#"name="amount" value="{amount}""#)),
+                "{page}"
+            );
+        }
+    };
+
+    offers("3.00").await;
+    assert_eq!(text("statement.csv?from=&until=").await.lines().count(), 2);
+    assert_eq!(
+        text("statement.csv?from=2020-01-01&until=2020-02-01")
+            .await
+            .lines()
+            .count(),
+        1
+    );
+    shop.post(
+        "/v1/refunds",
+        "k",
+        json!({"payment": payment, "amount": "300"}),
+    )
+    .await;
+    offers("").await;
+}
+
+#[tokio::test]
 async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
     let mut shop = Shop::funded(1_000).await;
     let payment = shop.get("/v1/payments").await[0]["id"].clone();
@@ -212,7 +256,7 @@ async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
 
     for (change, words) in [
         ("UPDATE totals SET version = 3", "has version 3"),
-        ("UPDATE totals SET version = 6", "has version 6"),
+        ("UPDATE totals SET version = 99", "has version 99"),
         (
             "UPDATE totals SET version = 2; UPDATE refunds SET status = 'signed'",
             "pending refunds",
@@ -259,7 +303,8 @@ async fn books_and_a_send_log_of_the_fourth_version_are_upgraded_with_nothing_lo
     let invoice = shop.invoice(900).await;
     let order = json!({"customer": "ada"});
     let link = shop.post("/v1/deposit-links", "k", order.clone()).await;
-    let paid = shop.paid("paid", 100).await;
+    let mut paid = shop.paid("paid", 100).await;
+    (paid["position"], paid["made_at"]) = (json!(0), json!(null));
     let cancelled = shop.withdraw("cancelled", 2_000).await;
     let mut logged = shop.once(&cancelled, "status", "awaiting_funds").await;
     let pocketed = shop.pocket("pocketed", 200).await;
@@ -267,6 +312,7 @@ async fn books_and_a_send_log_of_the_fourth_version_are_upgraded_with_nothing_lo
     shop.stop().await;
 
     // The tables as that version had them, and its log, with a cancellation that they lack.
+    shop.execute(BACK_TO_VERSION_5).await;
     shop.execute(
         "ALTER TABLE totals DROP COLUMN writes; ALTER TABLE totals DROP COLUMN era; DROP TABLE birthmark;
          ALTER TABLE instances DROP COLUMN logged; ALTER TABLE payouts DROP COLUMN resolved_below;
@@ -327,6 +373,7 @@ async fn a_dump_from_before_the_upgrade_can_be_restored_over_the_upgraded_books(
     let invoice = shop.invoice(900).await;
     shop.paid("first", 100).await;
     shop.go_back_to(backup).await;
+    shop.execute(BACK_TO_VERSION_5).await;
     shop.execute(
         "ALTER TABLE totals DROP COLUMN writes; ALTER TABLE totals DROP COLUMN era;
          ALTER TABLE instances DROP COLUMN logged; ALTER TABLE payouts DROP COLUMN resolved_below;

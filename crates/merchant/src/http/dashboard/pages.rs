@@ -8,7 +8,7 @@ use super::{
     },
 };
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status,
+    Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status,
     books::{Filter, Listed, TreasuryState},
     http::{health::troubles, payouts::TreasuryView},
     keys::Caller,
@@ -258,20 +258,30 @@ async fn page_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter) -> Resul
     })
 }
 
-/// The form that refunds what is left of `payment`, if anything is, and `caller` may.
+/// The form that refunds `payment`, if anything is left of it, and `caller` may. Where its `invoice` was overpaid, it
+/// starts with no more than the excess, so that the price is never given away unless someone types it.
 fn refund_form(
     merchant: &Merchant,
     caller: &Caller,
     payment: &Payment,
+    invoice: Option<&Invoice>,
     label: &str,
 ) -> Option<Action> {
-    let left = (payment.amount - payment.refunded).saturating_sub(payment.refunding);
-    let explanation = format!("It goes back to {}, and cannot be undone.", payment.sender);
+    let left = payment.refundable();
+    let overpaid = invoice.filter(|invoice| invoice.exception == Some(Exception::Excess));
+    let offered = overpaid.map_or(left.into(), |invoice| invoice.surplus().min(left.into()));
+    let decimals = merchant.client.network().genesis().decimals;
+    let explanation = format!(
+        "Up to {} can go back to {}. It cannot be undone.",
+        merchant.money(left.into()),
+        payment.sender
+    );
     let form = Action {
-        amount: Some(format_amount(
-            left,
-            merchant.client.network().genesis().decimals,
-        )),
+        amount: Some(if offered > 0 {
+            format_amount(offered, decimals)
+        } else {
+            String::new()
+        }),
         ..Action::new(Verb::Refund, &payment.id, label, explanation)
     };
     (left > 0 && caller.has(Scope::Refunds) && merchant.wallet.is_some()).then_some(form)
@@ -293,7 +303,13 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
                 1 => "Refund".into(),
                 _ => format!("Refund payment {}", payment.number),
             };
-            actions.extend(refund_form(merchant, caller, payment, &label));
+            actions.extend(refund_form(
+                merchant,
+                caller,
+                payment,
+                Some(&invoice),
+                &label,
+            ));
         }
     } else if caller.has(Scope::Invoices) {
         let explanation =
@@ -347,12 +363,25 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
     };
     let refunds = merchant.books.list::<Payout>(&its_own).await?;
 
+    let invoice = merchant
+        .books
+        .find::<Invoice>(payment.invoice.as_slice())
+        .await?
+        .pop();
+    let link = merchant
+        .books
+        .find::<DepositLink>(&[payment.reference])
+        .await?
+        .pop();
     let customer = payment.customer.as_ref().map(Cell::text);
     let facts = Facts::default()
         .with("From", Cell::code(payment.sender))
         .with(
             "Customer",
-            customer.map(|cell| cell.link("deposit-links", payment.reference)),
+            customer.map(|cell| match link {
+                Some(link) => cell.link("deposit-links", link.id),
+                None => cell,
+            }),
         )
         .with(
             "Invoice",
@@ -362,6 +391,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         )
         .with_sum("Refund pending", merchant, payment.refunding)
         .with_sum("Refunded", merchant, payment.refunded)
+        .with("Made", Cell::time(payment.made_at))
         .with("Recorded", Cell::time(payment.created_at))
         .with("Reference", Cell::code(payment.reference))
         .with("Id", Cell::code(&payment.id));
@@ -371,7 +401,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         section: Some("payments"),
         eyebrow: "Payment",
         title: merchant.money(payment.amount.into()),
-        actions: refund_form(merchant, caller, &payment, "Refund")
+        actions: refund_form(merchant, caller, &payment, invoice.as_ref(), "Refund")
             .into_iter()
             .collect(),
         facts: facts.0,
@@ -468,7 +498,7 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         eyebrow: payout.kind.into(),
         title: amount,
         badges: vec![payout_badge(&payout)],
-        is_live: payout.is_pending() && payout.problem.is_none(),
+        is_live: payout.is_pending(),
         notices: problem.map(|text| Notice::new(text, HOME)).collect(),
         actions,
         facts: facts.0,

@@ -1,0 +1,49 @@
+//! Receipts that payers handed in, until validators are known to hold them.
+
+use super::{Books, Record, sql};
+use crate::{Error, records::Payment};
+use base64::{Engine as _, prelude::BASE64_STANDARD};
+use lantern_protocol::{Receipt, decode, encode};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct Undelivered {
+    /// Its payment's id.
+    id: String,
+    /// The receipt's canonical bytes, in base64.
+    bytes: String,
+}
+
+impl Record for Undelivered {
+    const TABLE: &str = "deliveries";
+    const NAME: &str = "receipt";
+}
+
+impl Books {
+    /// Notes that `receipt` is yet to be delivered.
+    pub async fn owe_delivery(&self, receipt: &Receipt) -> Result<(), Error> {
+        let row = Undelivered {
+            id: Payment::id_of(receipt.transfer().slot()),
+            bytes: BASE64_STANDARD.encode(encode(receipt)),
+        };
+        let mut write = self.write().await?;
+        sql::put(&mut write.db, &[row]).await?;
+        write.commit().await
+    }
+
+    /// The first receipt that is yet to be delivered, among those whose payments' ids come after `after`.
+    pub async fn next_undelivered(&self, after: &str) -> Result<Option<Receipt>, Error> {
+        let rows: Vec<Undelivered> = self
+            .select("WHERE id > $1 ORDER BY id LIMIT 1", &[after.into()])
+            .await?;
+        let receipt = |row: &Undelivered| decode(&BASE64_STANDARD.decode(&row.bytes).ok()?).ok();
+        Ok(rows.first().and_then(receipt))
+    }
+
+    /// Notes that a quorum holds the payment with `id`.
+    pub async fn note_delivered(&self, id: &str) -> Result<(), Error> {
+        let mut write = self.write().await?;
+        sql::delete::<Undelivered>(&mut write.db, &[id]).await?;
+        write.commit().await
+    }
+}

@@ -1,0 +1,97 @@
+//! Sending late money back unasked, for a shop that sets `refund_late`.
+//!
+//! It follows the events, so it acts on all that the shop is told, and never on dust alone. Each refund's key names its
+//! payment, so doing this twice, or after a restore, refunds once. Limits and approvals hold as for any refund.
+
+use crate::{
+    Error, Exception, Invoice, Merchant, Status,
+    books::Filter,
+    records::{Event, Payment, Webhook},
+};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// What these refunds give as the key that asked for them.
+const REQUESTER: &str = "refund_late";
+
+/// The events after which a closed invoice may hold late money.
+const NEWS: &str = r#"WHERE number > $1 AND number <= $2 AND (body LIKE '{"type":"invoice.late"%'
+    OR body LIKE '{"type":"invoice.excess"%' OR body LIKE '{"type":"invoice.expired"%') ORDER BY number"#;
+
+/// The most events that are looked through at once.
+const STRIDE: &str = "WHERE number > $1 ORDER BY number LIMIT 1000";
+
+const INTERVAL: Duration = Duration::from_secs(1);
+
+pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
+    let books = &merchant.books;
+    if !merchant.config.refund_late {
+        // What comes while it is off may be settled in some other way.
+        return books.forget_late_refunds().await;
+    }
+    loop {
+        let after = books.late_refunds_reached().await?;
+        let stride: Vec<Event> = books.select(STRIDE, &[after.into()]).await?;
+        let Some(last) = stride.last().filter(|_| *merchant.is_leader.borrow()) else {
+            sleep(INTERVAL).await;
+            continue;
+        };
+        for event in books
+            .select::<Event>(NEWS, &[after.into(), last.number.into()])
+            .await?
+        {
+            if let Ok(Webhook::<Invoice> { data, .. }) = serde_json::from_str(&event.body) {
+                refund(&merchant, &data.id.to_string()).await?;
+            }
+        }
+        books.note_late_refunds(last.number).await?;
+    }
+}
+
+/// What the shop holds of `invoice`'s late money. Every refund so far is taken to have returned late money first.
+fn still_held(invoice: &Invoice) -> u128 {
+    // It was paid in time, so only a person can choose between the goods and a refund.
+    if invoice.status == Status::Open || invoice.exception == Some(Exception::Overlooked) {
+        return 0;
+    }
+    let late = (invoice.received_late).saturating_sub(invoice.refunded + invoice.refunding);
+    late.min(invoice.surplus())
+}
+
+async fn refund(merchant: &Merchant, id: &str) -> Result<(), Error> {
+    let invoice = merchant.invoice(id).await?;
+    let mut held = still_held(&invoice);
+    let mut filter = Filter {
+        invoice: Some(id.into()),
+        newest: true,
+        ..Filter::default()
+    };
+    while held > 0 {
+        let payments: Vec<Payment> = merchant.list(&filter).await?;
+        let Some(last) = payments.last() else { break };
+        filter.after = Some(last.number.to_string());
+
+        for payment in payments
+            .iter()
+            .filter(|it| invoice.is_after_closing(it.made_at))
+        {
+            let amount = held.min(payment.refundable().into()) as u64;
+            if amount == 0 || payment.amount < merchant.books.dust_below() {
+                continue;
+            }
+            let key = format!("{REQUESTER}/{}", payment.id);
+            match merchant
+                .books
+                .open_refund(&key, &payment.id, Some(amount), REQUESTER)
+                .await
+            {
+                // A person has refunded it meanwhile, or has cancelled this refund.
+                Ok(_) | Err(Error::KeyReused | Error::NotRefundable(_)) => {
+                    held -= u128::from(amount)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    Ok(())
+}
