@@ -286,7 +286,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Fixed |
 | [Z263](Z263-a-pause-used-up-the-wait.md) |  | A pause used up the time that two old disks give to a report | Fixed |
 | [Z264](Z264-a-test-that-killed-before-the-first-prune.md) |  | A test killed a validator before it had first pruned | Fixed |
-| [Z267](Z267-a-repeat-skips-an-earlier-lock.md) |  | A repeated payment does not send the lock before it, and stays pending | Partly fixed |
+| [Z267](Z267-a-repeat-skips-an-earlier-lock.md) |  | A repeated payment does not send the lock before it, and stays pending | Fixed |
 | [Z269](Z269-a-pause-before-a-peer-was-heard.md) |  | A pause used up the time in which two old disks would have heard from a voter | Fixed |
 | [Z272](Z272-a-full-disk-holds-up-a-reboot-of-all.md) |  | One full disk that is behind keeps a rebooted network of four from voting | Fixed |
 | [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |

@@ -1,6 +1,6 @@
 # Z267: A repeated payment does not send the lock before it, and stays pending
 
-> 2027-01-03, `c5926e7`. **Partly fixed.**
+> 2027-01-03, `c5926e7`. **Fixed** on 2027-01-08.
 
 ## How it showed
 
@@ -18,21 +18,16 @@ When `#pay`, in [`wallet.ts`](../../sdk/typescript/src/wallet.ts), found the pay
 
 If the claim for the slot before is pending too, `#pay` first catches up, as far as this payment's slot and no further.
 
-## What is left
+That left two things. If the outbox lacked the claim for the slot before, as when a gateway showed only the second lock, the repeat still waited. And such a repeat needed a read, so it said `pending` if gateways served none.
 
-If the outbox lacks the claim for the slot before, as when a gateway showed only the second lock, the repeat still waits. So it does if a still earlier claim is lacking, and no gateway shows it. To catch up then too was not built: it would also put a read before the repeat of a wallet that merely lacks old receipts.
-Call `sync()` at start, as the SDK's README says, and after a `pending`.
-
-## What it cost
-
-Such a repeat now needs a read, as a new payment does. If the earlier slot has in fact settled, and gateways take transfers but serve no reads, it says `pending` where it used to succeed.
+Now a repeat sends its transfer at once, and catches up beside that whenever the slot before is not known to have settled. Whichever ends first gives the answer: see `#attempt` in [`sender.ts`](../../sdk/typescript/src/sender.ts).
 
 ## Tests
 
 In [`earlier-locks.test.ts`](../../sdk/typescript/test/earlier-locks.test.ts), "repeating a payment also sends the lock before it" fails without the fix. "a later lock that cannot settle does not hold up that payment" fails with its first version too.
-"it also sends an earlier lock that it was never shown" is expected to fail, and checks that `sync()` ends the wait.
+"a repeat also sends an earlier lock that the wallet was never shown" was an expected failure until the second fix.
 
-## The independent attack
+## The independent attack on the first fix
 
 A second reviewer ran 15 cases against a fake gateway, without the fix and with its first version: five locks, concurrent calls, several wallets on one store, beaten slots, a payment that another copy of the key had made, and stalled or silent gateways.
 The fix added no double payment and no equivocation, and every call ended on time.

@@ -1,6 +1,7 @@
 // Addresses: Ed25519 public keys in bech32m, whose checksum catches any four mistyped characters.
 
 import { bech32m } from "@scure/base";
+import { u16 } from "./bytes.ts";
 import { hash, isPoint, isWeak } from "./crypto.ts";
 import { LanternError } from "./errors.ts";
 
@@ -37,9 +38,10 @@ export function parseAddress(input: string): Address {
   return address;
 }
 
-/** Where `account`'s stake is held. It is not a point of the curve, so nobody can ever spend from it. */
-export function stakeAddress(account: Address): Address {
-  let candidate = hash("stake", addressBytes(account));
+/** Where the stake of `account`'s `lane` is held. It is not a point of the curve, so nobody can ever spend from it. */
+export function stakeAddress(account: Address, lane = 0): Address {
+  const staker = lane === 0 ? addressBytes(account) : hash("stake", addressBytes(account), u16(lane));
+  let candidate = hash("stake", staker);
   while (isPoint(candidate)) candidate = hash("stakeRetry", candidate);
   return toAddress(candidate);
 }
@@ -48,7 +50,7 @@ export function stakeAddress(account: Address): Address {
  * Refuses a recipient that no key can sign for. Validators would confirm such a payment, and the money would
  * be gone. The exception is the sender's own stake, where that is the purpose.
  */
-export function checkRecipient(sender: Address, recipient: Address): void {
+export function checkRecipient(sender: Address, recipient: Address, lane = 0): void {
   const isSpendable = isPoint(addressBytes(recipient));
-  if (!isSpendable && recipient !== stakeAddress(sender)) throw new LanternError("unspendable");
+  if (!isSpendable && recipient !== stakeAddress(sender, lane)) throw new LanternError("unspendable");
 }

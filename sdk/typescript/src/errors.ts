@@ -9,6 +9,9 @@ const MESSAGES = {
   amount: "This is not an amount that can be paid.",
   link: "This is not a payment link, or part of it is missing. Copy it again.",
   expired: "This payment link has expired. Nothing was paid. Ask for a new one.",
+  invoice_closed: "The shop no longer takes payments for this invoice. Nothing was paid.",
+  partly_paid:
+    "Part of this invoice has been paid. Nothing more was paid. Ask the shop for a link for the rest.",
   foreign_network:
     "This payment link is for another network. Nothing was paid. Use a wallet on that network.",
   forged:
@@ -34,6 +37,8 @@ const MESSAGES = {
     "Nothing new was paid. Try again in a moment, or check with the recipient.",
   blocked: "An earlier payment has to finish first. Nothing new was paid. Try again later.",
   beaten: "Another wallet with the same key paid at the same moment. This payment did not happen.",
+  cancelled: "This payment was cancelled. Nothing was paid.",
+  cannot_thaw: "This network does not yet let an account shut out a lost device. Nothing was changed.",
   contested:
     "This account is frozen: its key signed two payments with one sequence number, as can happen when it " +
     "is used in two wallets. It cannot send until one of them is confirmed, and that may never happen: " +

@@ -8,7 +8,7 @@ import { demand, LanternError } from "./errors.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
 import { backoff, lastCall, sleep, within } from "./time.ts";
-import type { Equivocation } from "./transfer.ts";
+import type { Equivocation, SignedTransfer } from "./transfer.ts";
 
 /** How long a gateway has to itself, before the next is asked as well. It is less if the last would be too late. */
 export const HEAD_START_MS = 1500;
@@ -27,6 +27,8 @@ export class Problem extends Error {
   readonly retry: boolean;
   readonly retryAfterMs: number;
   readonly proof?: Equivocation;
+  /** A transfer, and an opening that may leave no room for it. */
+  readonly blocked?: { transfer: SignedTransfer; opening: SignedTransfer };
 
   constructor(body: {
     code: string;
@@ -34,12 +36,14 @@ export class Problem extends Error {
     retry: boolean;
     retry_after_ms?: number;
     proof?: Equivocation;
+    blocked?: Problem["blocked"];
   }) {
     super(body.detail);
     this.code = body.code;
     this.retry = body.retry !== false;
     this.retryAfterMs = Number(body.retry_after_ms) || 0;
     this.proof = body.proof;
+    this.blocked = body.blocked;
   }
 }
 

@@ -55,6 +55,10 @@ export class Network {
   readonly id: Hex;
   /** How many signatures are final. */
   readonly quorum: number;
+  /** How many validators may lie. */
+  readonly faults: number;
+  /** Whether an account whose key has signed twice can open a new lane. The epoch's high half is the protocol's version. */
+  readonly canThaw: boolean;
   readonly #keys: Uint8Array[];
 
   /** Checks `genesis` and, if `id` is given, that it is the genesis of that network. */
@@ -73,7 +77,9 @@ export class Network {
       /^[A-Za-z0-9]{0,12}$/.test(genesis.asset ?? ""),
       "an asset's name is at most 12 letters and digits",
     );
-    this.quorum = addresses.length - Math.floor((addresses.length - 1) / 3);
+    this.canThaw = genesis.epoch >= 2 ** 32;
+    this.faults = Math.floor((addresses.length - 1) / 3);
+    this.quorum = addresses.length - this.faults;
   }
 
   /** What is signed for `statement`, on this network and no other. */

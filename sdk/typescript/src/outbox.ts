@@ -1,11 +1,15 @@
-// The outbox: which transfer each slot of one account is for.
+// The outbox: which transfer each slot of one account is for, and what else is known to bear its signature.
 //
 // A transfer claims its slot, durably, before it is signed, and a claim is never changed. The store lets
-// exactly one writer create a name, so no crash, process or tab can sign two transfers for a slot. There
+// exactly one writer create a name, so no crash, process or tab can sign two payments for a slot. There
 // is no lock, so none can go stale.
 
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { list } from "./bytes.ts";
 import type { Receipt } from "./receipt.ts";
-import type { Transfer } from "./transfer.ts";
+import { Known, type Till } from "./rules.ts";
+import { transferBytes, type Transfer } from "./transfer.ts";
 
 /** Durable JSON values, each written once. Implement this to keep an outbox in your own database. */
 export interface Store {
@@ -16,49 +20,118 @@ export interface Store {
   list(folder: string): Promise<string[]>;
 }
 
-export class Outbox {
+/** What is kept with a claim that this wallet made. One that it took over from the network has neither. */
+export interface Terms {
+  /** When it was made, in milliseconds since the Unix epoch. */
+  madeAt?: number;
+  till?: Till;
+}
+
+export interface Claim extends Terms {
+  transfer: Transfer;
+}
+
+/** One folder of a store. Its values never change, so they can be remembered. */
+class Folder<T> {
   readonly #store: Store;
-  readonly #claims: string;
-  readonly #receipts: string;
-  /** Claims and receipts never change, so they can be remembered. */
-  readonly #known = new Map<number, Transfer>();
-  readonly #closed = new Map<number, Receipt>();
+  readonly #path: string;
+  readonly #values = new Map<string, T>();
+
+  constructor(store: Store, path: string) {
+    this.#store = store;
+    this.#path = path;
+  }
+
+  create(name: string | number, value: T): Promise<boolean> {
+    return this.#store.create(this.#path, `${name}`, value);
+  }
+
+  async read(name: string | number): Promise<T | undefined> {
+    const value =
+      this.#values.get(`${name}`) ?? ((await this.#store.read(this.#path, `${name}`)) as T | undefined);
+    if (value !== undefined) this.#values.set(`${name}`, value);
+    return value;
+  }
+
+  async all(): Promise<T[]> {
+    for (const name of await this.#store.list(this.#path)) if (!this.#values.has(name)) await this.read(name);
+    return [...this.#values.values()];
+  }
+}
+
+const toClaim = ({ madeAt, till, ...transfer }: Transfer & Terms): Claim => ({ transfer, madeAt, till });
+
+export class Outbox {
+  readonly #claims: Folder<Transfer & Terms>;
+  readonly #receipts: Folder<Receipt>;
+  /** What the network has shown, a look at a time. */
+  readonly #shown: Folder<Transfer[]>;
+  /** This wallet's openings, refunds and call-offs, by sequence. */
+  readonly #upkeep: Folder<Transfer>;
+  /** The claims that the payer no longer wants paid, by sequence. */
+  readonly #withdrawn: Folder<true>;
 
   constructor(store: Store, network: string, account: string) {
-    this.#store = store;
-    this.#claims = `${network}/${account}/transfers`;
-    this.#receipts = `${network}/${account}/receipts`;
+    const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
+    this.#claims = folder("transfers");
+    this.#receipts = folder("receipts");
+    this.#shown = folder("shown");
+    this.#upkeep = folder("upkeep");
+    this.#withdrawn = folder("withdrawn");
   }
 
   /** Whether `transfer` got its slot. */
-  claim(transfer: Transfer): Promise<boolean> {
-    return this.#store.create(this.#claims, `${transfer.sequence}`, transfer);
+  claim(transfer: Transfer, terms: Terms = {}): Promise<boolean> {
+    return this.#claims.create(transfer.sequence, { ...transfer, ...terms });
+  }
+
+  async claimAt(sequence: number): Promise<Claim | undefined> {
+    const stored = await this.#claims.read(sequence);
+    return stored && toClaim(stored);
   }
 
   /** Every claim, in order of sequence. */
   async claims(): Promise<Transfer[]> {
-    for (const name of await this.#store.list(this.#claims)) {
-      if (this.#known.has(Number(name))) continue;
-      this.#known.set(Number(name), (await this.#store.read(this.#claims, name)) as Transfer);
-    }
-    return [...this.#known.values()].sort((a, b) => a.sequence - b.sequence);
+    return (await this.#claims.all())
+      .map((it) => toClaim(it).transfer)
+      .sort((a, b) => a.sequence - b.sequence);
+  }
+
+  async withdraw(sequence: number): Promise<void> {
+    await this.#withdrawn.create(sequence, true);
+  }
+
+  async isWithdrawn(sequence: number): Promise<boolean> {
+    return (await this.#withdrawn.read(sequence)) === true;
+  }
+
+  /** Keeps transfers that the network has shown, whose signatures have been checked. */
+  async learn(shown: Transfer[]): Promise<void> {
+    const known = await this.known();
+    const news = new Known(shown.filter((it) => !known.has(it))).all();
+    if (news.length > 0) await this.#shown.create(bytesToHex(sha256(list(news, transferBytes))), news);
+  }
+
+  /** Makes an opening, a refund or a call-off known, unless its slot has one. Returns the one that may be signed. */
+  async undertake(transfer: Transfer): Promise<Transfer> {
+    await this.#upkeep.create(transfer.sequence, transfer);
+    return (await this.#upkeep.read(transfer.sequence))!;
+  }
+
+  async known(): Promise<Known> {
+    return new Known([...(await this.#shown.all()).flat(), ...(await this.#upkeep.all())]);
   }
 
   /** Keeps the receipt of a slot, whichever transfer won it. */
   async close(receipt: Receipt): Promise<void> {
-    await this.#store.create(this.#receipts, `${receipt.inclusion.transfer.sequence}`, receipt);
+    await this.#receipts.create(receipt.inclusion.transfer.sequence, receipt);
   }
 
-  async receipt(sequence: number): Promise<Receipt | undefined> {
-    const receipt =
-      this.#closed.get(sequence) ??
-      ((await this.#store.read(this.#receipts, `${sequence}`)) as Receipt | undefined);
-    if (receipt) this.#closed.set(sequence, receipt);
-    return receipt;
+  receipt(sequence: number): Promise<Receipt | undefined> {
+    return this.#receipts.read(sequence);
   }
 
-  async receipts(): Promise<Receipt[]> {
-    for (const name of await this.#store.list(this.#receipts)) await this.receipt(Number(name));
-    return [...this.#closed.values()];
+  receipts(): Promise<Receipt[]> {
+    return this.#receipts.all();
   }
 }

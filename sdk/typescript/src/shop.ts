@@ -4,7 +4,7 @@
 // therefore its web origin, which only it can serve, and the keys that count are those that it publishes there.
 
 import { addressBytes, type Address } from "./address.ts";
-import { hex, join, optional, text, decimal, u64, type Hex } from "./bytes.ts";
+import { hex, join, optional, text, decimal, u64, type Decimal, type Hex } from "./bytes.ts";
 import { isSigned, isWeak } from "./crypto.ts";
 import { demand, LanternError } from "./errors.ts";
 import { chunks } from "./gateways.ts";
@@ -23,7 +23,21 @@ export const SHOP_KEYS_PATH = "/.well-known/lantern-pay.json";
 
 export interface ShopKeys {
   link_keys: Address[];
+  /** Whether the shop also says how an invoice stands, when it is asked at the same path with `?reference=`. */
+  invoices?: boolean;
 }
+
+/** How an invoice stands, by its shop's word and clock. */
+export interface Invoice {
+  state: "open" | "paid" | "cancelled" | "expired";
+  /** What is left to pay, in the smallest unit. */
+  due: bigint;
+}
+
+const CLOSED = {
+  paid: "This invoice has already been paid. Nothing more was paid.",
+  cancelled: "The shop has cancelled this invoice. Nothing was paid.",
+};
 
 /** A link's claim to come from a shop. It proves nothing until `checkShop` accepts it. */
 export interface ShopClaim {
@@ -66,15 +80,54 @@ export function isSignedBy(network: Network, link: Link, keys: ShopKeys): boolea
  */
 export async function checkShop(network: Network, link: Link): Promise<string | undefined> {
   if (!link.shop) return undefined;
-  const keys = await fetchKeys(link.shop.origin).catch((cause) => {
-    throw new LanternError("shop_unreachable", { cause });
-  });
-  if (!isSignedBy(network, link, keys)) throw new LanternError("forged");
+  if (!isSignedBy(network, link, await fetchKeys(link.shop.origin))) throw new LanternError("forged");
   return link.shop.origin;
 }
 
-async function fetchKeys(origin: string): Promise<ShopKeys> {
-  const response = await fetch(origin + SHOP_KEYS_PATH, {
+/** Asks the shop that `link` names about its invoice. Returns undefined if it is for none, or the shop does not tell. */
+export async function askInvoice({ shop, reference, amount }: Link): Promise<Invoice | undefined> {
+  if (!shop || !reference || amount === undefined || !(await fetchKeys(shop.origin)).invoices)
+    return undefined;
+  hex(reference, 16);
+  return ask(
+    `${shop.origin}${SHOP_KEYS_PATH}?reference=${reference}`,
+    ({ invoice }: { invoice: { state: Invoice["state"]; due: Decimal } | null }) => {
+      if (invoice === null) return undefined;
+      decimal(invoice.due, 8);
+      demand(
+        ["open", "paid", "cancelled", "expired"].includes(invoice.state),
+        "the invoice's state is unknown",
+      );
+      return { state: invoice.state, due: BigInt(invoice.due) };
+    },
+  );
+}
+
+/** Why `amount` must not be paid towards `invoice`, if there is a reason. */
+export function refusalOf(invoice: Invoice | undefined, amount: bigint): LanternError | undefined {
+  if (!invoice) return undefined;
+  if (invoice.state === "open") return amount > invoice.due ? new LanternError("partly_paid") : undefined;
+  if (invoice.state === "expired") return new LanternError("expired");
+  return new LanternError("invoice_closed", { message: CLOSED[invoice.state] });
+}
+
+function fetchKeys(origin: string): Promise<ShopKeys> {
+  return ask(origin + SHOP_KEYS_PATH, (keys: ShopKeys) => {
+    keys.link_keys.forEach(addressBytes);
+    return keys;
+  });
+}
+
+function ask<Json, T>(url: string, read: (json: Json) => T): Promise<T> {
+  return fetchJson<Json>(url)
+    .then(read)
+    .catch((cause) => {
+      throw new LanternError("shop_unreachable", { cause });
+    });
+}
+
+async function fetchJson<T>(url: string): Promise<T> {
+  const response = await fetch(url, {
     // An open redirect at the shop must not let someone else answer for it.
     redirect: "error",
     credentials: "omit",
@@ -88,9 +141,7 @@ async function fetchKeys(origin: string): Promise<ShopKeys> {
     body += chunk;
     demand(body.length <= MAX_KEYS_LENGTH, "the answer is too long");
   }
-  const keys: ShopKeys = JSON.parse(body);
-  keys.link_keys.forEach(addressBytes);
-  return keys;
+  return JSON.parse(body);
 }
 
 function message(network: Network, link: Link, shop: Omit<ShopClaim, "signature">): Uint8Array {

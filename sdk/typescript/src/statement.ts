@@ -9,12 +9,13 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import type { Address } from "./address.ts";
 import { text } from "./bytes.ts";
 import type { Client } from "./client.ts";
+import { demand } from "./errors.ts";
 import { limitAfter, type Indexer } from "./history.ts";
 import type { Outbox, Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import { bundleWithoutPadding, receiptsOf, type Bundle, type Receipt } from "./receipt.ts";
 import { sleep, within } from "./time.ts";
-import type { Slot } from "./transfer.ts";
+import type { Slot, Transfer } from "./transfer.ts";
 
 /** How long one source is read before the sums are compared again. A liar could send pages for ever. */
 const TURN_MS = 5000;
@@ -28,8 +29,10 @@ const REREAD_MS = 30_000;
 /** How a statement compares with a quorum read. */
 export interface Comparison {
   balance: Balance;
-  /** Whether the receipts and the opening balance are exactly what the read counts, and it left nothing undecided. */
+  /** Whether the receipts and the opening balance are exactly what the read counts. */
   addsUp: boolean;
+  /** Contested payments from or to the account, which no read counts, and which may yet go through. */
+  undecided: Transfer[];
   /** What the read counts, and the statement has no receipts for. */
   unlisted: { sent: bigint; received: bigint };
 }
@@ -55,6 +58,8 @@ export class Statement {
   /** By slot, since each has one receipt at most. */
   readonly #receipts = new Map<string, Receipt>();
   readonly #sent = new Map<number, Receipt>();
+  /** The slots that a read has counted since their receipts were delivered. */
+  readonly #delivered = new Set<string>();
   readonly #sums = { sent: 0n, received: 0n };
   readonly #places = new Map<string, Pick<Stored, "cursor" | "known">>();
   /** Where each indexer's second reading stands. */
@@ -113,7 +118,7 @@ export class Statement {
     };
     const lacks = () => {
       const { sent, received } = this.#totals();
-      return sent < comparison.balance.debited || received < comparison.balance.credited;
+      return sent < comparison.balance.paid || received < comparison.balance.credited;
     };
     const isServed = await this.#askIndexers(client.leftMs / 2, isDone, async (indexer, signal) => {
       await this.#pull(indexer, signal, TURN_MS).catch((error) => {
@@ -132,9 +137,9 @@ export class Statement {
   }
 
   /** Asks the indexers for what the account has sent, until that adds up to `balance`, or `client` has no time left. */
-  async fetchSent(client: Client, { debited }: Balance): Promise<void> {
+  async fetchSent(client: Client, { paid }: Balance): Promise<void> {
     await this.#load();
-    const lacks = () => this.#totals().sent < debited;
+    const lacks = () => this.#totals().sent < paid;
     await this.#askIndexers(
       client.leftMs,
       async () => !lacks(),
@@ -181,37 +186,50 @@ export class Statement {
     await this.#load();
     const { sent, received } = this.#totals();
     let balance = await read();
-    if (
-      balance.undecided &&
-      (await this.#deliverUndecided(client.timed(Math.min(TURN_MS, client.leftMs / 3))))
-    )
+    let list = { undecided: [] as Transfer[], isAccountedFor: false };
+    if (balance.undecided) {
+      list = await this.#undecided(client.timed(Math.min(TURN_MS, client.leftMs / 3)));
+      // One that settled meanwhile is in neither the first read nor the list.
       balance = await read();
+    }
 
     const lacking = (counter: bigint, listed: bigint) => (counter > listed ? counter - listed : 0n);
+    // A receipt that an undecided read left out could stand in for a missing one of its size.
+    const countsAll = !balance.undecided || list.isAccountedFor;
     return {
       balance,
-      // A receipt that an undecided read left out could stand in for a missing one of its size.
-      addsUp: !balance.undecided && sent === balance.debited && received === balance.credited,
-      unlisted: { sent: lacking(balance.debited, sent), received: lacking(balance.credited, received) },
+      addsUp: countsAll && sent === balance.paid && received === balance.credited,
+      undecided: balance.undecided ? list.undecided : [],
+      unlisted: { sent: lacking(balance.paid, sent), received: lacking(balance.credited, received) },
     };
   }
 
-  /** Has the validators settle the undecided payments that it holds receipts for. Says whether there were any. */
-  async #deliverUndecided(client: Client): Promise<boolean> {
-    let hasDelivered = false;
+  /**
+   * Lists the undecided payments, and has the validators settle those that it holds receipts for. If the list
+   * explains the read's flag, a read that begins afterwards counts every receipt that the statement held before.
+   */
+  async #undecided(client: Client): Promise<{ undecided: Transfer[]; isAccountedFor: boolean }> {
+    const undecided = [];
+    let unlisted = 0n;
+    const deliver = async (name: string, receipt: Receipt) => {
+      if (!this.#delivered.has(name)) await client.deliver(receipt);
+      this.#delivered.add(name);
+    };
     try {
-      for await (const { transfer: signed } of client.undecided(this.#account)) {
+      for await (const { transfer: signed } of client.undecided(this.#account, (most) => (unlisted = most))) {
         // Anyone can make the list long.
-        if (client.leftMs === 0) break;
+        demand(client.leftMs > 0, "the list is too long");
         const receipt = this.#receipts.get(nameOf(signed.transfer));
-        if (!receipt) continue;
-        await client.deliver(receipt);
-        hasDelivered = true;
+        if (receipt) await deliver(nameOf(signed.transfer), receipt);
+        else undecided.push(signed.transfer);
       }
+      // The list may have left out any payment that is this small.
+      for (const [name, receipt] of this.#receipts)
+        if (BigInt(receipt.inclusion.transfer.amount) <= unlisted) await deliver(name, receipt);
     } catch {
-      // The read stays undecided, which the comparison says.
+      return { undecided, isAccountedFor: false };
     }
-    return hasDelivered;
+    return { undecided, isAccountedFor: undecided.length > 0 || unlisted > 0n };
   }
 
   #totals() {

@@ -32,15 +32,18 @@ export class Clock {
   readonly timeoutMs: number;
   readonly #began: number;
   readonly #end: number;
+  /** Ends the call early. */
+  readonly signal?: AbortSignal;
 
-  constructor(timeoutMs: number, began = performance.now(), end = began + timeoutMs) {
+  constructor(timeoutMs: number, began = performance.now(), end = began + timeoutMs, signal?: AbortSignal) {
+    this.signal = signal;
     this.timeoutMs = timeoutMs;
     this.#began = began;
     this.#end = end;
   }
 
   get leftMs(): number {
-    return Math.max(this.#end - performance.now(), 0);
+    return this.signal?.aborted ? 0 : Math.max(this.#end - performance.now(), 0);
   }
 
   /** How long it is until `ms` after the call began. */
@@ -49,9 +52,15 @@ export class Clock {
   }
 
   /** The same call, for a step that may take at most `ms`. */
-  part(ms: number): Clock {
-    return new Clock(this.timeoutMs, this.#began, Math.min(this.#end, performance.now() + ms));
+  part(ms: number, signal?: AbortSignal): Clock {
+    const end = Math.min(this.#end, performance.now() + ms);
+    return new Clock(this.timeoutMs, this.#began, end, either(this.signal, signal));
   }
+}
+
+/** A signal that aborts when `a` or `b` does. */
+export function either(a?: AbortSignal, b?: AbortSignal): AbortSignal | undefined {
+  return a && b ? AbortSignal.any([a, b]) : (a ?? b);
 }
 
 /** Runs `work` with a signal that aborts after `ms`, when `outer` does, or once the work is over. */

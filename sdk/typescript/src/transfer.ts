@@ -52,13 +52,17 @@ export function transferId(transfer: Transfer): Hex {
   return bytesToHex(hash("transfer", transferBytes(transfer)));
 }
 
+export function isSame(a: Transfer, b: Transfer): boolean {
+  return (["sender", "sequence", "recipient", "amount", "reference"] as const).every((it) => a[it] === b[it]);
+}
+
 /** Orders slots as validators do: by the bytes of the sender's key, then by sequence. */
 export function compareSlots(a: Slot, b: Slot): number {
   if (a.sender === b.sender) return a.sequence - b.sequence;
   return bytesToHex(addressBytes(a.sender)) < bytesToHex(addressBytes(b.sender)) ? -1 : 1;
 }
 
-/** Signing two transfers for one slot can freeze the account for good. A Wallet never does. */
+/** Signing two transfers for one slot can hold their money for good. A Wallet does so only to call one off. */
 export function signTransfer(network: Network, key: Key, transfer: Transfer): SignedTransfer {
   return { transfer, signature: key.sign(DOMAIN, network.message(transferBytes(transfer))) };
 }

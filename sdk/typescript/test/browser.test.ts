@@ -2,66 +2,13 @@
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
-import { test, type TestContext } from "node:test";
-import type { Page } from "playwright-core";
-import {
-  Client,
-  formatLink,
-  Key,
-  SHOP_KEYS_PATH,
-  signLink,
-  signTransfer,
-  verifyReceipt,
-  Wallet,
-} from "../src/index.ts";
-import { fileStore } from "../src/node.ts";
-import { certifyRun, gateway, indexer, Ledger, padded, type Twist } from "./support/fake.ts";
-import { reference, scratch, serve } from "./support/harness.ts";
-import { alerted, balance, create, heading, openWallet, press, unlock } from "./support/page.ts";
-import { alice, carol, key, network, NOBODY } from "./support/vectors.ts";
-
-const link = (order: number, more = {}) =>
-  formatLink(network, {
-    recipient: carol.address,
-    amount: 1250n,
-    reference: reference(order),
-    label: "Jasmine tea <b>",
-    ...more,
-  });
-
-async function setUp(t: TestContext, twist?: Twist, hasIndexer = false) {
-  const ledger = new Ledger();
-  const gateways = [await gateway(t, ledger, twist)];
-  const faucet = new Wallet(new Client(network, gateways), alice, fileStore(scratch(t)));
-  const indexers = hasIndexer ? [await indexer(t, ledger)] : [];
-  const { url, profile } = await openWallet(t, network.genesis, gateways, faucet, 10_000n, indexers);
-  return { ledger, url, profile, page: await (await profile()).newPage() };
-}
-
-/** Makes a wallet that holds 100.00, and returns its key. */
-async function createFunded(page: Page, url: string): Promise<Key> {
-  await page.goto(url);
-  const phrase = await create(page);
-  await press(page, "Get test funds");
-  await balance(page, "100.00");
-  return Key.fromPhrase(phrase);
-}
-
-/** What another wallet with `key` signs. */
-function elsewhere(key: Key, amount: string) {
-  const transfer = { sender: key.address, sequence: 0, recipient: carol.address, amount };
-  return signTransfer(network, key, { ...transfer, reference: reference(99) });
-}
-
-/** Checks that the screen fits a desktop and a phone. */
-async function look(page: Page, name: string): Promise<void> {
-  for (const width of [1280, 375]) {
-    await page.setViewportSize({ width, height: 720 });
-    assert.equal(await page.evaluate("document.documentElement.scrollWidth"), width, name);
-    if (process.env.SCREENSHOTS)
-      await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${width}.png` });
-  }
-}
+import { test } from "node:test";
+import { formatLink, Key, SHOP_KEYS_PATH, signLink, verifyReceipt } from "../src/index.ts";
+import { certifyRun, padded, type Twist } from "./support/fake.ts";
+import { reference, serve } from "./support/harness.ts";
+import { alerted, balance, create, heading, press, unlock } from "./support/page.ts";
+import { createFunded, elsewhere, link, look, setUp } from "./support/scene.ts";
+import { carol, key, network, NOBODY } from "./support/vectors.ts";
 
 test("a newcomer opens a link, makes a wallet, pays once, and restores it elsewhere", async (t) => {
   const { ledger, url, page, profile } = await setUp(t);
@@ -157,6 +104,11 @@ test("tabs that pay at once, and are closed with a payment pending, never sign t
   const again = await context.newPage();
   await again.goto(url);
   await unlock(again);
+  await again.getByRole("button", { name: /12\.50.*timed out/ }).click();
+  assert.equal(ledger.seen.size, 0, "it was sent unasked");
+  await press(again, "Keep trying");
+  await heading(again, "Paid");
+  await press(again, "Done");
   await balance(again, "50.00");
   assert.deepEqual(
     ledger.transfers

@@ -48,7 +48,7 @@ test("a later lock that cannot settle does not hold up that payment", async (t) 
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2, 3], 0]);
 });
 
-test("expected to fail: it also sends an earlier lock that it was never shown", async (t) => {
+test("a repeat also sends an earlier lock that the wallet was never shown", async (t) => {
   const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
   const url = await gateway(t, ledger);
   const open = (timeoutMs: number) => new Wallet(new Client(network, [url], { timeoutMs }), alice, store);
@@ -60,9 +60,6 @@ test("expected to fail: it also sends an earlier lock that it was never shown", 
   ledger.stalled = false;
   await new Outbox(store, network.id, alice.address).claim(lock(2));
 
-  await assert.rejects(open(1500).pay(order(2)), { code: "pending" });
-  assert.throws(() => assert.deepEqual(amounts(ledger), [1, 2], "it stalled"), /it stalled/);
-
-  await open(120_000).sync();
+  assert.deepEqual(await open(120_000).pay(order(2)), ledger.receipts[1]);
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 2], 0]);
 });

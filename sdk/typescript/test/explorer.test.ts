@@ -4,9 +4,12 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { extname } from "node:path";
 import { test, type TestContext } from "node:test";
-import { transferId } from "../src/transfer.ts";
+import type { Page } from "playwright-core";
+import { firstOf, opening } from "../src/lane.ts";
+import { transferId, type Transfer } from "../src/transfer.ts";
 import { reference, serve } from "./support/harness.ts";
 import { launch, TYPES } from "./support/page.ts";
+import { look } from "./support/scene.ts";
 import { alice, carol, network } from "./support/vectors.ts";
 
 const transfer = {
@@ -18,7 +21,19 @@ const transfer = {
 };
 
 /** The text of a page, from an indexer that has this `damage` or none. It lists one payment to Carol, and nothing else. */
-async function read(t: TestContext, route: string, damage: string | null): Promise<string> {
+async function read(
+  t: TestContext,
+  route: string,
+  damage: string | null,
+  listed = [transfer],
+): Promise<string> {
+  const page = await open(t, route, damage, listed);
+  const text = await page.locator("main").innerText();
+  await page.context().browser()!.close();
+  return text;
+}
+
+async function open(t: TestContext, route: string, damage: string | null, listed: Transfer[]): Promise<Page> {
   const answer = ({ pathname, searchParams }: URL) => {
     if (pathname === "/v1/network") return network.genesis;
     if (pathname === "/v1/volume") return { buckets: [] };
@@ -26,7 +41,9 @@ async function read(t: TestContext, route: string, damage: string | null): Promi
       return { transfers: 1, following: 4, complete: null, missing: 0, damage, incomplete: damage };
     if (pathname.endsWith("/opening")) return { balance: "0" };
     const isPaid = searchParams.get("account") === carol.address;
-    const transfers = isPaid ? [{ id: transferId(transfer), transfer, issued: 0 }] : [];
+    const transfers = isPaid
+      ? listed.map((transfer) => ({ id: transferId(transfer), transfer, issued: 0 }))
+      : [];
     return { transfers, cursor: "0", more: false, incomplete: damage !== null };
   };
   const url = await serve(t, async (request, response) => {
@@ -41,9 +58,7 @@ async function read(t: TestContext, route: string, damage: string | null): Promi
   const page = await browser.newPage();
   await page.goto(`${url}/#/${route}`, { timeout: 90_000 });
   await page.locator(".purse").waitFor({ timeout: 90_000 });
-  const text = await page.locator("main").innerText();
-  await browser.close();
-  return text;
+  return page;
 }
 
 test("an account has a balance only if the indexer says that it lacks nothing", async (t) => {
@@ -93,4 +108,30 @@ test("a reference's page shows the payments that the indexer learns of after it 
   // Whoever uses the keyboard is still on the payment that they had chosen.
   const focused = await page.evaluate(() => document.activeElement!.getAttribute("href"));
   assert.equal(focused, `#/payment/${first.id}`);
+});
+
+test("the download has the same filters as the list on show", async (t) => {
+  const page = await open(t, `account/${carol.address}`, null, [transfer]);
+  const query = async () => (await page.getByText("Download CSV").getAttribute("href"))!.split("?")[1];
+  assert.equal(await query(), "");
+  await page.getByLabel("Direction").selectOption("out");
+  await page.getByLabel("From").fill("2027-01-01");
+  assert.match((await query())!, /^since=\d+&direction=out$/);
+});
+
+test("a thawed account's opening is no income, and its balance leaves out what closed lanes hold", async (t) => {
+  const sent = (sequence: number, amount: string) => ({
+    ...transfer,
+    sender: carol.address,
+    recipient: alice.address,
+    sequence,
+    amount,
+  });
+  // It paid 1.00, left 30.05 behind, and paid 2.00 in its new lane.
+  const listed = [sent(firstOf(1) + 1, "200"), opening(carol.address, 1, 3105n), sent(0, "100"), transfer];
+  const page = await open(t, `account/${carol.address}`, null, listed);
+  const text = await page.locator("main").innerText();
+  assert.match(text, /Balance\s+65\.95\s+Received\s+99\.00\s+Sent\s+3\.00\s+Left in closed lanes\s+30\.05/);
+  assert.match(text, /New lane/);
+  await look(page, "explorer-thawed");
 });

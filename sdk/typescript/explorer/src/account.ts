@@ -2,6 +2,8 @@
 
 import { parseAddress, type Address } from "../../src/address.ts";
 import type { Search } from "../../src/history.ts";
+import { baseOf, upkeepOf } from "../../src/lane.ts";
+import type { Transfer } from "../../src/transfer.ts";
 import { h, money, title } from "../../wallet/src/dom.ts";
 import { figure, paymentList, type Row, type Site } from "./parts.ts";
 
@@ -29,10 +31,11 @@ export async function accountPage(site: Site, name: string): Promise<HTMLElement
       direction: (direction.value || undefined) as Search["direction"],
       ...period,
     };
-    const given = Object.entries(period).flatMap(([key, ms]) => (ms === undefined ? [] : `${key}=${ms}`));
+    const filters = Object.entries({ ...period, direction: search.direction });
+    const given = filters.flatMap(([key, value]) => (value === undefined ? [] : `${key}=${value}`));
     download.href = `v1/accounts/${account}/statement.csv?${given.join("&")}`;
 
-    const isUnfiltered = given.length === 0 && !search.direction;
+    const isUnfiltered = given.length === 0;
     const list = paymentList(site, search, (rows, isAll) => {
       // An answer for filters that have since changed must not set the sums.
       if (list.element.parentNode !== results) return;
@@ -85,8 +88,9 @@ function sums(
   isAll: boolean,
   opening?: bigint,
 ): HTMLElement[] {
+  const transfers = rows.map(({ transfer }) => transfer);
   const total = (side: "sender" | "recipient") =>
-    rows.reduce((sum, { transfer }) => sum + (transfer[side] === account ? BigInt(transfer.amount) : 0n), 0n);
+    sum(transfers.filter((it) => it[side] === account && !upkeepOf(it)));
   const received = total("recipient");
   const sent = total("sender");
   const scope = isAll ? "" : `, in the ${rows.length} shown`;
@@ -96,8 +100,17 @@ function sums(
     figure(`Sent${scope}`, ...money(network, sent)),
   ];
   if (opening) shown.unshift(figure("Opened with", ...money(network, opening)));
-  const balance = (opening ?? 0n) + received - sent;
-  if (isAll && opening !== undefined && balance >= 0n)
-    shown.unshift(figure("Balance", ...money(network, balance)));
-  return shown;
+  const aside = leftBehind(transfers.filter(({ sender }) => sender === account));
+  const balance = (opening ?? 0n) + received - sent - aside;
+  if (!isAll || opening === undefined || balance < 0n) return shown;
+  if (aside > 0n) shown.push(figure("Left in closed lanes", ...money(network, aside)));
+  return [figure("Balance", ...money(network, balance)), ...shown];
+}
+
+const sum = (transfers: Transfer[]) => transfers.reduce((total, { amount }) => total + BigInt(amount), 0n);
+
+/** The highest opening's base is all that lower lanes were given. What they have not `sent` is still there. */
+function leftBehind(sent: Transfer[]): bigint {
+  const [last] = sent.filter((it) => upkeepOf(it) === "opening").sort((a, b) => b.sequence - a.sequence);
+  return last ? baseOf(last)! - sum(sent.filter(({ sequence }) => sequence < last.sequence)) : 0n;
 }

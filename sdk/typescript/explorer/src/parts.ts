@@ -3,6 +3,7 @@
 import type { Address } from "../../src/address.ts";
 import { LanternError } from "../../src/errors.ts";
 import type { Indexer, Listing, Search } from "../../src/history.ts";
+import { upkeepOf } from "../../src/lane.ts";
 import type { Network } from "../../src/network.ts";
 import { h, money, Plain, short } from "../../wallet/src/dom.ts";
 
@@ -13,6 +14,9 @@ const EMPTY_PAGES = 20;
 
 const INCOMPLETE =
   "This indexer may lack some payments, so this list may not be whole. Reload later, or use another.";
+
+/** What an account's transfers to itself are for, when its wallet makes them unasked. */
+export const UPKEEP = { opening: "New lane", refund: "Hold released", "call-off": "Payment called off" };
 
 export interface Site {
   network: Network;
@@ -74,6 +78,7 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
 
 function rowLink({ network }: Site, { id, transfer, issued }: Row, account?: Address): HTMLElement {
   const { sender, recipient, amount } = transfer;
+  const upkeep = upkeepOf(transfer);
   const view =
     account === undefined || sender === recipient
       ? { arrow: "→", who: `${short(sender)} → ${short(recipient)}`, sign: "" }
@@ -84,7 +89,7 @@ function rowLink({ network }: Site, { id, transfer, issued }: Row, account?: Add
     "a",
     { href: `#/payment/${id}` },
     h("span", { className: "arrow", ariaHidden: "true" }, view.arrow),
-    h("span", {}, view.who, h("small", {}, moment(issued))),
+    h("span", {}, upkeep ? `${UPKEEP[upkeep]}: ${short(sender)}` : view.who, h("small", {}, moment(issued))),
     h("span", { className: view.sign === "+" ? "sum good" : "sum" }, view.sign, ...money(network, amount)),
   );
 }

@@ -1,10 +1,11 @@
 // One payment. All that this page shows comes from its receipt, and only once that has verified.
 
 import { hex } from "../../src/bytes.ts";
+import { firstOf, laneOf, upkeepOf } from "../../src/lane.ts";
 import { sleep } from "../../src/time.ts";
 import { NO_REFERENCE, transferId, type Slot } from "../../src/transfer.ts";
 import { button, card, facts, h, money, saveReceipt, title } from "../../wallet/src/dom.ts";
-import { addressLink, moment, PAGE, paymentList, type Site } from "./parts.ts";
+import { addressLink, moment, PAGE, paymentList, UPKEEP, type Site } from "./parts.ts";
 
 /** How long a reference's page waits before it looks again: at first, and at most. */
 const FIRST_LOOK_MS = 250;
@@ -17,8 +18,12 @@ export async function paymentPage({ network, indexer }: Site, wanted: string | S
   const { validators } = network.genesis;
   const signers = votes.map(({ voter }) => validators[voter]!.name).join(", ");
 
+  const upkeep = upkeepOf(transfer);
+  const lane = laneOf(transfer.sequence);
+  const place = lane > 0 && h("small", {}, `slot ${transfer.sequence - firstOf(lane)} of lane ${lane}`);
+
   const page = card(
-    "Payment",
+    upkeep ? UPKEEP[upkeep] : "Payment",
     h("p", { className: "amount" }, ...money(network, transfer.amount)),
     h(
       "p",
@@ -32,7 +37,7 @@ export async function paymentPage({ network, indexer }: Site, wanted: string | S
       Reference:
         transfer.reference !== NO_REFERENCE &&
         h("a", { href: `#/reference/${transfer.reference}` }, h("code", {}, transfer.reference)),
-      Sequence: `${transfer.sequence}`,
+      Sequence: h("span", {}, `${transfer.sequence}`, place),
       Issued: h(
         "span",
         {},

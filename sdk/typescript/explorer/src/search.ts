@@ -14,7 +14,7 @@ export function routeFor(network: Network, input: string): string {
   if (/^0{32}$/.test(text)) throw new Plain("A reference of all zeros means that a payment has none.");
   if (/^[0-9a-f]{32}$/i.test(text)) return `#/reference/${text.toLowerCase()}`;
 
-  const [, sender, sequence] = /^(lp1\w+)\s*\/\s*(\d{1,15})$/i.exec(text) ?? [];
+  const [, sender, sequence] = /^(lp1\w+)\s*\/\s*(\d{1,16})$/i.exec(text) ?? [];
   if (sender) return `#/payment/${parseAddress(sender)}/${sequence}`;
 
   if (!/^lp1|lantern(:|%3a)/i.test(text)) throw new Plain(HELP);

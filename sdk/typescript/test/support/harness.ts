@@ -29,4 +29,13 @@ export async function serve(
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** A shop that signs with `linkKey`, and says of every reference what `invoice` gives. */
+export function shop(t: TestContext, linkKey: string, invoice: () => unknown): Promise<string> {
+  return serve(t, async ({ url }, response) => {
+    const asked = url!.includes("?reference=") ? { invoice: invoice() } : {};
+    response.setHeader("access-control-allow-origin", "*");
+    response.end(JSON.stringify({ link_keys: [linkKey], invoices: true, ...asked }));
+  });
+}
+
 export const reference = (order: number) => order.toString(16).padStart(32, "0");

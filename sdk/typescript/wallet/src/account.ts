@@ -1,11 +1,12 @@
 // An unlocked wallet, and what the screens show of it. All of that has been verified in this browser.
 
 import { browserStore } from "../../src/browser.ts";
-import { hasCode, Wallet } from "../../src/index.ts";
+import { hasCode, transferId, upkeepOf, Wallet } from "../../src/index.ts";
 import type {
   Balance,
   Client,
   Comparison,
+  Hold,
   Key,
   Network,
   Receipt,
@@ -14,9 +15,11 @@ import type {
   Transfer,
 } from "../../src/index.ts";
 import { sleep } from "../../src/time.ts";
+import { isSame } from "../../src/transfer.ts";
 import type { Config } from "./config.ts";
 import { explain, Plain } from "./dom.ts";
 import { Payees } from "./payees.ts";
+import { Unseen } from "./unseen.ts";
 
 /** How often an idle wallet on show reads its balance. */
 const IDLE_MS = 10_000;
@@ -25,12 +28,13 @@ const EAGER_MS = 1500;
 /** How long such a wait counts. A receipt that has not come by then is not merely late. */
 const LATE_MS = 8000;
 
-export type Activity = Sent | { state: "received"; transfer: Transfer; receipt: Receipt };
+export type Activity = Sent | { state: "received"; transfer: Transfer; receipt: Receipt; madeAt?: undefined };
 
 export class Account {
   readonly network: Network;
   readonly wallet: Wallet;
   readonly payees: Payees;
+  readonly unseen: Unseen;
   readonly faucet?: string;
   readonly explorer?: string;
   balance?: Balance;
@@ -38,6 +42,10 @@ export class Account {
   activity: Activity[] = [];
   /** How those compare with the latest quorum read. */
   comparison?: Comparison;
+  /** What is held for contested payments. */
+  holds: Hold[] = [];
+  /** Whether the last refresh found the account unable to pay. */
+  isFrozen = false;
   /** Why the last refresh failed, if it did. */
   trouble = "";
   /** Set by the screen on show. */
@@ -49,11 +57,14 @@ export class Account {
   #progressed = Date.now();
   #refreshing?: Promise<void>;
   #stale = false;
+  /** The payment that the payer has asked it to keep sending. */
+  #trying?: { id: string; stop: AbortController };
 
   private constructor({ client, faucet, explorer }: Config, key: Key, store: Store) {
     this.network = client.network;
     this.wallet = new Wallet(client, key, store);
     this.payees = new Payees(`${client.network.id}/${key.address}/payees`);
+    this.unseen = new Unseen(`${client.network.id}/${key.address}/unseen`);
     this.faucet = faucet;
     this.explorer = explorer;
     this.#client = client;
@@ -61,7 +72,7 @@ export class Account {
 
   static async open(config: Config, key: Key): Promise<Account> {
     const account = new Account(config, key, await browserStore());
-    await account.#loadActivity();
+    await account.loadActivity();
     void account.#poll();
     return account;
   }
@@ -76,6 +87,50 @@ export class Account {
     this.#stale = true;
     this.#refreshing ??= this.#refreshWhileStale();
     return this.#refreshing;
+  }
+
+  /** The payments that may yet be made, and for which no money is set aside. */
+  get pending(): Activity[] {
+    return this.activity.filter((it) => it.state === "pending" && it.pause !== "held");
+  }
+
+  isTrying(transfer: Transfer): boolean {
+    return this.#trying?.id === transferId(transfer);
+  }
+
+  /** Sends a payment that timed out until it ends, on any screen and in a hidden tab too. */
+  async keepTrying(transfer: Transfer): Promise<void> {
+    const stop = new AbortController();
+    this.#trying = { id: transferId(transfer), stop };
+    try {
+      while (!stop.signal.aborted && this.pending.some((it) => this.isTrying(it.transfer))) {
+        this.onChange();
+        await this.wallet.resend(transfer, stop.signal).catch(() => sleep(EAGER_MS, stop.signal));
+        await this.loadActivity();
+      }
+    } finally {
+      this.#trying = undefined;
+      void this.refresh();
+    }
+  }
+
+  /** If the network is out of reach, each refresh goes on with it. */
+  async cancel(transfer: Transfer): Promise<void> {
+    this.#trying?.stop.abort();
+    await this.wallet.cancel(transfer).catch((error) => {
+      if (!hasCode(error, "pending", "contested", "receipt_expired")) throw error;
+    });
+    await this.loadActivity();
+    this.onChange();
+    void this.refresh();
+  }
+
+  /** Whether `address` is known to be frozen. A payment fails by itself if the network cannot be asked. */
+  isPayeeFrozen(address: string): Promise<boolean> {
+    return this.#client
+      .timed(this.#client.leftMs / 2)
+      .isFrozen(address)
+      .catch(() => false);
   }
 
   async getTestFunds(): Promise<void> {
@@ -94,12 +149,15 @@ export class Account {
       this.#stale = false;
       const known = this.activity.length;
       const wasWhole = this.comparison?.addsUp;
+      // The network may take long to fail, and what the outbox says needs none.
+      await this.loadActivity();
+      this.onChange();
       try {
         this.comparison = await this.wallet.statement.reconcile(() => this.#read());
       } catch (error) {
         this.trouble = explain(error);
       }
-      await this.#loadActivity();
+      await this.loadActivity();
       if (wasWhole || this.activity.length > known) this.#progressed = Date.now();
       this.onChange();
     }
@@ -109,14 +167,18 @@ export class Account {
   /** Shows the balance at once, since fetching a long history can take a while. */
   async #read(): Promise<Balance> {
     try {
-      this.balance = await this.wallet.sync();
+      this.balance = await this.wallet.refresh();
+      this.isFrozen = false;
       this.trouble = "";
     } catch (error) {
       // An account that cannot send still has a balance.
       if (!hasCode(error, "pending", "contested")) throw error;
-      this.trouble = explain(error);
+      this.isFrozen = error.code === "contested";
+      // A pending payment has a notice of its own.
+      this.trouble = this.isFrozen ? error.message : "";
       this.balance = await this.#client.balance(this.wallet.address);
     }
+    await this.loadActivity();
     this.onChange();
     return this.balance;
   }
@@ -124,26 +186,41 @@ export class Account {
   async #poll(): Promise<void> {
     document.addEventListener("visibilitychange", () => document.hidden || this.refresh());
     for (let due = 0; ; await sleep(EAGER_MS)) {
+      const isUnderWay = this.pending.some((it) => it.state === "pending" && it.pause !== "unasked");
       const isDue = Date.now() >= due || this.isCatchingUp || this.isExpecting();
-      if (!isDue || (document.hidden && this.balance)) continue;
+      if (this.#trying || !(isUnderWay || (isDue && !(document.hidden && this.balance)))) continue;
       await this.refresh();
       // One more turn follows a wait, so that the screen learns that it is over.
       due = this.isCatchingUp ? 0 : Date.now() + IDLE_MS;
     }
   }
 
-  async #loadActivity(): Promise<void> {
-    const proved = (await this.wallet.statement.receipts()).map((receipt): Activity => {
-      const { transfer } = receipt.inclusion;
-      return { state: transfer.sender === this.wallet.address ? "confirmed" : "received", transfer, receipt };
-    });
+  /** Reads the activity from the store. It needs no network. */
+  async loadActivity(): Promise<void> {
     const unproved = (await this.wallet.history(Infinity)).filter(({ state }) => state !== "confirmed");
-    const pending = unproved.filter(({ state }) => state === "pending");
-    this.activity = [...pending, ...proved, ...unproved.filter(({ state }) => state !== "pending")];
+    const proved = (await this.wallet.statement.receipts())
+      // The payment that a call-off cancelled has the row.
+      .filter(({ inclusion }) => upkeepOf(inclusion.transfer) !== "call-off")
+      .map((receipt): Activity => {
+        const { transfer } = receipt.inclusion;
+        return {
+          state: transfer.sender === this.wallet.address ? "confirmed" : "received",
+          transfer,
+          receipt,
+        };
+      });
+    // Another tab may have stored a receipt between those two.
+    const isProved = ({ transfer }: Activity) => proved.some((it) => isSame(it.transfer, transfer));
+    const place = (it: Activity) => (it.state === "pending" ? Number.MAX_SAFE_INTEGER : (issued(it) ?? 0));
+    this.activity = [...unproved.filter((it) => !isProved(it)), ...proved].sort(
+      (a, b) => place(b) - place(a),
+    );
+    this.holds = await this.wallet.holds();
+    for (const { state, transfer } of this.activity) if (state === "pending") this.unseen.add(transfer);
   }
 }
 
-/** When its batch was issued, by the gateway's clock. */
+/** When its batch was issued, by the gateway's clock, or else when this wallet made it. */
 export function issued(activity: Activity): number | undefined {
-  return "receipt" in activity ? activity.receipt.certificate.header.issued : undefined;
+  return "receipt" in activity ? activity.receipt.certificate.header.issued : activity.madeAt;
 }

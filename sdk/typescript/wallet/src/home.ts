@@ -1,12 +1,14 @@
 // The balance and the activity, and the screen for being paid.
 
 import encodeQR from "qr";
-import { formatLink } from "../../src/index.ts";
+import { formatLink, upkeepOf } from "../../src/index.ts";
 import { issued, type Account, type Activity } from "./account.ts";
 import { button, card, h, money, short, show, time, title, warning } from "./dom.ts";
+import { offerNewLane } from "./lane.ts";
+import { notices } from "./notices.ts";
 import { askWhom } from "./pay.ts";
 import { hostOf, shopOf, type Payees } from "./payees.ts";
-import { showActivity, STATES } from "./receipt.ts";
+import { describe, showActivity } from "./receipt.ts";
 import { showScanner } from "./scan.ts";
 
 /** How many more payments are drawn at a time. */
@@ -18,6 +20,8 @@ export function showHome(account: Account): void {
   const trouble = warning();
   const alert = warning();
   const activity = activityCard(account);
+  const news = notices(account, (payment) => showActivity(account, payment));
+  const lane = button("", "quiet", () => offerNewLane(account, () => showHome(account)));
 
   account.onChange = () => {
     const { balance } = account;
@@ -25,6 +29,8 @@ export function showHome(account: Account): void {
     proof.className = balance && !account.trouble ? "good" : "";
     proof.textContent = vouch(account);
     trouble.textContent = account.trouble;
+    lane.textContent = account.isFrozen ? "Thaw this account" : "I have lost a device";
+    news.draw();
     activity.draw();
   };
   account.onChange();
@@ -34,6 +40,7 @@ export function showHome(account: Account): void {
     { className: "card purse" },
     h("div", { ariaLive: "polite" }, title("Balance"), amount, proof),
     trouble,
+    news.element,
     button("Scan to pay", "primary", () => showScanner(account)),
     h(
       "div",
@@ -42,6 +49,7 @@ export function showHome(account: Account): void {
       button("Receive", "", () => showAddress(account)),
     ),
     !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
+    account.network.canThaw && lane,
     alert,
   );
   show(h("div", { className: "home" }, purse, activity.element));
@@ -51,6 +59,7 @@ function activityCard(account: Account) {
   const list = h("ul", { className: "history" });
   const empty = h("p", {}, "No payments yet.");
   const verdict = h("p");
+  const undecided = h("p", { className: "note" });
   const opening = h("small");
   let shown = PAGE;
   let drawn = "";
@@ -58,6 +67,7 @@ function activityCard(account: Account) {
   const draw = () => {
     const { activity, comparison, network } = account;
     Object.assign(verdict, judgeActivity(account));
+    undecided.textContent = describeUndecided(account);
     empty.hidden = activity.length > 0 || !comparison?.addsUp;
     older.hidden = activity.length <= shown;
     const held = account.wallet.statement.opening;
@@ -65,7 +75,7 @@ function activityCard(account: Account) {
 
     // Redrawing an unchanged list would take the focus away from someone using the keyboard.
     const visible = activity.slice(0, shown);
-    const contents = JSON.stringify(visible.map(({ state, transfer }) => [state, transfer]));
+    const contents = JSON.stringify(visible.map((it) => [describe(account, it).name, it.transfer]));
     if (contents === drawn) return;
     const { book } = account.payees;
     list.replaceChildren(...visible.map((payment) => h("li", {}, row(account, book, payment))));
@@ -79,7 +89,7 @@ function activityCard(account: Account) {
   const heading = h("h2", {}, "Activity");
   return {
     draw,
-    element: h("section", { className: "card" }, heading, verdict, empty, list, older, opening),
+    element: h("section", { className: "card" }, heading, verdict, undecided, empty, list, older, opening),
   };
 }
 
@@ -91,10 +101,14 @@ function vouch({ balance, trouble, network }: Account): string {
 }
 
 /** Says whether the list is the account's whole history. */
-function judgeActivity({ comparison, activity, network, isCatchingUp }: Account) {
+function judgeActivity({ comparison, activity, network, isCatchingUp, pending }: Account) {
+  if (pending.length > 0)
+    return { className: "verdict", textContent: "The balance may not count a pending payment yet." };
   if (comparison?.addsUp) {
-    const textContent = activity.length > 0 ? "✓ Complete: these payments add up to the balance." : "";
-    return { className: "verdict good", textContent };
+    const { balance } = comparison;
+    const aside = balance.debited - balance.paid;
+    const complete = `✓ Complete: these payments add up to the balance${aside > 0n ? `, and ${network.formatMoney(aside)} that is held or was the cost of renewing the account` : ""}.`;
+    return { className: "verdict good", textContent: activity.length > 0 ? complete : "" };
   }
 
   const { sent = 0n, received = 0n } = comparison?.unlisted ?? {};
@@ -115,28 +129,41 @@ function judgeActivity({ comparison, activity, network, isCatchingUp }: Account)
   return { className: "note", textContent };
 }
 
+function describeUndecided({ comparison, network, wallet }: Account): string {
+  const incoming = comparison?.undecided.filter(({ sender }) => sender !== wallet.address) ?? [];
+  if (incoming.length === 0) return "";
+  // Anyone can make the list long.
+  const named = incoming
+    .slice(0, 3)
+    .map(({ sender, amount }) => `${network.formatMoney(amount)} from ${short(sender)}`);
+  if (incoming.length > named.length) named.push(`${incoming.length - named.length} more`);
+  return `Undecided: ${named.join(", ")}. The payer signed two payments at once. This is not yours unless it goes through.`;
+}
+
 function row(account: Account, book: Payees["book"], activity: Activity): HTMLElement {
   const { transfer } = activity;
   const incoming = activity.state === "received";
   const other = incoming ? transfer.sender : transfer.recipient;
   const shop = !incoming && shopOf(book, transfer);
+  const isToSelf = transfer.sender === transfer.recipient;
+  const upkeep = upkeepOf(transfer);
+  const { name } = describe(account, activity);
+  const who = isToSelf ? "To yourself" : `${incoming ? "From" : "To"} ${book.names[other] || short(other)}`;
   const when = issued(activity);
+  const details = [!("receipt" in activity) && name, when && time(when)].filter(Boolean);
+  const isVoid = activity.state === "beaten" || activity.state === "cancelled";
   return h(
     "button",
     { onclick: () => showActivity(account, activity) },
-    h("span", { className: "arrow", ariaHidden: "true" }, incoming ? "↓" : "↑"),
-    h(
-      "span",
-      {},
-      shop ? hostOf(shop) : `${incoming ? "From" : "To"} ${book.names[other] || short(other)}`,
-      h("small", {}, when ? time(when) : STATES[activity.state].name),
-    ),
-    h(
-      "span",
-      { className: `sum ${incoming ? "good" : activity.state === "beaten" ? "void" : ""}` },
-      incoming ? "+" : "−",
-      ...money(account.network, transfer.amount),
-    ),
+    h("span", { className: "arrow", ariaHidden: "true" }, isToSelf ? "↻" : incoming ? "↓" : "↑"),
+    h("span", {}, shop ? hostOf(shop) : upkeep ? name : who, h("small", {}, details.join(" · "))),
+    upkeep !== "opening" &&
+      h(
+        "span",
+        { className: `sum ${incoming ? "good" : isVoid ? "void" : ""}` },
+        isToSelf ? "±" : incoming ? "+" : "−",
+        ...money(account.network, transfer.amount),
+      ),
   );
 }
 

@@ -1,21 +1,47 @@
 // One payment, with its receipt if it has one.
 
-import { NO_REFERENCE, transferId } from "../../src/index.ts";
+import { NO_REFERENCE, transferId, upkeepOf } from "../../src/index.ts";
+import { isSame } from "../../src/transfer.ts";
 import { issued, type Account, type Activity } from "./account.ts";
-import { button, card, facts, h, money, saveReceipt, show, time } from "./dom.ts";
+import { button, card, facts, h, money, saveReceipt, show, time, warning } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { hostOf, shopOf } from "./payees.ts";
 
 const FINAL = "This is final. The receipt proves it to anyone, even offline.";
 
-export const STATES = {
+const STATES = {
   confirmed: { name: "Paid", meaning: FINAL },
   received: { name: "Received", meaning: FINAL },
   pending: {
-    name: "Pending",
+    name: "Not confirmed yet",
+    meaning: "It can still go through, so do not pay again. This wallet goes on sending it while it is open.",
+  },
+  unasked: {
+    name: "Not confirmed yet",
     meaning:
-      "This is not confirmed yet, but it can still go through, so do not pay again. Only this wallet is " +
-      "sure to hold it: keep the wallet, which sends it again whenever it is open.",
+      "It timed out, and this wallet will not send it again unless you ask. It can still go through, so cancel it before you pay another way.",
+  },
+  cancelling: {
+    name: "Cancelling",
+    meaning:
+      "It is not cancelled until the network confirms that, and can still go through until then. Keep this wallet open.",
+  },
+  held: {
+    name: "Held",
+    meaning:
+      "Another copy of this wallet paid at the same moment, and the network could not choose between the two. This may still go through, or never, so its money is held. You can spend the rest.",
+  },
+  cancelled: {
+    name: "Cancelled",
+    meaning: "The network has confirmed that this can never be paid. Nothing was paid.",
+  },
+  opening: {
+    name: "Account renewed",
+    meaning: "The account went on past payments that were stuck or lost. Nobody was paid.",
+  },
+  refund: {
+    name: "Released",
+    meaning: "This was held for a payment that can no longer be made. You can spend it again.",
   },
   beaten: {
     name: "Not paid",
@@ -28,13 +54,24 @@ export const STATES = {
   },
 };
 
+/** What to call `activity`, and what that means for the payer. */
+export function describe(account: Account, activity: Activity): { name: string; meaning: string } {
+  if (activity.state === "pending") {
+    const isAsked = activity.pause === "unasked" && account.isTrying(activity.transfer);
+    return STATES[(!isAsked && activity.pause) || "pending"];
+  }
+  const upkeep = upkeepOf(activity.transfer);
+  return STATES[upkeep === "opening" || upkeep === "refund" ? upkeep : activity.state];
+}
+
 /** The way on from a payment. */
 export interface Exit {
   label: string;
   go: () => void;
 }
 
-export function showActivity(account: Account, activity: Activity, exit?: Exit): void {
+/** It follows the payment for as long as it is on show. `extra` is a further button, while its state lasts. */
+export function showActivity(account: Account, activity: Activity, exit?: Exit, extra?: HTMLElement): void {
   const { network, payees, explorer } = account;
   const { transfer } = activity;
   const receipt = "receipt" in activity && activity.receipt;
@@ -47,28 +84,54 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit):
   name.oninput = () => payees.rename(other, name.value);
   const lookUp = { href: `${explorer}/#/payment/${transferId(transfer)}`, target: "_blank", rel: "noopener" };
 
+  const state = describe(account, activity);
+  const isOpen = activity.state === "pending" && activity.pause !== "held";
+  const waits = state === STATES.unasked;
+  const alert = warning();
+  alert.textContent = isOpen && account.isFrozen ? account.trouble : "";
   const screen = card(
-    STATES[activity.state].name,
-    h("p", { className: "amount" }, ...money(network, transfer.amount)),
-    h("p", {}, STATES[activity.state].meaning),
+    state.name,
+    state !== STATES.opening && h("p", { className: "amount" }, ...money(network, transfer.amount)),
+    h("p", {}, state.meaning),
     facts({
       Shop: shop && h("strong", {}, hostOf(shop)),
       [isIncoming ? "From" : "To"]: h("code", {}, other),
-      Reference: transfer.reference !== NO_REFERENCE && h("code", {}, transfer.reference),
+      Reference:
+        transfer.reference !== NO_REFERENCE && !upkeepOf(transfer) && h("code", {}, transfer.reference),
       Time: when !== undefined && time(when),
       "Signed by":
         receipt && `${receipt.certificate.votes.length} of ${network.genesis.validators.length} validators`,
     }),
-    !shop && h("label", {}, "Your name for this address", name),
-    button(exit?.label ?? "Done", "primary", exit?.go ?? (() => showHome(account))),
+    !shop &&
+      !isOpen &&
+      other !== account.wallet.address &&
+      h("label", {}, "Your name for this address", name),
+    alert,
+    waits && button("Keep trying", "primary", () => account.keepTrying(transfer), alert),
+    isOpen &&
+      state !== STATES.cancelling &&
+      button("Cancel this payment", "", () => account.cancel(transfer), alert),
+    extra,
+    isOpen
+      ? button("Go to wallet", "quiet", () => showHome(account))
+      : button(exit?.label ?? "Done", "primary", exit?.go ?? (() => showHome(account))),
     h(
       "div",
       { className: "row" },
-      exit && exit.label !== "Done" && button("Go to wallet", "quiet", () => showHome(account)),
+      !isOpen && exit && exit.label !== "Done" && button("Go to wallet", "quiet", () => showHome(account)),
       receipt && button("Save receipt", "quiet", () => saveReceipt(receipt)),
       receipt && !exit && !!explorer && h("a", { className: "quiet", ...lookUp }, "See in explorer"),
     ),
   );
   if (receipt) screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
   show(screen);
+
+  if (activity.state !== "pending") account.unseen.delete(transfer);
+  account.isExpecting = () => screen.isConnected && isOpen;
+  account.onChange = () => {
+    if (!screen.isConnected || receipt) return;
+    alert.textContent = isOpen && account.isFrozen ? account.trouble : "";
+    const now = account.activity.find((it) => isSame(it.transfer, transfer));
+    if (now && describe(account, now) !== state) showActivity(account, now, exit);
+  };
 }

@@ -71,12 +71,12 @@ function restore(done: Done): HTMLElement {
     h(
       "p",
       {},
-      "Stop using the old copy first. Two copies that pay at the same moment can freeze the account, perhaps for good.",
+      "If two copies pay at the same moment, the money for one payment can be held, perhaps for good.",
     ),
     h(
       "p",
       { className: "note" },
-      "If the old copy shows a payment as pending, let it finish there. One that no validator accepted cannot be found from here, yet it can still go through, or collide with your next payment and freeze the account.",
+      "If the old copy shows a payment as pending, let it finish there. One that no validator accepted cannot be found from here, yet it can still go through, or collide with your next payment. If the old copy is gone, choose “I have lost a device” afterwards.",
     ),
     h("label", {}, "Recovery phrase", phrase),
     h("label", {}, "New passphrase", passphrase),

@@ -1,0 +1,300 @@
+// Sends what the outbox holds, and thaws the account if its key has signed twice.
+//
+// This only drives rules.ts. Whatever those say to sign is stored before it is sent, and they are then asked again, so
+// the process may be killed at any step.
+
+import type { Client } from "./client.ts";
+import { hasCode, LanternError } from "./errors.ts";
+import type { Key } from "./key.ts";
+import { laneOf } from "./lane.ts";
+import type { Claim, Outbox } from "./outbox.ts";
+import type { Balance } from "./read.ts";
+import type { Receipt } from "./receipt.ts";
+import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
+import { isSame, signTransfer, type Transfer } from "./transfer.ts";
+import { outcome, type Sent, type View } from "./view.ts";
+
+/** How far to go, and with whose leave. */
+export interface Goal extends Pick<Wish, "consents"> {
+  /** Stop once this slot has settled, or its lane is closed. A later one must not hold it up. */
+  through?: number;
+  /** Send payments that timed out at a till too. */
+  isAsked?: boolean;
+  /** Open a lane above this one, even with no contest. */
+  above?: number;
+}
+
+export class Sender {
+  readonly #key: Key;
+  readonly #rules: Rules;
+  readonly #outbox: Outbox;
+  readonly #view: View;
+  /** What it last sent, and since when, so that several short calls add up to a wait. */
+  #tried?: { transfer: Transfer; since: number };
+
+  constructor(key: Key, rules: Rules, outbox: Outbox, view: View) {
+    this.#key = key;
+    this.#rules = rules;
+    this.#outbox = outbox;
+    this.#view = view;
+  }
+
+  /** Finishes what is pending. The balance's next slot is then unclaimed, unless `unasked` has it, or the goal came first. */
+  async advance(client: Client, goal: Goal = {}): Promise<{ balance: Balance; unasked?: Transfer }> {
+    for (;;) {
+      const balance = await this.#view.read(client);
+      if (balance.next > (goal.through ?? Infinity)) return { balance };
+
+      const claim = await this.#outbox.claimAt(balance.next);
+      const known = await this.#outbox.known();
+      const wantsLane = laneOf(balance.next) === goal.above;
+      const step = this.#rules.step(balance, known, {
+        own: claim?.transfer,
+        wantsLane,
+        consents: goal.consents,
+      });
+      if (step.kind !== "pay" && step.kind !== "finish") {
+        await this.#open(client, step);
+        continue;
+      }
+
+      // What the network already holds goes first, whoever signed it.
+      const shown = step.kind === "finish" ? step.transfer : this.#rules.claims(balance, known)[0]?.[0];
+      const kept = await this.#outbox.receipt(shown?.sequence ?? balance.next);
+      const pause = claim && (await this.#view.pauseOf(claim));
+      // A read does not wait for a contested slot, so it counts that receipt only once validators have been given it.
+      if (kept) await client.deliver(kept);
+      else if (shown) await this.#send(client, shown, goal);
+      else if (!claim) return { balance };
+      else if (pause === "cancelling") await this.#callOff(client, claim.transfer);
+      else if (pause === "unasked" && !goal.isAsked) return { balance, unasked: claim.transfer };
+      else await this.#send(untilExpiry(client, claim), claim.transfer, goal);
+    }
+  }
+
+  /** What becomes of `transfer`, which the caller asks for now. It fails if that is still open. */
+  async finish(client: Client, transfer: Transfer): Promise<Sent> {
+    for (let hasRead = false; ; hasRead = true) {
+      const [sent] = (await this.#view.states([transfer])) as [Sent];
+      if (sent.state !== "pending" && sent.state !== "unproved") return sent;
+      if (sent.state === "pending" && sent.pause === "held" && hasRead)
+        throw new LanternError("contested", { message: HELD });
+
+      const receipt = await (sent.state === "unproved"
+        ? client.submit(this.#sign(client, transfer))
+        : this.#attempt(client, transfer, hasRead));
+      if (!receipt) continue;
+      // The money has moved, so a full disk must not look like a failure. The claim is stored, and a repeat asks again.
+      await this.#keep(receipt).catch(() => {});
+      return outcome(transfer, receipt);
+    }
+  }
+
+  /** Finishes what closed lanes can, and takes back what nothing can claim. Says whether anything settled. */
+  async tidy(client: Client): Promise<boolean> {
+    const known = await this.#outbox.known();
+    for (const row of this.#view.closed.values()) {
+      const step = this.#rules.closed(row, known);
+      if (step.kind === "spent" || step.kind === "held") {
+        const kept = step.kind === "held" && (await this.#outbox.receipt(row.next));
+        if (kept && (await succeeds(client.timed(PATIENCE_MS).deliver(kept)))) return true;
+        continue;
+      }
+
+      const transfer = step.kind === "refund" ? await this.#outbox.undertake(step.transfer) : step.transfer;
+      // Payments must not wait long for this, and the next call tries again.
+      const brief = client.timed(Math.min(PATIENCE_MS, client.leftMs / 3));
+      const settle = async () => {
+        const receipt = await brief.submit(this.#sign(client, transfer), (shown) => this.#view.learn(shown));
+        await this.#keep(receipt);
+        await brief.deliver(receipt);
+      };
+      if (await succeeds(settle())) return true;
+    }
+    return false;
+  }
+
+  /** Sends an asked-for payment, and whatever must settle before it. With no receipt, its state has changed. */
+  async #attempt(client: Client, transfer: Transfer, hasRead: boolean): Promise<Receipt | undefined> {
+    const { sequence } = transfer;
+    const claim = await this.#outbox.claimAt(sequence);
+    const known = await this.#outbox.known();
+    const isOpposed =
+      !claim ||
+      known.at(sequence).some((it) => !isSame(it, transfer)) ||
+      !isSame(claim.transfer, transfer) ||
+      known.openingsAbove(laneOf(sequence)).length > 0 ||
+      this.#view.closed.has(laneOf(sequence)) ||
+      (await this.#view.pauseOf(claim)) === "cancelling";
+    const direct = (client: Client) => this.#push(untilExpiry(client, claim!), transfer, {});
+    if (!isOpposed && this.#view.next === sequence) return direct(client);
+
+    // Earlier slots may be open, and need reads. But gateways that serve none may still confirm this one.
+    const stop = new AbortController();
+    const both = client.timed(Infinity, stop.signal);
+    const inOrder = this.advance(both, { through: sequence, isAsked: true }).then(({ balance }) => {
+      // Nobody shows what an earlier slot is for.
+      if (balance.next <= sequence) throw new LanternError("pending");
+      return undefined;
+    });
+    const ways = isOpposed || hasRead ? [inOrder] : [direct(both), inOrder];
+    try {
+      return await Promise.any(ways);
+    } catch (all) {
+      const { errors } = all as AggregateError;
+      const telling = errors.find(
+        (it) => hasCode(it, "contested", "receipt_expired") || !(it instanceof LanternError),
+      );
+      throw telling ?? new LanternError("pending", { cause: errors[0] });
+    } finally {
+      stop.abort();
+      await Promise.allSettled(ways);
+    }
+  }
+
+  async #send(client: Client, transfer: Transfer, goal: Goal): Promise<void> {
+    const receipt = await this.#push(client, transfer, goal).catch((error) => {
+      if (!hasCode(error, "receipt_expired")) throw error;
+    });
+    if (receipt) await this.#keep(receipt);
+  }
+
+  /** Sends `transfer` until its slot has a receipt, or until the rules want something else done. */
+  async #push(client: Client, transfer: Transfer, goal: Goal): Promise<Receipt | undefined> {
+    if (!this.#tried || !isSame(this.#tried.transfer, transfer))
+      this.#tried = { transfer, since: performance.now() };
+    const { since } = this.#tried;
+    const stop = new AbortController();
+    const pushing = client.timed(Infinity, stop.signal);
+    const interrupted = new Promise<undefined>((resolve) =>
+      stop.signal.addEventListener("abort", () => resolve(undefined)),
+    );
+
+    const onShown = async (shown: Transfer[]) => {
+      await this.#view.learn(shown);
+      const step = await this.#step({});
+      if (step?.kind === "finish" && !isSame(step.transfer, transfer)) stop.abort();
+    };
+    const watching = client.network.canThaw ? this.#watch(pushing, transfer, goal, since) : undefined;
+    const sending = pushing.submit(this.#sign(client, transfer), onShown).catch(async (cause) => {
+      if (!hasCode(cause, "pending", "contested")) throw cause;
+      // Every gateway may refuse it long before the rules have had their wait.
+      if (await watching) return undefined;
+      const isContested = (await this.#outbox.known()).at(transfer.sequence).length > 1;
+      if (!isContested && cause.code === "pending") throw cause;
+      throw new LanternError("contested", { cause, message: client.network.canThaw ? THAWING : undefined });
+    });
+    try {
+      return await Promise.race([
+        sending,
+        interrupted,
+        ...(watching ? [watching.then((isOver) => (isOver ? undefined : sending))] : []),
+      ]);
+    } finally {
+      stop.abort();
+      await Promise.allSettled([sending, watching]);
+    }
+  }
+
+  /** While `transfer` is late, looks for what holds it up. Says whether to stop sending it, or else that the time is up. */
+  async #watch(client: Client, transfer: Transfer, { consents }: Goal, since: number): Promise<boolean> {
+    for (let due = since + PATIENCE_MS, rests = 0; ; due = performance.now() + PATIENCE_MS * 2 ** rests) {
+      await client.rest(due - performance.now());
+      if (client.leftMs === 0) return false;
+
+      const from = this.#view.top?.next ?? transfer.sequence;
+      const [, read] = await Promise.all([
+        succeeds(this.#view.look(client.timed(PATIENCE_MS), from)),
+        client.balance(this.#key.address).catch(() => undefined),
+      ]);
+      if (!read) continue;
+      this.#view.top = read;
+      if (laneOf(read.next) > laneOf(transfer.sequence)) return true;
+      if (read.next > transfer.sequence) continue;
+
+      const step = await this.#step({});
+      // A network that is only slow must not be given more to do.
+      if (step?.kind !== "finish") rests++;
+      else if (!isSame(step.transfer, transfer)) return true;
+      else {
+        const waited = (await this.#step({ hasWaited: true, consents }))!;
+        if (waited.kind === "finish") continue;
+        await this.#open(client, waited);
+        return true;
+      }
+    }
+  }
+
+  /** What the rules say of the row that was last read. */
+  async #step(wish: Wish): Promise<Step | undefined> {
+    const row = this.#view.top;
+    if (!row) return undefined;
+    const own = (await this.#outbox.claimAt(row.next))?.transfer;
+    return this.#rules.step(row, await this.#outbox.known(), { ...wish, own });
+  }
+
+  /** Stores the opening that `step` calls for, or says why there can be none. */
+  async #open({ network }: Client, step: Step): Promise<void> {
+    const refuse = (why: string) =>
+      new LanternError("contested", { message: `This account cannot pay for now. ${why}` });
+    if (step.kind === "open") await this.#outbox.undertake(step.transfer);
+    if (step.kind === "ask")
+      throw refuse(
+        "Two tries to thaw it have failed, so its key is in use elsewhere. Stop that, and then choose to thaw it again.",
+      );
+    if (step.kind === "unfunded")
+      throw refuse(`It thaws once it has received ${network.formatMoney(step.lacking)} more.`);
+    if (step.kind === "no_lane")
+      throw refuse("Too many tries to thaw it have failed. Be paid at a new address.");
+  }
+
+  /** Makes a call-off known, unless the network turns out to hold `transfer`. */
+  async #callOff(client: Client, transfer: Transfer): Promise<void> {
+    try {
+      for (let hasWaited = false; ; hasWaited = true) {
+        const [row] = await Promise.all([
+          client.balance(transfer.sender),
+          this.#view.look(client, transfer.sequence),
+        ]);
+        const isShown = this.#rules.claims(row, await this.#outbox.known()).length > 0;
+        const step = this.#rules.callOff(transfer, row, isShown, hasWaited);
+        if (step.kind === "fill") await this.#outbox.undertake(step.transfer);
+        if (step.kind !== "wait") return;
+        await client.rest(PATIENCE_MS);
+      }
+    } catch (cause) {
+      throw hasCode(cause, "unreachable") ? new LanternError("pending", { cause }) : cause;
+    }
+  }
+
+  /** Ed25519 gives the same signature each time. */
+  #sign({ network }: Client, transfer: Transfer) {
+    return signTransfer(network, this.#key, transfer);
+  }
+
+  async #keep(receipt: Receipt): Promise<void> {
+    const { transfer } = receipt.inclusion;
+    const { next } = this.#view;
+    if (next === transfer.sequence) this.#view.next = next + 1;
+    await this.#outbox.close(receipt);
+  }
+}
+
+const HELD =
+  "Another copy of this wallet paid at the same moment, and the network could not choose between the two. The money " +
+  "for this payment is held, since it may still go through. You can spend the rest.";
+const THAWING =
+  "Another copy of this wallet paid at the same moment, and the network has not chosen between the two. Either may " +
+  "still go through, so do not pay again yet. The wallet will free the rest of your money.";
+
+function untilExpiry(client: Client, { till }: Claim): Client {
+  return till?.expires === undefined ? client : client.timed(Math.max(till.expires * 1000 - Date.now(), 0));
+}
+
+/** Whether the network did what `work` asked. The store's failures are passed on. */
+function succeeds(work: Promise<unknown>): Promise<boolean> {
+  return work.then(
+    () => true,
+    (error) => (error instanceof LanternError ? false : Promise.reject(error)),
+  );
+}

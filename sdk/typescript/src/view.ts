@@ -1,0 +1,177 @@
+// What a wallet knows of its account: the latest quorum read, the closed lanes, and what became of each transfer.
+
+import type { Address } from "./address.ts";
+import type { Client } from "./client.ts";
+import { firstOf, laneOf, upkeepOf, type Row } from "./lane.ts";
+import type { Claim, Outbox } from "./outbox.ts";
+import type { Balance } from "./read.ts";
+import type { Receipt } from "./receipt.ts";
+import { sending, type Rules } from "./rules.ts";
+import type { Statement } from "./statement.ts";
+import { isSame, type Transfer } from "./transfer.ts";
+
+/** How many missing receipts one call asks gateways for. The latest come first. */
+const RECALL = 20;
+
+/**
+ * Why a pending payment is not being sent:
+ * - `held`: its key signed a rival, and the account has gone on without the money. It may still be paid, or never.
+ * - `unasked`: it timed out at a till. It is sent again only if the payer asks.
+ * - `cancelling`: it was withdrawn, or its link has expired. It is still paid if the network already holds it.
+ */
+export type Pause = "held" | "unasked" | "cancelling";
+
+/**
+ * One outgoing transfer. It is `beaten` if another wallet with the same key took its slot or closed its lane, `cancelled` if
+ * a receipt proves that it was called off, and `unproved` if its slot is settled but no gateway has shown the receipt.
+ */
+export type Sent = { transfer: Transfer; madeAt?: number } & (
+  | { state: "confirmed"; receipt: Receipt }
+  | { state: "pending"; pause?: Pause }
+  | { state: "beaten" | "cancelled" | "unproved" }
+);
+
+/** What the `receipt` of its slot says of `transfer`. */
+export function outcome(transfer: Transfer, receipt: Receipt): Sent {
+  const winner = receipt.inclusion.transfer;
+  if (isSame(winner, transfer)) return { state: "confirmed", transfer, receipt };
+  return { state: upkeepOf(winner) === "call-off" ? "cancelled" : "beaten", transfer };
+}
+
+export class View {
+  /** The highest lane's next slot, once the gateways have been asked what is locked from there on. */
+  next: number | undefined;
+  /** The highest row, as last read. */
+  top: Row | undefined;
+  /** The rows below the highest, by lane. */
+  readonly closed = new Map<number, Row>();
+  readonly #address: Address;
+  readonly #rules: Rules;
+  readonly #outbox: Outbox;
+  readonly #statement: Statement;
+  /** What the closed lanes held when they were read. Whatever settles in one lowers it. */
+  #held = 0n;
+
+  constructor(address: Address, rules: Rules, outbox: Outbox, statement: Statement) {
+    this.#address = address;
+    this.#rules = rules;
+    this.#outbox = outbox;
+    this.#statement = statement;
+  }
+
+  /** A quorum read. If the key has been used elsewhere, it first takes in what was signed there. */
+  async read(client: Client): Promise<Balance> {
+    for (;;) {
+      const balance = await client.balance(this.#address);
+      const { next, held } = balance;
+      this.top = balance;
+      if (next === this.next && held === this.#held && this.closed.size === laneOf(next)) return balance;
+
+      const latest = [...backwards([{ next }])].map((it) => this.#recall(client.timed(client.lookMs), it));
+      await Promise.all([this.look(client, next), this.#readClosed(client, laneOf(next)), ...latest]);
+      this.#held = held;
+      if (next === this.next) return balance;
+      // The counters are separate medians, so the balance is sure to include the latest debit only in a later read.
+      this.next = next;
+    }
+  }
+
+  /** Asks every gateway what the key has signed, from the slot `from` on and in closed lanes. */
+  async look(client: Client, from: number): Promise<void> {
+    // The next call may not be shown them, so running out of time must not make it forget them.
+    await client.locks(this.#address, from, (locks) => this.learn(locks));
+  }
+
+  /** Takes what the network has shown into the outbox, so that no new payment can conflict with it. */
+  async learn(shown: Transfer[]): Promise<void> {
+    await this.#outbox.learn(shown);
+    for (const transfer of shown)
+      if (!upkeepOf(transfer) && !(await this.#outbox.claimAt(transfer.sequence)))
+        await this.#outbox.claim(transfer);
+  }
+
+  /** What became of each of `transfers`. It needs no network. */
+  async states(transfers: Transfer[]): Promise<Sent[]> {
+    if (transfers.length === 0) return [];
+    // An indexer's page may have shown a receipt that no gateway did.
+    const receipts = await this.#statement.sent();
+    const known = await this.#outbox.known();
+    const state = async (transfer: Transfer, claim?: Claim): Promise<Sent> => {
+      const { sequence } = transfer;
+      const receipt = receipts.get(sequence);
+      if (receipt) return outcome(transfer, receipt);
+
+      const row = this.closed.get(laneOf(sequence));
+      const standing = row && this.#rules.standing(transfer, row, true);
+      if (standing === "void") return { state: "beaten", transfer };
+      if (standing === "held") return { state: "pending", transfer, pause: "held" };
+      if (
+        standing === "settled" ||
+        (laneOf(sequence) === laneOf(this.next ?? 0) && sequence < (this.next ?? 0))
+      )
+        return { state: "unproved", transfer };
+      const pause = claim && !known.has(transfer) && (await this.pauseOf(claim));
+      return { state: "pending", transfer, ...(pause && { pause }) };
+    };
+    return Promise.all(
+      transfers.map(async (transfer) => {
+        const claim = await this.#outbox.claimAt(transfer.sequence);
+        const own = claim && isSame(claim.transfer, transfer) ? claim : undefined;
+        return { ...(await state(transfer, own)), ...(own?.madeAt && { madeAt: own.madeAt }) };
+      }),
+    );
+  }
+
+  /** Why `claim` may not simply be sent, if the network does not hold it. */
+  async pauseOf({ transfer, till }: Claim): Promise<"unasked" | "cancelling" | undefined> {
+    const verdict = till ? sending(till, Date.now() / 1000) : "send";
+    if (verdict === "call_off" || (await this.#outbox.isWithdrawn(transfer.sequence))) return "cancelling";
+    return verdict === "ask" ? "unasked" : undefined;
+  }
+
+  /**
+   * Fetches the receipts that it lacks, and says whether it has every settled slot's. The one that is missing may be
+   * the payment that is about to be repeated. A claim shows nothing: another copy of the key may have won its slot.
+   */
+  async recallAll(client: Client, balance: Balance): Promise<boolean> {
+    const rows = [balance, ...[...this.closed.values()].sort((a, b) => b.next - a.next)];
+    const lacking = async () => [...backwards(rows, await this.#statement.sent())];
+
+    if ((await lacking()).length === 0) return true;
+    // Each step leaves some of the time for the next, and for the payment.
+    if (client.indexers.length > 0)
+      await this.#statement.fetchSent(client.timed(client.leftMs * 0.75), balance);
+    const brief = client.timed(client.leftMs / 2);
+    await Promise.all((await lacking()).map((sequence) => this.#recall(brief, sequence)));
+    return (await lacking()).length === 0;
+  }
+
+  async #readClosed(client: Client, highest: number): Promise<void> {
+    for (let lane = 0; lane < highest; lane++) {
+      const row = this.closed.get(lane);
+      // A lane that has been used, and has only its reserve, never changes again.
+      if (row && row.next > firstOf(lane) && this.#rules.spare(row) === 0n) continue;
+      this.closed.set(lane, await client.row(this.#address, lane));
+    }
+  }
+
+  async #recall(client: Client, sequence: number): Promise<void> {
+    if (await this.#outbox.receipt(sequence)) return;
+    const receipt = await client.receipt({ sender: this.#address, sequence }).catch(() => undefined);
+    if (!receipt) return;
+    const { transfer } = receipt.inclusion;
+    if (!upkeepOf(transfer)) await this.#outbox.claim(transfer);
+    await this.#outbox.close(receipt);
+  }
+}
+
+/** The latest few settled slots of `rows` that are not `held`. */
+function* backwards(rows: Pick<Row, "next">[], held?: ReadonlyMap<number, unknown>): Generator<number> {
+  let count = 0;
+  for (const { next } of rows)
+    for (let sequence = next - 1; sequence >= firstOf(laneOf(next)) && count < RECALL; sequence--) {
+      if (held?.has(sequence)) continue;
+      count++;
+      yield sequence;
+    }
+}

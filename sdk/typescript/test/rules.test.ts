@@ -1,0 +1,63 @@
+// The wallet's rules give the answers that the Rust ones recorded.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { gatewayRank } from "../src/retry.ts";
+import { agreed, Known, Rules, sending } from "../src/rules.ts";
+
+const TOTALS = ["credited", "debited", "lacking"];
+const cases = JSON.parse(
+  readFileSync(new URL("../../../docs/wallet-cases.json", import.meta.url), "utf8"),
+  (name, value) => (TOTALS.includes(name) ? BigInt(value) : value),
+);
+const rules = new Rules(cases.owner, BigInt(cases.reserve));
+
+/** As Rust writes a choice: its name alone, or its name and its contents. */
+function recorded({ kind, ...rest }: any) {
+  return Object.keys(rest).length === 0 ? kind : { [kind]: rest.transfer ?? rest };
+}
+
+function each(group: string, check: (recorded: any) => void): void {
+  test(`the recorded ${group}`, () => {
+    assert.ok(cases[group].length > 0);
+    for (const one of cases[group]) check(one);
+  });
+}
+
+each("steps", ({ name, row, known, wish, step }) => {
+  const { own, has_waited: hasWaited, wants_lane: wantsLane, consents } = wish;
+  for (const order of [known, known.toReversed()])
+    assert.deepEqual(
+      recorded(rules.step(row, new Known(order), { own, hasWaited, wantsLane, consents })),
+      step,
+      name,
+    );
+});
+
+each("closed", ({ name, row, known, closed, hold }) => {
+  assert.deepEqual(recorded(rules.closed(row, new Known(known))), closed, name);
+  assert.deepEqual(rules.hold(row, new Known(known)), { ...hold, amount: BigInt(hold.amount) }, name);
+});
+
+each("standings", ({ transfer, row, is_closed, standing }) => {
+  assert.equal(rules.standing(transfer, row, is_closed), standing);
+});
+
+each("agreements", (one) => assert.deepEqual(agreed(one.witnesses, one.faults) ?? null, one.agreed));
+
+each("tills", ({ till, now, sending: expected }) => {
+  assert.equal(
+    sending({ unaskedUntil: till.unasked_until, expires: till.expires ?? undefined }, now),
+    expected,
+  );
+});
+
+each("call_offs", ({ transfer, row, is_shown, has_waited, step }) => {
+  assert.deepEqual(recorded(rules.callOff(transfer, row, is_shown, has_waited)), step);
+});
+
+each("gateway_orders", ({ sender, urls, order }) => {
+  const byRank = (a: string, b: string) => (gatewayRank(sender, a) < gatewayRank(sender, b) ? -1 : 1);
+  assert.deepEqual(urls.toSorted(byRank), order);
+});

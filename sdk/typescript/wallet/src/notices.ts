@@ -1,0 +1,62 @@
+// What the payer must know before paying anything else: payments that are open, or ended unseen, and money that is held.
+
+import { upkeepOf, type Hold, type Transfer } from "../../src/index.ts";
+import type { Account, Activity } from "./account.ts";
+import { button, h, short } from "./dom.ts";
+import { hostOf, shopOf } from "./payees.ts";
+
+/** The shop that signed the order, the owner's name for the address, or else its ends. */
+export function payeeOf({ payees: { book } }: Account, transfer: Transfer): string {
+  const shop = shopOf(book, transfer);
+  return shop ? hostOf(shop) : book.names[transfer.recipient] || short(transfer.recipient);
+}
+
+function news(account: Account, activity: Activity): string {
+  const { transfer } = activity;
+  const payment = `Your payment of ${account.network.formatMoney(transfer.amount)} to ${payeeOf(account, transfer)}`;
+  if (activity.state === "confirmed") return `${payment} went through.`;
+  if (activity.state === "cancelled") return `${payment} was cancelled. Nothing was paid.`;
+  if (activity.state === "beaten") return `${payment} was not paid.`;
+  if (activity.state !== "pending") return `${payment} is no longer pending, but has no receipt.`;
+  if (activity.pause === "cancelling") return `${payment} is being cancelled.`;
+  const waits = activity.pause === "unasked" && !account.isTrying(transfer);
+  return waits ? `${payment} timed out. Send it again, or cancel it.` : `${payment} is not confirmed yet.`;
+}
+
+function holding(account: Account, { amount, claims }: Hold): string {
+  const { network } = account;
+  const payments = claims.filter((it) => !upkeepOf(it));
+  const named = payments
+    .slice(0, 3)
+    .map((it) => `${network.formatMoney(it.amount)} to ${payeeOf(account, it)}`);
+  if (payments.length > named.length) named.push(`${payments.length - named.length} more`);
+  const why =
+    named.length > 0
+      ? `for a payment that may still go through: ${named.join(", or ")}`
+      : "from an earlier collision";
+  return `${network.formatMoney(amount)} is held ${why}. You can spend the rest.`;
+}
+
+/** `draw` brings it up to date. */
+export function notices(account: Account, open: (activity: Activity) => void) {
+  const element = h("div", { className: "notices", role: "status" });
+  let drawn = "";
+  const draw = () => {
+    const isHeld = (it: Activity) => it.state === "pending" && it.pause === "held";
+    const payments = account.unseen.among(account.activity).filter((it) => !isHeld(it));
+    const texts = [
+      ...payments.map((it) => news(account, it)),
+      ...account.holds.map((it) => holding(account, it)),
+    ];
+    // Redrawing would take the focus away, and have it read aloud again.
+    if (texts.join() === drawn) return;
+    drawn = texts.join();
+    element.replaceChildren(
+      ...texts.map((text, at) => {
+        const payment = payments[at];
+        return payment ? button(text, "note", () => open(payment)) : h("p", { className: "note" }, text);
+      }),
+    );
+  };
+  return { element, draw };
+}
