@@ -101,6 +101,19 @@ pub fn query() -> Query {
     }
 }
 
+fn lane_query() -> LaneQuery {
+    let Query { nonce, account } = query();
+    LaneQuery {
+        nonce,
+        account,
+        lane: 1,
+    }
+}
+
+fn opening(owner: u8, lane: u16, base: u128) -> SignedTransfer {
+    Transfer::opening(wallet(owner).address().lane(lane), base).sign(&NETWORK, wallet(owner))
+}
+
 fn batch() -> SignedBatch {
     SignedBatch::new(
         7,
@@ -237,6 +250,14 @@ pub fn requests() -> Vec<Request> {
         },
         Request::Finish(batch()),
         Request::Proofs(vec![proof()]),
+        Request::LaneRead(Read {
+            queries: vec![lane_query()],
+        }),
+        Request::Lanes(slot.sender),
+        Request::Blocked(vec![Blocked {
+            transfer: transfer([0, 0, 1, 5]),
+            opening: opening(0, 1, 4),
+        }]),
         Request::Propose(signed(
             3,
             Cut {
@@ -370,9 +391,41 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
 
-    replies
+    (replies.into_iter().chain(lane_replies()))
         .map(|reply| encode(&ReplyFrame { id: 1, reply }))
-        .into()
+        .collect()
+}
+
+fn lane_replies() -> [Reply; 2] {
+    [
+        Reply::LaneResult(
+            vec![LaneCounters {
+                lane_next: 1,
+                lane_balance: 2,
+                lane_debited: 3,
+                next: 4,
+                credited: 5,
+                debited: 6,
+                paid: 7,
+                held: 8,
+                undecided: true,
+            }],
+            signed(
+                1,
+                LaneResult {
+                    leaves: 1,
+                    root: Digest::default(),
+                },
+            ),
+        ),
+        Reply::Lanes(
+            LanesInfo {
+                rows: vec![(Account::default(), 16)],
+                locks: vec![opening(0, 1, 4)],
+            }
+            .into(),
+        ),
+    ]
 }
 
 pub fn stream() -> Vec<Vec<u8>> {

@@ -150,7 +150,7 @@ fn requests_keep_their_bytes() {
     let name = names!(Request: Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
-        ReportInDoubt);
+        ReportInDoubt LaneRead Lanes Blocked);
     pin_kinds(
         WIRE,
         "requests",
@@ -180,7 +180,7 @@ fn replies_keep_their_bytes() {
 
     let name = names!(Reply: Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
-        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries);
+        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes);
     pin_kinds(
         WIRE,
         "replies",

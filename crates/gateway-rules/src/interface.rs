@@ -6,9 +6,9 @@ use super::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Bundle, DoubleVote, Equivocation, Millis, Query, ReadProof, Receipt, Signed,
-    SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
-    api::{AccountView, Code, Delivered, PaymentEvent, UndecidedQuery},
+    Address, Blocked, Bundle, DoubleVote, Equivocation, LaneProof, LaneQuery, Millis, Query,
+    ReadProof, Receipt, Signed, SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
+    api::{AccountView, Code, Delivered, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
 use serde::{Deserialize, Serialize};
@@ -133,6 +133,10 @@ pub enum Call {
     AccountInfo(Address),
     /// Read an account from a quorum.
     Read(Query),
+    /// Read an account and one of its lanes from a quorum.
+    LaneRead(LaneQuery),
+    /// Take the validators' word on an account's lanes.
+    Lanes(Address),
     /// List an account's undecided transfers.
     Undecided(UndecidedQuery),
 }
@@ -141,8 +145,10 @@ impl Call {
     /// What it is charged, roughly in proportion to the work that it gives a committee of this `size`.
     pub(super) fn cost(&self, size: usize) -> u64 {
         match self {
-            Self::Read(_) => cost::READ,
-            Self::AccountInfo(_) => cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64,
+            Self::Read(_) | Self::LaneRead(_) => cost::READ,
+            Self::AccountInfo(_) | Self::Lanes(_) => {
+                cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64
+            }
             Self::Receipt(_) => cost::RECEIPT,
             Self::Undecided(_) => cost::UNDECIDED,
             Self::Deliver(receipt) => {
@@ -163,6 +169,8 @@ pub enum Response {
     /// It may be long, and all who asked together share it.
     AccountInfo(Arc<AccountView>),
     Read(ReadProof),
+    LaneRead(LaneProof),
+    Lanes(Arc<LanesView>),
     Undecided(Vec<Signed<UndecidedPage>>),
 }
 
@@ -173,11 +181,18 @@ pub struct Failure {
     pub code: Code,
     /// With a conflict: the two signed transfers, if the gateway has both.
     pub proof: Option<Box<Equivocation>>,
+    /// A validator's hint that an opening is in the way. Siblings do not pass it on, so their messages keep their bytes.
+    #[borsh(skip)]
+    pub blocked: Option<Box<Blocked>>,
 }
 
 impl From<Code> for Failure {
     fn from(code: Code) -> Self {
-        Self { code, proof: None }
+        Self {
+            code,
+            proof: None,
+            blocked: None,
+        }
     }
 }
 

@@ -19,6 +19,7 @@ mod evidence;
 mod feed;
 mod holdups;
 mod interface;
+mod lanes;
 mod long_turns;
 mod lookups;
 mod meter;
@@ -49,9 +50,9 @@ use clients::Owner;
 use context::Context;
 use feed::Feed;
 use lantern_protocol::{
-    Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
+    LaneQuery, Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
     api::ValidatorView,
-    wire::{Reply, ReplyFrame},
+    wire::{Reply, ReplyFrame, Request},
 };
 use lantern_safety::Instant;
 use lookups::Asker;
@@ -67,6 +68,7 @@ pub struct Gateway {
     submit: Submit,
     quorum_calls: QuorumCalls,
     reads: Reads,
+    lane_reads: Reads<LaneQuery>,
     feed: Feed,
 }
 
@@ -78,6 +80,7 @@ impl Gateway {
             submit: Submit::new(&context),
             quorum_calls: QuorumCalls::default(),
             reads: Reads::new(&context),
+            lane_reads: Reads::new(&context),
             feed: Feed::default(),
             context,
         }
@@ -160,6 +163,7 @@ impl Gateway {
         self.quorum_calls.tick(context);
         self.feed.tick(context, &mut self.reads);
         self.reads.tick(context);
+        self.lane_reads.tick(context);
     }
 
     /// The steady time by which [`Self::tick`] must be called again.
@@ -170,7 +174,10 @@ impl Gateway {
             ref siblings,
             ..
         } = self.context;
-        let busy = self.submit.is_busy() || self.quorum_calls.is_busy() || self.reads.is_busy();
+        let busy = self.submit.is_busy()
+            || self.quorum_calls.is_busy()
+            || self.reads.is_busy()
+            || self.lane_reads.is_busy();
         let due = [
             busy.then_some(now + tuning::TICK),
             self.submit.next_batch(&self.context),
@@ -277,9 +284,13 @@ impl Gateway {
                     .lookups
                     .call(context, client, Asker::Caller(ticket), slot)
             }
-            Call::AccountInfo(address) => self
-                .quorum_calls
-                .account_info(context, client, ticket, address),
+            Call::AccountInfo(address) => {
+                (self.quorum_calls).look(context, client, ticket, Request::AccountInfo(address))
+            }
+            Call::Lanes(address) => {
+                (self.quorum_calls).look(context, client, ticket, Request::Lanes(address))
+            }
+            Call::LaneRead(query) => self.lane_reads.call(context, client, query, ticket),
             Call::Read(query) => self.reads.call(context, client, query, ticket),
             Call::Undecided(query) => self.quorum_calls.undecided(context, client, ticket, query),
         }
@@ -305,6 +316,9 @@ impl Gateway {
                 for audit in self.reads.hear(context, from, id, reply) {
                     self.feed.audit_answered(context, audit, from);
                 }
+            }
+            reply if self.lane_reads.awaits(id) => {
+                self.lane_reads.hear(context, from, id, reply);
             }
             reply => self.submit.hear(context, from, id, reply),
         }

@@ -8,6 +8,7 @@
 //! repeat it. Repeating saves a round trip and costs every validator the signatures again, so each batch has
 //! only so much room for it.
 
+mod let_go;
 mod sender;
 
 pub use sender::Pooled;
@@ -24,6 +25,7 @@ use super::{
 use hashbrown::HashMap;
 use lantern_protocol::{Lane, MAX_RUN, SignedTransfer, Slot, api::Code};
 use lantern_safety::{Duration, Instant};
+use let_go::LetGo;
 use sender::{Schedule, Sender, SentRun, State};
 use std::{
     cmp::Reverse,
@@ -32,7 +34,7 @@ use std::{
 
 /// Why a transfer was not pooled.
 pub enum Unpooled {
-    /// This other transfer has its slot.
+    /// This other transfer has its slot, or was lately sent for it.
     Conflicting(Box<SignedTransfer>),
     /// Its slot is settled, and a later transfer of the sender is waiting.
     Replayed,
@@ -64,6 +66,7 @@ pub struct Pool {
     /// Boxed, because nothing is batched while the table grows, and in a backlog it would move 50 MB.
     senders: HashMap<Lane, Box<Sender>, ahash::RandomState>,
     schedule: Schedule,
+    let_go: LetGo,
     /// The turns that senders keep, and until when.
     kept_turns: HashMap<Lane, (Instant, Instant), ahash::RandomState>,
     next_sweep: Instant,
@@ -84,6 +87,7 @@ impl Pool {
         Self {
             senders: HashMap::with_hasher(context.hasher()),
             schedule: Schedule::new(context.hasher()),
+            let_go: LetGo::new(context),
             kept_turns: HashMap::with_hasher(context.hasher()),
             next_sweep: Instant::ZERO,
             oldest_progress: Instant::ZERO,
@@ -147,6 +151,9 @@ impl Pool {
     ) -> Result<(), Unpooled> {
         if let Some(joined) = self.join(context, by, &signed) {
             return joined;
+        }
+        if let Some(rival) = self.let_go.rival_of(context.now, &signed) {
+            return Err(Unpooled::Conflicting(Box::new(rival)));
         }
 
         let (address, sequence) = (signed.transfer.lane(), signed.transfer.sequence);
@@ -279,6 +286,9 @@ impl Pool {
             context
                 .siblings
                 .withdraw_for_good(context.now, home, slot, sender.progressed);
+        }
+        if sender.may_be_locked() {
+            self.let_go.keep(context, sender.transfers[index].signed);
         }
         self.take(context, slot, false, |_| true);
     }
@@ -462,6 +472,7 @@ impl Pool {
     fn sweep(&mut self, context: &mut Context) {
         let now = context.now;
         self.drop_expired(context);
+        self.let_go.forget_old(now);
 
         debug_assert!(
             !self.is_empty() || self.queue().is_idle(),
@@ -695,6 +706,9 @@ impl Pool {
             .remove(&address)
             .expect("only a sender in the pool is dropped");
         sender.take_back(context);
+        if sender.may_be_locked() {
+            (sender.transfers.iter()).for_each(|pooled| self.let_go.keep(context, pooled.signed));
+        }
         sender.unstall(context);
         self.schedule.forget(context, &mut sender);
 

@@ -12,6 +12,7 @@ use super::{
     Client, Response, Ticket,
     context::{Context, RequestId},
     deliveries::Deliveries,
+    lanes,
     long_turns::{Kind, LongTurns, Question, Subject},
     tuning::quorum_calls as tuning,
 };
@@ -86,25 +87,20 @@ impl QuorumCalls {
         }
     }
 
-    pub fn account_info(
+    /// Asks for account information, or for an account's lanes.
+    pub fn look(
         &mut self,
         context: &mut Context,
         client: Client,
         ticket: Ticket,
-        address: Address,
+        request: Request,
     ) {
         let mut nearest = context.peers.prompt(context.now);
         if nearest.len() < tuning::ACCOUNT_INFO_REPLIES_NEEDED {
             nearest = context.peers.up().collect();
         }
         nearest.truncate(tuning::ACCOUNT_INFO_FANOUT);
-        self.start(
-            context,
-            client,
-            ticket,
-            nearest,
-            Request::AccountInfo(address),
-        );
+        self.start(context, client, ticket, nearest, request);
     }
 
     pub fn undecided(
@@ -156,7 +152,7 @@ impl QuorumCalls {
             client,
             caller: Some((ticket, context.now)),
             bytes: tuning::OVERHEAD_BYTES + size(&request),
-            is_narrow: matches!(request, Request::AccountInfo(_)) && !is_small(context),
+            is_narrow: is_look(&request) && !is_small(context),
             request,
             started: context.now,
             asked_at: context.now,
@@ -225,7 +221,7 @@ impl QuorumCalls {
         let open = |id| self.open.get(&id)?.question();
         let newest = |id| {
             let request = &self.open[&id].request;
-            let is_shared = matches!(request, Request::AccountInfo(_));
+            let is_shared = is_look(request);
             let mut later = self.open.range(id..).rev();
             let same =
                 later.find(|(_, call)| is_shared && call.is_queued && call.request == *request);
@@ -259,7 +255,7 @@ impl QuorumCalls {
         if let Some(question) = call.question().filter(|_| call.is_queued) {
             self.long_turns.answered(id, question, call.median_reply());
         }
-        if !call.is_queued || !matches!(call.request, Request::AccountInfo(_)) {
+        if !call.is_queued || !is_look(&call.request) {
             return;
         }
 
@@ -367,10 +363,17 @@ impl QuorumCalls {
     }
 }
 
+/// Whether it asks for account information of either kind.
+fn is_look(request: &Request) -> bool {
+    matches!(request, Request::AccountInfo(_) | Request::Lanes(_))
+}
+
 /// What a question is about.
 fn subject(request: &Request) -> Option<Subject> {
     match request {
-        Request::AccountInfo(account) => Some((Kind::Information, *account)),
+        Request::AccountInfo(account) | Request::Lanes(account) => {
+            Some((Kind::Information, *account))
+        }
         Request::Undecided(query, _) => Some((Kind::Undecided, query.account)),
         _ => None,
     }
@@ -443,6 +446,7 @@ impl QuorumCall {
                         .proof
                         .is_none_or(|proof| proof.slot().sender == *address)
             }
+            (Request::Lanes(address), Reply::Lanes(info)) => lanes::is_about(info, address),
             (Request::Undecided(query, after), Reply::Undecided(page)) => {
                 page.signer == from
                     && page.statement.query == *query
@@ -454,7 +458,11 @@ impl QuorumCall {
 
     /// How many of its replies are account information of a length that validators ration.
     fn long_replies(&self) -> usize {
-        let is_long = |reply: &&Reply| matches!(reply, Reply::AccountInfo(info) if info.locks.len() > BASE_DEPTH as usize);
+        let is_long = |reply: &&Reply| match reply {
+            Reply::AccountInfo(info) => info.locks.len() > BASE_DEPTH as usize,
+            Reply::Lanes(info) => info.locks.len() > BASE_DEPTH as usize,
+            _ => false,
+        };
         self.replies.values().filter(is_long).count()
     }
 
@@ -484,6 +492,15 @@ impl QuorumCall {
             && context.peers.prompt(context.now).iter().any(is_silent)
     }
 
+    /// Whether a request for account information can be answered.
+    fn has_seen_enough(&self, context: &Context) -> bool {
+        let enough = tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(context.network.quorum());
+        match self.repeats {
+            0 => self.replies.len() >= enough && !self.awaits_a_holder(context),
+            _ => !self.replies.is_empty(),
+        }
+    }
+
     /// The answer, if there are enough replies. After a retry it stops waiting for a better one:
     /// account information makes do with one reply, and a delivery with a quorum that has parked
     /// it.
@@ -497,13 +514,16 @@ impl QuorumCall {
                     Reply::AccountInfo(info) => Some(&**info),
                     _ => None,
                 });
-                let enough = if has_retried {
-                    1
-                } else {
-                    tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(quorum)
-                };
-                (self.replies.len() >= enough && (has_retried || !self.awaits_a_holder(context)))
+                self.has_seen_enough(context)
                     .then(|| Response::AccountInfo(Arc::new(merge(*address, infos.collect()))))
+            }
+            Request::Lanes(address) => {
+                let infos = replies.filter_map(|reply| match reply {
+                    Reply::Lanes(info) => Some(&**info),
+                    _ => None,
+                });
+                let view = || lanes::merge(&context.network, *address, infos.collect());
+                (self.has_seen_enough(context)).then(|| Response::Lanes(Arc::new(view())))
             }
             _ if self.replies.len() < quorum => None,
             Request::Deliver(_) => {

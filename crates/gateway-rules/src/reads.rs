@@ -17,6 +17,8 @@
 //! each retry would never end. So a read goes on after its callers have timed out, and answers them
 //! when they ask again. Its proofs are as fresh as any, since each signs its reader's nonce.
 
+mod kinds;
+
 use super::{
     Client, Response, Ticket,
     calls::Calls,
@@ -26,9 +28,9 @@ use super::{
     relay,
     tuning::reads as tuning,
 };
+use kinds::Kind;
 use lantern_protocol::{
-    Counters, Digest, MAX_QUERIES, Query, Read, ReadBarrier, ReadProof, ReadResult, Signature,
-    Signed, ValidatorId, Witness,
+    Digest, MAX_QUERIES, Query, Read, ReadBarrier, Signature, Signed, ValidatorId,
     api::Code,
     merkle::Tree,
     wire::{Reply, Request},
@@ -56,25 +58,25 @@ pub struct AuditId {
 
 /// A query, and who asked it.
 #[derive(Clone, Copy)]
-struct Asked {
+struct Asked<Q> {
     client: Client,
-    query: Query,
+    query: Q,
     reader: Reader,
 }
 
 /// One validator's result, whose counters match the root that it signed.
-struct CheckedResult {
-    counters: Vec<Counters>,
+struct CheckedResult<Q: Kind> {
+    counters: Vec<Q::Counters>,
     tree: Tree,
     signature: Signature,
 }
 
 /// A read that has been sent to the validators.
-struct OpenRead {
-    read: Read,
+struct OpenRead<Q: Kind> {
+    read: Read<Q>,
     digest: Digest,
     /// One for each query, until they time out.
-    readers: Vec<Asked>,
+    readers: Vec<Asked<Q>>,
     started: Instant,
     asked_at: Instant,
     barriers: BTreeMap<ValidatorId, Signed<ReadBarrier>>,
@@ -87,7 +89,7 @@ struct OpenRead {
     forwardings: u32,
     /// When all that it had were last forwarded.
     all_forwarded_at: Instant,
-    results: BTreeMap<ValidatorId, CheckedResult>,
+    results: BTreeMap<ValidatorId, CheckedResult<Q>>,
     holdups: Holdups,
     /// The queries that it has released, while they wait for the other validators' hints.
     leaving: Vec<usize>,
@@ -95,15 +97,15 @@ struct OpenRead {
     is_sorted: bool,
 }
 
-pub struct Reads {
-    waiting: Calls<Asked>,
+pub struct Reads<Q: Kind = Query> {
+    waiting: Calls<Asked<Q>>,
     /// The queries that slow reads have released (see `holdups`). Each has the validators that were waiting for it.
-    released: Vec<(Asked, BTreeSet<ValidatorId>)>,
-    open: BTreeMap<RequestId, OpenRead>,
+    released: Vec<(Asked<Q>, BTreeSet<ValidatorId>)>,
+    open: BTreeMap<RequestId, OpenRead<Q>>,
     /// Who is owed an answer. The first read to prove the query gives it.
-    callers: BTreeSet<(Query, Ticket)>,
+    callers: BTreeSet<(Q, Ticket)>,
     /// The queries that were proved after their callers timed out, each with its read and its leaf.
-    late: BTreeMap<Query, (RequestId, usize)>,
+    late: BTreeMap<Q, (RequestId, usize)>,
     pace: Pace,
     /// Released queries have a pace of their own. Attackers decide when those come, and must not put off the others.
     released_pace: Pace,
@@ -113,7 +115,7 @@ pub struct Reads {
     draws_lots: bool,
 }
 
-impl Reads {
+impl<Q: Kind> Reads<Q> {
     pub fn new(context: &Context) -> Self {
         let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
@@ -139,9 +141,9 @@ impl Reads {
     }
 
     /// Takes a caller's query, which it may have asked before.
-    pub fn call(&mut self, context: &mut Context, client: Client, query: Query, ticket: Ticket) {
+    pub fn call(&mut self, context: &mut Context, client: Client, query: Q, ticket: Ticket) {
         if let Some(&(id, leaf)) = self.late.get(&query) {
-            context.answer(ticket, Ok(Response::Read(self.open[&id].proof(leaf))));
+            context.answer(ticket, Ok(self.open[&id].proof(leaf)));
         } else {
             self.callers.insert((query, ticket));
             self.ask(context, client, query, Reader::Caller(ticket));
@@ -150,7 +152,7 @@ impl Reads {
 
     /// Queues a query for the next read. If that evicts a caller's, the caller is told. An audit is
     /// not, since the feed repeats it in time.
-    pub fn ask(&mut self, context: &mut Context, client: Client, query: Query, reader: Reader) {
+    pub fn ask(&mut self, context: &mut Context, client: Client, query: Q, reader: Reader) {
         if let Some(asked) = self.waiting.push(
             client,
             Asked {
@@ -178,9 +180,11 @@ impl Reads {
         match reply {
             Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
             Reply::ReadWaiting(waiting) => open.add_hint(context, from, &waiting),
-            Reply::ReadResult(counters, result) if result.signer == from => {
-                let is_new = open.add_result(counters, &result);
-                if is_new {
+            reply => {
+                if let Some((counters, result)) = Q::result_in(reply)
+                    && result.signer == from
+                    && open.add_result(counters, &result)
+                {
                     let audits = open.audits().collect();
                     if open.results.len() == context.network.quorum() {
                         self.answer(context, id);
@@ -188,7 +192,6 @@ impl Reads {
                     return audits;
                 }
             }
-            _ => {}
         }
         Vec::new()
     }
@@ -199,7 +202,7 @@ impl Reads {
         for (leaf, &query) in open.read.queries.iter().enumerate() {
             let same_query = (query, Ticket::MIN)..=(query, Ticket::MAX);
             for (_, ticket) in self.callers.extract_if(same_query, |_| true) {
-                context.answer(ticket, Ok(Response::Read(open.proof(leaf))));
+                context.answer(ticket, Ok(open.proof(leaf)));
             }
             if open.is_late(context) {
                 self.late.insert(query, (id, leaf));
@@ -207,7 +210,7 @@ impl Reads {
         }
     }
 
-    fn fail(&mut self, context: &mut Context, Asked { query, reader, .. }: Asked, code: Code) {
+    fn fail(&mut self, context: &mut Context, Asked { query, reader, .. }: Asked<Q>, code: Code) {
         if let Reader::Caller(ticket) = reader
             && self.callers.remove(&(query, ticket))
         {
@@ -228,7 +231,7 @@ impl Reads {
                 && open.barriers.len() < context.network.quorum()
             {
                 for asked in &open.readers {
-                    self.culprits.add(asked.client, asked.query.account);
+                    self.culprits.add(asked.client, asked.query.account());
                 }
             }
             if open.has_ended(context) {
@@ -263,7 +266,7 @@ impl Reads {
 
         // Slow reads must leave room for others.
         if self.open.len() >= tuning::MAX_OPEN / 2 {
-            (self.released).retain(|(asked, _)| !self.culprits.is_slow(&asked.query.account));
+            (self.released).retain(|(asked, _)| !self.culprits.is_slow(&asked.query.account()));
         }
 
         let mut counts = BTreeMap::<Client, usize>::new();
@@ -302,7 +305,7 @@ impl Reads {
         let mut others: Vec<_> = (0..self.released.len())
             .filter(|&at| {
                 let Asked { client, query, .. } = self.released[at].0;
-                !self.culprits.has(client, &query.account)
+                !self.culprits.has(client, &query.account())
             })
             .collect();
 
@@ -323,10 +326,10 @@ impl Reads {
         self.start(context, queries, is_sorted);
     }
 
-    fn start(&mut self, context: &mut Context, readers: Vec<Asked>, is_sorted: bool) {
+    fn start(&mut self, context: &mut Context, readers: Vec<Asked<Q>>, is_sorted: bool) {
         let queries = readers.iter().map(|asked| asked.query).collect();
         let read = Read { queries };
-        let id = context.ask_all(Request::Read(read.clone()));
+        let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
             digest: read.id(),
             holdups: Holdups::new(read.queries.len()),
@@ -386,7 +389,7 @@ impl Reads {
     }
 }
 
-impl OpenRead {
+impl<Q: Kind> OpenRead<Q> {
     fn audits(&self) -> impl Iterator<Item = AuditId> {
         self.readers.iter().filter_map(|asked| match asked.reader {
             Reader::Audit(audit) => Some(audit),
@@ -412,16 +415,13 @@ impl OpenRead {
     }
 
     /// Keeps a validator's first result whose `counters` are what it signed. Says whether it did.
-    fn add_result(&mut self, counters: Vec<Counters>, result: &Signed<ReadResult>) -> bool {
-        if self.results.contains_key(&result.signer)
-            || counters.len() != self.read.queries.len()
-            || counters.len() != result.statement.leaves as usize
-        {
+    fn add_result(&mut self, counters: Vec<Q::Counters>, result: &Signed<Q::Result>) -> bool {
+        if self.results.contains_key(&result.signer) || counters.len() != self.read.queries.len() {
             return false;
         }
 
         let tree = self.read.tree(&counters);
-        if tree.root() != result.statement.root {
+        if Q::result(counters.len() as u32, tree.root()) != result.statement {
             return false;
         }
 
@@ -445,7 +445,7 @@ impl OpenRead {
     }
 
     /// The queries that should now go without the others, once all validators have had time to say whether they wait.
-    fn release(&mut self, context: &Context) -> Vec<(Asked, BTreeSet<ValidatorId>)> {
+    fn release(&mut self, context: &Context) -> Vec<(Asked<Q>, BTreeSet<ValidatorId>)> {
         let has_said = |peer| self.holdups.has_hinted(peer) || self.barriers.contains_key(&peer);
         if self.leaving.is_empty()
             || (context.now < self.asked_at + tuning::WAIT_FOR_HINTS
@@ -532,7 +532,7 @@ impl OpenRead {
             !self.results.contains_key(peer) || !self.barriers.contains_key(peer)
         };
         let to = context.peers.up().filter(owes_a_reply).collect();
-        context.ask_again(id, to, Request::Read(self.read.clone()));
+        context.ask_again(id, to, Q::request(self.read.clone()));
         relay::offer(context, self.silent(context));
 
         self.asked_at = context.now;
@@ -590,17 +590,11 @@ impl OpenRead {
         }
     }
 
-    fn proof(&self, leaf: usize) -> ReadProof {
-        let witnesses = self.results.iter().map(|(&signer, result)| Witness {
-            signer,
-            counters: result.counters[leaf],
-            path: result.tree.path(leaf),
-            signature: result.signature,
+    fn proof(&self, leaf: usize) -> Response {
+        let witnesses = self.results.iter().map(|(&signer, result)| {
+            let path = result.tree.path(leaf);
+            (signer, result.counters[leaf], path, result.signature)
         });
-        ReadProof {
-            leaf: leaf as u32,
-            leaves: self.read.queries.len() as u32,
-            witnesses: witnesses.collect(),
-        }
+        Q::proof(leaf as u32, self.read.queries.len() as u32, witnesses)
     }
 }

@@ -326,8 +326,8 @@ impl Submit {
                     second: signed,
                 };
                 Failure {
-                    code: Code::Conflict,
                     proof: Some(Box::new(proof)),
+                    ..Code::Conflict.into()
                 }
             }
         };
@@ -555,7 +555,9 @@ impl Submit {
                 }
             }
 
-            let is_sound = !verdict.is_senders_fault && verdict.failure.proof.is_none();
+            let is_sound = !verdict.is_senders_fault
+                && verdict.failure.proof.is_none()
+                && verdict.failure.blocked.is_none();
             if is_sound && stalled_for >= Some(super::tuning::peers::WITHHOLDING_AFTER) {
                 let supporters = round.tally.support(leaf).votes;
                 if supporters.len() > context.network.faults() {

@@ -151,6 +151,9 @@ pub mod pool {
 
     /// The most of one sender's receipts that are looked up at once, which is an eighth of the room for lookups.
     pub const MAX_LOOKUPS: usize = 1_024;
+
+    /// How many transfers are remembered after they have left the pool with no outcome. That takes about 20 MB.
+    pub const MAX_LET_GO: usize = 1 << 16;
 }
 
 /// What each client may hold and spend.

@@ -2,7 +2,7 @@
 
 use super::{Failure, tally::Tally};
 use lantern_protocol::{
-    Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::VoteRefusal,
+    Blocked, Equivocation, Network, SignedTransfer, ValidatorId, api::Code, wire::VoteRefusal,
 };
 
 /// What the refusals of one transfer add up to.
@@ -30,6 +30,7 @@ impl Verdict {
         // Sort the refusals by their reasons.
         let mut codes = Vec::new();
         let mut proof = None;
+        let mut blocked = None;
         let mut settled = Vec::new();
         let mut behind = Vec::new();
         let mut too_deep = 0;
@@ -48,9 +49,16 @@ impl Verdict {
                     continue;
                 }
                 VoteRefusal::Conflict(other) => {
-                    let pair = Equivocation::of(**other, ours);
-                    if other.transfer != ours.transfer && pair.is_conflict() {
+                    let pair = Equivocation {
+                        first: **other,
+                        second: ours,
+                    };
+                    if pair.is_conflict() {
                         proof = Some(Box::new(pair));
+                        codes.push(Code::Conflict);
+                    } else if let Some(hint) = Blocked::between(**other, ours) {
+                        // It proves nothing, so it takes `f + 1` of these to make a conflict.
+                        blocked = Some(Box::new(hint));
                         codes.push(Code::Conflict);
                     }
                     continue;
@@ -80,6 +88,7 @@ impl Verdict {
         let failure = Failure {
             code,
             proof: proof.filter(|_| code == Code::Conflict),
+            blocked: blocked.filter(|_| matches!(code, Code::Conflict | Code::Pending)),
         };
 
         Self {

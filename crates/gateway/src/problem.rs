@@ -91,12 +91,21 @@ pub fn retry_after_ms(code: Code) -> Option<u32> {
 }
 
 /// The problem for one of the core's failures.
-pub fn explain(Failure { code, proof }: Failure) -> Problem {
+pub fn explain(
+    Failure {
+        code,
+        proof,
+        blocked,
+    }: Failure,
+) -> Problem {
     let detail = match code {
         Code::Pending => "no quorum has voted for the transfer yet, and one still may",
         Code::MissingPredecessor => "validators have not settled the sequence before this one",
         Code::InsufficientFunds => "validators hold less for the sender than this transfer needs",
         Code::RecipientUnopened => "the amount is less than the reserve that opens an account",
+        Code::Conflict if proof.is_none() && blocked.is_some() => {
+            "an opening and a transfer in a lower lane leave no room for each other"
+        }
         Code::Conflict => "a different transfer has the same sender and sequence",
         Code::ReceiptExpired => "validators have pruned that part of their history",
         Code::Invalid => {
@@ -111,6 +120,7 @@ pub fn explain(Failure { code, proof }: Failure) -> Problem {
     };
     Problem {
         proof,
+        blocked,
         ..problem(code, detail)
     }
 }

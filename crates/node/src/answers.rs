@@ -32,6 +32,7 @@ impl Priority {
             Reply::Vote { .. }
             | Reply::Delivered(_)
             | Reply::ReadBarrier(_)
+            | Reply::LaneResult(..)
             | Reply::ReadResult(..) => Self::Urgent,
             Reply::Status(_) | Reply::Rejected(_) | Reply::ReadWaiting(_) => Self::Urgent,
             _ => Self::Bulk,

@@ -41,6 +41,9 @@ pub(crate) async fn serve(
     place: &Place,
 ) -> Result<Infallible, Error> {
     let (connected, lookups) = Connected::new(hub, caller, identity);
+    if connected.lane.class == Class::Peer && connection.version < hub.network.oldest_validator() {
+        return Err(Error::Version);
+    }
     let _registered = hub.callers.register(connected.clone());
     let (stalls, is_stalled) = watch::channel(false);
     tokio::select! {

@@ -7,6 +7,7 @@
 use crate::{
     Backend, Claim, Committee, Digest, Invalid, Member, Millis, State, ValidatorId, crypto::tag,
     decimal, encode, signature_cache::SignatureCache, text::Amount, verify::require,
+    wire::VERSIONS,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -212,6 +213,12 @@ impl Network {
     /// Whether validators vote for openings, so that a frozen account can thaw.
     pub fn thaws(&self) -> bool {
         self.genesis.epoch >= Genesis::EPOCH
+    }
+
+    /// The oldest version of the wire that a validator may speak. One that knows nothing of lanes would vote for money that
+    /// an opening has moved, so it is cut off, and never catches up far enough to vote.
+    pub fn oldest_validator(&self) -> u8 {
+        if self.thaws() { 5 } else { VERSIONS.writes }
     }
 
     /// Whose signatures count.

@@ -119,9 +119,9 @@ impl Account {
     }
 
     /// The highest lane that may be opened from this row, if it has that `depth`. An opening that fails stays locked, so
-    /// depth must bound those too.
+    /// depth must bound those too. A vote looks at each of them, so there are never more than 64.
     pub fn farthest_lane(&self, depth: u16) -> u16 {
-        (self.lane().number.saturating_add(depth / 2)).min(Lane::HIGHEST)
+        (self.lane().number.saturating_add((depth / 2).min(64))).min(Lane::HIGHEST)
     }
 
     /// The opening that goes past all the `known` transfers and openings of this row, which has that `depth`.

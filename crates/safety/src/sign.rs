@@ -20,6 +20,7 @@ mod sealed {
 
     impl Sealed for super::ReadBarrier {}
     impl Sealed for super::ReadResult {}
+    impl Sealed for lantern_protocol::LaneResult {}
     impl Sealed for super::UndecidedPage {}
     impl Sealed for super::Cut {}
 }

@@ -1,7 +1,7 @@
 //! `lantern-lab sim` without the rest of the lab, so that it rebuilds in seconds: `sweep FROM TO [THREADS]`.
 //! A single seed is narrated. Set `HOARDERS` in the environment for worlds with hoarders, `WORST` for the worst liars,
 //! and `REBOOTS` for reboots, silent rollbacks and clock steps.
-//! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs.
+//! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -23,6 +23,7 @@ fn main() -> ExitCode {
         cramped: std::env::var_os("CRAMPED").is_some(),
         sluggish: std::env::var_os("SLUGGISH").is_some(),
         reboots: std::env::var_os("REBOOTS").is_some(),
+        lanes: std::env::var_os("LANES").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

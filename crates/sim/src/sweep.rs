@@ -97,6 +97,8 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
         let is_expected = |event: &&Event| match event {
             Event::ReportRefused => options.hoarders,
             Event::DoubtLasts => options.reboots,
+            Event::Blocked => options.lanes,
+            Event::ImpossibleOpening => false,
             _ => true,
         };
         let rare = Event::ALL

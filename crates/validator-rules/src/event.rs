@@ -25,6 +25,10 @@ pub enum Event {
     Woke,
     /// A certificate beat its own lock.
     Beaten,
+    /// It learnt that an opening may block a payment.
+    Blocked,
+    /// It got a certificate for an opening whose base had been spent past. More than `f` validators are faulty.
+    ImpossibleOpening,
     /// It learnt that a slot is contested.
     Contested,
     /// It sent overdue transfers to the collectors.

@@ -2,7 +2,7 @@
 
 use crate::{
     Event, Job, Validator, caller::Return, jobs::Lookup, net::Relayed, reads::Wanted,
-    rejoin::ReportRequest, serve,
+    rejoin::ReportRequest, replica::Finding, serve,
 };
 use lantern_protocol::{
     Read, Slot, ValidatorId,
@@ -97,6 +97,10 @@ impl Validator {
                 self.reads
                     .on_read(now, to, read, Wanted::ReadBarrier, round)?;
             }
+            Request::LaneRead(read) => {
+                let round = net.await_round(replica);
+                self.reads.on_lane_read(now, to, read, round)?;
+            }
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::Undecided(query, after) => {
                 let read = Read {
@@ -110,6 +114,7 @@ impl Validator {
             // What this validator holds.
             Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
             Request::AccountInfo(address) => serve::on_account_info(replica, net, to, &address)?,
+            Request::Lanes(address) => serve::on_lanes(replica, net, to, address)?,
             Request::Payments { accounts, from } => {
                 serve::on_scan(replica, net, to, from, |stretch| {
                     Lookup::Payments(accounts, stretch)
@@ -165,6 +170,11 @@ impl Validator {
             Request::Proofs(proofs) => {
                 for proof in proofs {
                     replica.learn_equivocation(proof);
+                }
+            }
+            Request::Blocked(hints) => {
+                for hint in hints {
+                    replica.learn_finding(Finding::Blocked(hint));
                 }
             }
             Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),

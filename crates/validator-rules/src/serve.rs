@@ -7,21 +7,28 @@ use super::{
     caller::Return,
     jobs::{Job, Lookup, Stretch},
     net::Net,
-    replica::Replica,
+    replica::{Finding, Replica, candidates},
 };
 use lantern_protocol::{
-    Address, EntryId, Position, Slot,
-    wire::{AccountInfo, MAX_PAGE, Page, Reply, RequestError, SHARE_BATCHES},
+    Account, Address, EntryId, Lane, Position, Slot,
+    wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError, SHARE_BATCHES},
 };
 use lantern_safety::LogIndex;
 
-/// One account, with its locks and its proof of equivocation.
+/// The lane that an answer speaks of, if it cannot name one.
+fn oldest_lane(replica: &Replica, address: Address) -> Lane {
+    let oldest = replica.safety().ledger().oldest(address);
+    oldest.map_or(address.lane(0), Account::lane)
+}
+
+/// One account: its highest row's money, with its oldest lane's sequence, locks and proof of equivocation.
 pub(super) fn account_info(replica: &Replica, address: &Address) -> AccountInfo {
     let safety = replica.safety();
-    let lane = &replica.highest_lane(*address);
+    let lane = &oldest_lane(replica, *address);
+    let next = safety.ledger().next(lane);
     let locks = safety.locks().of(lane).into_iter();
     AccountInfo {
-        account: safety.ledger().get(address).copied(),
+        account: (safety.ledger().get(address)).map(|highest| Account { next, ..*highest }),
         depth: safety.depth(lane),
         locks: locks
             .flat_map(|locked| locked.iter())
@@ -37,7 +44,7 @@ pub(super) fn on_account_info(
     to: Return,
     address: &Address,
 ) -> Result<(), RequestError> {
-    let locked = replica.safety().locks().of(&replica.highest_lane(*address));
+    let locked = replica.safety().locks().of(&oldest_lane(replica, *address));
     net.charge_for_answer(
         replica,
         to.source,
@@ -48,6 +55,43 @@ pub(super) fn on_account_info(
         to,
         Reply::AccountInfo(Box::new(account_info(replica, address))),
     );
+    Ok(())
+}
+
+pub(super) fn on_lanes(
+    replica: &Replica,
+    net: &mut Net,
+    to: Return,
+    address: Address,
+) -> Result<(), RequestError> {
+    let (ledger, locks) = (replica.safety().ledger(), replica.safety().locks());
+    let closed = ledger.unspent(address).take(LanesInfo::MAX_CLOSED);
+    let rows: Vec<_> = closed.chain(ledger.get(&address)).collect();
+
+    // The highest row comes first, with the openings that would cut it, since the next base depends on those.
+    let lanes = rows.iter().rev().flat_map(|row| {
+        let openings = locks.openings(row.lane(), ledger.above(&row.lane()));
+        (openings.map(|lock| lock.signed.transfer.lane())).chain([row.lane()])
+    });
+    let locked: Vec<_> = lanes.filter_map(|lane| locks.of(&lane)).collect();
+    let count: usize = locked.iter().map(|locked| locked.count()).sum();
+    let work = count.min(LanesInfo::MAX_LOCKS).max(rows.len());
+    net.charge_for_answer(replica, to.source, work)?;
+
+    let found = rows.iter().rev().flat_map(|row| {
+        let findings: Vec<_> = replica.findings(&row.lane()).collect();
+        findings.into_iter().flat_map(|finding| match finding {
+            Finding::Rivals(proof) => [proof.first, proof.second],
+            Finding::Blocked(hint) => [hint.transfer, hint.opening],
+        })
+    });
+    let shown = found.chain(locked.into_iter().flat_map(candidates));
+    let with_depth = |row: &&Account| (**row, replica.safety().depth(&row.lane()));
+    let info = LanesInfo {
+        rows: rows.iter().map(with_depth).collect(),
+        locks: shown.take(LanesInfo::MAX_LOCKS).collect(),
+    };
+    net.reply(replica, to, Reply::Lanes(Box::new(info)));
     Ok(())
 }
 

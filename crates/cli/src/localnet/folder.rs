@@ -100,7 +100,7 @@ impl Folder {
             test: true,
             decimals: DECIMALS,
             asset: "TEST".into(),
-            epoch: 0,
+            epoch: Genesis::EPOCH,
             validators: (0..validators)
                 .map(|id| self.enrol(id))
                 .collect::<Result<_>>()?,

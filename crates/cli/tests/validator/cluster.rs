@@ -86,7 +86,7 @@ fn genesis(state: &Path, checkpoint_bytes: u64, reserve: u64) -> Genesis {
         test: true,
         decimals: 0,
         asset: String::new(),
-        epoch: 0,
+        epoch: Genesis::EPOCH,
         validators: ALL
             .map(|id| Member {
                 name: id.to_string(),

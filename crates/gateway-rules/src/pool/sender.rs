@@ -184,6 +184,12 @@ impl Sender {
                 .any(|ticket| context.siblings.owner_of(ticket).is_some())
     }
 
+    /// Whether validators may have locked its transfers: those have left, and have met no refusal that can be believed.
+    pub fn may_be_locked(&self) -> bool {
+        self.has_left
+            && (self.stall.as_ref()).is_none_or(|stall| stall.failure.code == Code::Pending)
+    }
+
     /// What to say if it is dropped for lack of room. "Overloaded" promises that no validator has heard of it.
     pub fn overloaded(&self) -> Code {
         if self.has_left {
@@ -247,7 +253,9 @@ impl Sender {
             })
         });
         stall.failures += 1;
-        if verdict.failure.code != Code::Pending || stall.sequence != sequence {
+        let says_more = verdict.failure.code != Code::Pending
+            || (verdict.failure.blocked.is_some() && stall.failure.code == Code::Pending);
+        if says_more || stall.sequence != sequence {
             stall.failure = verdict.failure.clone();
             stall.sequence = sequence;
         }

@@ -79,7 +79,7 @@ impl World {
             test: true,
             decimals: 0,
             asset: String::new(),
-            epoch: 0,
+            epoch: Genesis::EPOCH,
             validators: (0..size).map(member).collect(),
             parameters: Parameters::default(),
             supply: 1,

@@ -30,6 +30,9 @@ pub struct Args {
     /// Make honest validators slow to read their peers' answers and stall their jobs, and let liars keep answers unread.
     #[arg(long)]
     sluggish: bool,
+    /// Have wallets freeze and thaw their accounts, and attackers sign openings at random.
+    #[arg(long)]
+    lanes: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -45,6 +48,7 @@ pub fn run(
         reboots,
         cramped,
         sluggish,
+        lanes,
         narrate,
     }: Args,
     json: bool,
@@ -60,6 +64,7 @@ pub fn run(
             reboots,
             cramped,
             sluggish,
+            lanes,
             narrate,
         },
     );

@@ -424,7 +424,7 @@ impl Spec {
             test: true,
             decimals: 2,
             asset: String::new(),
-            epoch: 0,
+            epoch: Genesis::EPOCH,
             validators: validators.clone().map(member).collect(),
             parameters: self.parameters.clone(),
             supply: self.supply()?,

@@ -22,6 +22,7 @@ impl Request {
     pub fn version(&self) -> u8 {
         match self {
             Self::ReportInDoubt { .. } => 4,
+            Self::LaneRead(_) | Self::Lanes(_) | Self::Blocked(_) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -31,6 +32,8 @@ impl Request {
         match self {
             Self::Vote(_) | Self::Certify(_) | Self::Deliver(_) => Purpose::Payment,
             Self::Read(_)
+            | Self::LaneRead(_)
+            | Self::Lanes(_)
             | Self::AwaitBarriers(_)
             | Self::Undecided(..)
             | Self::Receipt(_)
@@ -46,6 +49,7 @@ impl Request {
             | Self::ReportInDoubt { .. }
             | Self::Finish(_)
             | Self::Proofs(_)
+            | Self::Blocked(_)
             | Self::Propose(_)
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status

@@ -236,6 +236,23 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Endorse(forger.statement(0, claim())),
     |_| Request::Padding(vec![0; 8]),
     |_| Request::Vouch(vec![]),
+    |_| {
+        let Query { nonce, account } = reads::query();
+        let queries = vec![LaneQuery {
+            nonce,
+            account,
+            lane: 1,
+        }];
+        Request::LaneRead(Read { queries })
+    },
+    |_| Request::Lanes(address(ALICE)),
+    |forger| {
+        let mut hint = || Blocked {
+            transfer: forger.transfer(ALICE, 0, 1),
+            opening: forger.transfer(ALICE, 1 << 40, 1),
+        };
+        Request::Blocked(vec![hint(), hint()])
+    },
 ];
 
 const REPLIES: &[Sample<Reply>] = &[
@@ -339,6 +356,19 @@ const REPLIES: &[Sample<Reply>] = &[
     },
     |_| Reply::Rejected(RequestError::Busy),
     |forger| Reply::SharedEntries([forger.entries(), forger.entries()].concat()),
+    |forger| {
+        Reply::LaneResult(
+            vec![],
+            forger.statement(0, LaneQuery::result(1, Digest::default())),
+        )
+    },
+    |forger| {
+        let locks = vec![forger.transfer(ALICE, 0, 1), forger.transfer(ALICE, 1, 1)];
+        Reply::Lanes(Box::new(LanesInfo {
+            rows: vec![],
+            locks,
+        }))
+    },
 ];
 
 /// A status holds no signature, so any will do: this is the one whose bytes are all zero.
@@ -354,6 +384,7 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Deliver(entry) => signatures_in_entry(entry),
         Request::AwaitBarriers(barriers) => barriers.len(),
         Request::Proofs(proofs) => 2 * proofs.len(),
+        Request::Blocked(hints) => 2 * hints.len(),
         Request::Relayed(relayed) => match decode(&relayed.statement.payload).unwrap() {
             RelayPayload::Request(ask) => 1 + signatures_in_request(&ask.request),
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
@@ -364,6 +395,8 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Receipt(_)
         | Request::AccountInfo(_)
         | Request::Read(_)
+        | Request::LaneRead(_)
+        | Request::Lanes(_)
         | Request::Undecided(..)
         | Request::Payments { .. }
         | Request::Notices { .. }
@@ -392,7 +425,8 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         }
         Reply::Receipt(receipt) => receipt.certificate.votes.len(),
         Reply::AccountInfo(look) => look.locks.len() + 2 * look.proof.iter().count(),
-        Reply::ReadBarrier(_) | Reply::ReadResult(..) => 1,
+        Reply::ReadBarrier(_) | Reply::ReadResult(..) | Reply::LaneResult(..) => 1,
+        Reply::Lanes(info) => info.locks.len(),
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
         Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) => 0,
         Reply::Payments(page) => page

@@ -1,14 +1,16 @@
 //! The data structures under the rules. Outside this crate they can be read, and not changed.
 //!
-//! `ledger`, `locks` and `parked` each keep a rule. `index`, `pages` and `locks/table` are plain containers. They
+//! `ledger` with `closed`, `locks` and `parked` each keep a rule. `index`, `pages` and `locks/table` are plain containers. They
 //! know nothing of money, but one that lost an item would lose an account or a lock, so they belong to the audit.
 
+mod closed;
 mod index;
 mod ledger;
 mod locks;
 mod pages;
 mod parked;
 
+pub use closed::Left;
 pub use index::Index;
 pub(crate) use ledger::Applied;
 pub use ledger::{Ledger, Locator, SHARDS, shard_of};

@@ -15,7 +15,7 @@ use crate::{
     event::Event,
     interface::Audience,
     net::Net,
-    replica::Replica,
+    replica::{Finding, Replica},
     tuning::finish::{
         GATHER_DELAY, LINGER, LONG_LINGER, PERIOD, PROMPT_CERTIFICATES, PROOFS_AT_ONCE,
         PROOFS_PER_PERIOD,
@@ -23,8 +23,8 @@ use crate::{
 };
 use lantern_core::RateLimit;
 use lantern_protocol::{
-    Certificate, Equivocation, Header, Lane, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer,
-    Slot, Transfer, ValidatorId, Vote,
+    Certificate, Header, Lane, MAX_BATCH, Shortfall, SignedBatch, SignedTransfer, Transfer,
+    ValidatorId, Vote,
     wire::{Request, VoteRefusal},
 };
 use lantern_safety::{Duration, Instant, Pending};
@@ -55,7 +55,7 @@ pub(super) struct Collector {
     rounds: BTreeMap<Header, VoteRound>,
     batch_size: BatchSize,
     /// The equivocations that it has found since the last tick, and will tell everyone of.
-    found: Vec<Equivocation>,
+    found: Vec<Finding>,
     /// What those have cost. Each takes a whole period of it.
     proofs: RateLimit<PROOFS_PER_PERIOD>,
 }
@@ -71,20 +71,18 @@ impl Collector {
         self.lock_what_is_new(replica, holder, signed);
 
         // The holder may have missed these proofs when they were found, and not all are sent to everyone.
-        let announced: BTreeSet<_> = self.found.iter().map(|proof| proof.slot().lane()).collect();
+        let announced: BTreeSet<_> = self.found.iter().map(|proof| proof.lane()).collect();
         let known: Vec<_> = senders_of(signed)
             .filter(|sender| !announced.contains(sender))
-            .filter_map(|sender| replica.equivocation_by(&sender))
+            .flat_map(|sender| replica.findings(&sender).collect::<Vec<_>>())
             .collect();
-        if !known.is_empty() {
-            net.tell(replica, Audience::One(holder), Request::Proofs(known));
-        }
+        tell(replica, net, Audience::One(holder), &known);
 
         self.gather(replica, holder, signed);
     }
 
     /// Has everyone told of a new `proof` at the next tick, unless they have lately been told of too many.
-    fn announce(&mut self, now: Instant, proof: Equivocation) {
+    fn announce(&mut self, now: Instant, proof: Finding) {
         if self.proofs.debt(now) < PROOFS_AT_ONCE * PERIOD.0 {
             self.proofs.charge(now, PERIOD.0);
             self.found.push(proof);
@@ -163,10 +161,12 @@ impl Collector {
         }
         self.rounds.retain(|_, round| !is_over(round));
 
-        if !self.found.is_empty() {
-            let proofs = std::mem::take(&mut self.found);
-            net.tell(replica, Audience::All, Request::Proofs(proofs));
-        }
+        tell(
+            replica,
+            net,
+            Audience::All,
+            &std::mem::take(&mut self.found),
+        );
 
         let quorum = replica.network().quorum();
         let is_unanswered =
@@ -184,7 +184,7 @@ impl Collector {
     }
 
     fn issue(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
-        let stuck = super::one_lane_each(self.take_gathered(replica, pacing));
+        let stuck = super::one_lane_each(replica, self.take_gathered(replica, pacing));
         let Ok(signed) = SignedBatch::new(replica.now().wall.0, stuck) else {
             return;
         };
@@ -250,17 +250,20 @@ impl Collector {
         }
 
         for refusal in refusals {
-            if let VoteRefusal::Conflict(second) = refusal
-                && let slot = blocked_by(replica, second.transfer.slot())
-                && let Some(locked) = replica.safety().locks().of(&slot.lane())
-                && let Some(lock) = locked.get(slot.sequence)
-                && let Some(&first) = lock.against(&second.transfer)
+            let VoteRefusal::Conflict(theirs) = refusal else {
+                continue;
+            };
+            // Their lock may be a rival, or an opening that blocks the next slot of the row that it would cut.
+            let slot = theirs.transfer.slot();
+            let below = replica.safety().ledger().below(&slot.lane());
+            let ours = (below.filter(|_| slot.opens())).map_or(slot, |row| row.next_slot());
+            if let Some(locked) = replica.safety().locks().of(&ours.lane())
+                && let Some(lock) = locked.get(ours.sequence)
+                && let Some(&first) = lock.against(&theirs.transfer)
+                && let Some(finding) = Finding::between(first, **theirs)
+                && replica.learn_finding(finding)
             {
-                let second = **second;
-                let proof = Equivocation { first, second };
-                if replica.learn_equivocation(proof) {
-                    self.announce(replica.now().steady, proof);
-                }
+                self.announce(replica.now().steady, finding);
             }
         }
     }
@@ -350,10 +353,21 @@ fn share_out(replica: &Replica, mut senders: Vec<&Lane>, most: usize) -> Vec<Sig
     taken
 }
 
-/// The slot that a peer's lock on `theirs` contests: that one, or for an opening, the next of the row that it would cut.
-fn blocked_by(replica: &Replica, theirs: Slot) -> Slot {
-    let below = replica.safety().ledger().below(&theirs.lane());
-    (below.filter(|_| theirs.opens())).map_or(theirs, |row| row.next_slot())
+/// Sends `findings`, if there are any.
+fn tell(replica: &Replica, net: &mut Net, to: Audience, findings: &[Finding]) {
+    let (mut proofs, mut hints) = (Vec::new(), Vec::new());
+    for finding in findings {
+        match *finding {
+            Finding::Rivals(proof) => proofs.push(proof),
+            Finding::Blocked(hint) => hints.push(hint),
+        }
+    }
+    if !proofs.is_empty() {
+        net.tell(replica, to, Request::Proofs(proofs));
+    }
+    if !hints.is_empty() {
+        net.tell(replica, to, Request::Blocked(hints));
+    }
 }
 
 fn senders_of(signed: &SignedBatch) -> impl Iterator<Item = Lane> {

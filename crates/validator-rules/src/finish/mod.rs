@@ -28,6 +28,7 @@ use lantern_protocol::{
 };
 use lantern_safety::Instant;
 use pacing::{Pacing, budget, finishable_locks, frozen_per_period};
+use std::collections::BTreeMap;
 
 /// A period that has just begun.
 #[derive(Clone, Copy, Debug)]
@@ -182,7 +183,8 @@ impl Finisher {
         period: Period,
         stuck: Vec<SignedTransfer>,
     ) {
-        let Ok(batch) = SignedBatch::new(replica.now().wall.0, one_lane_each(stuck)) else {
+        let Ok(batch) = SignedBatch::new(replica.now().wall.0, one_lane_each(replica, stuck))
+        else {
             return;
         };
 
@@ -230,13 +232,23 @@ impl Finisher {
     }
 }
 
-/// A batch has one run for each sender, so this keeps only the lane that comes first. The others have later tries.
-fn one_lane_each(mut stuck: Vec<SignedTransfer>) -> Vec<SignedTransfer> {
-    let mut chosen = std::collections::BTreeMap::new();
-    stuck.retain(|signed| {
-        let Lane { owner, number } = signed.transfer.lane();
-        *chosen.entry(owner).or_insert(number) == number
-    });
+/// A batch has one run for each account, so this keeps one lane of each. It is drawn afresh each time, so that a lane which
+/// never settles cannot starve another.
+fn one_lane_each(replica: &Replica, mut stuck: Vec<SignedTransfer>) -> Vec<SignedTransfer> {
+    let lot = |lane: Lane| {
+        (
+            replica
+                .hasher()
+                .hash_one((replica.now().steady, lane.number)),
+            lane.number,
+        )
+    };
+    let mut chosen = BTreeMap::new();
+    for lane in stuck.iter().map(|signed| signed.transfer.lane()) {
+        let least = chosen.entry(lane.owner).or_insert(lot(lane));
+        *least = lot(lane).min(*least);
+    }
+    stuck.retain(|signed| chosen[&signed.transfer.sender].1 == signed.transfer.lane().number);
     stuck
 }
 

@@ -210,7 +210,7 @@ impl Builder {
     }
 
     fn undo(&mut self, transfer: &Transfer) {
-        let amount = transfer.base().map_or(transfer.amount, |_| 0);
+        let amount = transfer.amount;
         let debit = (transfer.sender, Some(transfer.lane().number));
         for (address, debits) in [debit, (transfer.recipient, None)] {
             // A shard that was copied before the transfer settled never saw it.

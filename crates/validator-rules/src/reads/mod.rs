@@ -20,7 +20,7 @@
 //!
 //! There are two exceptions. In each, the answer is flagged *undecided*: it may lack a certified transfer.
 //!
-//! - A sender has signed two transfers for its next slot. That slot is *contested*, which leaves the account *frozen*, so round
+//! - A sender has signed two transfers for its next slot, or an opening that leaves it no room. That slot is *contested*, which leaves the account *frozen*, so round
 //!   one *skips* its locks, which may never settle. The barrier says so, and that flags the answer. The reader can then ask
 //!   for the list of those transfers (`undecided.rs`).
 //! - A recovering validator was told of more than two transfers for one slot, and dropped the rest. It cannot say whom they
@@ -30,6 +30,7 @@
 //! An answer is flagged if any barrier that it followed was, and a read if any of its answers is. An honest answer followed an
 //! honest voter's barrier, so a read with no flag misses nothing. But any one validator can set the flag, so it proves nothing.
 
+mod counters;
 mod undecided;
 mod waits;
 
@@ -42,7 +43,7 @@ use super::{
     tuning::reads::{MAX_READS_PER_CONNECTION, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM},
 };
 use lantern_protocol::{
-    Address, Counters, Digest, Query, Read, ReadBarrier, ReadResult, Signed, Slot, ValidatorId,
+    Address, Digest, LaneQuery, Query, Read, ReadBarrier, Signed, Slot, ValidatorId,
     wire::{Reply, RequestError},
 };
 use lantern_safety::{Instant, Pending};
@@ -74,6 +75,8 @@ pub(super) enum Wanted {
 struct Reading {
     to: Return,
     read: Read,
+    /// The same queries with the lanes that they name, if they name any.
+    lanes: Option<Read<LaneQuery>>,
     wanted: Wanted,
     id: Digest,
     arrived_at: Instant,
@@ -104,7 +107,38 @@ impl Reads {
         wanted: Wanted,
         round: Option<Pending<()>>,
     ) -> Result<(), RequestError> {
-        let id = read.id();
+        self.begin(now, to, read, None, wanted, round)
+    }
+
+    pub fn on_lane_read(
+        &mut self,
+        now: Instant,
+        to: Return,
+        lanes: Read<LaneQuery>,
+        round: Option<Pending<()>>,
+    ) -> Result<(), RequestError> {
+        let plain = |&LaneQuery { nonce, account, .. }: &LaneQuery| Query { nonce, account };
+        let queries = lanes.queries.iter().map(plain).collect();
+        self.begin(
+            now,
+            to,
+            Read { queries },
+            Some(lanes),
+            Wanted::ReadBarrier,
+            round,
+        )
+    }
+
+    fn begin(
+        &mut self,
+        now: Instant,
+        to: Return,
+        read: Read,
+        lanes: Option<Read<LaneQuery>>,
+        wanted: Wanted,
+        round: Option<Pending<()>>,
+    ) -> Result<(), RequestError> {
+        let id = lanes.as_ref().map_or_else(|| read.id(), Read::id);
         let is_same =
             |other: &&mut Reading| other.to == to && other.id == id && other.wanted == wanted;
         if let Some(reading) = self.readings.iter_mut().find(is_same) {
@@ -123,6 +157,7 @@ impl Reads {
             to,
             id,
             read,
+            lanes,
             wanted,
             arrived_at: now,
             expires_at: now + READ_TIMEOUT,
@@ -331,25 +366,10 @@ impl Reading {
             .flat_map(|(_, barrier)| &barrier.skipped)
             .copied()
             .collect();
-        let count = |(query, index): (&Query, u16)| {
-            let account = replica.safety().ledger().get(&query.account);
-            let account = account.copied().unwrap_or_default();
-            Counters {
-                next: account.next,
-                credited: account.credited(),
-                debited: account.debited,
-                undecided: skipped.contains(&index),
-            }
+        let reply = match &self.lanes {
+            None => counters::of_accounts(replica, &self.read, &skipped),
+            Some(lanes) => counters::of_lanes(replica, lanes, &skipped),
         };
-        let counters: Vec<_> = self.read.queries.iter().zip(0..).map(count).collect();
-
-        let read_result = replica.safety().sign_claim(ReadResult {
-            leaves: counters.len() as u32,
-            root: self.read.tree(&counters).root(),
-        });
-        let reply = read_result.map_with(counters, |read_result, counters| {
-            Reply::ReadResult(counters, read_result)
-        });
         net.reply_pending(replica, self.to, reply);
         self.is_answered = true;
     }
@@ -389,6 +409,7 @@ impl Reading {
     }
 
     fn size(&self) -> usize {
-        READ_OVERHEAD + self.read.queries.len()
+        let lanes = self.lanes.as_ref().map_or(0, |lanes| lanes.queries.len());
+        READ_OVERHEAD + self.read.queries.len() + lanes
     }
 }

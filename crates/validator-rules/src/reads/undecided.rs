@@ -8,10 +8,14 @@
 //!
 //! The honest voter may also have lost its disk, and kept only two of a slot's many transfers. Until that slot settles
 //! it cannot tell whom the certified one pays. So it tells every reader how large a transfer its list may lack.
+//!
+//! A lock that an opening holds up has no proof to be listed with. Those are added up, and reported in the same way.
 
 use crate::replica::{Contest, Replica, candidates};
-use lantern_protocol::{Equivocation, Lane, Query, SignedTransfer, Slot, Undecided, UndecidedPage};
-use lantern_safety::Instant;
+use lantern_protocol::{
+    Address, Equivocation, Lane, MAX_RUN, Query, SignedTransfer, Slot, Undecided, UndecidedPage,
+};
+use lantern_safety::{Instant, Locked};
 
 const LIMIT: usize = UndecidedPage::LIMIT;
 
@@ -23,7 +27,6 @@ pub(super) fn page(
     since: Instant,
 ) -> UndecidedPage {
     let account = query.account;
-    let own = replica.highest_lane(account);
     let sent_by = |sender: Lane| {
         let locked = replica.safety().locks().of(&sender);
         let contested = locked.zip(contest_since(replica, &sender, since));
@@ -31,7 +34,7 @@ pub(super) fn page(
             .into_iter()
             .flat_map(move |(locked, (proof, through))| {
                 let is_listed = move |SignedTransfer { transfer, .. }: &SignedTransfer| {
-                    (sender == own || transfer.recipient == account)
+                    (sender.owner == account || transfer.recipient == account)
                         && Some(transfer.slot()) > after
                         && transfer.sequence <= through
                 };
@@ -42,11 +45,13 @@ pub(super) fn page(
     };
 
     // Each of these three sources is in order, so a page and one more from each is enough.
-    let mut transfers: Vec<_> = sent_by(own).take(LIMIT + 1).collect();
+    let own = replica.safety().locks().of_account(account);
+    let own = own.flat_map(|locked| sent_by(locked.sender()));
+    let mut transfers: Vec<_> = own.take(LIMIT + 1).collect();
     let first_sender = after.map_or_else(Lane::default, |slot| slot.lane());
     for contest in [Contest::Frozen, Contest::Thawed] {
         let payers = replica.overdue().paying(account, contest, first_sender);
-        let others = payers.filter(|payer| *payer != own);
+        let others = payers.filter(|payer| payer.owner != account);
         transfers.extend(others.flat_map(sent_by).take(LIMIT + 1));
     }
 
@@ -63,13 +68,37 @@ pub(super) fn page(
         after,
         transfers,
         more: first_left_out.is_some(),
-        unlisted: replica.largest_dropped_amount(),
+        unlisted: replica
+            .largest_dropped_amount()
+            .max(blocked_sum(replica, account)),
     }
+}
+
+/// The sum of the blocked locks from or to `account`. If they are too many to add up, it is the whole supply.
+fn blocked_sum(replica: &Replica, account: Address) -> u64 {
+    let (locks, overdue) = (replica.safety().locks(), replica.overdue());
+    let is_blocked = |locked: &&Locked| {
+        let lane = locked.sender();
+        let is_opening = locked.get(lane.first()).is_some() && lane.number > 0;
+        replica.contest(&lane) == Contest::Blocked
+            || (overdue.contest(&lane) == Contest::Blocked && !is_opening)
+    };
+    let payers = overdue.paying(account, Contest::Blocked, Lane::default());
+    let others = payers.filter(|payer| payer.owner != account);
+    let locked = (locks.of_account(account).filter(is_blocked))
+        .chain(others.filter_map(|payer| locks.of(&payer)));
+
+    let supply = replica.network().genesis().supply;
+    let mut transfers = locked.flat_map(candidates).map(|signed| signed.transfer);
+    let sum = (transfers.by_ref().take(MAX_RUN))
+        .filter(|one| one.sender == account || one.recipient == account)
+        .fold(0, |sum, one| one.amount.saturating_add(sum));
+    transfers.next().map_or(sum.min(supply), |_| supply)
 }
 
 /// If the sender has been frozen at any time `since`: the proof, and the last sequence that was locked behind it.
 fn contest_since(replica: &Replica, sender: &Lane, since: Instant) -> Option<(Equivocation, u64)> {
-    if replica.is_frozen(sender) {
+    if replica.contest(sender) == Contest::Frozen {
         return Some((replica.equivocation_by(sender)?, u64::MAX));
     }
     let thaw = replica

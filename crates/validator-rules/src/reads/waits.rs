@@ -242,9 +242,7 @@ impl Waits {
 impl Wait {
     fn go_on(&mut self, replica: &mut Replica, found_at: Instant) -> Option<Waited> {
         while let Some(&slot) = self.slots.last() {
-            if replica.safety().locks().has(slot)
-                && !(slot.opens() && replica.is_moot(&slot.lane()))
-            {
+            if replica.safety().locks().has(slot) {
                 // A frozen sender must be indexed as such by the time that the reader asks what was skipped.
                 if replica.index_if_frozen(slot.lane()) {
                     // A rival that nobody accepted must not hide a payment. One try shows whether that is so.
@@ -267,22 +265,19 @@ impl Wait {
     }
 }
 
-/// The account's own locks, and the overdue ones that pay it.
+/// The account's own locks in every lane, and the overdue ones that pay it.
 fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
     let paying = |contest| replica.overdue().paying(account, contest, Lane::default());
-    let senders = paying(Contest::None)
-        .chain(paying(Contest::Thawed))
-        .chain([replica.highest_lane(account)]);
-    let last_lock = |sender: Lane| {
-        let sequence = replica.safety().locks().of(&sender)?.last();
-        Some(sender.slot(sequence))
-    };
+    let locks = replica.safety().locks();
+    let payers = paying(Contest::None).chain(paying(Contest::Thawed));
+    let locked = (payers.filter_map(|payer| locks.of(&payer))).chain(locks.of_account(account));
+    let mut frozen = paying(Contest::Frozen).chain(paying(Contest::Blocked));
 
     // A transfer that recovery dropped may pay any account.
     let may_have_dropped = replica.largest_dropped_amount() > 0;
     Wait {
-        slots: senders.filter_map(last_lock).collect(),
-        has_skipped: paying(Contest::Frozen).next().is_some() || may_have_dropped,
+        slots: locked.map(|all| all.sender().slot(all.last())).collect(),
+        has_skipped: frozen.next().is_some() || may_have_dropped,
         is_shared: false,
     }
 }
@@ -301,6 +296,7 @@ fn may_be_certified(replica: &Replica, sender: &Lane) -> bool {
     let safety = replica.safety();
     let locked = safety.locks().of(sender);
     let first = locked.and_then(|locked| locked.get(safety.ledger().next(sender)));
-    first.is_some_and(|lock| lock.equivocation().is_some())
+    // An opening that may be certified counts as frozen, so it does not come here.
+    first.is_some_and(|lock| lock.equivocation().is_some() && !lock.signed.transfer.slot().opens())
         || replica.live_locks(sender).next().is_some()
 }

@@ -7,22 +7,54 @@
 //! A validator that lacks a proof goes on trying to finish its lock, and whoever collects the votes then finds the
 //! conflict and sends the proof to everyone. So proofs need no place in the feed, and need not be durable. They are
 //! logged only to save that work.
+//!
+//! An opening can hold up a slot too, with no rivals in it. A payment is *blocked* if it ends above the base of an opening
+//! that a peer has locked. A hint of that counts only if our own rows bear it out. A locked opening always counts as blocked,
+//! since no single transfer shows what a peer's locks add up to. It pays only its owner, so it flags nobody else's reads.
 
-use super::Replica;
+use super::{Contest, Replica};
 use crate::{disk::DiskPressure, event::Event};
-use lantern_protocol::{Equivocation, Lane, MAX_BATCH, SignedBatch, Transfer, wire::VoteRefusal};
+use lantern_protocol::{
+    Blocked, Equivocation, Lane, MAX_BATCH, SignedBatch, SignedTransfer, Transfer,
+    wire::VoteRefusal,
+};
 use lantern_safety::{Accepted, Hasher, Ledger, Map, Record, Row};
+
+/// What shows that a lock may never settle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    Rivals(Equivocation),
+    Blocked(Blocked),
+}
+
+impl Finding {
+    /// What two transfers show, if one was refused because of the other.
+    pub fn between(first: SignedTransfer, second: SignedTransfer) -> Option<Self> {
+        let proof = Some(Equivocation { first, second }).filter(Equivocation::is_conflict);
+        (proof.map(Self::Rivals)).or_else(|| Blocked::between(first, second).map(Self::Blocked))
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Rivals(proof) => proof.slot().lane(),
+            Self::Blocked(hint) => hint.transfer.transfer.lane(),
+        }
+    }
+}
 
 /// At most one proof for each account, until the contested slot settles.
 #[derive(Debug)]
 pub(super) struct Contests {
     by_sender: Map<Lane, Equivocation>,
     unlogged: Vec<Equivocation>,
+    /// Each is for the next slot of its lane.
+    blocked: Map<Lane, Blocked>,
 }
 
 impl Contests {
     pub fn new(hasher: Hasher) -> Self {
         Self {
+            blocked: Map::with_hasher(hasher.clone()),
             by_sender: Map::with_hasher(hasher),
             unlogged: Vec::new(),
         }
@@ -58,36 +90,62 @@ impl Contests {
 }
 
 impl Replica {
-    /// An account is frozen while its next slot is contested.
+    /// A lane is frozen while its next slot is contested or blocked.
     pub fn is_frozen(&self, sender: &Lane) -> bool {
-        self.equivocation_by(sender)
-            .is_some_and(|proof| proof.slot().sequence == self.safety.ledger().next(sender))
+        self.contest(sender) != Contest::None
+    }
+
+    /// What holds up the lane's next slot, if anything does.
+    pub fn contest(&self, sender: &Lane) -> Contest {
+        let is_next =
+            |proof: Equivocation| proof.slot().sequence == self.safety.ledger().next(sender);
+        if self.equivocation_by(sender).is_some_and(is_next) {
+            Contest::Frozen
+        } else if self.indexes.contests.blocked.contains_key(sender) || self.may_open(sender) {
+            Contest::Blocked
+        } else {
+            Contest::None
+        }
+    }
+
+    /// Whether we have locked an opening of `lane` that may be certified.
+    fn may_open(&self, lane: &Lane) -> bool {
+        let locked = (lane.number > 0).then(|| self.safety.locks().of(lane));
+        let lock = locked.flatten().and_then(|locked| locked.get(lane.first()));
+        lock.is_some_and(|lock| {
+            lock.has_more || (lock.candidates()).any(|one| self.safety.can_open(&one.transfer))
+        })
     }
 
     /// The proof that `sender` equivocated, if that slot has not settled.
     pub fn equivocation_by(&self, sender: &Lane) -> Option<Equivocation> {
-        // Any lower lock that we cannot see may block an opening for ever. So it is its own proof.
-        let opening = || {
-            let locked = self.safety.locks().of(sender).filter(|_| sender.number > 0);
-            let opening = locked?.get(sender.first())?.signed;
-            Some(Equivocation::of(opening, opening))
-        };
-        let kept = self.indexes.contests.by_sender.get(sender);
-        kept.copied().or_else(opening)
+        self.indexes.contests.by_sender.get(sender).copied()
     }
 
-    /// Whether `lane` has only an opening to settle, below an open lane. That would change no counter of any read.
-    pub fn is_moot(&self, lane: &Lane) -> bool {
-        let row = self.safety.ledger().closed_row_over(lane);
-        row.is_some_and(|row| row.lane() != *lane)
+    /// All that we can show against the lane.
+    pub fn findings(&self, sender: &Lane) -> impl Iterator<Item = Finding> {
+        let hint = self.indexes.contests.blocked.get(sender).copied();
+        let proof = self.equivocation_by(sender).map(Finding::Rivals);
+        proof.into_iter().chain(hint.map(Finding::Blocked))
     }
 
-    /// Brings the indexes up to date for a lane that has come under a closed row.
-    pub(super) fn on_closed(&mut self, lane: Lane) {
-        if self.safety.is_spent(&lane) || self.is_moot(&lane) {
-            self.indexes.contests.by_sender.remove(&lane);
+    /// Ends whatever blocked the slot that `settled` took.
+    #[inline]
+    pub(super) fn unblock(&mut self, settled: &Transfer) {
+        let lane = settled.lane();
+        if settled.slot().opens() {
             self.overdue.forget(&lane);
-            self.make_overdue(lane);
+        } else if self.indexes.contests.blocked.remove(&lane).is_some() {
+            self.overdue.thaw(lane, None, self.now.steady);
+        }
+    }
+
+    /// Forgets a lane whose locks have gone because it is spent.
+    pub(super) fn forget_if_spent(&mut self, lane: &Lane) {
+        if self.safety.is_spent(lane) {
+            self.indexes.contests.by_sender.remove(lane);
+            self.indexes.contests.blocked.remove(lane);
+            self.overdue.forget(lane);
         }
     }
 
@@ -107,12 +165,33 @@ impl Replica {
         is_news
     }
 
-    /// Each run of `signed` that met a lock on another transfer proves an equivocation. Returns those that were news.
+    /// Takes in a verified proof, or a verified hint if it is true and concerns one of our locks. Returns whether it was news.
+    pub fn learn_finding(&mut self, finding: Finding) -> bool {
+        let hint = match finding {
+            Finding::Rivals(proof) => return self.learn_equivocation(proof),
+            Finding::Blocked(hint) => hint,
+        };
+        let payment = &hint.transfer.transfer;
+        let locked = self.safety.locks().of(&payment.lane());
+        let lock = locked.and_then(|locked| locked.get(payment.sequence));
+        let is_news = self.network.thaws()
+            && lock.is_some_and(|lock| lock.candidates().any(|one| one.transfer == *payment))
+            && !self.indexes.contests.blocked.contains_key(&payment.lane())
+            && self.safety.is_blocked(&hint);
+        if is_news {
+            self.indexes.contests.blocked.insert(payment.lane(), hint);
+            self.count(Event::Blocked);
+        }
+        is_news
+    }
+
+    /// Each run of `signed` that met a lock on another transfer shows a contest. Returns the findings that were news, and
+    /// those that the sender of the batch needs though we have no lock for them to concern.
     pub(super) fn learn_of_conflicts(
         &mut self,
         signed: &SignedBatch,
         accepted: &Accepted,
-    ) -> Vec<Equivocation> {
+    ) -> Vec<Finding> {
         if accepted.refusals.is_empty() {
             return Vec::new();
         }
@@ -122,10 +201,13 @@ impl Replica {
         for (shortfall, refusal) in accepted.shortfalls.iter().zip(&accepted.refusals) {
             if let VoteRefusal::Conflict(locked) = refusal {
                 let leaf = runs[usize::from(shortfall.run)].start + usize::from(shortfall.accepted);
-                proofs.push(Equivocation::of(**locked, signed.get(leaf)));
+                proofs.extend(Finding::between(**locked, signed.get(leaf)));
             }
         }
-        proofs.retain(|proof| self.learn_equivocation(*proof));
+        proofs.retain(|finding| {
+            self.learn_finding(*finding)
+                || matches!(finding, Finding::Blocked(hint) if self.safety.is_blocked(hint))
+        });
         proofs
     }
 

@@ -37,6 +37,7 @@ mod undo;
 
 pub(super) use certified_sets::Unfetched;
 pub(super) use clocks::PeerClocks;
+pub(super) use contests::Finding;
 pub(super) use feed::{Feed, Listed};
 pub(super) use indexes::Indexes;
 pub use locator::Located;
@@ -58,7 +59,7 @@ use delay::CertificateDelay;
 use intake::{Bringer, Intake};
 use lantern_core::MAX_BATCH_AGE;
 use lantern_protocol::{
-    Equivocation, Lane, Network, Position, Signed, SignedBatch, Transfer, ValidatorId, Vote,
+    Lane, Network, Position, Signed, SignedBatch, Transfer, ValidatorId, Vote,
     wire::{Phase, RequestError, VoteRefusal},
 };
 use lantern_safety::{
@@ -348,7 +349,7 @@ impl Replica {
         &mut self,
         signed: &SignedBatch,
         holder: ValidatorId,
-    ) -> Result<Vec<Equivocation>, RequestError> {
+    ) -> Result<Vec<Finding>, RequestError> {
         if !self.has_leeway(Leeway::ForCollectors) {
             self.check_capacity(signed)?;
         }
@@ -447,17 +448,17 @@ impl Replica {
     /// Indexes all of an account's present locks as overdue.
     pub fn make_overdue(&mut self, sender: Lane) {
         if let Some(locked) = self.safety.locks().of(&sender) {
-            let is_frozen = self.is_frozen(&sender);
-            let is_moot = self.is_moot(&sender);
+            let contest = self.contest(&sender);
             self.overdue
-                .insert(sender, locked, is_frozen, is_moot, self.now.steady);
+                .insert(sender, locked, contest, self.now.steady);
         }
     }
 
     /// If the account is frozen, sees that its locks are indexed as such. Returns whether it is.
     pub fn index_if_frozen(&mut self, sender: Lane) -> bool {
-        let is_frozen = self.is_frozen(&sender);
-        let is_indexed = |locked| self.overdue.has_as_frozen(&sender, locked);
+        let contest = self.contest(&sender);
+        let is_frozen = contest != Contest::None;
+        let is_indexed = |locked| self.overdue.has_as(contest, &sender, locked);
         if is_frozen && !self.safety.locks().of(&sender).is_some_and(is_indexed) {
             self.make_overdue(sender);
         }

@@ -30,6 +30,8 @@ pub(crate) enum Contest {
     Frozen,
     /// It was frozen, and that slot has settled since.
     Thawed,
+    /// An opening held it up, or it is one. No proof lists its locks, so it stays so until those have gone.
+    Blocked,
 }
 
 /// The end of an account's latest contest.
@@ -58,6 +60,12 @@ struct Account {
     stuck_at: (u64, u32),
 }
 
+impl Account {
+    fn is_frozen(&self) -> bool {
+        matches!(self.contest, Contest::Frozen | Contest::Blocked)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Overdue {
     accounts: BTreeMap<Lane, Account>,
@@ -72,14 +80,7 @@ pub(crate) struct Overdue {
 
 impl Overdue {
     /// Makes all of an account's present locks overdue.
-    pub(super) fn insert(
-        &mut self,
-        sender: Lane,
-        locked: &Locked,
-        is_frozen: bool,
-        is_moot: bool,
-        now: Instant,
-    ) {
+    pub(super) fn insert(&mut self, sender: Lane, locked: &Locked, contest: Contest, now: Instant) {
         let mut account = self.remove(&sender).unwrap_or(Account {
             through: 0,
             locks: 0,
@@ -95,29 +96,36 @@ impl Overdue {
 
         account.through = locked.last();
         account.locks = locked.count();
+        // A read finds an account's own openings among its own locks.
         account.recipients = candidates(locked)
+            .filter(|signed| !signed.transfer.slot().opens())
             .map(|signed| signed.transfer.recipient)
-            .filter(|_| !is_moot)
             .collect();
-        if is_frozen && account.contest != Contest::Frozen {
-            // Every validator may hold the same lock, whatever else its sender has signed.
-            account.due = now;
-            self.newly_frozen.insert(sender, now + FIRST_TRY_OF_FROZEN);
-        }
-        if is_frozen {
-            account.contest = Contest::Frozen;
+        if contest != Contest::None {
+            if !account.is_frozen() {
+                // Every validator may hold the same lock, whatever else its sender has signed.
+                account.due = now;
+                self.newly_frozen.insert(sender, now + FIRST_TRY_OF_FROZEN);
+            }
+            account.contest = contest;
             account.line = Line::Hopeless;
         }
         self.put(sender, account);
     }
 
-    /// Whether the account is indexed as frozen, with all of `locked`. A frozen account loses no lock, so it has the
-    /// same locks if it has as many.
-    pub(super) fn has_as_frozen(&self, sender: &Lane, locked: &Locked) -> bool {
+    /// Whether the account is indexed with that `contest`, and with all of `locked`. A frozen account loses no lock, so it
+    /// has the same locks if it has as many.
+    pub(super) fn has_as(&self, contest: Contest, sender: &Lane, locked: &Locked) -> bool {
         let account = self.accounts.get(sender);
         account.is_some_and(|account| {
-            account.contest == Contest::Frozen && account.locks == locked.count()
+            (account.contest, account.through, account.locks)
+                == (contest, locked.last(), locked.count())
         })
+    }
+
+    /// The contest with which the account is indexed.
+    pub fn contest(&self, sender: &Lane) -> Contest {
+        (self.accounts.get(sender)).map_or(Contest::None, |account| account.contest)
     }
 
     /// The first account in `line` whose time has come, as the slot through which it is overdue.
@@ -202,13 +210,12 @@ impl Overdue {
         self.reschedule(sender, Line::Awaited, due);
     }
 
-    /// The slot that `proof` contests has settled, so the account's later locks must be waited for again.
-    pub(super) fn thaw(&mut self, proof: Equivocation, now: Instant) {
-        let sender = proof.slot().lane();
+    /// The slot that was contested by a `proof`, or blocked, has settled. So the account's later locks must be tried again.
+    pub(super) fn thaw(&mut self, sender: Lane, proof: Option<Equivocation>, now: Instant) {
         let Some(mut account) = self.remove(&sender) else {
             return;
         };
-        if account.contest == Contest::Frozen {
+        if let Some(proof) = proof.filter(|_| account.contest == Contest::Frozen) {
             account.contest = Contest::Thawed;
             account.thaw = Some(Box::new(Thaw {
                 at: now,
@@ -257,7 +264,7 @@ impl Overdue {
     }
 
     fn put(&mut self, sender: Lane, account: Account) {
-        self.frozen += usize::from(account.contest == Contest::Frozen);
+        self.frozen += usize::from(account.is_frozen());
         self.schedule.insert((account.line, account.due, sender));
         self.rows.extend(
             account
@@ -270,7 +277,7 @@ impl Overdue {
 
     fn remove(&mut self, sender: &Lane) -> Option<Account> {
         let account = self.accounts.remove(sender)?;
-        self.frozen -= usize::from(account.contest == Contest::Frozen);
+        self.frozen -= usize::from(account.is_frozen());
         self.schedule.remove(&(account.line, account.due, *sender));
         for &recipient in &account.recipients {
             self.rows.remove(&(account.contest, recipient, *sender));

@@ -2,9 +2,7 @@
 
 use super::{Replica, locator::find_each, prefetch::prefetch_accounts};
 use crate::weight::record_weight;
-use lantern_protocol::{
-    Account, Address, Entry, Equivocation, Lane, SignedTransfer, Slot, Transfer,
-};
+use lantern_protocol::{Account, Entry, Equivocation, Lane, SignedTransfer, Slot, Transfer};
 use lantern_safety::{Locked, LogIndex, Row, SHARDS};
 
 /// Every locked transfer of an account, and every conflicting one.
@@ -37,11 +35,6 @@ impl Replica {
                     };
                 is_live.then_some(lock.signed)
             })
-    }
-
-    /// The lane that holds the account's balance.
-    pub fn highest_lane(&self, account: Address) -> Lane {
-        (self.safety.ledger().get(&account)).map_or(account.lane(0), Account::lane)
     }
 
     /// Whether all that a verified `entry` certifies has settled.

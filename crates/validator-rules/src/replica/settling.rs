@@ -153,19 +153,21 @@ impl Replica {
         self.count_times(Event::Parked, settled.has_parked.into());
         self.count_times(Event::Woke, settled.woken.len());
         self.count_times(Event::Beaten, settled.beaten);
+        self.count_times(Event::ImpossibleOpening, settled.impossible);
 
         self.undo.push(now, &settled.entry, &settled.applied);
         for (entry, leaf) in &settled.woken {
             self.undo.push(now, entry, &[*leaf as u16]);
         }
         for proof in self.indexes.on_settled(settled, fetched_from) {
-            self.overdue.thaw(proof, now);
+            self.overdue.thaw(proof.slot().lane(), Some(proof), now);
         }
         for &lane in &settled.closed {
-            self.on_closed(lane);
+            self.forget_if_spent(&lane);
             self.indexes.dropped.bound(&self.safety, lane);
         }
         for (_, transfer) in newly_settled(settled) {
+            self.unblock(transfer);
             if self.indexes.dropped.has(&transfer.lane()) {
                 self.indexes.dropped.bound(&self.safety, transfer.lane());
             }

@@ -38,7 +38,7 @@ fn network() -> Arc<Network> {
         name: "unit".into(),
         test: true,
         decimals: 0,
-        epoch: 0,
+        epoch: Genesis::EPOCH,
         validators: (0..4).map(member).collect(),
         parameters: Parameters {
             reserve: RESERVE,

@@ -57,7 +57,7 @@ fn a_vote_that_meets_a_lock_finds_the_proof_once() {
     let conflicting = batch(&[pay(ALICE, 7, 1), pay(BOB, 0, 1), pay(BOB, 1, 2)]);
     assert_eq!(
         replica.lock_without_voting(&conflicting, 1),
-        Ok(vec![equivocation(BOB, 1)])
+        Ok(vec![Finding::Rivals(equivocation(BOB, 1))])
     );
     assert_eq!(replica.lock_without_voting(&conflicting, 1), Ok(Vec::new()));
 }

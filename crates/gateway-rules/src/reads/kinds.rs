@@ -1,0 +1,82 @@
+//! The kinds of read. They take the same two rounds, and differ only in their first message and their last.
+
+use crate::Response;
+use lantern_protocol::{
+    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneResult, LaneWitness, Query, Question,
+    Read, ReadProof, ReadResult, Signature, Signed, ValidatorId, Witness,
+    wire::{Reply, Request},
+};
+
+/// A signer, what it says, the path to its root, and its signature.
+type Parts<C> = (ValidatorId, C, Vec<Digest>, Signature);
+
+/// One validator's counters for a whole read, and what it signed.
+type Answer<Q> = (
+    Vec<<Q as Question>::Counters>,
+    Signed<<Q as Question>::Result>,
+);
+
+pub trait Kind: Question {
+    fn request(read: Read<Self>) -> Request;
+
+    /// The result in `reply`, if it is of this kind.
+    fn result_in(reply: Reply) -> Option<Answer<Self>>;
+
+    fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<Self::Counters>>) -> Response;
+}
+
+impl Kind for Query {
+    fn request(read: Read) -> Request {
+        Request::Read(read)
+    }
+
+    fn result_in(reply: Reply) -> Option<(Vec<Counters>, Signed<ReadResult>)> {
+        match reply {
+            Reply::ReadResult(counters, result) => Some((counters, result)),
+            _ => None,
+        }
+    }
+
+    fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<Counters>>) -> Response {
+        let witness = |(signer, counters, path, signature)| Witness {
+            signer,
+            counters,
+            path,
+            signature,
+        };
+        let witnesses = all.map(witness).collect();
+        Response::Read(ReadProof {
+            leaf,
+            leaves,
+            witnesses,
+        })
+    }
+}
+
+impl Kind for LaneQuery {
+    fn request(read: Read<Self>) -> Request {
+        Request::LaneRead(read)
+    }
+
+    fn result_in(reply: Reply) -> Option<(Vec<LaneCounters>, Signed<LaneResult>)> {
+        match reply {
+            Reply::LaneResult(counters, result) => Some((counters, result)),
+            _ => None,
+        }
+    }
+
+    fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<LaneCounters>>) -> Response {
+        let witness = |(signer, counters, path, signature)| LaneWitness {
+            signer,
+            counters,
+            path,
+            signature,
+        };
+        let witnesses = all.map(witness).collect();
+        Response::LaneRead(LaneProof {
+            leaf,
+            leaves,
+            witnesses,
+        })
+    }
+}

@@ -1,0 +1,294 @@
+use crate::fixture::*;
+
+const LANE: u64 = 1 << 40;
+
+fn opening(lane: u16, base: u64) -> SignedTransfer {
+    SignedTransfer {
+        transfer: Transfer::opening(ALICE.lane(lane), base.into()),
+        signature: Signature([0; 64]),
+    }
+}
+
+fn highest(node: &Node) -> Account {
+    *node.safety.ledger().get(&ALICE).unwrap()
+}
+
+fn accepts(node: &mut Node, signed: SignedTransfer) -> bool {
+    node.refusal(&[signed]).is_none()
+}
+
+/// A validator that has lost its disk, and was told of these transfers in this order.
+fn told_of(transfers: &[SignedTransfer]) -> Node {
+    let mut node = Node::wiped();
+    for signed in transfers {
+        let unfinished = Report {
+            more: true,
+            ..report([*signed])
+        };
+        node.adopt(1, &unfinished).unwrap();
+    }
+    node.joined()
+}
+
+/// The least base for which `node` votes.
+fn least_base(node: &mut Node, lane: u16) -> Option<u64> {
+    (0..2 * FUNDS).find(|&base| accepts(node, opening(lane, base)))
+}
+
+#[test]
+fn an_opening_needs_a_reserve_above_all_that_is_locked_below_it() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 30), alice(1, 40)]);
+    let refusal = node.refusal(&[opening(1, 69 + RESERVE)]);
+    assert_eq!(refusal, Some((0, conflict(alice(1, 40)))));
+    assert_eq!(least_base(&mut node, 1), Some(70 + RESERVE));
+
+    // The opening itself spends a unit.
+    assert_eq!(least_base(&mut node, 2), Some(71 + 2 * RESERVE));
+}
+
+#[test]
+fn a_locked_opening_is_a_ceiling_for_payments_and_for_lower_openings() {
+    let mut node = Node::voting();
+    let locked = opening(2, 100);
+    assert!(accepts(&mut node, locked));
+
+    let run = [alice(0, 50), alice(1, 51 - RESERVE)];
+    assert_eq!(node.refusal(&run), Some((1, conflict(locked))));
+    assert!(!accepts(&mut node, opening(1, 100 - RESERVE)));
+    assert!(accepts(&mut node, opening(1, 99 - RESERVE)));
+}
+
+#[test]
+fn an_opening_leaves_its_new_row_a_reserve_and_its_unit() {
+    assert!(!accepts(&mut Node::voting(), opening(1, FUNDS)));
+    assert!(accepts(&mut Node::voting(), opening(1, FUNDS - 1)));
+}
+
+#[test]
+fn an_opening_settles_as_a_payment_of_one_to_oneself() {
+    let mut node = Node::voting();
+    let before = highest(&node);
+    node.settle(&[opening(1, 30 + RESERVE)]);
+
+    let after = highest(&node);
+    assert_eq!(after.credited(), before.credited() + 1);
+    assert_eq!((after.next, after.balance), (LANE + 1, FUNDS - 30));
+    let left = Left {
+        balance: 30 + RESERVE,
+        held: 30,
+    };
+    assert_eq!(node.safety.ledger().left(&ALICE), left);
+    assert_eq!(node.safety.ledger().transfers(), 1);
+}
+
+#[test]
+fn the_oldest_row_shows_whether_a_held_payment_has_settled() {
+    let mut node = Node::voting();
+    node.settle(&[opening(1, 30 + RESERVE)]);
+    let next = |node: &Node| node.safety.ledger().oldest(ALICE).unwrap().next;
+    assert_eq!(next(&node), 0);
+
+    node.settle(&[alice(0, 30)]);
+    assert_eq!((node.funds(BOB), next(&node)), (FUNDS + 30, LANE + 1));
+}
+
+#[test]
+fn a_hint_counts_only_if_the_opening_really_leaves_no_room() {
+    let node = Node::voting();
+    let is_blocked = |payment, base| {
+        let hint = Blocked::between(payment, opening(1, base)).unwrap();
+        node.safety.is_blocked(&hint)
+    };
+    assert!(is_blocked(alice(0, 30), 29 + RESERVE));
+    assert!(!is_blocked(alice(0, 30), 30 + RESERVE));
+    assert!(!is_blocked(alice(1, 30), RESERVE));
+
+    let honest = opening(1, 30 + RESERVE);
+    assert_eq!(Blocked::between(honest, honest), None);
+    for first in [honest, alice(0, 30)] {
+        let second = honest;
+        assert!(!Equivocation { first, second }.is_conflict());
+    }
+}
+
+#[test]
+fn planted_locks_that_the_row_cannot_fund_block_no_opening() {
+    let unfunded = [alice(0, 2 * FUNDS), opening(1, 2 * FUNDS), alice(2, 500)];
+    assert_eq!(least_base(&mut told_of(&unfunded), 2), Some(RESERVE));
+
+    let beside_a_rival = [alice(0, 2 * FUNDS), alice(0, 30)];
+    assert_eq!(
+        least_base(&mut told_of(&beside_a_rival), 1),
+        Some(30 + RESERVE)
+    );
+}
+
+#[test]
+fn a_lock_that_was_ignored_counts_once_a_credit_funds_it() {
+    let mut node = told_of(&[alice(0, FUNDS + 1)]);
+    node.settle(&[bob(0, 500)]);
+    assert_eq!(least_base(&mut node, 1), Some(FUNDS + 1 + RESERVE));
+}
+
+#[test]
+fn a_later_slot_counts_if_the_lightest_earlier_rival_would_fund_it() {
+    let mut node = told_of(&[alice(0, 600), alice(0, 10), alice(1, 700)]);
+    assert_eq!(least_base(&mut node, 1), None);
+    node.settle(&[bob(0, 500)]);
+    assert_eq!(least_base(&mut node, 1), Some(1_300 + RESERVE));
+}
+
+/// More rivals than any lock keeps, with the extremes in the middle.
+fn many(rival: impl Fn(u64) -> SignedTransfer) -> Vec<SignedTransfer> {
+    let weights = (50..62).chain([20, 90]).chain(62..70);
+    weights.map(rival).collect()
+}
+
+#[test]
+fn a_merge_of_many_rivals_keeps_room_for_the_heaviest() {
+    let mut node = told_of(&many(|amount| alice(0, amount)));
+    assert_eq!(least_base(&mut node, 1), Some(90 + RESERVE));
+}
+
+#[test]
+fn a_dropped_rival_counts_even_if_the_heaviest_is_unfunded() {
+    let mut rivals = many(|amount| alice(0, amount));
+    rivals.insert(0, alice(0, 2 * FUNDS));
+    let base = least_base(&mut told_of(&rivals), 1);
+    assert!(base.is_none_or(|base| base >= 90 + RESERVE), "{base:?}");
+}
+
+#[test]
+fn a_merge_of_many_openings_keeps_the_lowest_ceiling_and_the_highest_reach() {
+    let mut node = told_of(&many(|base| opening(1, base)));
+    assert_eq!(least_base(&mut node, 2), Some(91 + RESERVE));
+    assert!(!accepts(&mut node, alice(0, 21 - RESERVE)));
+    assert!(accepts(&mut node, alice(0, 20 - RESERVE)));
+
+    // The lightest is now dead, but one that was dropped may be certified.
+    node.settle(&[alice(0, 30)]);
+    assert!(!accepts(&mut node, alice(1, 1)));
+}
+
+#[test]
+fn lane_zeros_stake_serves_the_oldest_lane_that_can_pay() {
+    let mut node = Node::voting();
+    let depths = |node: &Node| [1, 2].map(|lane| node.safety.depth(&ALICE.lane(lane)) / BASE_DEPTH);
+    node.settle(&[opening(1, RESERVE)]);
+    node.settle(&[pay(BOB, 0, ALICE.stake_address(), 5 * RESERVE)]);
+    assert_eq!(depths(&node), [6, 1]);
+
+    node.settle(&[opening(2, 100)]);
+    node.settle(&[pay(BOB, 1, ALICE.lane(2).stake_address(), RESERVE)]);
+    assert_eq!(depths(&node), [6, 2]);
+
+    node.settle(&[pay(ALICE, LANE + 1, ALICE, 99 - 2 * RESERVE)]);
+    assert_eq!(depths(&node), [1, 7]);
+}
+
+#[test]
+fn a_certified_opening_below_debited_parks_and_raises_an_alarm() {
+    let mut node = Node::voting();
+    node.settle(&[alice(0, 100)]);
+    let before = highest(&node);
+    assert_eq!(node.settle(&[opening(1, RESERVE)]).impossible, 1);
+    assert_eq!(
+        (highest(&node), node.safety.parked().transfers()),
+        (before, 1)
+    );
+
+    // It holds up no later opening.
+    node.settle(&[opening(2, FUNDS + 50)]);
+    node.settle(&[bob(0, 100)]);
+    assert_eq!(highest(&node).lane().number, 2);
+    node.sync();
+    assert_eq!(highest(&node.crash()).lane().number, 2);
+}
+
+#[test]
+fn every_order_of_certificates_gives_the_same_rows() {
+    let certified = [
+        bob(0, 500),
+        alice(0, FUNDS + 20),
+        opening(1, FUNDS + 100),
+        pay(ALICE, LANE + 1, BOB, 40),
+        opening(2, FUNDS + 200),
+        pay(ALICE, 2 * LANE + 1, BOB, 200),
+    ];
+    let rows_after = |mut number: usize| {
+        let (mut node, mut left) = (Node::voting(), certified.to_vec());
+        while !left.is_empty() {
+            let count = left.len();
+            node.settle(&[left.remove(number % count)]);
+            number /= count;
+        }
+        assert_eq!(node.safety.parked().transfers(), 0);
+        [0, 1, 2].map(|lane| *(node.safety.ledger().row(&ALICE.lane(lane), Row::UNKNOWN)).unwrap())
+    };
+    let first = rows_after(0);
+    assert!((1..720).all(|number| rows_after(number) == first));
+}
+
+#[test]
+fn a_network_that_does_not_thaw_refuses_openings_and_still_settles_them() {
+    let mut node = Node::voting();
+    let genesis = Genesis {
+        epoch: 0,
+        ..network().genesis().clone()
+    };
+    node.safety.network = Arc::new(Network::new(genesis).unwrap());
+    let refusal = node.refusal(&[opening(1, RESERVE)]);
+    assert_eq!(refusal, Some((0, VoteRefusal::Gap { next: 0 })));
+
+    node.settle(&[opening(1, RESERVE)]);
+    assert_eq!(highest(&node).lane().number, 1);
+}
+
+#[test]
+fn on_an_older_network_a_lock_that_dropped_a_rival_allows_no_base() {
+    let mut node = told_of(&many(|amount| alice(0, amount)));
+    let beyond = |node: &Node| {
+        node.safety
+            .first_beyond(&highest(node), &ALICE.lane(1), 900)
+    };
+    assert_eq!(beyond(&node), None);
+
+    let genesis = Genesis {
+        epoch: 0,
+        ..network().genesis().clone()
+    };
+    node.safety.network = Arc::new(Network::new(genesis).unwrap());
+    assert!(beyond(&node).is_some());
+}
+
+#[test]
+fn one_vote_walks_the_locks_of_only_two_deep_rows() {
+    let owners = [0x41, 0x42, 0x43].map(|byte| Address([byte; 32]));
+    let account = |address| Account {
+        address,
+        balance: 100_000,
+        ..Account::default()
+    };
+    let accounts = owners
+        .iter()
+        .flat_map(|owner| [*owner, owner.stake_address()]);
+    let accounts: Vec<_> = accounts.chain([BOB]).map(account).collect();
+    let mut node = Node::start_on(&accounts, LogIndex(0), vec![Record::Founded]).joined();
+
+    let openings = owners.map(|owner| {
+        let run: Vec<_> = (0..MAX_RUN as u64)
+            .map(|at| pay(owner, at, BOB, 1))
+            .collect();
+        assert_eq!(node.refusal(&run), None);
+        SignedTransfer {
+            transfer: Transfer::opening(owner.lane(1), 50_000),
+            ..run[0]
+        }
+    });
+    assert_eq!(
+        node.vote(&openings).refusals,
+        [VoteRefusal::TooDeep { depth: 0 }]
+    );
+    assert!(accepts(&mut node, openings[2]));
+}
