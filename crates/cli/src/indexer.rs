@@ -27,9 +27,6 @@ pub struct Args {
         value_name = "URL"
     )]
     clickhouse: Vec<String>,
-    /// Accept a ClickHouse that is too old to sync its files. A power cut then loses transfers, so this is for tests
-    #[arg(long)]
-    unsynced_clickhouse: bool,
     /// Where the API and the explorer listen
     #[arg(long, default_value = "127.0.0.1:7404", value_name = "ADDRESS")]
     listen: SocketAddr,
@@ -71,7 +68,6 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         queries: args
             .queries
             .map_or(Config::DEFAULT_QUERIES, NonZeroUsize::get),
-        allows_unsynced: args.unsynced_clickhouse,
         all_keys_up_to: Config::ALL_KEYS_UP_TO,
     })?;
 

@@ -19,7 +19,7 @@ pub const PER_MINUTE: Position = 60_000 * PER_MILLISECOND;
 const KEYS_AT_ONCE: usize = 256;
 
 /// What a key adds to its minute's sum, here and in SQL. It changes with any column, and wraps.
-fn weight(row: &KeyRow) -> u64 {
+pub fn weight(row: &KeyRow) -> u64 {
     (row.key.wrapping_add(row.issued)).wrapping_mul(row.position.wrapping_mul(2) | 1)
 }
 pub const WEIGHT: &str = "(key + issued) * (position * 2 + 1)";

@@ -35,8 +35,6 @@ pub struct Config {
     pub proxies: Vec<IpAddr>,
     /// How many queries may use the database at once.
     pub queries: usize,
-    /// Whether to accept a ClickHouse that never syncs its files, and so loses transfers in a power cut. For tests.
-    pub allows_unsynced: bool,
     /// On ClickHouse, how many transfers the history may have before the scrub looks up only a sample of the search
     /// keys. Tests lower it.
     pub all_keys_up_to: u64,
@@ -60,7 +58,6 @@ impl Config {
             vaults: Vec::new(),
             proxies: Vec::new(),
             queries: Self::DEFAULT_QUERIES,
-            allows_unsynced: false,
             all_keys_up_to: Self::ALL_KEYS_UP_TO,
         }
     }

@@ -270,8 +270,7 @@ impl Store {
                 (Engine::Sqlite(engine), label)
             }
             Database::ClickHouse(urls) => {
-                let (engine, label) =
-                    ClickHouse::open(urls, config.allows_unsynced, network, term).await?;
+                let (engine, label) = ClickHouse::open(urls, network, term).await?;
                 (Engine::ClickHouse(engine.into()), label)
             }
         };

@@ -15,10 +15,12 @@
 //! What an earlier process left on its way lands at positions that are [set aside](super::Aside).
 
 mod block;
+mod inserts;
 mod lease;
 mod marks;
 mod shard;
 mod stock;
+mod tables;
 
 pub use lease::Term;
 
@@ -34,12 +36,13 @@ use crate::{
 use block::{Block, Columns};
 use borsh::BorshDeserialize as _;
 use futures_util::future::try_join_all;
+use inserts::{Insert, Unseen, keeps_older_rows};
 use lantern_protocol::{
     Address, Digest, Reference, Transfer, decode, encode,
     history::{Bucket, Order},
 };
 use lease::Lease;
-use marks::{Marks, Sight};
+use marks::{Marks, Place, Sight};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use shard::Shard;
@@ -67,10 +70,6 @@ const KEYS_IN_A_SAMPLE: usize = 256;
 /// How often to look whether a deletion, which the server does in the background, has ended.
 const DELETION_POLL: Duration = Duration::from_millis(100);
 
-/// The settings that make a table sync each insert.
-const SYNCING: &str =
-    "fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1";
-
 const HEAD: &str = "min(first), max(last), sum(transfers)";
 const SPAN_COLUMNS: &str = "second, first, last, transfers, amount_high, amount_low";
 const ROW_COLUMNS: &str = "position, issued, sender, sequence, recipient, amount, reference";
@@ -96,6 +95,7 @@ pub struct Review {
     pub window: Window,
     sight: Sight,
     doubts: usize,
+    unseen: Unseen,
 }
 
 #[derive(Default)]
@@ -109,7 +109,6 @@ struct Writing {
 impl ClickHouse {
     pub(super) async fn open(
         urls: &[String],
-        allows_unsynced: bool,
         network: Digest,
         term: &Term,
     ) -> Result<(Self, Label)> {
@@ -117,7 +116,7 @@ impl ClickHouse {
         let mut new = Vec::new();
         for url in urls {
             let shard = Shard::new(url)?;
-            create_tables(&shard, allows_unsynced).await?;
+            tables::create(&shard).await?;
             match note(&shard, PLACE_NOTE).await? {
                 Some(place) => {
                     known.push((decode::<(u32, u32)>(&place).unwrap_or_default(), shard))
@@ -173,6 +172,7 @@ impl ClickHouse {
         }
         lease.check().await?;
         for (shard, number) in shards.iter().zip(0_u32..) {
+            tables::upgrade(shard).await?;
             set_note(shard, Label::NOTE, &label.to_bytes()).await?;
             set_note(shard, PLACE_NOTE, &encode(&(number, urls.len() as u32))).await?;
         }
@@ -193,7 +193,8 @@ impl ClickHouse {
         let mut bytes = &bytes[..];
         let saved = Stock::deserialize(&mut bytes).ok();
         // An older database has no marks, and gets them at the first look.
-        let marks = decode(bytes).unwrap_or_default();
+        let mut marks = Marks::deserialize(&mut bytes).unwrap_or_default();
+        marks.unseen = decode(bytes).unwrap_or_default();
         // Without this note, rows that have been stored again would be listed twice.
         if saved.as_ref().is_some_and(Stock::has_rows)
             && note(&shards[0], Aside::NOTE).await?.is_none()
@@ -328,10 +329,26 @@ impl ClickHouse {
         loop {
             let before = self.marks.borrow().clone();
             let (stock, sight) = Stock::of(&self.shards).await?;
-            if (self.marks).send_if_modified(|marks| marks.see(&before, &sight)) {
+            let lacking = self.lacking(&before, &sight).await?;
+            if (self.marks).send_if_modified(|marks| marks.see(&before, &sight, lacking)) {
                 return Ok((stock, sight));
             }
         }
+    }
+
+    /// The places that may lack rows, though they have only grown since the marks were as `before`.
+    async fn lacking(&self, before: &Marks, sight: &Sight) -> Result<BTreeSet<Place>> {
+        let shard = |place: &Place| &self.shards[place.2 as usize];
+        let older = before.grown(sight).map(|(place, earlier, now)| async move {
+            let is_kept = keeps_older_rows(shard(place), place, earlier, now).await?;
+            Ok((!is_kept).then(|| place.clone()))
+        });
+        let newer = before.to_find().map(|insert| async move {
+            let is_kept = insert.is_on(shard(&insert.place)).await?;
+            Ok::<_, StoreError>((!is_kept).then(|| insert.place.clone()))
+        });
+        let (older, newer) = tokio::try_join!(try_join_all(older), try_join_all(newer))?;
+        Ok(older.into_iter().chain(newer).flatten().collect())
     }
 
     pub fn trusts(&self, scope: &Scope) -> bool {
@@ -343,12 +360,14 @@ impl ClickHouse {
         loop {
             let month = marks.borrow_and_update().month_in_doubt();
             if let Some(month) = month {
+                let unseen = self.marks.borrow().unseen.clone();
                 let (_, sight) = self.look().await?;
                 let window = marks::positions_of(month);
                 return Ok(Review {
                     month,
                     window,
                     sight,
+                    unseen,
                     doubts: self.marks.borrow().doubts_about(month),
                 });
             }
@@ -361,8 +380,13 @@ impl ClickHouse {
         _ = self.marks.subscribe().wait_for(has_more).await;
     }
 
-    pub fn pass(&self, Review { month, sight, .. }: Review) {
-        (self.marks).send_modify(|marks| marks.renew(&sight, |place| place.1 == month));
+    pub fn pass(&self, review: Review) {
+        let is_its = |place: &Place| place.1 == review.month;
+        self.marks.send_modify(|marks| {
+            marks.renew(&review.sight, is_its);
+            let read = review.unseen.iter().filter(|it| is_its(&it.place));
+            read.for_each(|insert| marks.unseen.remove(insert));
+        });
     }
 
     pub async fn is_intact(&self) -> Result<bool> {
@@ -385,16 +409,23 @@ impl ClickHouse {
             return Err(StoreError::Unavailable("a commit is unfinished".into()));
         }
         let (stock, sight) = Stock::of(&self.shards).await?;
-        (self.marks).send_modify(|marks| marks.renew(&sight, |_| true));
+        self.marks.send_modify(|marks| {
+            marks.renew(&sight, |_| true);
+            marks.unseen = Unseen::default();
+        });
         self.set_stock(stock).await
     }
 
-    fn note_of(&self, stock: &Stock) -> Vec<u8> {
-        encode(&(stock, &*self.marks.borrow()))
+    /// The stock's note, as it must be once the inserts of a commit that is `under_way` have been made.
+    fn note_of(&self, stock: &Stock, under_way: &[Insert]) -> Vec<u8> {
+        let marks = self.marks.borrow();
+        let mut unseen = marks.unseen.clone();
+        unseen.add_commit(under_way);
+        encode(&(stock, &*marks, unseen))
     }
 
     async fn set_stock(&self, stock: Stock) -> Result<()> {
-        self.set_note(Stock::NOTE, self.note_of(&stock).into())
+        self.set_note(Stock::NOTE, self.note_of(&stock, &[]).into())
             .await?;
         *self.stock.lock() = stock;
         Ok(())
@@ -421,16 +452,27 @@ impl ClickHouse {
                 .borrow()
                 .has(&(table.into(), month, number as u32))
         };
-        let is_unmarked = is_retry || !["transfers", "keys", "spans"].into_iter().all(has_mark);
+        let is_unmarked = is_retry || !tables::SEARCHED.into_iter().all(has_mark);
 
         let mut stock = self.stock.lock().clone();
         stock.add("transfers", commit.transfers.iter().map(|row| row.position));
         stock.add("keys", commit.keys.iter().map(|row| row.position));
+        let inserts = [
+            Insert::of(&commit.transfers, number, |_| 0),
+            Insert::of(&commit.keys, number, |_| 0),
+            Insert::of(&commit.spans, number, |_| 0),
+        ]
+        .concat();
 
         self.lease.check().await?;
         if shown == last {
             append(shard, commit, is_retry).await?;
-            set_note(&self.shards[0], Stock::NOTE, &self.note_of(&stock)).await?;
+            set_note(
+                &self.shards[0],
+                Stock::NOTE,
+                &self.note_of(&stock, &inserts),
+            )
+            .await?;
             self.lease.check().await?;
             insert_spans(shard, &commit.spans).await?;
         } else if shown != added.last {
@@ -451,10 +493,11 @@ impl ClickHouse {
                 .map(|((table, month, _), mark)| ((table, month, number as u32), mark));
             self.marks
                 .send_modify(|marks| marks.add_new(placed.filter(|(it, _)| it.1 == month)));
-            self.set_note(Stock::NOTE, self.note_of(&stock).into())
+            self.set_note(Stock::NOTE, self.note_of(&stock, &inserts).into())
                 .await?;
         }
         *self.stock.lock() = stock;
+        (self.marks).send_modify(|marks| marks.unseen.add_commit(&inserts));
 
         let mut writing = self.writing.lock();
         writing.lasts.insert(number, added.last);
@@ -462,8 +505,8 @@ impl ClickHouse {
         Ok(())
     }
 
-    /// Old versions of ClickHouse cannot read a table backwards, or stop early at `ORDER BY … LIMIT`, so that would read
-    /// all of a busy account's keys. They do stop early at a bare `LIMIT`. So this asks for a sample of a window, in no
+    /// A search may have two keys, whose rows are apart, so `ORDER BY position LIMIT` could read all of a busy
+    /// account's. A server does stop early at a bare `LIMIT`. So this asks for a sample of a window, in no
     /// order. If the sample is not full, it is the whole window. Otherwise the next step tries a narrower one. An ordinary
     /// account takes one step, and the busiest two or three.
     pub async fn find(
@@ -655,11 +698,20 @@ impl ClickHouse {
             (self.marks).send_modify(|marks| marks.excuse("spans", &sight));
         }
 
-        if let Some(shard) = self.shards.iter().find(|shard| !shard.is_cold)
+        if let Some(number) = self.shards.iter().position(|shard| !shard.is_cold)
             && !spans.is_empty()
         {
-            insert_keys(shard, &keys).await?;
-            insert_spans(shard, &spans).await?;
+            insert_keys(&self.shards[number], &keys).await?;
+            insert_spans(&self.shards[number], &spans).await?;
+            let last_block = |place: &Place| sight.get(place).map_or(0, |mark| mark.highest);
+            self.marks.send_modify(|marks| {
+                marks
+                    .unseen
+                    .add_apart(Insert::of(&keys, number, last_block));
+                marks
+                    .unseen
+                    .add_apart(Insert::of(&spans, number, last_block));
+            });
             stock.add("keys", keys.iter().map(|row| row.position));
             stock.add("spans", spans.iter().map(|span| span.head.last));
         }
@@ -739,35 +791,6 @@ fn sample_of_keys(keys: &[KeyRow], missed: &BTreeSet<KeyRow>) -> Vec<KeyRow> {
 
 fn named_twice() -> StoreError {
     StoreError::Unusable("two of the ClickHouse URLs name the same shard".into())
-}
-
-async fn create_tables(shard: &Shard, allows_unsynced: bool) -> Result<()> {
-    shard.create_database().await?;
-
-    // Old versions never sync, and have no setting for it.
-    let sql = "SELECT count() FROM system.merge_tree_settings WHERE name = 'fsync_part_directory'";
-    let can_sync = shard.number(sql).await? == 1;
-    if !can_sync && !allows_unsynced {
-        return Err(StoreError::Unusable(format!(
-            "ClickHouse at {} is too old to sync its files, so a power cut would lose transfers; upgrade it, or \
-             for a test pass --unsynced-clickhouse",
-            shard.name()
-        )));
-    }
-
-    let statements = include_str!("clickhouse.sql").trim_end();
-    for statement in statements.split_terminator(';') {
-        shard.execute(statement).await?;
-    }
-    // The tables may have been made while the server was too old for this.
-    for table in ["transfers", "proofs", "keys", "spans", "notes"] {
-        if can_sync {
-            shard
-                .execute(&format!("ALTER TABLE {table} MODIFY SETTING {SYNCING}"))
-                .await?;
-        }
-    }
-    Ok(())
 }
 
 async fn note(shard: &Shard, name: &str) -> Result<Option<Vec<u8>>> {

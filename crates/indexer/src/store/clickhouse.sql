@@ -1,4 +1,4 @@
--- store.rs says what each table is for. These statements work on ClickHouse 18.16, and on current versions.
+-- store.rs says what each table is for.
 --
 -- position / 2097152000 is the second in which a row was stored, so each partition is a month of the indexer's clock.
 -- A granule is the least that a lookup reads, and each table's is about one compressed block of 64 KiB.
@@ -14,7 +14,7 @@ CREATE TABLE IF NOT EXISTS transfers (
 ) ENGINE = MergeTree()
 PARTITION BY toYYYYMM(toDateTime(intDiv(position, 2097152000), 'UTC'))
 ORDER BY position
-SETTINGS index_granularity = 2048, old_parts_lifetime = 60;
+SETTINGS index_granularity = 2048, old_parts_lifetime = 60, enable_block_number_column = 1;
 
 CREATE TABLE IF NOT EXISTS proofs (
     position UInt64,
@@ -31,7 +31,7 @@ CREATE TABLE IF NOT EXISTS keys (
 ) ENGINE = MergeTree()
 PARTITION BY toYYYYMM(toDateTime(intDiv(position, 2097152000), 'UTC'))
 ORDER BY (key, position)
-SETTINGS index_granularity = 8192, old_parts_lifetime = 60;
+SETTINGS index_granularity = 8192, old_parts_lifetime = 60, enable_block_number_column = 1;
 
 CREATE TABLE IF NOT EXISTS spans (
     second      UInt64,
@@ -43,7 +43,7 @@ CREATE TABLE IF NOT EXISTS spans (
 ) ENGINE = MergeTree()
 PARTITION BY toYYYYMM(toDateTime(intDiv(last, 2097152000), 'UTC'))
 ORDER BY second
-SETTINGS index_granularity = 8192, old_parts_lifetime = 60;
+SETTINGS index_granularity = 8192, old_parts_lifetime = 60, enable_block_number_column = 1;
 
 CREATE TABLE IF NOT EXISTS notes (
     name    String,

@@ -143,7 +143,6 @@ impl Indexer {
     pub fn with(world: &World, database: Database, change: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config {
             database: database.clone(),
-            allows_unsynced: true,
             ..Config::new(world.folder(), "", ([127, 0, 0, 1], 0).into())
         };
         change(&mut config);

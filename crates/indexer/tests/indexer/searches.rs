@@ -1,7 +1,7 @@
 //! What the API answers.
 
 use crate::{
-    indexer::{Indexer, by_slot, eventually, on_shard, query},
+    indexer::{Indexer, by_slot, query},
     world::{BALANCE, ISSUED, WALLETS, World, wallet},
 };
 use axum::{Json, Router, routing::get};
@@ -10,11 +10,9 @@ use lantern_indexer::Database;
 use lantern_protocol::{
     Entry, InclusionBuilder, Receipt, Reference, Shortfall, Transfer,
     api::{Code, Problem},
-    history::{
-        Direction, IndexerStatus, MAX_LIMIT, Opening, Order, Page, Record, Search, VolumeQuery,
-    },
+    history::{Direction, MAX_LIMIT, Opening, Order, Page, Record, Search, VolumeQuery},
 };
-use std::{collections::HashSet, fs, time::Duration};
+use std::{collections::HashSet, fs};
 
 const ORDER: Reference = Reference([7; 16]);
 
@@ -458,42 +456,26 @@ fn the_openapi_file_is_current() {
     assert!(is_current, "run this test with UPDATE=1");
 }
 
-/// This runs on both versions of ClickHouse.
 #[tokio::test]
 async fn a_database_is_refused_unless_it_syncs_what_it_stores() {
     let world = World::new().await;
-    let database = crate::indexer::new_database(&world);
-    let can_sync =
-        "SELECT count() FROM system.merge_tree_settings WHERE name = 'fsync_after_insert'";
-    let is_clickhouse = matches!(database, Database::ClickHouse(_));
-    let indexer = Indexer::with(&world, database.clone(), |config| {
-        config.allows_unsynced = false
-    });
+    let indexer = Indexer::start(&world);
     world.pay(1);
-    eventually("an outcome", async || {
-        let is_stored = |status: IndexerStatus| status.transfers == 1;
-        let status = indexer
-            .history
-            .clone()
-            .with_timeout(Duration::from_secs(1))
-            .status()
-            .await;
-        (indexer.task.is_finished() || status.is_ok_and(is_stored)).then_some(())
-    })
-    .await;
-
-    if let Database::ClickHouse(shards) = &database
-        && on_shard(&shards[0], can_sync).await.trim() == "0"
-    {
-        assert!(indexer.task.is_finished(), "it has stored a transfer");
-        let failure = indexer.failure().await;
-        assert!(failure.contains("too old to sync"), "{failure}");
+    indexer.assert_exact(&world).await;
+    if matches!(indexer.database, Database::Sqlite(_)) {
         return;
     }
-    indexer.assert_exact(&world).await;
-    if is_clickhouse {
-        let synced = "SELECT count() FROM system.tables WHERE database = currentDatabase() \
-                      AND engine_full LIKE '%fsync_after_insert = 1%'";
-        assert_eq!(query(&database, synced).await, 5);
-    }
+    let synced = "SELECT count() FROM system.tables WHERE database = currentDatabase() \
+                  AND engine_full LIKE '%fsync_after_insert = 1%'";
+    let shards = crate::clickhouse::shards(&indexer.database).len() as u64;
+    assert_eq!(query(&indexer.database, synced).await, 5 * shards);
+
+    // An old server knows no such setting, and answers with no rows.
+    let as_if_old = |sql: &str| {
+        sql.contains("merge_tree_settings")
+            .then_some(reqwest::StatusCode::OK)
+    };
+    let (old, _) = crate::clickhouse::meddled_with(&world, as_if_old).await;
+    let failure = Indexer::on(&world, old, &[]).failure().await;
+    assert!(failure.contains("too old"), "{failure}");
 }

@@ -1,15 +1,18 @@
-//! A database in the first format is upgraded in place.
+//! Databases that older builds wrote open whole, and are upgraded in place.
 
 use crate::{
     copying::copy_of,
-    indexer::{Indexer, query},
+    indexer::{Indexer, eventually, http, new_database, on_shard, query, request},
     world::World,
 };
+use lantern_client::History;
 use lantern_indexer::Database;
+use lantern_net::{NetworkFolder, Peers};
 use lantern_protocol::{
-    Bundle, Entry, InclusionBuilder, encode,
-    history::{Order, Search},
+    Bundle, Entry, InclusionBuilder, Network, encode,
+    history::{Order, Page, Search},
 };
+use std::{fs, path::Path, sync::Arc};
 
 #[tokio::test]
 async fn an_old_database_keeps_its_cursors_and_an_entry_in_the_long_form_can_be_copied() {
@@ -62,4 +65,92 @@ async fn an_old_database_keeps_its_cursors_and_an_entry_in_the_long_form_can_be_
     assert!(bytes < 5 << 20, "the page has {bytes} bytes");
     let copy = copy_of(&world, &indexer);
     copy.proved_complete(&world).await;
+}
+
+/// What the binary of `8cf3c353` wrote, as it followed thirteen payments. `page.json` is how it listed them.
+fn written_by_8cf3c353(name: &str) -> Vec<u8> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/8cf3c353");
+    fs::read(folder.join(name)).unwrap()
+}
+
+async fn restore_8cf3c353(database: Database) -> Database {
+    match database {
+        Database::Sqlite(folder) => {
+            let name = "history.sqlite";
+            fs::create_dir(&folder).unwrap();
+            fs::write(folder.join(name), written_by_8cf3c353(name)).unwrap();
+            Database::Sqlite(folder)
+        }
+        Database::ClickHouse(mut shards) => {
+            let shard = shards.remove(0);
+            let (server, name) = shard.rsplit_once('/').unwrap();
+            let create = http().post(server).body(format!("CREATE DATABASE {name}"));
+            create.send().await.unwrap().error_for_status().unwrap();
+            let tables = String::from_utf8(written_by_8cf3c353("clickhouse/tables.sql")).unwrap();
+            for statement in tables.trim_end().split_terminator(';') {
+                on_shard(&shard, statement).await;
+            }
+            for table in ["transfers", "proofs", "keys", "spans", "notes"] {
+                let rows = written_by_8cf3c353(&format!("clickhouse/{table}.native"));
+                let insert = request(&shard, &format!("INSERT INTO {table} FORMAT Native"));
+                insert
+                    .body(rows)
+                    .send()
+                    .await
+                    .unwrap()
+                    .error_for_status()
+                    .unwrap();
+            }
+            // A crash in the middle of an upgrade leaves this.
+            on_shard(&shard, "CREATE TABLE keys_draft AS keys").await;
+            Database::ClickHouse(vec![shard])
+        }
+    }
+}
+
+/// No validator can be reached, so all that it shows comes from that database.
+#[tokio::test]
+async fn a_database_that_the_real_8cf3c353_wrote_opens_whole() {
+    let world = World::new().await;
+    let genesis = serde_json::from_slice(&written_by_8cf3c353("genesis.json")).unwrap();
+    let old = NetworkFolder {
+        network: Network::new(genesis).unwrap(),
+        peers: Peers {
+            validators: vec!["127.0.0.1:1".into(); 4],
+            ..Peers::default()
+        },
+    };
+    let folder = world.root.path().join("old");
+    fs::create_dir(&folder).unwrap();
+    old.save(&folder).unwrap();
+
+    let database = restore_8cf3c353(new_database(&world)).await;
+    let mut indexer = Indexer::with(&world, database, |config| config.network = folder);
+    indexer.history = History::new(Arc::new(old.network), &[&indexer.url]).unwrap();
+    let has_loaded = async || indexer.fetch("holes").await.error_for_status().ok();
+    eventually("loading", has_loaded).await;
+
+    let page: Page = serde_json::from_slice(&written_by_8cf3c353("page.json")).unwrap();
+    let listed = Vec::from_iter(page.transfers.iter().map(|it| (it.transfer, it.issued)));
+    let mut search = Search {
+        order: Order::Oldest,
+        ..Search::default()
+    };
+    assert_eq!(indexer.list(&mut search).await, listed);
+    let mut of_bob = Search::account(listed[12].0.recipient);
+    assert_eq!(indexer.list(&mut of_bob).await.len(), 13);
+    for record in &page.transfers {
+        indexer.history.receipt_by_id(record.id).await.unwrap();
+    }
+    let status = indexer.wait_for("a status", |_| true).await;
+    assert!(status.damage.is_none() && status.complete.is_some());
+
+    if let Database::ClickHouse(_) = indexer.database {
+        let numbered = "SELECT count() FROM system.tables WHERE database = currentDatabase() \
+                        AND engine_full LIKE '%enable_block_number_column = 1%fsync_after_insert = 1%'";
+        assert_eq!(query(&indexer.database, numbered).await, 3);
+    } else {
+        search.cursor = Some(page.cursor);
+        assert_eq!(indexer.list(&mut search).await, []);
+    }
 }

@@ -65,9 +65,7 @@ impl Database {
                 let argument = |shard: &Shard| {
                     format!("--clickhouse={}{}", shard.server, shard.database).into()
                 };
-                // A run's history is thrown away, so it need not survive a power cut.
-                let unsynced = "--unsynced-clickhouse".into();
-                shards.iter().map(argument).chain([unsynced]).collect()
+                shards.iter().map(argument).collect()
             }
         }
     }

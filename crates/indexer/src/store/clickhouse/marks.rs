@@ -5,6 +5,7 @@
 //! lowest number stays, and its highest rises just when its count of rows does. After anything else the month is *in
 //! doubt*. That is no damage, since it is how a month is moved, but its rows must be read before they are trusted.
 
+use super::inserts::{Insert, Unseen};
 use crate::{
     position::{PER_MILLISECOND, Position, Window},
     store::Scope,
@@ -27,7 +28,7 @@ pub struct Mark {
     pub rows: u64,
     /// The same two of all parts. A deletion leaves empty ones, which a merge may take in, or the server may drop.
     pub outermost: (u64, u64),
-    /// A hash of the table's UUID, since another table can have the same numbers. Old servers have none.
+    /// A hash of the table's UUID, since another table can have the same numbers.
     pub table: u64,
 }
 
@@ -52,6 +53,9 @@ pub type Sight = BTreeMap<Place, Mark>;
 pub struct Marks {
     known: Sight,
     doubted: BTreeSet<Place>,
+    /// It is saved after the rest, since an older release saved none.
+    #[borsh(skip)]
+    pub unseen: Unseen,
     /// How often some have been taken afresh. A look that began before that says nothing of the new ones.
     #[borsh(skip)]
     renewals: u64,
@@ -67,11 +71,27 @@ impl Marks {
         marks.for_each(|(place, mark)| _ = self.known.entry(place).or_insert(mark));
     }
 
-    /// Takes in a look that began when the marks were as `before`. Returns false if it must be made again.
-    pub fn see(&mut self, before: &Self, now: &Sight) -> bool {
+    /// The places that seem only to have grown `now`, each with its earlier mark and its new one.
+    pub fn grown<'a>(&'a self, now: &'a Sight) -> impl Iterator<Item = (&'a Place, Mark, Mark)> {
+        self.known.iter().filter_map(|(place, &earlier)| {
+            let mark = *now.get(place)?;
+            let has_grown = mark.follows(earlier) && mark.rows > earlier.rows;
+            (has_grown && !self.doubted.contains(place)).then_some((place, earlier, mark))
+        })
+    }
+
+    /// The inserts that a look must find. Those of a place in doubt wait for its review.
+    pub fn to_find(&self) -> impl Iterator<Item = &Insert> {
+        (self.unseen.iter()).filter(|insert| !self.doubted.contains(&insert.place))
+    }
+
+    /// Takes in a look that began when the marks were as `before`, and found that some places are `lacking` rows.
+    /// Returns false if it must be made again.
+    pub fn see(&mut self, before: &Self, now: &Sight, lacking: BTreeSet<Place>) -> bool {
         if self.renewals != before.renewals {
             return false;
         }
+        self.doubted.extend(lacking);
         for (place, &earlier) in &before.known {
             if !now.get(place).is_some_and(|mark| mark.follows(earlier)) {
                 self.doubted.insert(place.clone());
@@ -81,6 +101,11 @@ impl Marks {
             let known = self.known.entry(place.clone()).or_insert(mark);
             if mark.follows(*known) {
                 *known = mark;
+            }
+        }
+        for insert in before.to_find() {
+            if !self.doubted.contains(&insert.place) {
+                self.unseen.remove(insert);
             }
         }
         true
@@ -162,7 +187,7 @@ mod tests {
     fn after(sights: &[Sight]) -> Marks {
         let mut marks = Marks::default();
         for sight in sights {
-            assert!(marks.see(&marks.clone(), sight));
+            assert!(marks.see(&marks.clone(), sight, [].into()));
         }
         marks
     }
@@ -210,9 +235,9 @@ mod tests {
 
         let stale = marks.clone();
         marks.renew(&cold, |_| true);
-        assert!(!marks.see(&stale, &cold));
+        assert!(!marks.see(&stale, &cold, [].into()));
         assert_eq!(marks.month_in_doubt(), None);
-        assert!(marks.see(&marks.clone(), &again));
+        assert!(marks.see(&marks.clone(), &again, [].into()));
         assert_eq!(marks.month_in_doubt(), Some(202612));
     }
 }

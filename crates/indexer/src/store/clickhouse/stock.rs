@@ -3,7 +3,7 @@
 //! ClickHouse never changes a part, and checks each against its checksum. So a row can drop out of an answer only with
 //! its whole part, or by a mutation. Each server knows its count of rows and its mutations without reading any data.
 //! The indexer keeps a note of what those should be. Counts are added up over the shards, so a month may be moved.
-//! That its copy is faithful is for the [marks](super::marks) to ask.
+//! That its copy is faithful is for the [marks](super::marks) to ask, and that no [stray insert](super::inserts) fills a count.
 
 use super::{
     Result, Shard,
@@ -15,13 +15,13 @@ use futures_util::future::try_join_all;
 use jiff::{Timestamp, tz::Offset};
 use std::collections::BTreeMap;
 
-/// The tables that an answer can leave something out for. A proof that is lost makes it fail instead.
+/// The [searched](super::tables::SEARCHED) tables.
 const TABLES: &str = "database = currentDatabase() AND table IN ('transfers', 'keys', 'spans')";
 
 /// The last mutation that a part has been through, or 0. It outlasts the server's record of a mutation that is killed.
 const MUTATED_BY: &str = "toUInt64OrZero(splitByChar('_', name)[5])";
 
-/// The UUID of a part's table. An old server has no such column, and gives an empty string for this.
+/// The UUID of a part's table.
 const UUID: &str = "extract(path, '/store/[0-9a-f]{3}/([0-9a-f-]{36})/')";
 
 /// What a server's answer has in place of a month, beside a number that is no count of rows.
@@ -98,7 +98,7 @@ impl Stock {
                 } else if matches!(month, BY_THE_LIST | BY_THE_PARTS) {
                     stock.mutations.insert((table, month, shard), number);
                 } else {
-                    // A current server shows a month that has been dropped as empty parts, until it has cleaned up.
+                    // A server shows a month that has been dropped as empty parts, until it has cleaned up.
                     if number > 0 {
                         sight.insert((table.clone(), month, shard), mark);
                         stock.seen.insert((table.clone(), month, shard), number);

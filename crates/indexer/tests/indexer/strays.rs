@@ -1,0 +1,103 @@
+//! On ClickHouse, rows and tables that could pass for the indexer's own. Each test passes at once on SQLite.
+
+use crate::{
+    clickhouse::{meddled_with, run_all, shards},
+    indexer::{Indexer, eventually, http, new_database, on_shard},
+    world::{ISSUED, World, wallet},
+};
+use axum::http::StatusCode;
+use lantern_indexer::Database;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+async fn on_clickhouse() -> Option<World> {
+    let world = World::new().await;
+    matches!(new_database(&world), Database::ClickHouse(_)).then_some(world)
+}
+
+/// While the indexer is down, a `table` gets three of its four commits again from a stray insert. If it `loses`, it also
+/// loses the other one. Then all of its parts are merged. The scrub is held, as it would be far away in a long history.
+async fn statement_after_strays(table: &str, loses: bool) {
+    let Some(world) = on_clickhouse().await else {
+        return;
+    };
+    let holds_scrub = Arc::new(AtomicBool::new(true));
+    let holds = holds_scrub.clone();
+    let hold = move |sql: &str| {
+        let is_scrub = sql.starts_with("SELECT position FROM proofs WHERE (position >= 1 ");
+        (is_scrub && holds.load(Relaxed)).then_some(StatusCode::GATEWAY_TIMEOUT)
+    };
+    let (database, shard) = meddled_with(&world, hold).await;
+    let indexer = Indexer::on(&world, database, &[]);
+    indexer.is_whole(&world).await;
+    run_all(&shard, &[&format!("SYSTEM STOP MERGES {table}")]).await;
+
+    let path = format!("accounts/{}/statement.csv?since={ISSUED}", wallet(22));
+    let statement = async |indexer: &Indexer| {
+        let is_damaged = indexer
+            .wait_for("a status", |_| true)
+            .await
+            .damage
+            .is_some();
+        assert!(loses || !is_damaged, "{table}");
+        holds_scrub.fetch_and(!is_damaged, Relaxed);
+        let answer = indexer.fetch(&path).await.error_for_status().ok()?;
+        let lines = answer.text().await.unwrap().lines().count();
+        assert_eq!(
+            lines,
+            1 + world.certified().len(),
+            "{table}: the statement lacks a transfer"
+        );
+        Some(())
+    };
+    for from in 10..14 {
+        world.publish(world.certify(vec![world.transfer(from, 22, 500)], ISSUED, &[]));
+        indexer.is_whole(&world).await;
+        eventually("a statement", async || statement(&indexer).await).await;
+    }
+    let database = indexer.crash().await;
+
+    let second = format!("SELECT DISTINCT _part FROM {table} ORDER BY _part LIMIT 1 OFFSET 1");
+    let second = on_shard(&shard, &second).await;
+    let second = second.trim();
+    let lose = format!("ALTER TABLE {table} DETACH PART '{second}'");
+    let steps = [
+        &*format!(" INSERT INTO {table} SELECT * FROM {table} WHERE _part != '{second}'"),
+        if loses { &lose } else { "SELECT 1" },
+        &format!("SYSTEM START MERGES {table}"),
+        &format!("OPTIMIZE TABLE {table} PARTITION MONTH FINAL"),
+    ];
+    run_all(&shard, &steps).await;
+
+    let indexer = Indexer::on(&world, database, &[]);
+    eventually("a statement", async || statement(&indexer).await).await;
+}
+
+#[tokio::test]
+async fn an_older_part_that_is_lost_beside_a_stray_insert_hides_nothing_even_after_a_merge() {
+    tokio::join!(
+        statement_after_strays("keys", true),
+        statement_after_strays("transfers", true),
+        statement_after_strays("keys", false),
+    );
+}
+
+#[tokio::test]
+async fn a_database_with_the_engine_ordinary_is_refused() {
+    let Some(world) = on_clickhouse().await else {
+        return;
+    };
+    let shard = shards(&new_database(&world)).remove(0);
+    let (server, name) = shard.rsplit_once('/').unwrap();
+    let create = format!(
+        "CREATE DATABASE {name} ENGINE = Ordinary SETTINGS allow_deprecated_database_ordinary = 1"
+    );
+    let created = http().post(server).body(create).send().await.unwrap();
+    created.error_for_status().unwrap();
+
+    let indexer = Indexer::on(&world, Database::ClickHouse(vec![shard]), &[]);
+    let failure = indexer.failure().await;
+    assert!(failure.contains("convert it to Atomic"), "{failure}");
+}
