@@ -98,6 +98,8 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [When may an invoice expire?](decisions/merchant-missing-payments.md) | Only after a quorum read, and not while its payment may be missing. | Partly holds |
 | [A treasury whose database can forget](decisions/treasury.md) | Never signing twice, even after a restore or a failover. | Holds |
 | [Following every feed](decisions/indexer-following.md) | List every validator's feed, fetch each entry once, and check the result against checkpoints. | Holds |
+| [A vault for receipts](decisions/the-vault.md) | Validators copy receipts to a bucket as they go, and never wait for it. | Holds |
+| [Telling inserts apart](decisions/telling-inserts-apart.md) | How ClickHouse shows a loss that stray rows have made up for. | Holds |
 | [167 bytes a transfer](decisions/indexer-storage.md) | What the indexer stores, and how it searches. | Holds |
 
 ### Testing and measuring

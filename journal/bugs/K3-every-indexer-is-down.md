@@ -1,6 +1,6 @@
 # K3: If every indexer is down while validators prune, receipts are lost
 
-> 2027-01-02, `15d4b1c`. **Partly fixed.**
+> 2027-01-02, `15d4b1c`. **Fixed, given a vault.**
 
 ## How it showed
 
@@ -11,6 +11,9 @@ In outside testing both indexers were dead for 16 s, on a network with small dis
 Validators prune to their budget, whatever anyone has read.
 
 ## The fix
+
+Validators now [copy receipts to a vault](../decisions/the-vault.md) before they prune them, and indexers import from there. The argument below holds only for storage
+that is bounded, and so for a network that has no vault, or none that works. The rest of this page is from before that.
 
 An indexer that was away fills its holes unasked, from its peers and from every validator's log. It combines what they have, so each transfer need only be in one of them. What could stop that is mended: [I7](I7-settings-erase-an-archive.md), [I13](I13-a-checkpoint-nobody-holds.md) and [I15](I15-export-dropped-and-status-aborts.md). An indexer with holes [says so](I9-answers-before-catching-up.md).
 
@@ -53,7 +56,7 @@ Before Z3's fix, in 1,200 simulated worlds in which every validator did this, no
 
 `an_archive_outlives_the_loss_of_its_settings_and_fills_an_indexer_that_was_away` and `an_indexer_is_filled_by_two_archives_that_each_lack_a_stretch`, on real validators.
 So are `an_archive_that_was_down_fetches_the_receipts_that_its_peers_still_have`, which was expected to fail, and `an_archive_finds_the_one_peer_that_has_its_receipts_and_does_without_if_none_has`.
-`no_liar_keeps_an_archive_from_its_receipts_nor_for_ever_from_a_checkpoint` runs in the simulator. `what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive` is expected to fail.
+`no_liar_keeps_an_archive_from_its_receipts_nor_for_ever_from_a_checkpoint` runs in the simulator. `what_was_pruned_while_every_indexer_was_down_is_kept_without_an_archive` was expected to fail, and now passes with a vault.
 
 ## The independent attack
 

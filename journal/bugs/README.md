@@ -113,7 +113,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [I2](I2-searches-fill-the-disk.md) | 1 | Searches fill a SQLite indexer's disk | Fixed |
 | [I7](I7-settings-erase-an-archive.md) | 1 | One start with the packaged settings erases an archive | Fixed |
 | [I3](I3-wiped-shard-after-a-move.md) | 2 | After a move to a cold shard, a wiped shard is not mended | Fixed |
-| [K3](K3-every-indexer-is-down.md) | 2 | If every indexer is down while validators prune, receipts are lost | Partly fixed |
+| [K3](K3-every-indexer-is-down.md) | 2 | If every indexer is down while validators prune, receipts are lost | Fixed, given a vault |
 | [J15](J15-clickhouse-that-cannot-sync.md) | 2 | A ClickHouse that cannot sync is accepted | Fixed |
 | [I9](I9-answers-before-catching-up.md) | 2 | An old or empty indexer answers as if it had caught up | Fixed |
 | [I8](I8-late-insert-stores-twice.md) | 2 | A late insert, or a second indexer, stores a payment twice | Fixed |
@@ -239,8 +239,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z155](Z155-a-survey-sampled-the-keys.md) |  | On a large ClickHouse history, a survey overlooks a few lost keys | Fixed |
 | [Z156](Z156-a-faithful-move-taken-for-damage.md) |  | On ClickHouse, a faithful move is taken for damage, and a merge holds up every search | Fixed |
 | [Z157](Z157-a-lookalike-table.md) |  | A ClickHouse table that is swapped for a lookalike misleads searches | Fixed |
-| [Z158](Z158-unseen-changes-on-an-old-clickhouse.md) |  | On ClickHouse 18.16, a cleared column or a lookalike table misleads searches until the scrub comes | Open |
-| [Z159](Z159-a-stray-insert-hides-a-loss.md) |  | On ClickHouse, a stray insert hides a lost part until the scrub comes | Open |
+| [Z158](Z158-unseen-changes-on-an-old-clickhouse.md) |  | On ClickHouse 18.16, a cleared column or a lookalike table misleads searches until the scrub comes | Fixed |
+| [Z159](Z159-a-stray-insert-hides-a-loss.md) |  | On ClickHouse, a stray insert hides a lost part until the scrub comes | Fixed |
 | [Z160](Z160-an-archive-stops-looking.md) |  | An archive stops looking for receipts that a peer still has | Fixed |
 | [Z161](Z161-three-lost-answers.md) |  | An archive gave up on a peer after three lost answers | Fixed |
 | [Z162](Z162-a-damaged-list.md) |  | Damage to an archive's list ends its search | Fixed |

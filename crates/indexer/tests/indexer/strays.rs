@@ -101,3 +101,22 @@ async fn a_database_with_the_engine_ordinary_is_refused() {
     let failure = indexer.failure().await;
     assert!(failure.contains("convert it to Atomic"), "{failure}");
 }
+
+/// The server gives up on every query about blocks, as it may if a huge part has just taken in a commit.
+#[tokio::test]
+async fn a_month_whose_inserts_take_too_long_to_tell_apart_is_read_back_instead() {
+    let Some(world) = on_clickhouse().await else {
+        return;
+    };
+    let give_up = |sql: &str| {
+        sql.contains("(_block_number")
+            .then_some(StatusCode::REQUEST_TIMEOUT)
+    };
+    let (database, _) = meddled_with(&world, give_up).await;
+    let indexer = Indexer::on(&world, database, &[]);
+    for _ in 0..2 {
+        world.pay(10);
+        indexer.is_whole(&world).await;
+        indexer.assert_lists_all(&world).await;
+    }
+}

@@ -1,16 +1,17 @@
 //! Telling inserts apart, so that no stray rows can make up for lost ones.
 //!
 //! The [stock](super::stock) only counts rows. But each row also keeps the *block number* of its insert, which the server
-//! gives out in rising order. So whenever a month has grown, two more things are asked, and neither reads an old part:
+//! gives out in rising order. So whenever a month has grown, two more things are asked, which read only the parts that have new rows:
 //!
 //! 1. The rows whose blocks were there at the last look are as many as they were. A stray insert is never among them.
 //! 2. What the indexer has inserted since is there, by a checksum. From the next look on, those rows come under 1.
 //!
-//! If either fails, the month is [in doubt](super::marks).
+//! If either fails, or takes too long since a huge part has just taken in the new rows, the month is [in doubt](super::marks).
 
 use super::{
     Result, Shard,
     marks::{Mark, Place},
+    shard::took_too_long,
     stock::month_of,
 };
 use crate::{
@@ -42,7 +43,16 @@ pub async fn keeps_older_rows(
         after_block(*month, earlier.highest),
         now.highest
     );
-    Ok(now.rows >= earlier.rows + shard.number(&sql).await?)
+    let newer = number_in_time(shard, &sql).await?;
+    Ok(newer.is_some_and(|newer| now.rows >= earlier.rows + newer))
+}
+
+/// To ask again would only take too long again.
+async fn number_in_time(shard: &Shard, sql: &str) -> Result<Option<u64>> {
+    match shard.number(sql).await {
+        Err(error) if took_too_long(&error) => Ok(None),
+        number => number.map(Some),
+    }
 }
 
 /// A row that has a checksum.
@@ -160,7 +170,7 @@ impl Insert {
             let sql = format!(
                 "SELECT {sum}({weight}) FROM {table} WHERE {position} >= {first} AND {position} <= {last} AND {blocks}"
             );
-            if shard.number(&sql).await? == self.sum {
+            if number_in_time(shard, &sql).await? == Some(self.sum) {
                 return Ok(true);
             }
         }
