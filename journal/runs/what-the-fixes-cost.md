@@ -75,3 +75,19 @@ This time it was the old code that waited more for the host, and among a hundred
 The quiet runs of the two sets are the fairest to compare, though they were on different machines. Their median payments took 174 to 186 ms before the fixes, and 184 to 199 after. Reads took 410 to 430 ms, and 475 to 508.
 
 What the fixes cost in availability is larger, and is on [each bug's page](../bugs/README.md). Above all, a validator now needs about 13 s and a quorum of the others [after a reboot](../bugs/V1-old-disk.md).
+
+## All the costs, as of `8cf3c353`
+
+| What | The cost |
+|---|---|
+| 100 validators on one machine, at 2,000 transfers a second | In one set of three runs, the median payment took [26% longer](../../journal/runs/what-the-fixes-cost.md) (174 to 219 ms), and the median read 31%. The runs were short and noisy, and a later set went the other way. The quiet runs of both suggest about 10% and 20% |
+| Ten validators at 70,000 a second, or one at 150,000 | No cost stands out from the noise. Among ten, a transfer took from 2% less processor time to 4% more |
+| A validator's disk | [Two syncs](../../journal/bugs/V3-watermark.md) for each commit, where there was one. The default budget is 17 GiB, up from 10 |
+| A validator's reboot | It votes again after [about 13 s](../../journal/bugs/V1-old-disk.md), and only once a quorum of the others has answered. If most reboot together, payments stop for 16 to 19 s, so [one fault scenario now fails](../../journal/bugs/Z200-power-cuts-in-quick-succession.md) |
+| A reboot with a full disk | If it lacks an entry of a peer that has reported, it may [not vote until it has room](../../journal/bugs/Z262-a-prompt-report-that-cannot-be-followed.md#what-it-cost). If over `f` wait so, or are down, payments stop until then |
+| The merchant service | A withdrawal takes [about 0.1 s longer](../../journal/bugs/M4-restore-forgets-what-was-acknowledged.md), and a reboot can halt payouts until an operator resumes them |
+| Wallets | Payments with ids, outside a payout, take [a round trip each](../../journal/bugs/Z42-a-pending-row-pays-again.md) |
+| A wallet that is new, restored or behind | It [waits 2 to 5 s](../../journal/bugs/Z186-a-lock-that-one-validator-holds.md#what-it-cost) for a silent gateway, and then needs a timeout of 4 s or more (over 4 s in TypeScript). Behind one, the command paid in 4.8 s, where it took 3.0 |
+| A gateway | With 100 validators, one client may ask for [unverified account information](../../journal/bugs/Z186-a-lock-that-one-validator-holds.md) 333 times a second, down from 5,000. Each question now goes to all of them, so where they share one machine, a flood can delay the answer by seconds |
+| An indexer | An account's first page [took](../../journal/bugs/Z61-damage-that-is-not-yet-found.md) 18 ms in place of 15 on SQLite, and 88 in place of 44 on ClickHouse. It refuses statements while it is behind |
+| Formats | Stores, outboxes and databases [upgrade in place](../../CHANGELOG.md#upgrading-from-010), and older builds then refuse them |
