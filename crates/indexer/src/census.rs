@@ -5,24 +5,17 @@
 //! is no damage: a key may be there twice, or be left from a commit that came to nothing.
 
 use crate::{
+    blocking::blocking,
     check::Piece,
-    position::{PER_MILLISECOND, Position, Window},
-    shared::{Shared, View, blocking},
-    store::{Aside, KeyRow, Salt, StoreError},
+    position::{PER_MINUTE, Window},
+    shared::{Shared, View},
+    store::{Aside, Salt, StoreError, weight},
 };
 use lantern_protocol::history::Order;
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-pub const PER_MINUTE: Position = 60_000 * PER_MILLISECOND;
-
 /// How many keys one query looks up.
 const KEYS_AT_ONCE: usize = 256;
-
-/// What a key adds to its minute's sum, here and in SQL. It changes with any column, and wraps.
-pub fn weight(row: &KeyRow) -> u64 {
-    (row.key.wrapping_add(row.issued)).wrapping_mul(row.position.wrapping_mul(2) | 1)
-}
-pub const WEIGHT: &str = "(key + issued) * (position * 2 + 1)";
 
 /// The keys that some pieces should have.
 #[derive(Default)]

@@ -4,9 +4,10 @@
 //! must count exactly those rows.
 
 use crate::{
+    blocking::blocking,
     position::{Position, Window, entry_of},
     search::ENTRIES_AT_ONCE,
-    shared::{Shared, View, blocking},
+    shared::{Shared, View},
     store::{Row, Span, StoreError},
 };
 use std::collections::BTreeMap;

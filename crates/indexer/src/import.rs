@@ -6,7 +6,9 @@
 //!
 //! Each vault has a task of its own, and each entry is verified. So a vault that is forged or damaged wastes only that task's time.
 
-use crate::{audit::Checkpoints, intake::Intake, position, shared::blocking};
+use crate::{
+    audit::Checkpoints, blocking::blocking, intake::Intake, position, shared::Lacking as _,
+};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Entry, Millis};
 use lantern_vault::{Hour, Parcel, ParcelName, Vault, VaultError};

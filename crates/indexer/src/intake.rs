@@ -7,9 +7,10 @@
 //! the validators' logs.
 
 use crate::{
-    follow::Cursor,
+    blocking::blocking,
+    feed_cursor::Cursor,
     ledger::{Ledger, PARTS, part_of},
-    shared::{Reach, Shared, View, blocking},
+    shared::{Lacking, Reach, Shared, View},
 };
 use lantern_protocol::{
     Address, Entry, EntryId, Invalid, Transfer, ValidatorId, Verify as _, history::Holes,
@@ -101,11 +102,6 @@ impl Intake {
         done
     }
 
-    /// How many slots are due, and not held.
-    pub fn missing(&self) -> u64 {
-        self.missing.load(Relaxed)
-    }
-
     /// Notes that all which the feed of `validator` held at that `moment` has been added, or is a known hole.
     pub fn reached(&self, validator: ValidatorId, moment: Instant) {
         self.state.lock().reached[usize::from(validator)] = Some(moment);
@@ -114,19 +110,6 @@ impl Intake {
     /// Uses a validator's cursor. Move it only past entries that have been added.
     pub fn cursor<T>(&self, validator: ValidatorId, work: impl FnOnce(&mut Cursor) -> T) -> T {
         work(&mut self.state.lock().cursors[usize::from(validator)])
-    }
-
-    /// The first holes after an address, and about `most` at most.
-    pub fn holes(&self, after: Option<Address>, most: usize) -> Holes {
-        let mut holes = Vec::new();
-        for part in after.as_ref().map_or(0, part_of)..PARTS {
-            holes.extend(self.ledger(|ledger| ledger.parts[part].holes(after, most - holes.len())));
-            if holes.len() >= most {
-                let after = holes.last().map(|hole| hole.sender);
-                return Holes { holes, after };
-            }
-        }
-        Holes { holes, after: None }
     }
 
     pub fn knows(&self, id: &EntryId) -> bool {
@@ -236,6 +219,24 @@ impl Intake {
             cursors: state.cursors.clone(),
             part: part.map(|part| state.ledger.parts[part].save()),
         }
+    }
+}
+
+impl Lacking for Intake {
+    fn missing(&self) -> u64 {
+        self.missing.load(Relaxed)
+    }
+
+    fn holes(&self, after: Option<Address>, most: usize) -> Holes {
+        let mut holes = Vec::new();
+        for part in after.as_ref().map_or(0, part_of)..PARTS {
+            holes.extend(self.ledger(|ledger| ledger.parts[part].holes(after, most - holes.len())));
+            if holes.len() >= most {
+                let after = holes.last().map(|hole| hole.sender);
+                return Holes { holes, after };
+            }
+        }
+        Holes { holes, after: None }
     }
 }
 

@@ -18,10 +18,13 @@
 //! The database holds all of the state. So the process may be killed at any moment, or moved to another machine.
 
 mod audit;
+mod blocking;
 mod census;
 mod check;
 mod config;
 mod cursor;
+mod damage;
+mod feed_cursor;
 mod follow;
 mod genesis;
 mod http;
@@ -30,9 +33,11 @@ mod intake;
 mod ledger;
 mod mend;
 mod metrics;
+mod miss;
 mod position;
 mod proof;
 mod repair;
+mod row;
 mod search;
 mod server;
 mod shared;

@@ -1,6 +1,6 @@
 //! What an indexer tells Prometheus. `deploy/alerts.yml` says which values should wake someone.
 
-use crate::source::Miss;
+use crate::miss::Miss;
 use lantern_protocol::{Build, history::IndexerStatus};
 use prometheus_client::{
     encoding::text,

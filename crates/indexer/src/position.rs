@@ -17,6 +17,8 @@ pub const PER_ENTRY: u64 = MAX_BATCH as u64;
 /// How many positions there are in a millisecond. That is 256 entries, and a larger commit borrows from the next.
 pub const PER_MILLISECOND: u64 = 256 * PER_ENTRY;
 
+pub const PER_MINUTE: u64 = 60_000 * PER_MILLISECOND;
+
 pub const PER_DAY: u64 = 86_400_000 * PER_MILLISECOND;
 
 /// The indexer's clock.

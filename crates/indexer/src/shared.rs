@@ -3,9 +3,8 @@
 use crate::{
     Config,
     cursor::Runs,
+    damage::{Alarm, RETRY_AFTER},
     genesis::GenesisState,
-    intake::Intake,
-    mend::Alarm,
     metrics::Metrics,
     position::{self, Window},
     store::{Aside, Head, Row, Store, StoreError, Term},
@@ -16,17 +15,14 @@ use futures_util::{
 };
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Network,
-    history::{IndexerStatus, Order},
+    Address, Network,
+    history::{Holes, IndexerStatus, Order},
 };
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-
-/// How long to wait before asking a database that has failed again.
-pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A validator that has not answered for this long no longer counts as followed.
 const HEARD_WITHIN: Duration = Duration::from_secs(5);
@@ -67,6 +63,15 @@ impl Reach {
     }
 }
 
+/// What the history is known to lack.
+pub trait Lacking: Send + Sync {
+    /// How many slots are due, and not held.
+    fn missing(&self) -> u64;
+
+    /// The first holes after an address, and about `most` at most.
+    fn holes(&self, after: Option<Address>, most: usize) -> Holes;
+}
+
 pub struct Shared {
     pub config: Config,
     pub folder: NetworkFolder,
@@ -77,7 +82,7 @@ pub struct Shared {
     /// Absent until the database has been opened.
     pub view: Mutex<Option<View>>,
     /// Absent until the ledger has been loaded, which may take a while longer.
-    pub intake: Mutex<Option<Arc<Intake>>>,
+    pub intake: Mutex<Option<Arc<dyn Lacking>>>,
     /// The parts of the status that are not worked out afresh for each request.
     pub status: Mutex<IndexerStatus>,
     /// When each validator last answered, and how many transfers it had settled.
@@ -222,15 +227,5 @@ struct Wait<'a>(&'a Shared);
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
         self.0.set_waiting(None);
-    }
-}
-
-/// Runs `work` on a thread that may block.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(done) => done,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task.
-        Err(_) => std::future::pending().await,
     }
 }

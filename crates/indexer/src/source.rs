@@ -1,10 +1,10 @@
 //! Asking a validator one thing at a time, as a stranger. Nothing that it says is checked here.
 
-use crate::shared::{Shared, blocking};
+use crate::{blocking::blocking, miss::Miss, shared::Shared};
 use lantern_net::{Frame, Reader, SendQueue};
 use lantern_protocol::{
-    Invalid, ValidatorId, decode,
-    wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
+    ValidatorId, decode,
+    wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::time::Duration;
 use tokio::{task::JoinSet, time::timeout};
@@ -14,21 +14,6 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Room for the longest request, which lists a page of ids.
 const OUTBOX_BYTES: usize = 1 << 17;
-
-/// Why a source gave nothing. None of these is the indexer's fault, and it always tries again.
-#[derive(Debug, thiserror::Error)]
-pub enum Miss {
-    #[error(transparent)]
-    Connection(#[from] lantern_net::Error),
-    #[error(transparent)]
-    Rejected(RequestError),
-    #[error("it did not answer in time")]
-    Late,
-    #[error("it did not send what was asked for")]
-    Withheld,
-    #[error("it sent something invalid: {0}")]
-    Invalid(#[from] Invalid),
-}
 
 /// A connection to one validator. After a miss it is of no more use.
 pub struct Source {

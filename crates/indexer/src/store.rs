@@ -20,19 +20,20 @@ mod clickhouse;
 mod commit;
 mod sqlite;
 
+pub use crate::row::Row;
 pub use aside::Aside;
 pub use clickhouse::Term;
-pub use commit::{Commit, Key, KeyRow, Salt, Span};
+pub use commit::{Commit, Key, KeyRow, Salt, Span, weight};
 
 use crate::{
     Config, Database,
+    blocking::blocking,
     position::{Position, Window},
-    shared::blocking,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use clickhouse::{ClickHouse, Review};
 use lantern_protocol::{
-    Digest, Millis, Transfer, decode, encode,
+    Digest, Millis, decode, encode,
     history::{Bucket, Order},
 };
 use sqlite::Sqlite;
@@ -77,14 +78,6 @@ pub enum StoreError {
 }
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
-
-/// One stored transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Row {
-    pub position: Position,
-    pub issued: Millis,
-    pub transfer: Transfer,
-}
 
 /// Which transfers a search is for.
 #[derive(Clone, Debug, Default)]

@@ -7,14 +7,17 @@
 
 use crate::{
     audit::{Auditor, Checkpoints, Proved},
-    follow::{Cursor, Followers},
+    blocking::blocking,
+    damage::Damage,
+    feed_cursor::Cursor,
+    follow::Followers,
     import::Import,
     intake::{Intake, Taken},
     ledger::{Ledger, PARTS, Part, part_of},
-    mend::{Damage, Survey, look_out, review, scrub},
+    mend::{Survey, look_out, review, scrub},
     position::{self, PER_MILLISECOND, Position, Window},
     repair::Repair,
-    shared::{Reach, Shared, View, blocking},
+    shared::{Reach, Shared, View},
     store::{Aside, Commit, Head, Store, StoreError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -5,9 +5,10 @@ use super::{
     turns::Visitor,
 };
 use crate::{
+    blocking::blocking,
     position,
     search::record,
-    shared::{Shared, View, blocking},
+    shared::{Shared, View},
     store::{Key, Row},
 };
 use axum::{Extension, Json};

@@ -26,12 +26,12 @@ pub use lease::Term;
 
 use super::{
     Aside, Commit, Filter, Found, Head, KeyRow, Label, MAX_ENDS, Recovered, Result, Row,
-    SEARCH_TIME, Scope, StoreError, arrange, commit::Span,
+    SEARCH_TIME, Scope, StoreError, arrange,
+    commit::{Span, WEIGHT},
 };
 use crate::{
-    census::{PER_MINUTE, WEIGHT},
-    mend::Damage,
-    position::{self, PER_DAY, PER_MILLISECOND, Position, Window},
+    damage::Damage,
+    position::{self, PER_DAY, PER_MILLISECOND, PER_MINUTE, Position, Window},
 };
 use block::{Block, Columns};
 use borsh::BorshDeserialize as _;

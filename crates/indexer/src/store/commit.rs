@@ -1,9 +1,10 @@
 //! A commit: the rows that some entries add to each table.
 
-use super::{Head, Row};
+use super::Head;
 use crate::{
     position::{PER_ENTRY, Position},
     proof::{Proof, header_of},
+    row::Row,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Address, Entry, Millis, Reference, Slot, Transfer, TransferId, encode};
@@ -89,6 +90,12 @@ pub struct KeyRow {
     pub position: Position,
     pub issued: Millis,
 }
+
+/// What a key adds to a sum of keys, here and in SQL. It changes with any column, and wraps.
+pub fn weight(row: &KeyRow) -> u64 {
+    (row.key.wrapping_add(row.issued)).wrapping_mul(row.position.wrapping_mul(2) | 1)
+}
+pub const WEIGHT: &str = "(key + issued) * (position * 2 + 1)";
 
 /// A row of `spans`: the transfers of one commit whose batches were issued in one second.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,9 +15,8 @@ use super::{
     stock::month_of,
 };
 use crate::{
-    census,
     position::{PER_DAY, Position},
-    store::{KeyRow, Row, Span},
+    store::{KeyRow, Row, Span, commit},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -66,7 +65,7 @@ pub trait Weighed {
 /// The column that holds a table's position, and a row's weight.
 fn weight_in_sql(table: &str) -> (&'static str, &'static str) {
     match table {
-        KeyRow::TABLE => ("position", census::WEIGHT),
+        KeyRow::TABLE => ("position", commit::WEIGHT),
         Span::TABLE => (
             "last",
             "(second + first + transfers + amount_high + amount_low) * (last * 2 + 1)",
@@ -83,7 +82,7 @@ impl Weighed for KeyRow {
     }
 
     fn weight(&self) -> u64 {
-        census::weight(self)
+        commit::weight(self)
     }
 }
 
