@@ -306,6 +306,7 @@ pub fn answers() -> Vec<Vec<u8>> {
     let held = vec![ReportedLock {
         signed: proof().first,
         conflicting: Some(proof().second),
+        others: Vec::new(),
         has_more: true,
     }];
     let replies = [

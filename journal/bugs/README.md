@@ -136,7 +136,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z3](Z3-a-liar-keeps-an-archive-waiting.md) |  | A liar could keep an archive behind for ten minutes, and payments with it | Fixed |
 | [Z4](Z4-an-export-with-no-room.md) |  | An archive wrote its peers' logs to a disk that had no room | Fixed |
 | [Z5](Z5-a-control-with-nothing-to-spoil.md) |  | The outside check failed a short run in which no promise was broken | Fixed |
-| [Z6](Z6-a-third-rival-after-a-reboot.md) |  | A validator in doubt dropped a third rival in silence | Partly fixed |
+| [Z6](Z6-a-third-rival-after-a-reboot.md) |  | A validator in doubt dropped a third rival in silence | Fixed |
 | [Z7](Z7-a-base-older-than-its-log.md) |  | A copy of a running store could recover without a confirmed payment | Fixed |
 | [Z8](Z8-a-feed-in-doubt.md) |  | The feed of an old disk in doubt passed for the one that it had lost | Fixed |
 | [Z9](Z9-back-from-the-wrong-disk.md) |  | A copy's feed passed for the whole disk's, once that was put back | Fixed |

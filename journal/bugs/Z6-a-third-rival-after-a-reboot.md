@@ -1,6 +1,10 @@
 # Z6: A validator in doubt dropped a third rival in silence
 
-> 2027-01-02, `8379158`. **Partly fixed.**
+> 2027-01-02, `8379158`. **Fixed.**
+
+**Since 2027-01-08** a doubt drops no rival in silence, whoever took the lock. It logs up to eight for a slot, and reports them to peers, so reads are flagged only for the accounts that they pay. Beyond eight it flags every read, as a recovery does beyond two.
+To keep eight everywhere would, by arithmetic, have made [a reserve buy](K9-frozen-accounts-fill-disks.md) three or four times the memory. So only a doubt does, and only while all locks hold under about 1,000 transfers. That gives nothing to an attacker, who could already flag every read with one lie.
+**The cost:** on a network that cannot thaw, a peer may be an older build, so a report there still has two rivals and a flag. Three rivals and two reboots can then flag other accounts' reads. The open test is a plain one. The rest of this page is from before.
 
 ## How it showed
 

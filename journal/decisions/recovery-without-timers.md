@@ -43,3 +43,13 @@ It is a compromise, for validators with no anchor. Those with one never doubt.
 
 With no anchors, reboots that leave fewer than `2f + 1` voters, beside more than `m` dark, wait for an operator. Among seven, that is two reboots beside one liar. One test demanded otherwise, and now has anchors.
 Seed 5840 of a sweep with reboots stalled in just that way, so the simulator's operators now vouch in that case.
+
+Seven real validators, with no anchors, were upgraded from `8cf3c353` one by one. Each figure is one run of a debug build on a busy machine, from the starts until all voted.
+
+| What happened | Result |
+|---|---|
+| Four are new and three old, and all reboot | 16 s |
+| The same, and a new one has lost its disk | 20 s |
+| The same, but it is an old one that has lost it, and so cannot be excused | The new ones waited, until `lantern trust` |
+| All are new, and all reboot | 14 s |
+| Two reboot beside one dark | Both waited, until `lantern trust` on one |

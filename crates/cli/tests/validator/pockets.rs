@@ -41,8 +41,9 @@ fn pay(cluster: &Cluster, sequence: u64, recipient: Address, amount: u64) -> Sig
     transfer.sign(&cluster.folder.network, &key)
 }
 
-fn decoy(cluster: &Cluster, sequence: u64, amount: u64) -> SignedTransfer {
-    pay(cluster, sequence, wallet(ACCOMPLICE).address(), amount)
+/// It is larger than the payment, which would otherwise be kept as the heaviest.
+fn decoy(cluster: &Cluster, sequence: u64, nth: u64) -> SignedTransfer {
+    pay(cluster, sequence, wallet(ACCOMPLICE).address(), 100 + nth)
 }
 
 /// Takes the liar's place. Of every three reports, one has a lock that is too deep and one promises more for ever.

@@ -149,6 +149,7 @@ impl Forger {
         ReportedLock {
             signed: self.transfer(sender, 0, 1),
             conflicting: Some(self.transfer(sender, 0, 2)),
+            others: vec![self.transfer(sender, 0, 3)],
             has_more: false,
         }
     }

@@ -1,6 +1,6 @@
 //! How large a payment recovery may have *dropped*: been told of by a peer, and not kept. It matters only to reads.
 //!
-//! Recovery keeps at most two conflicting transfers for a slot, and a third that it dropped may be the certified one.
+//! Recovery keeps two conflicting transfers for a slot, and a doubt up to eight. Another that it dropped may be the certified one.
 //! Nothing then says whom that pays, so every reader is warned (P8). Anyone can bring this about with one account, and
 //! a bare warning would soon mean nothing. So it comes with a bound.
 //!

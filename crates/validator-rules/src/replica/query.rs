@@ -9,7 +9,7 @@ use lantern_safety::{Locked, LogIndex, Row, SHARDS};
 pub(crate) fn candidates(locked: &Locked) -> impl Iterator<Item = SignedTransfer> {
     locked
         .iter()
-        .flat_map(|lock| std::iter::once(lock.signed).chain(lock.conflicting.as_deref().copied()))
+        .flat_map(|lock| (0..).map_while(move |nth| lock.candidates().nth(nth).copied()))
 }
 
 impl Replica {
