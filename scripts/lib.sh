@@ -66,3 +66,10 @@ npm_install() {
   [ "$1/node_modules/.package-lock.json" -nt "$1/package-lock.json" ] ||
     npm --prefix "$1" ci --no-audit --no-fund --loglevel=error >&2
 }
+
+# Puts the programs of a PostgreSQL server on the PATH.
+need_postgres() {
+  find_initdb() { command -v initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' | tail -1; }
+  find_initdb >/dev/null || apt_install postgresql
+  PATH=$(dirname "$(realpath "$(find_initdb)")"):$PATH
+}

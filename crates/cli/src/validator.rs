@@ -12,6 +12,12 @@ pub struct Args {
     config: PathBuf,
 }
 
+impl Args {
+    pub fn load(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(&self.config)?)
+    }
+}
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct RunArgs {
@@ -36,9 +42,9 @@ enum Command {
     Template,
 }
 
-pub fn init(args: Args, out: Output) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
-    let validator = lantern_node::init(&config)?;
+pub async fn init(args: Args, out: Output) -> anyhow::Result<()> {
+    let config = args.load()?;
+    let validator = lantern_node::init(&config).await?;
     let store = config.store.display();
     out.print(
         &json!({ "validator": validator, "store": config.store }),
@@ -58,11 +64,11 @@ pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Res
 
     // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    Ok(lantern_node::run(Config::load(&args.config)?).await?)
+    Ok(lantern_node::run(args.load()?).await?)
 }
 
 pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = args.load()?;
     if accept_loss {
         let validator = lantern_node::accept_loss(&config)?;
         out.print(
@@ -86,7 +92,7 @@ pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> a
 }
 
 pub fn trust(args: Args, out: Output) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    let config = args.load()?;
     let validator = lantern_node::trust(&config)?;
     out.print(
         &json!({ "validator": validator, "store": config.store }),

@@ -76,6 +76,8 @@ pub enum Fault {
     Isolate,
     /// Its machine loses every packet to and from those that are not split off at the same time.
     Split,
+    /// It is killed, and loses its witness, as when its machine boots.
+    Reboot,
 }
 
 /// How long after the load a fault ends that lasts for the rest of it. The last payments then do without the node too.
@@ -116,7 +118,7 @@ pub struct Mark {
 #[group(skip)]
 pub struct Options {
     /// Kill, pause, cut off, restart, wipe and roll back nodes, as drawn from this seed.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at", "freeze", "rolling_restart"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze", "rolling_restart"])]
     pub chaos: Option<u64>,
     /// Cut one honest validator off for this long, from ten seconds in.
     #[arg(long, value_name = "SECONDS")]
@@ -133,6 +135,9 @@ pub struct Options {
     /// Kill one honest validator, and start it again at once.
     #[arg(long, value_name = "T")]
     restart_at: Option<u64>,
+    /// Kill one honest validator, delete its witness, and start it again at once.
+    #[arg(long, value_name = "T")]
+    reboot_at: Option<u64>,
     /// Freeze one honest validator for two seconds.
     #[arg(long, value_name = "T")]
     stall_at: Option<u64>,
@@ -140,7 +145,7 @@ pub struct Options {
     #[arg(long, value_name = "K@T+S", value_parser = count_at_for, conflicts_with = "kill_validators")]
     freeze: Option<(usize, u64, u64)>,
     /// Restart every honest validator and every gateway in turn, evenly over the load.
-    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "stall_at", "freeze"])]
+    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze"])]
     rolling_restart: bool,
 }
 
@@ -202,6 +207,9 @@ impl Options {
         }
         if let Some(at) = self.restart_at {
             add(victim()?, Fault::Kill, at, None)?;
+        }
+        if let Some(at) = self.reboot_at {
+            add(victim()?, Fault::Reboot, at, None)?;
         }
         if let Some(at) = self.stall_at {
             add(
@@ -298,7 +306,10 @@ impl Fault {
 
     /// Whether the node is killed first, and started again in the end.
     pub fn kills(self) -> bool {
-        matches!(self, Self::Kill | Self::Backup | Self::Upgrade) || self.loses_data()
+        matches!(
+            self,
+            Self::Kill | Self::Reboot | Self::Backup | Self::Upgrade
+        ) || self.loses_data()
     }
 
     /// Whether a validator loses something that it had synced, and so must recover.

@@ -1,7 +1,7 @@
 //! The file that holds a validator's or a gateway's key.
 //!
 //! Only its owner may read it, it is never overwritten, and no error quotes it. A key that was made
-//! for a test says so, and a real network refuses it.
+//! for a test says so, and a real network refuses it. A validator's key may name its anchor, in a last line.
 
 use crate::FileError;
 use lantern_protocol::{Network, SecretKey};
@@ -18,12 +18,14 @@ use zeroize::Zeroizing;
 pub struct KeyFile {
     seed: Zeroizing<[u8; 32]>,
     test: bool,
+    anchor: Option<String>,
 }
 
 #[derive(Deserialize)]
 struct Text {
     test: bool,
     seed: Zeroizing<String>,
+    anchor: Option<String>,
 }
 
 impl KeyFile {
@@ -32,6 +34,7 @@ impl KeyFile {
         Self {
             seed: Zeroizing::new(rand::random()),
             test,
+            anchor: None,
         }
     }
 
@@ -40,6 +43,7 @@ impl KeyFile {
         Self {
             seed: Zeroizing::new(seed),
             test: true,
+            anchor: None,
         }
     }
 
@@ -51,6 +55,46 @@ impl KeyFile {
     /// Whether it is only for test networks.
     pub fn is_test(&self) -> bool {
         self.test
+    }
+
+    /// The anchor that it is enrolled in, and must not run without.
+    pub fn anchor(&self) -> Option<&str> {
+        self.anchor.as_deref()
+    }
+
+    /// Durably names an anchor in the file at `path`, or none. Only the last line is touched, so the key is never at risk, and
+    /// the folder need not be writable.
+    pub fn set_anchor(path: &Path, anchor: Option<&str>) -> Result<(), FileError> {
+        let write = || -> io::Result<()> {
+            let text = Zeroizing::new(fs::read_to_string(path)?);
+            let kept = match text.trim_end().rsplit_once('\n') {
+                Some((before, last)) if last.trim_start().starts_with("anchor") => before.len() + 1,
+                _ => text.len(),
+            };
+            let mut file = File::options().append(true).open(path)?;
+            file.set_len(kept as u64)?;
+            if let Some(anchor) = anchor {
+                let gap = if text[..kept].ends_with('\n') {
+                    ""
+                } else {
+                    "\n"
+                };
+                let line = format!("{gap}anchor = {}\n", toml::Value::from(anchor));
+                file.write_all(line.as_bytes())?;
+            }
+            file.sync_all()
+        };
+        let failed = |error| {
+            FileError::new(
+                path,
+                format!("cannot change which anchor it names: {error}"),
+            )
+        };
+        write().map_err(failed)?;
+        match Self::load(path)?.anchor() == anchor {
+            true => Ok(()),
+            false => Err(FileError::new(path, "`anchor` must be its last line")),
+        }
     }
 
     /// Writes it durably to `path`, which must not exist.
@@ -92,6 +136,7 @@ impl KeyFile {
         Ok(Self {
             seed,
             test: text.test,
+            anchor: text.anchor,
         })
     }
 

@@ -20,6 +20,8 @@ pub struct Config {
     pub key: PathBuf,
     /// The store's folder.
     pub store: PathBuf,
+    /// The URL of the PostgreSQL database that anchors the log, or `none`. On a real network, `lantern init` needs one or the other.
+    pub anchor: Option<String>,
     /// The file that shows, until the machine next boots, whether the store has gone back. By default it is in memory.
     pub witness: Option<PathBuf>,
     /// The operator's word that the disk never goes back. After a reboot it then counts itself, if it must.
@@ -58,6 +60,7 @@ impl Default for Config {
             network: "network".into(),
             key: "validator.key".into(),
             store: "store".into(),
+            anchor: None,
             witness: None,
             trust_disk: false,
             listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
@@ -89,6 +92,11 @@ impl Config {
         }
         config.vault = (config.vault).map(|vault| vault.within(&path.with_file_name("")));
         Ok(config)
+    }
+
+    /// The anchor's URL, if there is an anchor.
+    pub(crate) fn anchor_url(&self) -> Option<&str> {
+        self.anchor.as_deref().filter(|url| *url != "none")
     }
 
     pub(crate) fn threads(&self) -> Threads {

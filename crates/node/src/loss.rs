@@ -3,7 +3,7 @@
 use crate::{
     Config, Error,
     disk::mend,
-    process::{Files, record},
+    files::{Files, record},
 };
 use lantern_protocol::{ValidatorId, decode};
 use lantern_store::Store;

@@ -32,6 +32,15 @@ pub enum Testimony {
 }
 
 impl Testimony {
+    /// Whether a log that ends here is whole.
+    pub fn vouches_for(self, end: Position) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Seen { synced, written } => (synced..=written).contains(&end),
+            Self::Word(index) => end.index == index,
+        }
+    }
+
     /// Whether a log that ends here has lost records.
     pub(super) fn exposes(self, end: Position) -> bool {
         match self {

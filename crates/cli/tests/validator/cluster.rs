@@ -58,7 +58,7 @@ pub struct Cluster {
 }
 
 /// Holds a port without listening: a validator can bind it, and the kernel gives it to nobody else.
-fn reserve_port() -> TcpSocket {
+pub fn reserve_port() -> TcpSocket {
     lantern_net::bind(([127, 0, 0, 1], 0).into()).unwrap()
 }
 
@@ -327,7 +327,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.kill(&ALL);
+        self.kill(&self.running.keys().copied().collect::<Vec<_>>());
         if std::thread::panicking() {
             ALL.iter()
                 .for_each(|&id| eprintln!("validator {id}:\n{}", self.log(id)));

@@ -37,6 +37,12 @@ pub struct Args {
     /// Replaces the number of cores that the validators share.
     #[arg(long)]
     cores: Option<usize>,
+    /// Has the validators anchor their logs in this PostgreSQL database.
+    #[arg(long, value_name = "URL")]
+    anchor: Option<String>,
+    /// Reboots one honest validator at this time, in a scenario that has no timetable.
+    #[arg(long, value_name = "T")]
+    reboot_at: Option<u64>,
     #[command(flatten)]
     changes: Changes,
     #[command(flatten)]
@@ -105,6 +111,8 @@ impl Args {
                 "network.operators",
                 self.operators.map(|count| count.to_string()),
             ),
+            ("network.anchor", self.anchor.clone()),
+            ("load.reboot_at", self.reboot_at.map(|at| at.to_string())),
             ("network.cores", self.cores.map(|count| count.to_string())),
         ];
         let mut changes = self.changes.clone();

@@ -124,6 +124,7 @@ impl Injector<'_> {
                 .host
                 .pause(node, true)
                 .and_then(|()| self.host.disks.begin_copy(node)),
+            Fault::Reboot => self.host.disks.forget_witness(node),
             Fault::Wipe => self.host.disks.wipe(node),
             Fault::Rollback => self
                 .host

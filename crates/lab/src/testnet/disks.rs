@@ -34,6 +34,15 @@ impl Disks {
         self.discard(&self.files.store(node))
     }
 
+    /// Deletes the witness of `node`, which is dead.
+    pub fn forget_witness(&self, node: Node) -> Result<()> {
+        let config = lantern_node::Config::load(&self.files.config(node))?;
+        let witness = config
+            .witness
+            .context("on many machines, a reboot is a `power_cut`")?;
+        Ok(fs::remove_file(witness)?)
+    }
+
     /// Begins to copy the store of `node`, which is dead or frozen, in place of any earlier copy.
     pub fn begin_copy(&mut self, node: Node) -> Result<()> {
         let store = self.files.store(node);

@@ -268,6 +268,7 @@ impl Files {
         let threads = (2 * cores).div_ceil(self.nodes().len()).min(cores);
         let config = lantern_node::Config {
             key: "key".into(),
+            anchor: spec.anchor.clone(),
             witness: (self.witnesses.as_ref()).map(|folder| folder.join(node.to_string())),
             listen,
             admin: self.admin(node),
@@ -284,6 +285,9 @@ impl Files {
             ..usual
         };
         config.save(&self.config(node))?;
+        if spec.anchor.is_some() {
+            process::lantern_once("anchor setup", &self.config(node))?;
+        }
         process::lantern_once("init", &self.config(node))
     }
 }

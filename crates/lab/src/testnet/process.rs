@@ -61,7 +61,8 @@ pub fn raise_file_limit() {
 /// Runs `lantern COMMAND --config CONFIG` to its end.
 pub fn lantern_once(command: &str, config: &Path) -> Result<()> {
     let output = Command::new(lantern()?)
-        .args([command, "--config"])
+        .args(command.split(' '))
+        .arg("--config")
         .arg(config)
         .output()?;
     ensure!(

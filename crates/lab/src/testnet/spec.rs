@@ -129,6 +129,9 @@ pub struct Shape {
     /// How long each validator's turn to propose a checkpoint lasts.
     #[arg(long)]
     checkpoint_turn_ms: Option<u64>,
+    /// The PostgreSQL database in which validators anchor their logs.
+    #[arg(long, value_name = "URL")]
+    anchor: Option<String>,
 }
 
 /// All that it takes to derive a network.
@@ -145,6 +148,8 @@ pub struct Spec {
     faulty: Option<Faulty>,
     /// The most disk that each validator may use, if not the default.
     pub disk_budget_mib: Option<u32>,
+    /// The database in which validators anchor their logs, if they do.
+    pub anchor: Option<String>,
     parameters: Parameters,
     /// The validators are dealt out to these in turn.
     validator_hosts: Vec<String>,
@@ -222,6 +227,7 @@ impl Shape {
             grants,
             faulty,
             disk_budget_mib,
+            anchor: self.anchor,
             parameters,
             validator_hosts,
             gateway_hosts,

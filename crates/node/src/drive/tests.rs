@@ -43,6 +43,7 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         load: 0,
         machine: Box::new(restore.finish(hub.now())),
         writer: Writer::start(log, witness, storage.clone(), pruner.told()),
+        anchor: None,
         jobs: Jobs::start(storage.clone()),
         pruner,
         next_tick: Instant::now(),

@@ -1,0 +1,75 @@
+//! `lantern anchor`: the row in PostgreSQL that shows whether a validator's disk is whole.
+
+use crate::{output::Output, validator};
+use lantern_node::enrolment::{self, Enrolled, Inspection};
+use serde_json::json;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Make the table in the database that the settings name, and check that the server is fit
+    Setup(validator::Args),
+    /// Tie a stopped validator's key to that anchor. `lantern init` does this for a new one
+    #[command(alias = "enroll")]
+    Enrol(validator::Args),
+    /// Show whether the anchor answers, and whether a process holds the key's row
+    Status(validator::Args),
+    /// Free a stopped validator's key from its anchor. It then recovers from its peers
+    Leave {
+        #[command(flatten)]
+        args: validator::Args,
+        /// The database is gone for good. If it ever came back, an old copy of the key could run on its word
+        #[arg(long)]
+        lost: bool,
+    },
+}
+
+pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
+    match args {
+        Args::Setup(args) => {
+            let anchor = enrolment::set_up(&args.load()?).await?;
+            let prose = format!(
+                "The anchor {anchor} is ready. Run `lantern init` for a new validator,\n\
+                 or stop an existing one and run `lantern anchor enrol`."
+            );
+            out.print(&json!({ "anchor": anchor }), prose);
+        }
+        Args::Enrol(args) => {
+            let (anchor, enrolled) = enrolment::enrol(&args.load()?).await?;
+            let next = match enrolled {
+                Enrolled::Already => "It was already, so nothing has changed.",
+                Enrolled::Whole => "Its store is whole, so its next start is an ordinary one.",
+                Enrolled::Unproved => {
+                    "Nothing shows that its store is whole, so at its next start it waits for its peers."
+                }
+            };
+            let prose = format!("The key is enrolled in the anchor {anchor}. {next}");
+            out.print(&json!({ "anchor": anchor, "enrolled": enrolled }), prose);
+        }
+        Args::Status(args) => {
+            let (anchor, found) = enrolment::inspect(&args.load()?).await?;
+            let row = match found {
+                Inspection::Empty => "It has no row for this key.".into(),
+                Inspection::Left => "This key has left it.".into(),
+                Inspection::Held { records, is_live } => {
+                    let who = if is_live { "A process" } else { "No process" };
+                    format!("Its row covers {records} records. {who} is moving it.")
+                }
+            };
+            let mut value = serde_json::to_value(found)?;
+            value["anchor"] = json!(anchor);
+            out.print(
+                &value,
+                format!("The anchor {anchor} answers, and is fit. {row}"),
+            );
+        }
+        Args::Leave { args, lost } => {
+            let anchor = enrolment::leave(&args.load()?, lost).await?;
+            let prose = format!(
+                "The key has left the anchor {anchor}, and the validator will recover at its next start.\n\
+                 First set anchor = \"none\", or else name another and run `lantern anchor enrol`."
+            );
+            out.print(&json!({ "anchor": anchor }), prose);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! Real validator processes with anchors, in PostgreSQL servers that each test starts for itself.
+
+#[allow(dead_code, reason = "the other tests of validators use the rest")]
+#[path = "../validator/cluster.rs"]
+mod cluster;
+#[allow(dead_code, reason = "likewise")]
+#[path = "../validator/wire.rs"]
+mod wire;
+
+mod faults;
+mod operating;
+mod postgres;
+
+use cluster::{ALL, Cluster, eventually};
+use lantern_protocol::ValidatorId;
+use postgres::Postgres;
+use std::process::Command;
+
+/// A running network whose validators began with no anchor, and were then enrolled in `url`.
+async fn enrolled_in(url: &str) -> Cluster {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&ALL);
+    for id in ALL {
+        cluster.name_anchor(id, Some(url));
+        cluster.succeeds(id, "anchor setup", "is ready");
+        cluster.succeeds(id, "anchor enrol", "Its store is whole");
+    }
+    cluster.restart(&ALL).await;
+    cluster
+}
+
+async fn anchored() -> (Cluster, Postgres) {
+    let postgres = Postgres::new();
+    (enrolled_in(&postgres.url()).await, postgres)
+}
+
+impl Cluster {
+    fn name_anchor(&self, id: ValidatorId, url: Option<&str>) {
+        let path = self.path(id, "validator.toml");
+        let mut config: lantern_node::Config = lantern_net::read_toml(&path).unwrap();
+        config.anchor = url.map(Into::into);
+        config.save(&path).unwrap();
+    }
+
+    #[track_caller]
+    fn succeeds(&self, id: ValidatorId, command: &str, saying: &str) {
+        let output = self.lantern(id, command);
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(
+            output.status.success() && said.contains(saying),
+            "{output:?}"
+        );
+    }
+
+    #[track_caller]
+    fn refuses(&self, id: ValidatorId, command: &str, saying: &str) {
+        let output = self.lantern(id, command);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && said.contains(saying),
+            "{output:?}"
+        );
+    }
+
+    async fn logs(&self, id: ValidatorId, line: &str) {
+        eventually(line, async || self.log(id).contains(line).then_some(())).await;
+    }
+
+    async fn votes(&self, id: ValidatorId) {
+        eventually("voting", async || self.get(id, "/ready").await).await;
+    }
+
+    /// Copies a file or a folder, in place of whatever is there.
+    fn copy(&self, from: (ValidatorId, &str), to: (ValidatorId, &str)) {
+        let [from, to] = [from, to].map(|(id, name)| self.path(id, name));
+        std::fs::remove_dir_all(&to).ok();
+        let copy = Command::new("cp").arg("-RpT").args([from, to]).status();
+        assert!(copy.unwrap().success());
+    }
+}

@@ -1,0 +1,191 @@
+//! The commands, and the servers that are refused.
+
+use crate::{
+    anchored,
+    cluster::{ALL, Cluster, eventually},
+    enrolled_in,
+    postgres::Postgres,
+};
+use lantern_net::{KeyFile, NetworkFolder};
+use lantern_protocol::{Network, Parameters};
+use std::fs;
+
+#[tokio::test]
+async fn validators_anchor_behind_a_pooler_that_shares_connections() {
+    let postgres = Postgres::new();
+    let pooler = postgres.pooler();
+    let cluster = enrolled_in(&pooler.url()).await;
+    cluster.pay(&ALL, &cluster.run(1, 0..10, 1)).await;
+
+    postgres.sql("ALTER SYSTEM SET synchronous_commit = off");
+    postgres.sql("SELECT pg_reload_conf()");
+    cluster.logs(0, "synchronous_commit = off").await;
+    assert_eq!(cluster.get(0, "/ready").await, None);
+
+    postgres.sql("ALTER SYSTEM RESET synchronous_commit");
+    postgres.sql("SELECT pg_reload_conf()");
+    cluster.pay(&ALL, &cluster.run(1, 10..20, 1)).await;
+}
+
+#[tokio::test]
+async fn a_server_that_could_forget_is_refused() {
+    let (cluster, mut postgres) = (Cluster::new().await, Postgres::new());
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.refuses(0, "anchor enrol", "run `lantern anchor setup`");
+    cluster.succeeds(0, "anchor setup", "is ready");
+
+    let standby = postgres.standby();
+    cluster.name_anchor(1, Some(&standby.url()));
+    for command in ["anchor setup", "anchor enrol"] {
+        cluster.refuses(1, command, "standby");
+    }
+    drop(standby);
+
+    postgres.sql("ALTER TABLE lantern_anchors SET UNLOGGED");
+    cluster.refuses(0, "anchor enrol", "unlogged");
+    postgres.sql("ALTER TABLE lantern_anchors SET LOGGED");
+    postgres.start("-c fsync=off");
+    cluster.refuses(0, "anchor enrol", "fsync = off");
+
+    cluster.name_anchor(0, Some("db.example.com"));
+    cluster.refuses(0, "anchor setup", "a URL such as");
+}
+
+#[tokio::test]
+async fn an_anchors_certificate_is_verified() {
+    let mut postgres = Postgres::new();
+    for name in ["server", "other"] {
+        postgres.run(&format!(
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} \
+             -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE \
+             -keyout data/{name}.key -out data/{name}.crt"
+        ));
+    }
+    postgres.start("-c ssl=on");
+    let url = |name| {
+        let root = postgres.path(format!("data/{name}.crt"));
+        format!(
+            "{}?sslmode=verify-full&sslrootcert={}",
+            postgres.url(),
+            root.display()
+        )
+    };
+
+    let cluster = enrolled_in(&url("server")).await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+    let encrypted = "SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid)
+        WHERE application_name = 'lantern-validator'";
+    assert_eq!(postgres.sql(encrypted), "t\n");
+    cluster.name_anchor(0, Some(&url("other")));
+    cluster.refuses(0, "anchor status", "certificate");
+}
+
+#[tokio::test]
+async fn on_a_real_network_init_needs_an_anchor_elsewhere_or_the_word_none() {
+    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    cluster.kill(&ALL);
+    let key = KeyFile::generate(false);
+    let mut genesis = cluster.folder.network.genesis().clone();
+    genesis.test = false;
+    genesis.parameters = Parameters {
+        reserve: 1,
+        chunk_accounts: 8,
+        ..Parameters::default()
+    };
+    genesis.validators[0].key = key.key().address();
+    let real = NetworkFolder {
+        network: Network::new(genesis).unwrap(),
+        peers: cluster.folder.peers.clone(),
+    };
+    real.save(&cluster.config(0).network).unwrap();
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    fs::remove_file(cluster.path(0, "validator.key")).unwrap();
+    key.create(&cluster.path(0, "validator.key")).unwrap();
+
+    cluster.refuses(0, "init", "anchor = \"none\"");
+    let socket = format!("postgres:///postgres?host={}", postgres.path("").display());
+    for url in [
+        postgres.url(),
+        postgres.url().replace("127.0.0.1", "localhost"),
+        socket,
+    ] {
+        cluster.name_anchor(0, Some(&url));
+        cluster.refuses(0, "init", "on this machine");
+    }
+    cluster.name_anchor(0, Some("none"));
+    cluster.succeeds(0, "init", "Created");
+
+    // Settings from before there were anchors still start.
+    cluster.name_anchor(0, None);
+    cluster.start(0, "");
+    cluster.logs(0, "has no anchor").await;
+    cluster.status(0).await;
+}
+
+#[tokio::test]
+async fn init_enrols_a_new_validator_whose_first_start_may_follow_a_reboot() {
+    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    cluster.reboot(&ALL);
+    for id in [0, 1, 2] {
+        fs::remove_dir_all(cluster.path(id, "store")).unwrap();
+        cluster.name_anchor(id, Some(&postgres.url()));
+        cluster.succeeds(id, "anchor setup", "is ready");
+        cluster.succeeds(id, "init", "Created");
+    }
+    cluster.reboot(&[0, 1, 2]);
+    cluster.restart(&[0, 1, 2]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+}
+
+#[tokio::test]
+async fn a_store_that_no_witness_vouches_for_is_enrolled_in_doubt() {
+    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.refuses(0, "anchor enrol", "another process");
+    cluster.reboot(&[0]);
+    cluster.refuses(0, "validator", "run `lantern anchor enrol`");
+    cluster.succeeds(0, "anchor enrol", "waits for its peers");
+    cluster.succeeds(0, "anchor enrol", "nothing has changed");
+
+    cluster.restart(&[0]).await;
+    assert!(cluster.log(0).contains("the disk is in doubt"));
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
+
+#[tokio::test]
+async fn an_enrolled_key_runs_without_its_anchor_only_once_it_has_left() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.kill(&[0]);
+    cluster.copy((0, "validator.key"), (0, "old.key"));
+    for other in [None, Some("none"), Some(&*format!("{}2", postgres.url()))] {
+        cluster.name_anchor(0, other);
+        cluster.refuses(0, "validator", "must not run without it");
+    }
+
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.succeeds(0, "anchor leave", "has left");
+    cluster.name_anchor(0, Some("none"));
+    cluster.restart(&[0]).await;
+    assert!(cluster.log(0).contains("recovering"));
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+
+    // The row knows nothing of that vote, so it must not vouch for an old copy.
+    cluster.kill(&[0]);
+    cluster.copy((0, "validator.key"), (0, "new.key"));
+    cluster.copy((0, "old.key"), (0, "validator.key"));
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.start(0, "");
+    assert!(
+        !eventually("an exit", async || cluster.exit(0))
+            .await
+            .success()
+    );
+    assert!(cluster.log(0).contains("has left its anchor"));
+
+    cluster.kill(&[0]);
+    cluster.copy((0, "new.key"), (0, "validator.key"));
+    cluster.succeeds(0, "anchor enrol", "Its store is whole");
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
+}

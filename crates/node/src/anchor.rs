@@ -1,0 +1,151 @@
+//! The anchor, as a process uses it: taking hold of the row at each load, and the thread that then moves it.
+//!
+//! The rules are [`Anchoring`] and [`Holder`], which the simulator drives too. This only carries their requests, and repeats
+//! each until it is answered. There is no fallback: meanwhile nothing signed leaves, and [`Trouble`] says why.
+
+use crate::{
+    Error,
+    database::{Database, Problem},
+    fair::Lane,
+    hub::{Hub, Work, spawn},
+    trouble::Trouble,
+    writer,
+};
+use lantern_store::Log;
+use lantern_validator_rules::{
+    Anchoring, Held, Input, Restore, Step,
+    anchor::{Displaced, Holder, Round, Row, Standing, Swap},
+};
+use std::{
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender, TryRecvError},
+    },
+    time::{Duration, Instant},
+};
+use tokio::runtime::{self, Runtime};
+
+/// How long after a failure a request is sent again.
+const RETRY: Duration = Duration::from_millis(100);
+
+/// A connection to the anchor, for a thread that may block.
+pub(crate) struct Line {
+    hub: Arc<Hub>,
+    database: Database,
+    runtime: Runtime,
+}
+
+impl Line {
+    pub fn new(hub: &Arc<Hub>, database: Database) -> Result<Self, Error> {
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            hub: hub.clone(),
+            database,
+            runtime,
+        })
+    }
+
+    /// Asks once. After a failure, it waits until the next try is due.
+    fn ask(&mut self, swap: Option<Swap>) -> Option<Row> {
+        let (started, hub) = (Instant::now(), &self.hub);
+        let answer = self.runtime.block_on(self.database.ask(swap));
+        let trouble = (answer.as_ref().err()).map(|why| Trouble::Unanswered(why.to_string()));
+        let before = std::mem::replace(&mut *hub.anchor_trouble.lock(), trouble.clone());
+        match (&trouble, &before) {
+            (Some(trouble), _) if Some(trouble) != before.as_ref() => tracing::error!("{trouble}"),
+            (None, Some(Trouble::Unanswered(_))) => tracing::info!("the anchor answers again"),
+            _ => {}
+        }
+        match answer {
+            Ok(_) => hub.metrics.anchor.observe(started.elapsed().as_secs_f64()),
+            Err(_) => std::thread::sleep(RETRY),
+        }
+        answer.ok()
+    }
+
+    /// Takes hold of the row, for a `log` that `restore` has wholly replayed. If another process has it, this never returns.
+    pub fn hold(
+        &mut self,
+        restore: &mut Restore,
+        log: &mut Log,
+        is_reload: bool,
+    ) -> Result<Held, Error> {
+        let hub = self.hub.clone();
+        let testimony = hub.witness.lock().testimony();
+        let mut anchoring =
+            Anchoring::new(testimony, hub.config.trust_disk, is_reload, rand::random());
+        let mut swap = None;
+        loop {
+            let Some(row) = self.ask(swap) else { continue };
+            let before = anchoring.standing();
+            let step = anchoring.on_row(restore, row);
+            match anchoring.standing() {
+                standing if standing == before || row == Row::Left => {}
+                Standing::Old => tracing::error!(
+                    "the anchor shows that this disk is an old one, or that another process has run with this key"
+                ),
+                _ => {
+                    tracing::warn!("the anchor is empty or has gone back, so the disk is in doubt")
+                }
+            }
+            if anchoring.standing() != Standing::Whole && !matches!(step, Step::Hold(_)) {
+                *hub.anchor_trouble.lock() = Some(Trouble::Claiming);
+            }
+
+            match step {
+                Step::Ask(wait, next) => {
+                    std::thread::sleep(Duration::from_millis(wait));
+                    swap = next;
+                }
+                Step::Claim(record, next) => {
+                    writer::append(log, &record);
+                    log.sync()?;
+                    swap = Some(next);
+                }
+                Step::Hold(held) => return Ok(*held),
+                Step::Left => return Err(Problem::Left.into()),
+                // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
+                Step::Yield => {
+                    tracing::error!("{}", Trouble::Twin);
+                    *hub.anchor_trouble.lock() = Some(Trouble::Twin);
+                    loop {
+                        std::thread::park();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Starts the thread that takes the durable rounds of one `load`. It ends once every sender is dropped. Nothing waits for
+    /// that, since a swap may safely arrive at any later time.
+    pub fn start(self, holder: Holder, load: u64) -> Sender<Round> {
+        let (sender, rounds) = mpsc::channel();
+        spawn("anchor", move || self.run(holder, load, &rounds));
+        sender
+    }
+
+    fn run(mut self, mut holder: Holder, load: u64, rounds: &Receiver<Round>) {
+        loop {
+            match rounds.try_recv() {
+                Ok(round) => holder.on_durable(round),
+                Err(TryRecvError::Disconnected) => return,
+                Err(TryRecvError::Empty) => match holder.swap() {
+                    None => rounds.iter().take(1).for_each(|it| holder.on_durable(it)),
+                    swap => match self.ask(swap).map(|row| holder.on_answer(row)) {
+                        None => {}
+                        Some(Ok(confirmed)) => {
+                            self.tell(Work::Disk(load, Input::Anchored(confirmed)))
+                        }
+                        Some(Err(Displaced)) => return self.tell(Work::Displaced(load)),
+                    },
+                },
+            }
+        }
+    }
+
+    fn tell(&self, work: Work) {
+        self.hub.verified.push(Lane::OWN, Duration::ZERO, work);
+    }
+}

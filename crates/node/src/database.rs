@@ -1,0 +1,284 @@
+//! One validator's row, in PostgreSQL.
+//!
+//! Each request is one message of the simple protocol, and so one transaction and one round trip. It sets nothing, prepares
+//! nothing, and asks in that same transaction whether the server is fit. So it is right behind a pooler, and after a failover.
+//! The answer counts only once the commit has been confirmed. Only numbers and hexadecimal digits are put into a statement.
+
+use crate::Config;
+use lantern_protocol::{Address, Network, decode, encode};
+use lantern_validator_rules::anchor::{Head, Row, Swap};
+use sqlx::{
+    AssertSqlSafe, ConnectOptions as _, PgConnection, Row as _,
+    postgres::{PgConnectOptions, PgRow, PgSslMode},
+};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr, UdpSocket},
+    time::Duration,
+};
+
+/// A request that takes longer, with any connecting, is given up and sent again.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A row with no head is a tombstone.
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS lantern_anchors (
+    network text, validator text, head text, swaps bigint NOT NULL DEFAULT 0, PRIMARY KEY (network, validator))";
+
+const UNDEFINED_TABLE: &str = "42P01";
+const READ_ONLY: &str = "25006";
+
+/// Why an anchor cannot be used. None of these shows the URL, which may hold a password.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Problem {
+    #[error(
+        "on a real network, set `anchor` to the URL of a PostgreSQL database on another machine, and run `lantern anchor setup`. \
+         Or set anchor = \"none\": an old disk, a snapshot or a second process with this key could then make it vote twice"
+    )]
+    Unchosen,
+    #[error("`anchor` must be \"none\", or a URL such as postgres://USER@HOST/DATABASE")]
+    Malformed,
+    #[error("the settings name no anchor; set `anchor` to the URL of a PostgreSQL database")]
+    Unnamed,
+    #[error(
+        "this key is enrolled in the anchor {0}, and must not run without it; name that in `anchor`, or see `lantern anchor leave`"
+    )]
+    Elsewhere(String),
+    #[error(
+        "this key is not enrolled in the anchor {0}; stop the validator, and run `lantern anchor enrol`"
+    )]
+    Unenrolled(String),
+    #[error(
+        "this key has left its anchor, so this key file is an old copy; run `lantern anchor leave` to mend it"
+    )]
+    Left,
+    #[error(
+        "the anchor shows that this key has run, so it must not be given a new store by `lantern init`; just start, and it recovers"
+    )]
+    HasRun,
+    #[error(
+        "the anchor is on this machine, so a snapshot could take it back with the disk; use another machine"
+    )]
+    SameMachine,
+    #[error("the anchor is a standby or is read-only; name the primary server")]
+    Standby,
+    #[error(
+        "the table lantern_anchors is unlogged or temporary, so a crash would empty it; run ALTER TABLE lantern_anchors SET LOGGED"
+    )]
+    Unlogged,
+    #[error(
+        "the anchor has {0} = off, so a power cut could lose what it has confirmed; set that on"
+    )]
+    Unsynced(&'static str),
+    #[error("the anchor has no table; run `lantern anchor setup`")]
+    NoTable,
+    #[error("the row in lantern_anchors is malformed; delete it, and the validator asks its peers")]
+    MalformedRow,
+    #[error("the anchor did not answer within {} s", TIMEOUT.as_secs())]
+    Silent,
+    #[error("the anchor failed: {0}")]
+    Failed(sqlx::Error),
+}
+
+impl From<sqlx::Error> for Problem {
+    fn from(error: sqlx::Error) -> Self {
+        let code = error.as_database_error().and_then(|error| error.code());
+        match code.as_deref() {
+            Some(UNDEFINED_TABLE) => Self::NoTable,
+            Some(READ_ONLY) => Self::Standby,
+            _ => Self::Failed(error),
+        }
+    }
+}
+
+/// Where one key's row is, and a connection to there if the last request succeeded.
+pub(crate) struct Database {
+    options: PgConnectOptions,
+    is_test: bool,
+    /// The row's primary key, in SQL.
+    key: String,
+    connection: Option<PgConnection>,
+}
+
+impl Database {
+    /// The anchor that `config` names, if any. This does not connect.
+    pub fn of(config: &Config, network: &Network, me: Address) -> Result<Option<Self>, Problem> {
+        let Some(url) = config.anchor_url() else {
+            return Ok(None);
+        };
+        if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
+            return Err(Problem::Malformed);
+        }
+        let options: PgConnectOptions = url.parse().map_err(|_| Problem::Malformed)?;
+
+        // Whoever can answer for the anchor can make the validator vote twice. So TLS is never left to chance.
+        let is_test = network.genesis().test;
+        let ssl_mode = match options.get_ssl_mode() {
+            PgSslMode::Prefer | PgSslMode::Allow if !is_test => PgSslMode::VerifyFull,
+            chosen => chosen,
+        };
+        // A pooler refuses a connection that sets `extra_float_digits`.
+        let options = (options.ssl_mode(ssl_mode).extra_float_digits(None))
+            .application_name("lantern-validator")
+            .disable_statement_logging();
+        Ok(Some(Self {
+            options,
+            is_test,
+            key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
+            connection: None,
+        }))
+    }
+
+    /// The same anchor, with a connection of its own.
+    pub fn another(&self) -> Self {
+        Self {
+            options: self.options.clone(),
+            key: self.key.clone(),
+            connection: None,
+            ..*self
+        }
+    }
+
+    /// What the key file calls it.
+    pub fn name(&self) -> String {
+        let options = &self.options;
+        let host =
+            (options.get_socket()).map_or(options.get_host().into(), |it| it.to_string_lossy());
+        let database = options.get_database().unwrap_or(options.get_username());
+        format!("{host}:{}/{database}", options.get_port())
+    }
+
+    /// Makes the table, unless it is there.
+    pub async fn set_up(&mut self) -> Result<Row, Problem> {
+        // Of two that made it at once, one would fail.
+        (self.run(&format!("SELECT pg_advisory_xact_lock(7400); {CREATE};"))).await
+    }
+
+    /// Carries out `swap` as [`Swap::apply`] says, if there is one. Returns the row.
+    pub async fn ask(&mut self, swap: Option<Swap>) -> Result<Row, Problem> {
+        let Some(Swap { expects, new }) = swap else {
+            return self.run("").await;
+        };
+        let (key, new) = (&self.key, quoted(new));
+        let change = match expects.map(quoted) {
+            Some(expects) => format!(
+                "UPDATE lantern_anchors SET head = {new}, swaps = swaps + 1
+                 WHERE (network, validator) = ({key}) AND head IN ({expects}, {new});"
+            ),
+            None => format!(
+                "INSERT INTO lantern_anchors AS held VALUES ({key}, {new})
+                 ON CONFLICT (network, validator) DO UPDATE SET swaps = held.swaps + 1 WHERE held.head = {new};"
+            ),
+        };
+        self.run(&change).await
+    }
+
+    /// Replaces the row, whatever it holds. Only an operator's command may.
+    pub async fn overwrite(&mut self, row: Row) -> Result<(), Problem> {
+        let key = &self.key;
+        let mut change =
+            format!("DELETE FROM lantern_anchors WHERE (network, validator) = ({key});");
+        if row != Row::Empty {
+            let head = row.head().map_or("NULL".into(), quoted);
+            change += &format!("INSERT INTO lantern_anchors VALUES ({key}, {head});");
+        }
+        self.run(&change).await.map(drop)
+    }
+
+    /// Commits `change`, and returns the row as that left it.
+    async fn run(&mut self, change: &str) -> Result<Row, Problem> {
+        let statements = format!(
+            "{change}
+             SELECT head, swaps, pg_is_in_recovery() AS is_standby,
+                 current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
+                 (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'lantern_anchors'::regclass) AS is_logged
+             FROM (SELECT) AS one LEFT JOIN lantern_anchors ON (network, validator) = ({})",
+            self.key
+        );
+        let exchange = async {
+            // After any failure the connection is dropped, so that no late answer is taken for a later request's.
+            let mut connection = match self.connection.take() {
+                Some(connection) => connection,
+                None => self.connect().await?,
+            };
+            let query = sqlx::raw_sql(AssertSqlSafe(statements));
+            let answers = query.fetch_all(&mut connection).await?;
+            let row = read(answers.last().ok_or(sqlx::Error::RowNotFound)?)?;
+            self.connection = Some(connection);
+            Ok(row)
+        };
+        (tokio::time::timeout(TIMEOUT, exchange).await).map_err(|_| Problem::Silent)?
+    }
+
+    async fn connect(&self) -> Result<PgConnection, Problem> {
+        if !self.is_test && self.is_on_this_machine().await.map_err(sqlx::Error::Io)? {
+            return Err(Problem::SameMachine);
+        }
+        Ok(self.options.connect().await?)
+    }
+
+    async fn is_on_this_machine(&self) -> io::Result<bool> {
+        let host = self.options.get_host();
+        if self.options.get_socket().is_some() || host.starts_with('/') {
+            return Ok(true);
+        }
+        let host = host.trim_matches(['[', ']']);
+        let mut addresses = tokio::net::lookup_host((host, self.options.get_port())).await?;
+        Ok(addresses.any(is_ours))
+    }
+}
+
+/// Whether `address` is this machine's: the kernel would then use it at both ends. No packet is sent.
+fn is_ours(address: SocketAddr) -> bool {
+    let ip = address.ip().to_canonical();
+    let anywhere: IpAddr = match ip {
+        IpAddr::V4(_) => [0; 4].into(),
+        IpAddr::V6(_) => [0u8; 16].into(),
+    };
+    let source = UdpSocket::bind((anywhere, 0)).and_then(|socket| {
+        socket.connect((ip, address.port()))?;
+        socket.local_addr()
+    });
+    ip.is_loopback() || ip.is_unspecified() || source.is_ok_and(|source| source.ip() == ip)
+}
+
+fn quoted(head: Head) -> String {
+    format!("'{}'", hex::encode(encode(&head)))
+}
+
+/// The row in an answer, if the server that gave it is fit.
+fn read(answer: &PgRow) -> Result<Row, Problem> {
+    if answer.try_get("is_standby")? {
+        return Err(Problem::Standby);
+    }
+    if !answer.try_get::<bool, _>("is_logged")? {
+        return Err(Problem::Unlogged);
+    }
+    for setting in ["fsync", "synchronous_commit"] {
+        if answer.try_get::<&str, _>(setting)? == "off" {
+            return Err(Problem::Unsynced(setting));
+        }
+    }
+
+    let swaps: Option<i64> = answer.try_get("swaps")?;
+    Ok(match (answer.try_get::<Option<&str>, _>("head")?, swaps) {
+        (_, None) => Row::Empty,
+        (None, Some(_)) => Row::Left,
+        (Some(head), Some(swaps)) => {
+            let head = hex::decode(head).ok().and_then(|bytes| decode(&bytes).ok());
+            Row::Held(head.ok_or(Problem::MalformedRow)?, swaps.cast_unsigned())
+        }
+    })
+}
+
+#[test]
+fn every_spelling_of_loopback_is_this_machine() {
+    let ours = [
+        "127.0.0.1:1",
+        "127.8.8.8:1",
+        "0.0.0.0:1",
+        "[::1]:1",
+        "[::ffff:127.0.0.1]:1",
+    ];
+    assert!(ours.iter().all(|address| is_ours(address.parse().unwrap())));
+}

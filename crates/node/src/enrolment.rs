@@ -1,0 +1,188 @@
+//! What an operator can do with an anchor: set it up, enrol a key in it, look at it, and leave it.
+//!
+//! The key file names its anchor, so that the key cannot run without it. That name is written first and removed last. So a
+//! command that is killed leaves at worst an empty row or a tombstone, and neither vouches for anything.
+
+use crate::{
+    Config, Error,
+    database::{Database, Problem},
+    disk::mend,
+    files::{Files, declare_old, record},
+};
+use lantern_net::KeyFile;
+use lantern_protocol::{Position, decode};
+use lantern_store::{Log, Store};
+use lantern_validator_rules::{
+    LogIndex, Record, Testimony,
+    anchor::{Mark, Row},
+};
+use serde::Serialize;
+use std::time::Duration;
+
+/// A holder swaps its row every second.
+const WATCH: Duration = Duration::from_millis(2_500);
+
+/// What the next start will be, after [`enrol`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Enrolled {
+    /// The key was enrolled already, and nothing has changed.
+    Already,
+    /// The witness showed that the store is whole, so it is an ordinary restart.
+    Whole,
+    /// Nothing showed that, so the validator will ask its peers.
+    Unproved,
+}
+
+/// What an anchor holds for a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "row")]
+pub enum Inspection {
+    /// Nothing.
+    Empty,
+    /// A tombstone.
+    Left,
+    /// The head of a log.
+    Held {
+        /// How long that log is.
+        records: u64,
+        /// Whether a process is moving the row.
+        is_live: bool,
+    },
+}
+
+fn named(files: &Files) -> Result<Database, Problem> {
+    files
+        .anchor
+        .as_ref()
+        .map(Database::another)
+        .ok_or(Problem::Unnamed)
+}
+
+/// Makes the anchor's table, and checks that its server is fit. Returns the anchor's name.
+pub async fn set_up(config: &Config) -> Result<String, Error> {
+    let mut database = named(&Files::load(config)?)?;
+    database.set_up().await?;
+    Ok(database.name())
+}
+
+/// Watches the key's row for a moment. Returns the anchor's name too.
+pub async fn inspect(config: &Config) -> Result<(String, Inspection), Error> {
+    let mut database = named(&Files::load(config)?)?;
+    let before = database.ask(None).await?;
+    tokio::time::sleep(WATCH).await;
+    let inspection = match database.ask(None).await? {
+        Row::Empty => Inspection::Empty,
+        Row::Left => Inspection::Left,
+        row @ Row::Held(head, _) => Inspection::Held {
+            records: head.index(),
+            is_live: row != before,
+        },
+    };
+    Ok((database.name(), inspection))
+}
+
+/// Checks that `lantern init` may go on, before it changes anything. Returns the anchor, if there is one.
+pub(crate) async fn may_found(config: &Config, files: &Files) -> Result<Option<Database>, Error> {
+    let is_test = files.identity.network.genesis().test;
+    files.check_not_enrolled_elsewhere()?;
+    if config.anchor.is_none() && !is_test {
+        return Err(Problem::Unchosen.into());
+    }
+    let Ok(mut database) = named(files) else {
+        return Ok(None);
+    };
+    // A test network may be founded again.
+    if database.ask(None).await? != Row::Empty && !is_test {
+        return Err(Problem::HasRun.into());
+    }
+    Ok(Some(database))
+}
+
+/// Vouches for a store that is known to be whole. Returns the end of its log.
+pub(crate) async fn found(store: &Store, database: &mut Database) -> Result<u64, Error> {
+    let mark = Mark::enrolling(rand::random());
+    let end = record(store, &Record::Anchor(mark))?;
+    (database.overwrite(Row::Held(mark.head_at(LogIndex(end)), 0))).await?;
+    Ok(end)
+}
+
+/// Ties a stopped validator's key to the anchor in its settings.
+pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
+    let files = Files::load(config)?;
+    let mut database = named(&files)?;
+    let name = database.name();
+    files.check_not_enrolled_elsewhere()?;
+    let row = database.ask(None).await?;
+    if files.enrolled_in.is_some() {
+        return match row {
+            Row::Left => Err(Problem::Left.into()),
+            _ => Ok((name, Enrolled::Already)),
+        };
+    }
+
+    let store = Store::lock(files.setup.clone())?;
+    let mut witness = files.witness(config)?;
+    let end = mend(&store).and_then(|()| end_of(&store.open_log()?));
+    let end = match end {
+        Err(lantern_store::Error::Damaged { .. }) => None,
+        end => Some(end?),
+    };
+
+    // This key file is an older copy. It may have run without the row, which then proves nothing.
+    if row.head().is_some() && end.is_some() {
+        declare_old(config, &store)?;
+    }
+    KeyFile::set_anchor(&config.key, Some(&name))?;
+    if row.head().is_some() {
+        return Ok((name, Enrolled::Unproved));
+    }
+
+    if end.is_some_and(|end| witness.testimony().vouches_for(end)) {
+        witness.keep(Testimony::Word(found(&store, &mut database).await?));
+        return Ok((name, Enrolled::Whole));
+    }
+    if row == Row::Left {
+        database.overwrite(Row::Empty).await?;
+    }
+    Ok((name, Enrolled::Unproved))
+}
+
+/// Where a log ends. Its last recovery state names the incarnation.
+fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
+    let mut end = Position {
+        incarnation: 0,
+        index: log.end(),
+    };
+    for index in log.reader().held().rev() {
+        let bytes = log.reader().read(index..index + 1)?.concat();
+        if let Ok(Record::Recovery(state)) = decode(&bytes) {
+            end.incarnation = state.incarnation().0;
+            break;
+        }
+    }
+    Ok(end)
+}
+
+/// Frees a stopped validator's key from its anchor. A copy may have run until now, so the next start recovers.
+/// If the anchor `is_lost`, it gets no tombstone. Returns its name.
+pub async fn leave(config: &Config, is_lost: bool) -> Result<String, Error> {
+    let files = Files::load(config)?;
+    let store = Store::lock_existing(files.setup.clone())?;
+    let mut witness = files.witness(config)?;
+    let name = match (&files.enrolled_in, is_lost) {
+        (Some(name), true) => name.clone(),
+        _ => {
+            files.check_not_enrolled_elsewhere()?;
+            let mut database = named(&files)?;
+            database.overwrite(Row::Left).await?;
+            database.name()
+        }
+    };
+
+    // With no witness, the recovery also waits out its whole quarantine.
+    declare_old(config, &store)?;
+    witness.keep(Testimony::Nothing);
+    KeyFile::set_anchor(&config.key, None)?;
+    Ok(name)
+}

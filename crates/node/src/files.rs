@@ -1,0 +1,122 @@
+//! A validator's files, as its commands and its process open them.
+
+use crate::{
+    Config, Error, archive,
+    database::{Database, Problem},
+    disk::mend,
+    restore,
+    witness::WitnessFile,
+    writer,
+};
+use lantern_net::{KeyFile, NetworkFolder};
+use lantern_protocol::Digest;
+use lantern_store::{Setup, Store};
+use lantern_validator_rules::{Identity, PARKED_BYTES, Record};
+use std::sync::Arc;
+
+/// How many good signatures are remembered: several seconds of the fullest load.
+const SIGNATURE_CACHE: usize = 1 << 20;
+
+/// The log is pruned a segment at a time. This is about a second of the fullest load.
+const LARGEST_SEGMENT: u64 = 32 << 20;
+
+/// What the files that a [`Config`] names say.
+pub(crate) struct Files {
+    pub folder: NetworkFolder,
+    pub identity: Identity,
+    pub setup: Setup,
+    /// The anchor that the settings name, and the name of the one in the key file.
+    pub anchor: Option<Database>,
+    pub enrolled_in: Option<String>,
+}
+
+impl Files {
+    pub fn load(config: &Config) -> Result<Self, Error> {
+        archive::check(config)?;
+        let folder = NetworkFolder::load(&config.network)?;
+        let network = Arc::new(
+            folder
+                .network
+                .clone()
+                .with_backend(config.signatures)
+                .with_signature_cache(SIGNATURE_CACHE),
+        );
+        let key = KeyFile::load_for(&config.key, &network)?;
+        let me = network
+            .committee()
+            .validator(&key.address())
+            .ok_or(Error::NotInCommittee(key.address()))?;
+        let setup = Setup {
+            folder: config.store.clone(),
+            owner: Digest::of(&[&network.id().0, &key.address().0]),
+            genesis_state: NetworkFolder::state(&config.network),
+            // Pruning frees whole segments, so a small budget needs small ones.
+            segment_bytes: config
+                .budget()
+                .map_or(LARGEST_SEGMENT, |bytes| LARGEST_SEGMENT.min(bytes / 64))
+                as u32,
+        };
+
+        let anchor = Database::of(config, &network, key.address())?;
+        let enrolled_in = KeyFile::load(&config.key)?.anchor().map(Into::into);
+        let identity = Identity {
+            network,
+            me,
+            key,
+            entropy: rand::random(),
+            parked_bytes: PARKED_BYTES,
+        };
+        Ok(Self {
+            folder,
+            identity,
+            setup,
+            anchor,
+            enrolled_in,
+        })
+    }
+
+    /// A key that names an anchor may be used with no other, and not without one.
+    pub fn check_not_enrolled_elsewhere(&self) -> Result<(), Problem> {
+        let named = self.anchor.as_ref().map(Database::name);
+        match &self.enrolled_in {
+            Some(name) if named.as_ref() != Some(name) => Err(Problem::Elsewhere(name.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_may_run(&self, config: &Config) -> Result<(), Problem> {
+        self.check_not_enrolled_elsewhere()?;
+        if config.anchor.is_none() && !self.identity.network.genesis().test {
+            tracing::warn!(
+                "this validator has no anchor, so it may not notice an old disk or a twin; see `lantern anchor`"
+            );
+        }
+        match (&self.anchor, &self.enrolled_in) {
+            (Some(database), None) => Err(Problem::Unenrolled(database.name())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn witness(&self, config: &Config) -> Result<WitnessFile, Error> {
+        WitnessFile::open(config, &self.identity.network, self.setup.owner)
+    }
+}
+
+/// Makes the next start recover.
+pub(crate) fn declare_old(config: &Config, store: &Store) -> Result<(), Error> {
+    match record(store, &Record::Suspect) {
+        // We cannot append the record. An operator might later repair the store by hand, and it
+        // would then be trusted although it is old. So wipe it, which also leads to recovery.
+        Err(lantern_store::Error::Damaged { .. }) => restore::wipe(config, store),
+        outcome => Ok(outcome.map(drop)?),
+    }
+}
+
+/// Appends one record, and returns the end of the log.
+pub(crate) fn record(store: &Store, record: &Record) -> Result<u64, lantern_store::Error> {
+    mend(store)?;
+    let mut log = store.open_log()?;
+    writer::append(&mut log, record);
+    log.sync()?;
+    Ok(log.end())
+}
