@@ -1,0 +1,41 @@
+//! Stores that earlier releases wrote.
+
+use crate::cluster::{ALL, Cluster};
+use std::{fs, path::Path, process::Command};
+
+/// The real binary of `8cf3c353` wrote `store-5`, as validator 0 of these tests' network. It made a checkpoint of 28 transfers,
+/// settled three more, locked one, and was killed.
+#[tokio::test]
+async fn a_store_of_version_5_opens_whole() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&ALL);
+    cluster.reboot(&[0]);
+    let (old, config) = (
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/validator/store-5"),
+        cluster.config(0),
+    );
+    fs::copy(
+        old.join("genesis.json"),
+        config.network.join("genesis.json"),
+    )
+    .unwrap();
+    fs::remove_dir_all(&config.store).unwrap();
+    let mut copy = Command::new("cp");
+    copy.arg("-R").args([&old.join("store"), &config.store]);
+    assert!(copy.status().unwrap().success());
+
+    // It has no peer to get anything from. The second start reads what the first has added.
+    for _ in 0..2 {
+        cluster.start(0, "");
+        let status = cluster.status(0).await;
+        assert_eq!(
+            (status.checkpoint, status.settled, status.locked),
+            (28, 31, 1)
+        );
+        cluster.assert_settled(&[0], 31).await;
+        cluster.kill(&[0]);
+    }
+    assert!(!cluster.log(0).contains("recover"));
+    let label = fs::read(config.store.join("label")).unwrap();
+    assert_ne!(label, fs::read(old.join("store/label")).unwrap());
+}
