@@ -154,6 +154,7 @@ pub fn json(bytes: &[u8]) {
         .for_each(use_bundle);
     parsed::<Query>(bytes);
     parsed::<UndecidedQuery>(bytes);
+    parsed::<CreditsQuery>(bytes).map(|query| query.verify(&NETWORK));
     parsed::<AccountView>(bytes);
     parsed::<Problem>(bytes);
     parsed::<Delivered>(bytes);

@@ -170,6 +170,28 @@ fn checkpoint() -> Checkpoint {
     }
 }
 
+fn credits_query() -> CreditsQuery {
+    CreditsQuery {
+        roots: vec![Digest([5; 32])],
+        slots: vec![proof().slot()],
+    }
+}
+
+fn credits() -> Signed<Credits> {
+    signed(
+        1,
+        Credits {
+            asked: credits_query().id(),
+            numbering: query().nonce,
+            read: Some(ReadPlace {
+                root: credits_query().roots[0],
+                place: 2,
+            }),
+            places: vec![Some(3)],
+        },
+    )
+}
+
 fn undecided() -> Signed<UndecidedPage> {
     let transfers = vec![Undecided {
         transfer: proof().first,
@@ -220,6 +242,7 @@ pub fn requests() -> Vec<Request> {
         Request::Read(read.clone()),
         Request::AwaitBarriers(barriers.collect()),
         Request::Undecided(query(), Some(slot)),
+        Request::Credits(credits_query()),
         Request::Payments {
             accounts: vec![query().account],
             from: START,
@@ -345,6 +368,7 @@ pub fn answers() -> Vec<Vec<u8>> {
             ),
         ),
         Reply::Undecided(undecided()),
+        Reply::Credits(credits()),
         Reply::Payments(Payments {
             bundles: vec![bundle()],
             until: START,

@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
 
 ## How it showed
 
@@ -51,3 +51,7 @@ All are in `gateway-rules/tests/gateway/feed.rs`. `a_gateway_that_is_behind_does
 A subscriber that changed gateways every 3 s was never audited, and an early audit did not cover later pages of the same loss. Both are mended: see `losses_do_not_add_up_for_a_subscriber_that_changes_gateway_every_three_seconds` and
 `a_loss_that_goes_on_for_a_moment_is_audited_again`. A second reviewer then traced the first cause, and mended it. A third attacked that.
 On real processes it tried cursors beyond the end, of later and of former incarnations, and with the largest numbers. None hid a payment that lay after it. A random search with reboots and pauses found no silent miss. It found Z33.
+
+## How it was closed
+
+A gateway's `gap` now means *unproved*, and the gateway's test says so, as `losses_in_quick_succession_are_reported_as_unproved`. The SDK looks for [a proof](../decisions/proving-the-books.md) before it reports one: see `a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment`. A subscriber whose sum the SDK does not know, or that reads the feed without an SDK, still gets the gateway's gap.

@@ -54,7 +54,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [R2](R2-threads-outgrew-the-memory.md) | 2 | With 100 validators and no attack, a gateway's threads took it past 2 GB | Fixed |
 | [G3](G3-overloaded-after-voting.md) | 2 | 429, "did not take the request", for a transfer that went out for votes | Fixed |
 | [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Partly fixed |
-| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Partly fixed |
+| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Fixed |
 | [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Partly fixed |
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
@@ -250,7 +250,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z167](Z167-two-more-ways-to-revive-a-payout.md) |  | Resolving, or a look that had to wait, shows a cancelled payout as pending | Fixed |
 | [Z168](Z168-a-restore-forgets-what-was-counted-twice.md) |  | A restore forgets what was counted twice, and expires an invoice that was paid in time | Fixed |
 | [Z169](Z169-a-hidden-witness.md) |  | A witness that was hidden for one run vouches for an old disk | Fixed |
-| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Partly fixed |
+| [Z170](Z170-an-old-payment-hides-a-missing-one.md) |  | A payment from before the shop opened can hide a missing one | Fixed |
 | [Z171](Z171-a-write-off-is-no-loss.md) |  | After writing off a transfer that no log remembers, the service denies what it forgot | Fixed |
 | [Z173](Z173-a-copys-feed-between-doubters.md) |  | A copy's feed passed for the whole disk's, between two validators in doubt | Fixed |
 | [Z174](Z174-the-last-to-report.md) |  | After a reboot of all, two old disks spent twice with every honest voter in reach | Fixed |
@@ -266,7 +266,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z191](Z191-no-way-back-one-release.md) |  | A validator cannot go back one release with its store | Open |
 | [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | Fixed |
 | [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | Fixed |
-| [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Open |
+| [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Fixed |
 | [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Fixed with anchors; a stated limit without |
 | [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Fixed |
 | [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Partly fixed |
@@ -277,7 +277,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z240](Z240-the-explorer-looks-only-once.md) |  | The explorer said that a paid order had no payments, and never looked again | Fixed |
 | [Z241](Z241-a-port-that-browsers-refuse.md) |  | A test network could take a port that browsers refuse | Fixed |
 | [Z242](Z242-the-explorer-drops-the-focus.md) |  | A reference's page lost the keyboard's focus when a payment came | Fixed |
-| [Z244](Z244-a-wrong-opening-time-holds-invoices.md) |  | A wrong `opened_at` holds invoices that nobody paid | Open |
+| [Z244](Z244-a-wrong-opening-time-holds-invoices.md) |  | A wrong `opened_at` holds invoices that nobody paid | Fixed |
 | [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Partly fixed |
 | [Z252](Z252-a-report-that-needs-a-checkpoint.md) |  | Two old disks did without a report that needed a checkpoint | Fixed |
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Open |

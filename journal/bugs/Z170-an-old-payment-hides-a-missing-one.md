@@ -1,6 +1,6 @@
 # Z170: A payment from before the shop opened can hide a missing one
 
-> 2027-01-03, `3287250`. **Partly fixed.**
+> 2027-01-03, `3287250`. **Fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
 
 ## How it showed
 A shop opened with 50.00. An invoice was paid in time, and no feed had its receipt. Only then did a feed show the old payment of 50.00. The invoice expired, and was not held.
@@ -52,3 +52,9 @@ With a wrong `opened_at`, unpaid invoices were held, and each restart held more:
 Two instances were run only by `scripts/test-postgres`, which passed.
 
 The bug was found by the attack on [Z117](Z117-an-opening-balance-counted-twice.md).
+
+## How it was closed
+
+Dates are no longer used. In [a proof](../decisions/proving-the-books.md), a payment that the opening balance may hold counts as new only if validators say that it settled after one of the service's own reads. That also covers a payment whose search was given up. The expected failure is a plain test, and `proofs.rs` has more.
+
+A covered payment still raises no `payment.missing`, since the service cannot know that there is one. It holds the invoices that it could have paid.

@@ -1,6 +1,6 @@
 # Z194: If every gateway hides a payment from a busy shop, its invoice expires
 
-> 2027-01-03, `3287250`. **Open.**
+> 2027-01-03, `3287250`. **Fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
 
 ## How it showed
 
@@ -45,3 +45,7 @@ Expected to fail: `an_invoice_does_not_expire_when_every_gateway_hides_its_payme
 ## The independent attack
 
 There is no fix to attack. An independent reviewer read the first attempt, and agrees that a sum cannot tell a hidden payment from one in flight.
+
+## How it was closed
+
+An invoice now expires only on [a proof](../decisions/proving-the-books.md): validators say which of the shop's payments a read counted. The test above is a plain test, and `cli/tests/credits.rs` shows the same on real processes.

@@ -1,6 +1,6 @@
 # Z244: A wrong `opened_at` holds invoices that nobody paid
 
-> 2027-01-03, `14838ae`. **Open.**
+> 2027-01-03, `14838ae`. **Fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
 
 ## How it showed
 This was run with real processes. An account had an opening balance that no feed showed in full, and `opened_at` was an hour ahead, as if the clock had been at `init`.
@@ -32,3 +32,7 @@ In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_c
 An independent reviewer ran Z170's case against the fix, in the tests' harness, with `opened_at` an hour ahead. An invoice that was paid in time expired, where it had been held. So the fix was undone.
 
 The bug itself was confirmed by the attack on Z170.
+
+## How it was closed
+
+`opened_at` has no part in [a proof](../decisions/proving-the-books.md). Validators tell an old payment from a new one, so Z258's test passes beside these two, which are plain tests. If they cannot, as after most have restarted while the service was away, the invoice is still held, whatever the clock said.

@@ -6,8 +6,9 @@ use super::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Address, Blocked, Bundle, DoubleVote, Equivocation, LaneProof, LaneQuery, Millis, Query,
-    ReadProof, Receipt, Signed, SignedTransfer, Slot, UndecidedPage, ValidatorId, Verified,
+    Address, Blocked, Bundle, Credits, CreditsQuery, DoubleVote, Equivocation, LaneProof,
+    LaneQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, UndecidedPage,
+    ValidatorId, Verified,
     api::{AccountView, Code, Delivered, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
@@ -139,6 +140,8 @@ pub enum Call {
     Lanes(Address),
     /// List an account's undecided transfers.
     Undecided(UndecidedQuery),
+    /// Ask which payments a read counted.
+    Credits(Verified<CreditsQuery>),
 }
 
 impl Call {
@@ -151,6 +154,7 @@ impl Call {
             }
             Self::Receipt(_) => cost::RECEIPT,
             Self::Undecided(_) => cost::UNDECIDED,
+            Self::Credits(query) => cost::UNDECIDED + query.slots.len() as u64 / cost::SLOTS,
             Self::Deliver(receipt) => {
                 let bytes =
                     borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
@@ -172,6 +176,7 @@ pub enum Response {
     LaneRead(LaneProof),
     Lanes(Arc<LanesView>),
     Undecided(Vec<Signed<UndecidedPage>>),
+    Credits(Vec<Signed<Credits>>),
 }
 
 /// Why there is no receipt, or no answer.

@@ -292,6 +292,10 @@ impl Gateway {
             }
             Call::LaneRead(query) => self.lane_reads.call(context, client, query, ticket),
             Call::Read(query) => self.reads.call(context, client, query, ticket),
+            Call::Credits(query) => {
+                self.quorum_calls
+                    .credits(context, client, ticket, query.into_inner())?
+            }
             Call::Undecided(query) => self.quorum_calls.undecided(context, client, ticket, query),
         }
         Ok(())

@@ -1,5 +1,5 @@
 //! Quorum calls: requests that go to many validators, and end once enough have replied. They are
-//! deliveries of receipts, requests for account information, and pages of undecided transfers.
+//! deliveries of receipts, requests for account information, pages of undecided transfers, and questions about credits.
 //!
 //! A call keeps one matching reply from each validator, and asks the silent ones again. A request
 //! or a reply can be hundreds of kilobytes long, so both are charged to the client who asked.
@@ -17,7 +17,7 @@ use super::{
     tuning::quorum_calls as tuning,
 };
 use lantern_protocol::{
-    Address, BASE_DEPTH, MAX_DEPTH, Receipt, ValidatorId,
+    Address, BASE_DEPTH, CreditsQuery, MAX_DEPTH, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
     wire::{AccountInfo, Delivery, Reply, Request, RequestError},
 };
@@ -130,6 +130,23 @@ impl QuorumCalls {
         if call.answer_if_ready(context) {
             self.close(id);
         }
+    }
+
+    /// Fails at once if too few validators are new enough to answer.
+    pub fn credits(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        ticket: Ticket,
+        query: CreditsQuery,
+    ) -> Result<(), Code> {
+        let request = Request::Credits(query);
+        let to: Vec<_> = able(context, &request).collect();
+        if to.len() <= context.network.faults() {
+            return Err(Code::Unavailable);
+        }
+        self.start(context, client, ticket, to, request);
+        Ok(())
     }
 
     fn start(
@@ -368,6 +385,12 @@ fn is_look(request: &Request) -> bool {
     matches!(request, Request::AccountInfo(_) | Request::Lanes(_))
 }
 
+/// The validators that can be reached, and that know this kind of request.
+fn able(context: &Context, request: &Request) -> impl Iterator<Item = ValidatorId> {
+    let version = request.version();
+    (context.peers.up()).filter(move |&peer| context.peers.speaks(peer, version))
+}
+
 /// What a question is about.
 fn subject(request: &Request) -> Option<Subject> {
     match request {
@@ -447,6 +470,9 @@ impl QuorumCall {
                         .is_none_or(|proof| proof.slot().sender == *address)
             }
             (Request::Lanes(address), Reply::Lanes(info)) => lanes::is_about(info, address),
+            (Request::Credits(query), Reply::Credits(page)) => {
+                page.signer == from && page.statement.answers(query)
+            }
             (Request::Undecided(query, after), Reply::Undecided(page)) => {
                 page.signer == from
                     && page.statement.query == *query
@@ -524,6 +550,20 @@ impl QuorumCall {
                 });
                 let view = || lanes::merge(&context.network, *address, infos.collect());
                 (self.has_seen_enough(context)).then(|| Response::Lanes(Arc::new(view())))
+            }
+            // Only the caller can tell which answers are of use, so it is given all that come in time.
+            Request::Credits(_) => {
+                let has_all =
+                    able(context, &self.request).all(|peer| self.replies.contains_key(&peer));
+                let is_enough = match has_all || self.repeats >= tuning::REPEATS_FOR_CREDITS {
+                    true => self.replies.len() > context.network.faults(),
+                    false => has_retried && self.replies.len() >= quorum,
+                };
+                let pages = replies.filter_map(|reply| match reply {
+                    Reply::Credits(page) => Some(page),
+                    _ => None,
+                });
+                is_enough.then(|| Response::Credits(pages.cloned().collect()))
             }
             _ if self.replies.len() < quorum => None,
             Request::Deliver(_) => {

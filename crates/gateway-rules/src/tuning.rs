@@ -210,6 +210,9 @@ pub mod cost {
     /// Every validator signs a list of undecided transfers.
     pub const UNDECIDED: u64 = 20;
 
+    /// It signs which payments a read counted too, and that costs one more for each so many slots.
+    pub const SLOTS: u64 = 2;
+
     /// A subscriber may bring an old cursor, for which every validator reads its disk.
     pub const SUBSCRIBE: u64 = 20;
 
@@ -477,6 +480,9 @@ pub mod quorum_calls {
 
     /// When a caller is told to try again, so that it can try another gateway too.
     pub const CALLER_TIMEOUT: Duration = Duration(5_000);
+
+    /// After so many repeats, which take two seconds, a question about credits makes do with fewer than a quorum.
+    pub const REPEATS_FOR_CREDITS: u32 = 3;
 
     /// How long a list goes on without a caller. It is as slow as a read, so it lasts as long.
     pub const LIST_LIFETIME: Duration = super::reads::LIFETIME;

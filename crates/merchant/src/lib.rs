@@ -26,6 +26,7 @@ mod late_refunds;
 mod links;
 mod orders;
 mod payout;
+mod proof;
 mod reconcile;
 pub mod records;
 mod send_log;
@@ -80,8 +81,6 @@ pub struct Merchant {
     public_reads: Semaphore,
     /// The index of the gateway that last showed a payment which the feeds had not.
     gateway: watch::Sender<usize>,
-    /// Whether the feeds have been started before.
-    has_followed: AtomicBool,
     /// The books' `reconciled_at` when this instance started. Only a later comparison counts.
     outdated_comparison: Option<Millis>,
     /// Whether this instance has found the books short, and is yet to record what came of that.
@@ -124,6 +123,7 @@ impl Merchant {
             _ => Reference(rand::random()),
         };
         let books = Books::open(&config, network, keeping, salt).await?;
+        proof::mark_opening(&books, &client, config.account).await?;
         Ok(Arc::new(Self {
             outdated_comparison: books.totals().await?.reconciled_at,
             is_searching: AtomicBool::new(false),
@@ -138,7 +138,6 @@ impl Merchant {
             payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
-            has_followed: AtomicBool::new(false),
             may_be_undecided: Notify::new(),
         }))
     }

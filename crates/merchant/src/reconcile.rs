@@ -1,12 +1,11 @@
 //! Checking the books against a quorum, and only then expiring invoices.
 //!
-//! A gateway cannot forge a payment, but it can leave one out, and validators prune their feeds. A quorum
-//! read proves how much had been credited when it began. If the books do not reach that sum, a search
-//! starts at the other gateways, and what it does not find is reported as missing. An invoice expires only
-//! after a read that began past its deadline has been through this. `books/reconciling.rs` says which
-//! invoices stay open even then.
+//! A gateway cannot forge a payment, but it can leave one out, and validators prune their feeds. A quorum read proves how
+//! much had been credited when it began, and `proof.rs` works out how much of that the books lack. If the feeds do not
+//! bring it, a search starts at the other gateways, and what that does not find is reported as missing. An invoice expires
+//! only after a read that began past its deadline has been through this. `books/reconciling.rs` says which stay open even then.
 
-use crate::{Error, Merchant, books::Comparison, feed, now, records::Totals, undecided};
+use crate::{Error, Merchant, feed, proof::Proof, records::Totals, undecided};
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
@@ -17,12 +16,14 @@ use tokio_util::task::AbortOnDropHandle;
 /// The pause between quorum reads. An overdue invoice expires only after one, so this is about how
 /// late that happens.
 const INTERVAL: Duration = Duration::from_secs(2);
-/// How long the feed may bring nothing before a search starts.
+/// How long the feeds may bring none of what is lacking before a search starts.
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a search may bring nothing before the money is called missing.
+/// How long a search may bring none of it before the money is called missing.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(12);
 /// How many times over a wait may be extended by progress. Dust must not extend it for ever.
 const EXTENSIONS: u32 = 30;
+/// How often a wait looks for new payments. Each look that finds some asks every validator about them.
+const POLL: Duration = Duration::from_millis(100);
 
 /// The totals, with no payment counted both in the opening balance and as received, and whether that is exact.
 ///
@@ -64,87 +65,56 @@ pub async fn checked_totals(
 
 /// Reconciles every few seconds.
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
-    let Merchant {
-        books,
-        client,
-        config,
-        ..
-    } = &*merchant;
-
+    let books = &merchant.books;
     let start_search = || AbortOnDropHandle::new(tokio::spawn(feed::search(merchant.clone())));
     let mut search = None;
     loop {
-        // In this order: whatever the books hold now was certified before the read begins.
-        let (before, suspect_before) = books.totals_and_suspect().await?;
-        let began = now();
-        let counters = client.read(config.account).await?.counters;
-        let credited = counters.credited;
-
-        let mut credited_at_most = credited;
-        if counters.undecided {
-            merchant.may_be_undecided.notify_one();
-            if before.explained() > credited {
-                let at_most = undecided::credited_at_most(&merchant).await;
-                credited_at_most = at_most.unwrap_or(u128::MAX);
-            }
-        }
-
-        let known_missing = before.missing;
-        let expected = credited.saturating_sub(known_missing);
-        if !reaches(&merchant, expected, FEED_TIMEOUT).await? {
-            // A search brings new payments before old ones, and they may cover the sum.
+        let mut proof = Proof::begin(&merchant).await?;
+        let is_short = !is_brought(&mut proof, FEED_TIMEOUT).await?;
+        if is_short {
+            // This has every indexer asked too.
             books.doubt().await?;
             merchant.is_searching.store(true, SeqCst);
             search = Some(start_search());
-            reaches(&merchant, expected, SEARCH_TIMEOUT).await?;
+            is_brought(&mut proof, SEARCH_TIMEOUT).await?;
         }
 
-        let comparison = Comparison {
-            began,
-            credited,
-            explained_before: before.explained(),
-            counted_twice_before: before.counted_twice,
-            suspect_before,
-            doubted_before: before.doubted_at,
-            reconciled_before: before.reconciled_at,
-            era: before.era,
-            credited_at_most,
-        };
-        let missing = books.reconcile(&comparison).await?;
-        if books.totals().await?.era == comparison.era {
+        let comparison = proof.end().await?;
+        let is_noted = books.reconcile(&comparison).await?;
+        if is_noted || !is_short {
             merchant.is_searching.store(false, SeqCst);
         }
-        if missing > known_missing {
-            let missing = merchant.money(missing);
+        if comparison.missing() > comparison.before.missing {
+            let missing = merchant.money(comparison.missing());
             tracing::error!(
                 "a quorum says that {missing} more was paid than any gateway has shown"
             );
         }
-        let is_wanted = missing > 0 || comparison.may_be_covered();
+        let is_wanted = comparison.missing() > 0 || comparison.may_be_covered();
         search = is_wanted.then(|| search.unwrap_or_else(start_search));
 
-        books.close_overdue_invoices(&comparison).await?;
-        books.reconcile_loss(&comparison).await?;
+        if is_noted {
+            books.close_overdue_invoices(&comparison).await?;
+            books.reconcile_loss(&comparison).await?;
+        }
         sleep(INTERVAL).await;
     }
 }
 
-/// Whether the books reach `expected` before they stand still for `patience`.
-async fn reaches(merchant: &Merchant, expected: u128, patience: Duration) -> Result<bool, Error> {
+/// Waits for the books to take in what the read counted, until they have come no nearer for `patience`. Says whether they
+/// have, for all that can be shown.
+async fn is_brought(proof: &mut Proof<'_>, patience: Duration) -> Result<bool, Error> {
     let began = Instant::now();
-    let mut moved = Instant::now();
-    let mut last = 0;
+    let (mut moved, mut least) = (began, i128::MAX);
     loop {
-        let explained = merchant.books.totals().await?.explained();
-        if std::mem::replace(&mut last, explained) != explained {
-            moved = Instant::now();
+        let news = proof.advance().await?;
+        if news.at_least < least {
+            (moved, least) = (Instant::now(), news.at_least);
         }
-        if explained >= expected
-            || moved.elapsed() > patience
-            || began.elapsed() > patience * EXTENSIONS
-        {
-            return Ok(explained >= expected);
+        let is_over = moved.elapsed() > patience || began.elapsed() > patience * EXTENSIONS;
+        if is_over || (news.at_least <= 0 && !proof.may_improve()) {
+            return Ok(news.at_least <= 0);
         }
-        sleep(Duration::from_millis(50)).await;
+        sleep(POLL).await;
     }
 }

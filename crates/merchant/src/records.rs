@@ -76,6 +76,15 @@ pub struct Payment {
 }
 
 impl Payment {
+    /// The slot that its id names.
+    pub(crate) fn slot(&self) -> Slot {
+        let sequence = self.id.rsplit('-').next().and_then(|it| it.parse().ok());
+        Slot {
+            sender: self.sender,
+            sequence: sequence.expect("an id ends in a sequence"),
+        }
+    }
+
     /// The id of the payment in `slot`.
     pub fn id_of(slot: Slot) -> String {
         format!("{}-{}", slot.sender, slot.sequence)

@@ -8,6 +8,7 @@
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
+//! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
 //! Each can be given one *flaw*, a rule weakened as in an earlier draft. Every flaw must lead to a
 //! counterexample, which shows both that the rule is needed and that the model can fail.
@@ -16,6 +17,7 @@
 //! They leave out paging, timers, floods, clocks that step back, and the witness, which only picks the kind of start.
 
 pub mod checkpoints;
+pub mod credits;
 pub mod doubt;
 pub mod payments;
 pub mod send_log;
@@ -65,6 +67,7 @@ impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for doubt::Scenario {}
 impl Searchable for send_log::Scenario {}
+impl Searchable for credits::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
 pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {

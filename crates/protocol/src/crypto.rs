@@ -75,6 +75,7 @@ pub(crate) mod tag {
     pub const SIGNATURES: &[u8] = &[7];
     pub const STAKE: &[u8] = &[8];
     pub const STAKE_RETRY: &[u8] = &[9];
+    pub const CREDITS: &[u8] = &[10];
 }
 
 /// An Ed25519 public key: the name of an account or of a validator.

@@ -23,6 +23,7 @@ mod sealed {
     impl Sealed for lantern_protocol::LaneResult {}
     impl Sealed for super::UndecidedPage {}
     impl Sealed for super::Cut {}
+    impl Sealed for lantern_protocol::Credits {}
 }
 
 impl Safety {

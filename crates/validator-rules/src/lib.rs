@@ -148,7 +148,7 @@ impl Validator {
         Self {
             follower: Follower::new(validators, cursors),
             finisher: Finisher::default(),
-            reads: Reads::default(),
+            reads: Reads::new(first_id),
             rejoin: Rejoin::new(&replica, &mut net),
             reporter: Reporter::new(validators),
             checkpoints: Checkpoints::default(),

@@ -102,6 +102,7 @@ impl Validator {
                 self.reads.on_lane_read(now, to, read, round)?;
             }
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
+            Request::Credits(query) => self.reads.on_credits(replica, net, to, &query)?,
             Request::Undecided(query, after) => {
                 let read = Read {
                     queries: vec![query],

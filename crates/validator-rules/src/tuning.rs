@@ -400,6 +400,12 @@ pub mod reads {
     /// The most reads on one connection. Lists are counted apart, since a gateway passes on each client's by itself.
     pub const MAX_READS_PER_CONNECTION: usize = 128;
 
+    /// How many answers can still be asked about. They take 6 MB, and are half a minute of 2,000 reads a second.
+    pub const ANSWERS_KEPT: usize = 1 << 16;
+
+    /// Placing so many slots is charged as showing one signed transfer is. So a caller gets 64,000 a second.
+    pub const SLOTS_PER_SIGNATURE: usize = 16;
+
     /// How long a read is kept after it was last asked. A reader that still waits asks again sooner.
     pub const READ_TIMEOUT: Duration = Duration(10_000);
 

@@ -24,8 +24,6 @@ pub struct Feed {
     pub client: Client,
     pub account: Address,
     pub cursor: String,
-    /// How many times a connection has failed.
-    pub breaks: u64,
     gateway: usize,
     events: Option<Events>,
     /// An event as far as it is verified, and the rest of its bundles.
@@ -38,7 +36,6 @@ impl Feed {
         Self {
             account,
             cursor: cursor.unwrap_or_else(|| OLDEST.into()),
-            breaks: 0,
             gateway: client.favourite.load(Relaxed),
             events: None,
             arriving: None,
@@ -62,7 +59,6 @@ impl Feed {
                 Ok(paid) => return Ok(paid),
                 Err(miss) => miss,
             };
-            self.breaks += 1;
             self.move_to(self.gateway + 1);
             chances -= 1;
             if chances == 0 {

@@ -410,11 +410,10 @@ fn a_paused_subscriber_is_given_nothing_until_it_resumes_and_holds_up_no_other()
     assert_eq!(amounts(&world, 1).len(), 20);
 }
 
-/// An open bug (K11). The subscriber is shown every payment. But each of a quorum then loses a stretch before an audit can
-/// pass, and the gateway cannot tell those from one stretch that it has missed.
+/// K11. The subscriber is shown every payment. But each of a quorum then loses a stretch before an audit can pass, and the
+/// gateway cannot tell those from one stretch that it has missed. So it says so, and the subscriber's SDK looks for a proof.
 #[test]
-#[should_panic(expected = "a gap was reported, and nothing was missed")]
-fn losses_in_quick_succession_do_not_add_up_to_a_gap() {
+fn losses_in_quick_succession_are_reported_as_unproved() {
     let mut world = World::new(4, 20);
     subscribe(&mut world, 0, 1, None);
     for validator in 0..3 {
@@ -424,10 +423,7 @@ fn losses_in_quick_succession_do_not_add_up_to_a_gap() {
     }
     world.run(10_000);
     assert_eq!(amounts(&world, 1).len(), 9);
-    assert!(
-        events(&world, 1).all(|event| !event.gap),
-        "a gap was reported, and nothing was missed"
-    );
+    assert!(events(&world, 1).any(|event| event.gap));
 }
 
 /// Links break, validators lose their feeds, one lies, and the subscriber pauses, or resumes at a gateway that has just started.

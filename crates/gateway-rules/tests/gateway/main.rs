@@ -4,6 +4,7 @@
 mod asking;
 mod backlog;
 mod busy_committee;
+mod credits;
 mod draining;
 mod feed;
 mod hidden_overload;

@@ -142,13 +142,12 @@ impl Scripted {
 
     pub fn answer(&mut self, RequestFrame { id, request }: RequestFrame) -> Option<Reply> {
         let busy = Some(Reply::Rejected(RequestError::Busy));
+        let not_ready = Some(Reply::Rejected(RequestError::NotReady));
         match request {
             _ if self.role == Role::Dark => None,
             Request::Vote(_) if self.role == Role::Busy => busy,
             _ if !self.may_show(&request) => busy,
-            Request::Vote(_) if self.role == Role::Joining => {
-                Some(Reply::Rejected(RequestError::NotReady))
-            }
+            Request::Vote(_) if self.role == Role::Joining => not_ready,
             Request::Vote(batch)
                 if self.role == Role::Selective
                     && (batch.batch.transfers().iter())
@@ -224,6 +223,7 @@ impl Scripted {
                     gap: page.gap,
                 }))
             }
+            Request::Credits(query) => Some(self.credits(&query)),
             Request::Status => Some(Reply::Status(Status {
                 phase: Phase::Voting,
                 clock: self.clock,
@@ -267,6 +267,15 @@ impl Scripted {
             self.spent_until = self.now + cost;
         }
         may
+    }
+
+    fn credits(&self, query: &lantern_protocol::CreditsQuery) -> Reply {
+        Reply::Credits(self.sign(lantern_protocol::Credits {
+            asked: query.id(),
+            numbering: Default::default(),
+            read: None,
+            places: vec![None; query.slots.len()],
+        }))
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

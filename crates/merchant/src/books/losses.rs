@@ -80,7 +80,7 @@ impl Books {
             return Ok(());
         }
         let mut write = self.write().await?;
-        let is_current = write.totals.era == comparison.era && !write.awaits_instances();
+        let is_current = write.totals.era == comparison.before.era && !write.awaits_instances();
         let Some(mut loss) = Loss::read(&mut write.db).await?.filter(|_| is_current) else {
             return write.rollback().await;
         };

@@ -1,34 +1,24 @@
 //! What a quorum read says of the books, and so which invoices may expire.
 //!
-//! A read gives only a sum: all that the account was ever credited. Payments keep arriving while it is
-//! under way, so it bounds what the books lack from two sides.
+//! Each read ends in a [`Comparison`], which bounds what the books lack (`proof.rs`). An overdue invoice expires only if
+//! one of these proves that it was not paid:
 //!
-//! - Whatever of that sum the books still cannot explain some time *after* the read is certainly
-//!   missing. New payments hide this shortfall, so in a busy shop it can be zero although a payment
-//!   is lost.
-//! - The books lacked at most what they could not explain *before* the read. Payments in flight
-//!   inflate this bound. When it is zero, the books are proved complete.
+//! - More is due than the books can lack. Usually they lack nothing.
+//! - It was opened after the last *doubt*, and every read since has shown that nothing more is lacking. An invoice's id is
+//!   random, so no payment can name it before it exists. So one lost receipt holds only the invoices of its time.
 //!
-//! The books are *in doubt* from when a search for money begins, or a feed admits a gap or is interrupted, until
-//! they are proved whole. Meanwhile an invoice is held open if what they lack could have paid it. So neither an outage nor
-//! pruning expires an invoice that was paid in time. An invoice opened after the last sign of loss, or with
-//! more due than could be lacking, expires as usual. So one lost receipt, or lost dust, holds few.
-//!
-//! A payment from before the shop opened is in the opening balance already, and would cover a missing one. So the
-//! second bound leaves out *early* payments: those that name no invoice or link, and are dated before `opened_at`. That
-//! time is one clock's word, so it moves no sum and begins no doubt. It only keeps a doubt alive for the invoices that are in it.
-//!
-//! The limit: if every gateway that is followed leaves a payment out and admits no gap, and new payments hide the shortfall until
-//! its invoice is overdue, that invoice expires. Its receipt then marks it as overlooked.
+//! Any other is held open, and so is one that an undecided payment names. No clock, feed or gateway has a say in that.
 
 use super::{Books, Write, sql};
 use crate::{
     Error, Hold, Invoice, Status,
-    records::{HistoryCursor, Kind, Totals},
+    records::{DepositLink, HistoryCursor, Kind, Payment, Totals},
     send_log::Opening,
 };
-use lantern_protocol::Millis;
+use lantern_protocol::{Lack, Marks, Millis, Reference, Slot};
+use serde::{Deserialize, Serialize};
 use sqlx::AnyConnection;
+use std::collections::HashSet;
 
 /// A page at a time, so that payments do not wait long behind it.
 const OVERDUE: &str = "WHERE status = 'open' AND expires_at < $1 AND (expires_at, id) > ($2, $3) \
@@ -37,7 +27,10 @@ const OVERDUE: &str = "WHERE status = 'open' AND expires_at < $1 AND (expires_at
 /// The name under which the books keep what the last read said was credited, among the cursors.
 const CREDITED: &str = "credited";
 
-/// The name under which they keep the sum of the early payments.
+/// The name under which they keep their [`Progress`].
+const PROGRESS: &str = "progress";
+
+/// The name under which an earlier version kept what is now [`Progress::old`].
 const EARLY: &str = "early";
 
 /// The sum that is kept under `name`.
@@ -51,44 +44,110 @@ async fn note(db: &mut AnyConnection, name: &str, sum: u128) -> Result<(), Error
     Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
 }
 
-/// One quorum read, beside the books as they were just before it.
+/// What the reads so far have shown of the books' payments, which are taken in order of number.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// How many comparisons have been noted.
+    pub round: u64,
+    /// The last payment that a comparison has taken in.
+    pub compared: u64,
+    /// Every read counts the payments up to this one, but for those that are `unsettled`.
+    pub settled: u64,
+    pub unsettled: Vec<(Slot, u64)>,
+    /// The opening balance, and where validators stood at a read after it was set.
+    pub opening: (u128, Marks),
+    /// When a loss was last given up. Invoices and deposit links from before then may have payments in that balance.
+    pub given_up_at: Option<Millis>,
+    /// The payments that it may hold already: those that are still asked about, and the sum of the rest.
+    pub suspects: Vec<(Slot, u64)>,
+    pub old: u128,
+    /// Where the witnesses stood at the last read that raised a doubt, if all said.
+    pub doubt: Option<Marks>,
+}
+
+impl Progress {
+    /// Begins again with `marks`, since the opening balance of `totals` may hold any payment so far. Each start raises a doubt.
+    pub fn reopen(&mut self, totals: &Totals, marks: Marks) {
+        self.opening = (totals.opening_balance, marks);
+        if self.round > 0 {
+            self.given_up_at = self.given_up_at.max(totals.doubted_at);
+        }
+    }
+
+    /// How much more of the opening balance `totals` count twice, if every suspect is old.
+    pub fn cover(&self, totals: &Totals) -> u128 {
+        let suspects: u128 = self.suspects.iter().map(|it| u128::from(it.1)).sum();
+        let old = (self.old + suspects).min(totals.opening_balance);
+        old.saturating_sub(totals.counted_twice)
+    }
+}
+
+async fn progress(db: &mut AnyConnection, totals: &Totals) -> Result<Progress, Error> {
+    let row = sql::find::<HistoryCursor>(db, "id", &[PROGRESS])
+        .await?
+        .pop();
+    if let Some(kept) = row.and_then(|row| serde_json::from_str(&row.cursor).ok()) {
+        return Ok(kept);
+    }
+    // If an earlier version has compared these books, it did so with the payments from before this start.
+    let early = noted(db, EARLY).await?.unwrap_or(0);
+    Ok(Progress {
+        compared: totals.reconciled_at.map_or(0, |_| totals.era),
+        old: totals
+            .reconciled_at
+            .map_or(0, |_| early.max(totals.counted_twice)),
+        ..Progress::default()
+    })
+}
+
+async fn keep(db: &mut AnyConnection, progress: &Progress) -> Result<(), Error> {
+    let cursor = serde_json::to_string(progress).expect("it is plain JSON");
+    let id = PROGRESS.into();
+    Ok(sql::put(db, &[HistoryCursor { id, cursor }]).await?)
+}
+
+/// One quorum read, beside the books.
 pub struct Comparison {
     /// When the read began.
     pub began: Millis,
+    /// The totals then. The read says nothing of books that have been restored since.
+    pub before: Totals,
     /// All that the account had been credited, by the read.
     pub credited: u128,
-    /// How much the books could explain before the read began.
-    pub explained_before: u128,
-    /// How much of the opening balance they counted twice then.
-    pub counted_twice_before: u128,
-    /// How much more of it they may have counted twice, to judge by the dates of payments.
-    pub suspect_before: u128,
-    /// Their last sign of loss then.
-    pub doubted_before: Option<Millis>,
-    /// When the read began that they had last been compared with then.
-    pub reconciled_before: Option<Millis>,
-    /// Their era then. The read says nothing of books that have been restored since.
-    pub era: u64,
-    /// The most that the account can have been credited with the payments that the books held then. A read does not
-    /// count one whose sender equivocated, until its receipt is delivered.
-    pub credited_at_most: u128,
+    /// What the books lack, if they count no more twice than those totals say.
+    pub lack: Lack,
+    /// Whether they may lack a payment that they did not at the last doubt.
+    pub raises_doubt: bool,
+    /// The references of payments that the read may have left out, since their senders equivocated.
+    pub undecided: HashSet<Reference>,
+    /// Where its witnesses stood.
+    pub marks: Marks,
+    /// What to keep for the next read.
+    pub progress: Progress,
 }
 
 impl Comparison {
-    /// The most that the books can have lacked when the read began.
+    /// The most that the books can lack, of what was paid before the read began.
     pub(super) fn most_lacking(&self) -> u128 {
-        let surely_explained = self.explained_before.saturating_sub(self.suspect_before);
-        self.credited.saturating_sub(surely_explained)
+        let cover = self.progress.cover(&self.before);
+        cover.saturating_add_signed(self.lack.at_most)
     }
 
-    /// Whether an early payment may be covering one that the books lack.
+    /// What they certainly lack.
+    pub fn missing(&self) -> u128 {
+        self.lack.at_least.try_into().unwrap_or(0)
+    }
+
+    /// Whether a payment from before the opening may be covering one that they lack.
     pub fn may_be_covered(&self) -> bool {
-        self.suspect_before > 0 && self.most_lacking() > 0
+        self.progress.cover(&self.before) > 0 && self.most_lacking() > 0
     }
 
     /// Why the overdue `invoice` must stay open, if it must.
     fn hold(&self, invoice: &Invoice, totals: &Totals) -> Option<Hold> {
-        // An invoice's id is random, so no payment can name it before it exists.
+        if self.undecided.contains(&invoice.id) {
+            return Some(Hold::Unreconciled);
+        }
         let existed = invoice.created_at <= totals.doubted_at?;
         // Its payments that came after the read began are both in `due` and in the bound, which is safe.
         let could_be_paid = u128::from(invoice.due()) <= self.most_lacking();
@@ -120,36 +179,14 @@ impl Write<'_> {
         self.totals.counted_twice = self.totals.counted_twice.max(counted_twice);
     }
 
-    /// Notes that early payments of `amount` in all have been recorded.
-    pub(super) async fn add_early(&mut self, amount: u128) -> Result<(), Error> {
-        if amount == 0 {
-            return Ok(());
-        }
-        let early = noted(&mut self.db, EARLY).await?.unwrap_or(0);
-        note(&mut self.db, EARLY, early + amount).await
-    }
-
-    /// Takes the payments that were suspect before `comparison` for new, if no open invoice is in doubt. Otherwise
-    /// a wrong `opened_at` would keep the books in doubt for ever.
-    async fn clear_suspects(&mut self, comparison: &Comparison) -> Result<(), Error> {
-        if comparison.suspect_before == 0 || self.awaits_instances() {
-            return Ok(());
-        }
-        if let Some(doubted_at) = self.totals.doubted_at {
-            let in_doubt = "WHERE status = 'open' AND created_at <= $1 LIMIT 1";
-            let found =
-                sql::select::<Invoice>(&mut self.db, in_doubt, &[doubted_at.into()]).await?;
-            if !found.is_empty() {
-                return Ok(());
-            }
-        }
-        // The read says nothing of any that have come since.
-        let early = noted(&mut self.db, EARLY).await?.unwrap_or(0);
-        let compared = comparison.counted_twice_before + comparison.suspect_before;
-        if early.min(self.totals.opening_balance) > compared {
-            return Ok(());
-        }
-        note(&mut self.db, EARLY, early.min(self.totals.counted_twice)).await
+    /// Whether an invoice that is in doubt is still open, or may be at an instance that is awaited.
+    async fn has_invoice_in_doubt(&mut self) -> Result<bool, Error> {
+        let Some(doubted_at) = self.totals.doubted_at else {
+            return Ok(false);
+        };
+        let in_doubt = "WHERE status = 'open' AND created_at <= $1 LIMIT 1";
+        let found = sql::select::<Invoice>(&mut self.db, in_doubt, &[doubted_at.into()]).await?;
+        Ok(!found.is_empty() || self.awaits_instances())
     }
 
     /// Notes a sign of loss: later than the last one, and than every invoice, whatever any clock has said.
@@ -163,54 +200,96 @@ impl Write<'_> {
 }
 
 impl Books {
-    /// Notes that the feed may have skipped payments.
+    /// Notes that the books may lack a payment.
     pub async fn doubt(&self) -> Result<(), Error> {
         let mut write = self.write().await?;
         write.doubt().await?;
         write.commit().await
     }
 
-    /// Notes what `comparison` shows. Says how much is missing.
-    pub async fn reconcile(&self, comparison: &Comparison) -> Result<u128, Error> {
+    /// The totals, and what earlier reads have shown.
+    pub async fn progress(&self) -> Result<(Totals, Progress), Error> {
         let mut write = self.write().await?;
-        let totals = &mut write.totals;
-        // Another instance's read may be the newer one, so what it found missing stands until the next.
-        let is_overtaken = totals.reconciled_at != comparison.reconciled_before
-            && comparison.credited.saturating_sub(totals.explained()) < totals.missing;
-        if totals.era != comparison.era || is_overtaken {
-            return Ok(totals.missing);
+        let progress = progress(&mut write.db, &write.totals.clone()).await?;
+        let totals = write.totals.clone();
+        write.rollback().await?;
+        Ok((totals, progress))
+    }
+
+    /// Notes `marks` from a read that began after the opening balance was set.
+    pub async fn mark_opening(&self, marks: Marks) -> Result<(), Error> {
+        let mut write = self.write().await?;
+        let mut kept = progress(&mut write.db, &write.totals.clone()).await?;
+        kept.reopen(&write.totals, marks);
+        keep(&mut write.db, &kept).await?;
+        write.commit().await
+    }
+
+    /// A page of the payments that come after the one with this `number`.
+    pub async fn payments_after(&self, number: u64) -> Result<Vec<Payment>, Error> {
+        let after = "WHERE number > $1 ORDER BY number LIMIT 4096";
+        self.select(after, &[number.into()]).await
+    }
+
+    /// Of the invoices and deposit links that `payments` name, those that were made by `time`.
+    pub async fn named_by(
+        &self,
+        payments: &[Payment],
+        time: Millis,
+    ) -> Result<HashSet<Reference>, Error> {
+        let references: Vec<_> = payments.iter().map(|payment| payment.reference).collect();
+        let invoices = self.find::<Invoice>(&references).await?;
+        let links = self.find::<DepositLink>(&references).await?;
+        let invoices = invoices.iter().map(|it| (it.id, it.created_at));
+        let all = invoices.chain(links.iter().map(|it| (it.id, it.created_at)));
+        Ok(all.filter(|it| it.1 <= time).map(|it| it.0).collect())
+    }
+
+    /// Notes what `comparison` shows, unless the books have been restored or compared since it began. Says whether it did.
+    pub async fn reconcile(&self, comparison: &Comparison) -> Result<bool, Error> {
+        let (before, mut next) = (&comparison.before, comparison.progress.clone());
+        let mut write = self.write().await?;
+        let round = progress(&mut write.db, before).await?.round;
+        if write.totals.era != before.era || round != next.round {
+            write.rollback().await?;
+            return Ok(false);
         }
 
         // The books cannot truly explain more than was credited. If they seem to, the feed has shown payments
         // that the opening balance already held, and that surplus would hide a later loss.
-        let surplus = comparison
-            .explained_before
-            .saturating_sub(comparison.credited_at_most);
-        // Not added to the present figure, since another instance may have measured the same surplus.
-        let counted_twice = totals
-            .counted_twice
-            .max(comparison.counted_twice_before + surplus);
-        let known = totals.counted_twice;
-        totals.counted_twice = counted_twice.min(totals.opening_balance);
-        if totals.counted_twice != known {
+        let totals = &mut write.totals;
+        let surplus = comparison.lack.at_most.min(0).unsigned_abs();
+        let counted_twice = (before.counted_twice + surplus).min(totals.opening_balance);
+        if counted_twice > totals.counted_twice {
+            totals.counted_twice = counted_twice;
             write.entry.opening = Some(Opening::of(totals));
         }
 
-        let missing = comparison.credited.saturating_sub(totals.explained());
-        let is_news = missing > totals.missing;
-        totals.missing = missing;
+        let is_news = comparison.missing() > totals.missing;
+        totals.missing = comparison.missing();
         totals.reconciled_at = Some(comparison.began);
-
-        if is_news {
+        if comparison.raises_doubt {
             write.doubt().await?;
-            write.tell(Kind::PaymentMissing, &write.totals.clone());
-        } else if comparison.most_lacking() == 0 && totals.doubted_at == comparison.doubted_before {
+        } else if comparison.most_lacking() == 0 && totals.doubted_at == before.doubted_at {
             totals.doubted_at = None;
         }
-        write.clear_suspects(comparison).await?;
+        if is_news {
+            write.tell(Kind::PaymentMissing, &write.totals.clone());
+        }
+
+        // Suspects matter only to the invoices that were open when they came.
+        if !write.has_invoice_in_doubt().await? {
+            if comparison.may_be_covered() {
+                next.reopen(&write.totals, comparison.marks.clone());
+            }
+            next.suspects.clear();
+            next.old = write.totals.counted_twice;
+        }
+        next.round += 1;
+        keep(&mut write.db, &next).await?;
         note(&mut write.db, CREDITED, comparison.credited).await?;
         write.commit().await?;
-        Ok(missing)
+        Ok(true)
     }
 
     /// What the account had been credited, by the last read that was compared with the books.
@@ -218,19 +297,13 @@ impl Books {
         noted(&mut *self.readers.acquire().await?, CREDITED).await
     }
 
-    /// The totals, and how much more of the opening balance they count twice if every early payment is old.
-    pub async fn totals_and_suspect(&self) -> Result<(Totals, u128), Error> {
-        let mut db = self.readers.acquire().await?;
-        loop {
-            let early = noted(&mut db, EARLY).await?;
-            let totals: Totals = sql::only(&mut db).await?;
-            // Both must be of one moment.
-            if noted(&mut db, EARLY).await? == early {
-                let early = early.unwrap_or(0).min(totals.opening_balance);
-                let suspect = early.saturating_sub(totals.counted_twice);
-                return Ok((totals, suspect));
-            }
-        }
+    /// Whether any open invoice's deadline has passed by `time`.
+    pub async fn has_overdue_invoice(&self, time: Millis) -> Result<bool, Error> {
+        let any = "WHERE status = 'open' AND expires_at < $1 LIMIT 1";
+        Ok(!self
+            .select::<Invoice>(any, &[time.into()])
+            .await?
+            .is_empty())
     }
 
     /// Expires or holds each open invoice whose deadline had passed when the read began.
@@ -257,7 +330,7 @@ impl Books {
 
     async fn close(&self, overdue: &[Invoice], comparison: &Comparison) -> Result<(), Error> {
         let mut write = self.write().await?;
-        if write.awaits_instances() || write.totals.era != comparison.era {
+        if write.awaits_instances() || write.totals.era != comparison.before.era {
             return write.rollback().await;
         }
 

@@ -326,12 +326,11 @@ async fn one_honest_gateway_of_four_shows_a_busy_shop_its_payment() {
     );
 }
 
-/// A known issue (Z194): every gateway hides the payment, and new ones cover the quorum's sum.
+/// Z194: every gateway hides the payment, and new ones cover the quorum's sum.
 #[tokio::test]
-#[should_panic(expected = "it was paid in time")]
 async fn an_invoice_does_not_expire_when_every_gateway_hides_its_payment() {
-    // A stall of this machine can put the books in doubt, which holds the invoice by luck.
-    for _ in 0..10 {
+    // A stall of this machine can hold the invoice by luck, so there are ten tries.
+    let attempt = async |_| {
         let shop = Shop::funded(1_000).await;
         shop.linger().await;
 
@@ -345,7 +344,8 @@ async fn an_invoice_does_not_expire_when_every_gateway_hides_its_payment() {
         };
         let invoice = eventually(is_judged).await;
         assert_ne!(invoice["status"], "expired", "it was paid in time");
-    }
+    };
+    futures_util::future::join_all((0..10).map(attempt)).await;
 }
 
 #[tokio::test]
@@ -398,7 +398,7 @@ async fn a_receipt_that_no_validator_has_is_delivered_and_not_taken_off_the_open
 
 impl Shop {
     /// A shop that was paid 50.00 before it opened, and the receipt of that, which no feed has shown yet.
-    async fn with_an_opening_balance() -> (Self, Receipt) {
+    pub async fn with_an_opening_balance() -> (Self, Receipt) {
         let mut shop = Self::open().await;
         shop.stop().await;
         let old = (shop.committee).certify(shop.transfer(NO_REFERENCE, 5000), now());
@@ -540,7 +540,7 @@ impl Shop {
         id
     }
 
-    fn hold_all_reads(&self, holds: bool) {
+    pub fn hold_all_reads(&self, holds: bool) {
         for gateway in &self.gateways {
             gateway.holds_reads.send_replace(holds);
         }
@@ -625,10 +625,9 @@ async fn an_opening_time_that_is_yet_to_come_expires_no_paid_invoice() {
     shop.invoice_once(&id, "status", "paid").await;
 }
 
-/// A known issue (Z244): the clock was an hour ahead at `init`, and has been put right. A top-up comes while the service
+/// Z244: the clock was an hour ahead at `init`, and has been put right. A top-up comes while the service
 /// is stopped.
 #[tokio::test]
-#[should_panic(expected = "an unpaid invoice is held")]
 async fn an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice() {
     let (mut shop, _) = Shop::opened_after_a_payment(3_600_000).await;
     let id = shop.unpaid_beside_a_top_up(now()).await;
@@ -636,9 +635,8 @@ async fn an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice() {
     assert_eq!(status, "expired", "an unpaid invoice is held");
 }
 
-/// A known issue (Z244): as that, but the service returns only when `opened_at` has passed.
+/// Z244: as that, but the service returns only when `opened_at` has passed.
 #[tokio::test]
-#[should_panic(expected = "an unpaid invoice is held")]
 async fn nor_does_one_that_has_passed_meanwhile() {
     let (mut shop, _) = Shop::opened_after_a_payment(1).await;
     let date = shop.config.opened_at.unwrap() - 1;
@@ -659,9 +657,8 @@ async fn cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt() 
         .await;
 }
 
-/// A known issue (Z170): `init` sets `opened_at` a minute back, and the old payment is from that minute.
+/// Z170: `init` sets `opened_at` a minute back, and the old payment is from that minute.
 #[tokio::test]
-#[should_panic(expected = "an invoice that was paid in time expired")]
 async fn a_payment_from_just_before_the_opening_does_not_stand_in_for_a_missing_one() {
     let (mut shop, old) = Shop::opened_after_a_payment(-59_000).await;
     let (id, _) = paid_unseen(&mut shop).await;

@@ -22,7 +22,7 @@ impl Request {
     pub fn version(&self) -> u8 {
         match self {
             Self::ReportInDoubt { .. } => 4,
-            Self::LaneRead(_) | Self::Lanes(_) | Self::Blocked(_) => 5,
+            Self::LaneRead(_) | Self::Lanes(_) | Self::Blocked(_) | Self::Credits(_) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -36,6 +36,7 @@ impl Request {
             | Self::Lanes(_)
             | Self::AwaitBarriers(_)
             | Self::Undecided(..)
+            | Self::Credits(_)
             | Self::Receipt(_)
             | Self::AccountInfo(_)
             | Self::Payments { .. }

@@ -188,6 +188,12 @@ const REQUESTS: &[Sample<Request>] = &[
         })
     },
     |forger| Request::AwaitBarriers((0..3).map(|signer| forger.barrier(signer)).collect()),
+    |_| {
+        Request::Credits(CreditsQuery {
+            roots: vec![],
+            slots: vec![],
+        })
+    },
     |_| Request::Undecided(reads::query(), None),
     |_| Request::Payments {
         accounts: vec![address(CAROL)],
@@ -355,6 +361,15 @@ const REPLIES: &[Sample<Reply>] = &[
             yours: None,
         }))
     },
+    |forger| {
+        let page = Credits {
+            asked: Digest::default(),
+            numbering: Nonce::default(),
+            read: None,
+            places: vec![Some(1)],
+        };
+        Reply::Credits(forger.statement(0, page))
+    },
     |_| Reply::Rejected(RequestError::Busy),
     |forger| Reply::SharedEntries([forger.entries(), forger.entries()].concat()),
     |forger| {
@@ -399,6 +414,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::LaneRead(_)
         | Request::Lanes(_)
         | Request::Undecided(..)
+        | Request::Credits(_)
         | Request::Payments { .. }
         | Request::Notices { .. }
         | Request::Export(_)
@@ -428,6 +444,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::AccountInfo(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::ReadBarrier(_) | Reply::ReadResult(..) | Reply::LaneResult(..) => 1,
         Reply::Lanes(info) => info.locks.len(),
+        Reply::Credits(_) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
         Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) => 0,
         Reply::Payments(page) => page

@@ -11,7 +11,7 @@ pub fn query() -> Query {
     }
 }
 
-fn counters(next: u64, credited: u128, debited: u128) -> Counters {
+pub fn counters(next: u64, credited: u128, debited: u128) -> Counters {
     Counters {
         next,
         credited,
@@ -21,7 +21,7 @@ fn counters(next: u64, credited: u128, debited: u128) -> Counters {
 }
 
 /// What validators 0, 1, 2 and so on sign, when the query is the second of three.
-fn proof(network: &Network, said: &[Counters]) -> ReadProof {
+pub fn proof(network: &Network, said: &[Counters]) -> ReadProof {
     let other = |seed| Query {
         nonce: Nonce([seed; 16]),
         account: address(seed),

@@ -102,6 +102,7 @@ fn vectors() -> Value {
         "query": reads::query(),
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),
+        "credits": crate::credits::vectors(),
         "undecided_pages": reads::pages(),
         "checkpoint": both(&checkpoints::checkpoint(&network)),
         "wire": { "ask": bytes(&ask), "answer": bytes(&answer) },

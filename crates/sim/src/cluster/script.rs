@@ -142,6 +142,16 @@ impl Cluster {
 
     /// A quorum read of a wallet, from `validators` alone.
     pub fn read(&mut self, wallet: usize, validators: &[ValidatorId]) -> Option<Balance> {
+        let (query, proof) = self.prove(wallet, validators)?;
+        proof.verify(&self.founding.network, &query).ok()
+    }
+
+    /// The query and the proof of such a read, unchecked.
+    pub fn prove(
+        &mut self,
+        wallet: usize,
+        validators: &[ValidatorId],
+    ) -> Option<(Query, ReadProof)> {
         let query = Query {
             nonce: Nonce(self.dice.bytes()),
             account: self.founding.address(wallet),
@@ -189,7 +199,7 @@ impl Cluster {
             leaves: 1,
             witnesses: witnesses.into_values().collect(),
         };
-        proof.verify(&self.founding.network, &query).ok()
+        Some((query, proof))
     }
 
     /// A wallet's account at one validator. All its counters are zero if it does not exist there.

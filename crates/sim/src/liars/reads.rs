@@ -1,9 +1,10 @@
 //! Answers a read at once, with a barrier that hides all or can never be reached, and with well-signed false
-//! counters. It denies receipts, undecided transfers and payments.
+//! counters. It denies receipts, undecided transfers and payments, and misplaces credits.
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Counters, Position, Read, ReadBarrier, ReadResult, UndecidedPage,
+    Counters, Credits, CreditsQuery, Nonce, Position, Read, ReadBarrier, ReadPlace, ReadResult,
+    UndecidedPage,
     wire::{Reply, Request, RequestError},
 };
 
@@ -14,11 +15,14 @@ impl Lie for LiesInReads {
         if let Request::Read(read) = request {
             misread(mouth, to, read);
         }
+        if let Request::Credits(query) = request {
+            misplace(mouth, to, query);
+        }
     }
 
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         match &mut reply {
-            Reply::ReadBarrier(_) | Reply::ReadResult(..) => return,
+            Reply::ReadBarrier(_) | Reply::ReadResult(..) | Reply::Credits(_) => return,
             Reply::Receipt(_) => {
                 reply = Reply::Rejected(
                     mouth
@@ -48,6 +52,21 @@ impl Lie for LiesInReads {
         }
         mouth.reply(to, reply);
     }
+}
+
+/// Its own root is the last, if it has the highest number among the witnesses.
+fn misplace(mouth: &mut Mouth, to: To, query: &CreditsQuery) {
+    let places = query
+        .slots
+        .iter()
+        .map(|_| mouth.dice.pick(&[None, Some(0), Some(2)]));
+    let credits = Credits {
+        asked: query.id(),
+        numbering: Nonce::default(),
+        read: query.roots.last().map(|&root| ReadPlace { root, place: 1 }),
+        places: places.collect(),
+    };
+    mouth.reply(to, Reply::Credits(mouth.sign(credits)));
 }
 
 fn misread(mouth: &mut Mouth, to: To, read: &Read) {

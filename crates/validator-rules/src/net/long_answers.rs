@@ -15,7 +15,7 @@ use lantern_safety::Instant;
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
-pub(super) struct LongAnswers {
+pub(crate) struct LongAnswers {
     /// Each caller that is in debt.
     limits: BTreeMap<Source, RateLimit<SHOWN_PER_MILLI>>,
 }

@@ -26,7 +26,7 @@ use lantern_protocol::{
     wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use lantern_safety::{Duration, Instant, Pending};
-use long_answers::LongAnswers;
+pub(crate) use long_answers::LongAnswers;
 use relays::Relays;
 use std::{cell::LazyCell, collections::BTreeSet};
 

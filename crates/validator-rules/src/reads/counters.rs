@@ -1,5 +1,6 @@
 //! What round two of a read signs.
 
+use super::credits::Answers;
 use crate::replica::Replica;
 use lantern_protocol::{
     Counters, LaneCounters, LaneQuery, LaneResult, Query, Read, ReadResult, wire::Reply,
@@ -14,6 +15,7 @@ pub(super) fn of_accounts(
     replica: &Replica,
     read: &Read,
     skipped: &BTreeSet<u16>,
+    answers: &mut Answers,
 ) -> Pending<Reply> {
     let ledger = replica.safety().ledger();
     let count = |(query, index): (&Query, u16)| {
@@ -28,9 +30,11 @@ pub(super) fn of_accounts(
     };
     let counters: Vec<_> = read.queries.iter().zip(0..).map(count).collect();
 
+    let root = read.tree(&counters).root();
+    answers.note(replica, root);
     let result = replica.safety().sign_claim(ReadResult {
         leaves: counters.len() as u32,
-        root: read.tree(&counters).root(),
+        root,
     });
     result.map_with(counters, |result, counters| {
         Reply::ReadResult(counters, result)

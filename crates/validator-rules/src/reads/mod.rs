@@ -31,6 +31,7 @@
 //! honest voter's barrier, so a read with no flag misses nothing. But any one validator can set the flag, so it proves nothing.
 
 mod counters;
+mod credits;
 mod undecided;
 mod waits;
 
@@ -42,8 +43,10 @@ use super::{
     replica::Replica,
     tuning::reads::{MAX_READS_PER_CONNECTION, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM},
 };
+use credits::Answers;
 use lantern_protocol::{
-    Address, Digest, LaneQuery, Query, Read, ReadBarrier, Signed, Slot, ValidatorId,
+    Address, CreditsQuery, Digest, LaneQuery, Nonce, Query, Read, ReadBarrier, Signed, Slot,
+    ValidatorId,
     wire::{Reply, RequestError},
 };
 use lantern_safety::{Instant, Pending};
@@ -91,14 +94,36 @@ struct Reading {
     is_repeated: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Reads {
     /// Oldest first.
     readings: Vec<Reading>,
     waits: Waits,
+    answers: Answers,
 }
 
 impl Reads {
+    /// `secret` is new at each load of the ledger.
+    pub fn new(secret: u64) -> Self {
+        let Digest(hash) = Digest::of(&[b"numbering", &secret.to_le_bytes()]);
+        let numbering = Nonce(*hash.first_chunk().expect("a hash is longer"));
+        Self {
+            readings: Vec::new(),
+            waits: Waits::default(),
+            answers: Answers::new(numbering),
+        }
+    }
+
+    pub fn on_credits(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        to: Return,
+        query: &CreditsQuery,
+    ) -> Result<(), RequestError> {
+        self.answers.on_query(replica, net, to, query)
+    }
+
     pub fn on_read(
         &mut self,
         now: Instant,
@@ -237,10 +262,11 @@ impl Reads {
         for reading in &mut self.readings {
             reading.round_one(replica, net, &mut self.waits);
             reading.say_what_waits(replica, net, &mut self.waits);
-            reading.round_two(replica, net, follower);
+            reading.round_two(replica, net, follower, &mut self.answers);
         }
 
         let now = replica.now().steady;
+        self.answers.tick(now);
         self.readings
             .retain(|reading| !reading.is_over() && now < reading.expires_at);
         self.waits
@@ -349,7 +375,13 @@ impl Reading {
     }
 
     /// Round two: answers, once we have caught up with the barriers of a quorum.
-    fn round_two(&mut self, replica: &Replica, net: &mut Net, follower: &mut Follower) {
+    fn round_two(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        follower: &mut Follower,
+        answers: &mut Answers,
+    ) {
         if self.is_answered {
             return;
         }
@@ -367,7 +399,7 @@ impl Reading {
             .copied()
             .collect();
         let reply = match &self.lanes {
-            None => counters::of_accounts(replica, &self.read, &skipped),
+            None => counters::of_accounts(replica, &self.read, &skipped, answers),
             Some(lanes) => counters::of_lanes(replica, lanes, &skipped),
         };
         net.reply_pending(replica, self.to, reply);

@@ -2,10 +2,12 @@
 //!
 //! It lets a resent transfer get a new vote, or its old receipt. Forgetting is always safe: the validator
 //! then only says that the slot is settled.
+//!
+//! Slots are numbered from one as they enter, and a slot's number is its *place* (`reads/credits.rs`).
 
 use lantern_protocol::Slot;
 use lantern_safety::{Hasher, Index, LogIndex, Permit};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 /// Each generation is twice the size of the last, up to the largest, so that a small network's history is small.
 const FIRST_GENERATION: usize = 170;
@@ -28,15 +30,23 @@ struct Generation {
     /// It covers all of `slots` but the last few.
     index: Index,
     size: usize,
+    /// The place of its first slot.
+    first: u64,
 }
 
 impl Generation {
-    fn new(size: usize) -> Self {
+    fn new(size: usize, first: u64) -> Self {
         Self {
             slots: Vec::with_capacity(size),
             index: Index::new(size),
             size,
+            first,
         }
+    }
+
+    /// The place after its last slot.
+    fn end(&self) -> u64 {
+        self.first + self.slots.len() as u64
     }
 
     fn is_full(&self) -> bool {
@@ -57,12 +67,11 @@ impl Generation {
         }
     }
 
-    fn find(&self, slot: u64) -> Option<&Settled> {
-        let unindexed = &self.slots[self.index.count()..];
-        let indexed = self.index.places(slot).map(|at| &self.slots[at]);
-        indexed
-            .chain(unindexed)
-            .find(|settled| settled.slot == slot)
+    fn find(&self, slot: u64) -> Option<(&Settled, u64)> {
+        let unindexed = self.index.count()..self.slots.len();
+        let mut candidates = self.index.places(slot).chain(unindexed);
+        let at = candidates.find(|&at| self.slots[at].slot == slot)?;
+        Some((&self.slots[at], self.first + at as u64))
     }
 }
 
@@ -78,7 +87,7 @@ impl History {
     pub fn new(hasher: Hasher, max_generations: usize) -> Self {
         Self {
             hasher,
-            generations: [Generation::new(FIRST_GENERATION)].into(),
+            generations: [Generation::new(FIRST_GENERATION, 1)].into(),
             max_generations,
         }
     }
@@ -93,21 +102,32 @@ impl History {
 
         if self.generations[0].is_full() {
             let size = LARGEST_GENERATION.min(2 * self.generations[0].size);
+            let first = self.generations[0].end();
             self.generations.truncate(self.max_generations - 1);
-            self.generations.push_front(Generation::new(size));
+            self.generations.push_front(Generation::new(size, first));
         }
     }
 
     pub fn permit(&self, slot: Slot) -> Option<Permit> {
-        self.find(slot)?.permit
+        self.find(slot)?.0.permit
     }
 
     /// The index of the record that settled `slot`.
     pub fn record(&self, slot: Slot) -> Option<LogIndex> {
-        self.find(slot).map(|settled| settled.record)
+        self.find(slot).map(|(settled, _)| settled.record)
     }
 
-    fn find(&self, slot: Slot) -> Option<&Settled> {
+    pub fn place(&self, slot: Slot) -> Option<u64> {
+        self.find(slot).map(|(_, place)| place)
+    }
+
+    /// The places of all that it remembers.
+    pub fn places(&self) -> RangeInclusive<u64> {
+        let oldest = &self.generations[self.generations.len() - 1];
+        oldest.first..=self.generations[0].end() - 1
+    }
+
+    fn find(&self, slot: Slot) -> Option<(&Settled, u64)> {
         let slot = self.hasher.hash_one(slot);
         self.generations
             .iter()

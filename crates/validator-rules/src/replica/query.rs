@@ -67,6 +67,17 @@ impl Replica {
         self.indexes.caches.history.record(slot)
     }
 
+    /// If `slot` has settled: its place in the order of settling, or zero if that is forgotten.
+    pub fn place_of(&self, slot: Slot) -> Option<u64> {
+        let has_settled = slot.sequence < self.safety.ledger().next(&slot.lane());
+        has_settled.then(|| self.indexes.caches.history.place(slot).unwrap_or(0))
+    }
+
+    /// The places that are remembered. The last is that of the latest transfer.
+    pub fn remembered_places(&self) -> std::ops::RangeInclusive<u64> {
+        self.indexes.caches.history.places()
+    }
+
     /// The most that a transfer can be for, of those that recovery was told of and did not keep. Usually zero.
     pub fn largest_dropped_amount(&self) -> u64 {
         self.indexes.dropped.largest()

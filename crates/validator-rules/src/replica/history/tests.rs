@@ -4,7 +4,7 @@ use crate::replica::tests::a_permit;
 #[test]
 fn a_generation_finds_every_slot_whether_or_not_it_is_indexed_yet() {
     let hash = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let mut generation = Generation::new(FIRST_GENERATION);
+    let mut generation = Generation::new(FIRST_GENERATION, 1);
     for count in 1..=FIRST_GENERATION as u64 {
         generation.push(Settled {
             slot: hash(count - 1),
@@ -13,7 +13,7 @@ fn a_generation_finds_every_slot_whether_or_not_it_is_indexed_yet() {
         });
 
         for number in 0..count + 10 {
-            let found = generation.find(hash(number)).map(|found| found.record);
+            let found = generation.find(hash(number)).map(|(found, _)| found.record);
             assert_eq!(found, (number < count).then(|| LogIndex(number + 1)));
         }
     }
@@ -42,4 +42,12 @@ fn generations_double_and_the_oldest_is_forgotten() {
     assert!((0..FIRST_GENERATION).all(|sequence| kept(sequence) == (None, None)));
     let mut later = FIRST_GENERATION..7 * FIRST_GENERATION - 1;
     assert!(later.all(|sequence| kept(sequence) == (Some(LogIndex(0)), permit)));
+
+    let places = history.places();
+    assert_eq!(
+        places,
+        FIRST_GENERATION as u64 + 1..=7 * FIRST_GENERATION as u64 - 1
+    );
+    let is_placed = |place: u64| history.place(slot(place as usize - 1)) == Some(place);
+    assert!(places.into_iter().all(is_placed));
 }

@@ -1,0 +1,143 @@
+//! Checking a gateway's gap before the subscriber is told of it.
+//!
+//! A gateway does not know what its subscriber holds, so its gap says only that it cannot prove that nothing was missed.
+//! The subscriber can, if it knows the sum of all that it holds. Until then the cursor stays before the gap, so that a
+//! subscriber which stops meanwhile is told of it again.
+
+use super::Client;
+use futures_util::{FutureExt as _, future::BoxFuture};
+use lantern_protocol::{Address, Slot, Transfer};
+use std::{
+    collections::HashSet,
+    future::pending,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+use tokio::time::{sleep, timeout};
+
+/// How long a gap is held back. Validators can delay a payment in a feed by about three seconds.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How often the proof looks for payments that have come meanwhile.
+const POLL: Duration = Duration::from_millis(100);
+
+/// The most payments that are added up, in about 7 MB. After that, every gap is reported.
+const MAX_HELD: usize = 1 << 16;
+
+/// All that a subscriber holds.
+#[derive(Default)]
+struct Held {
+    opening: u128,
+    /// Each once, oldest first.
+    payments: Vec<(Slot, u64)>,
+    slots: HashSet<Slot>,
+}
+
+/// A proof that is under way.
+struct Proof {
+    outcome: BoxFuture<'static, bool>,
+    /// The last cursor before the gap.
+    cursor: String,
+}
+
+/// One subscription's gaps.
+#[derive(Default)]
+pub(super) struct Gaps {
+    /// Nothing, if it is not known.
+    held: Option<Arc<Mutex<Held>>>,
+    proof: Option<Proof>,
+    /// The last cursor before a further gap, which came after that proof's read began.
+    next: Option<String>,
+}
+
+fn lock(held: &Mutex<Held>) -> MutexGuard<'_, Held> {
+    held.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Gaps {
+    /// For a subscriber whose account began with `opening`.
+    pub fn of(opening: u128) -> Self {
+        let held = Held {
+            opening,
+            ..Held::default()
+        };
+        Self {
+            held: Some(Arc::new(Mutex::new(held))),
+            ..Self::default()
+        }
+    }
+
+    /// Counts payments that the subscriber holds. They may be repeats.
+    pub fn add<'a>(&mut self, transfers: impl IntoIterator<Item = &'a Transfer>) {
+        let Some(mut held) = self.held.as_deref().map(lock) else {
+            return;
+        };
+        for transfer in transfers {
+            if held.slots.insert(transfer.slot()) {
+                held.payments.push((transfer.slot(), transfer.amount));
+            }
+        }
+        let is_full = held.payments.len() > MAX_HELD;
+        drop(held);
+        self.held.take_if(|_| is_full);
+    }
+
+    /// Takes on a gap that came after `cursor`, if it can be checked. Says whether it did.
+    pub fn check(&mut self, client: &Client, account: Address, cursor: String) -> bool {
+        let Some(held) = self.held.clone() else {
+            return false;
+        };
+        if self.proof.is_some() {
+            self.next.get_or_insert(cursor);
+            return true;
+        }
+        let proof = timeout(PATIENCE, prove(client.clone(), account, held));
+        let outcome = proof.map(|proved| proved == Ok(true)).boxed();
+        self.proof = Some(Proof { outcome, cursor });
+        true
+    }
+
+    /// The cursor that the subscriber must keep for now, if a gap is being checked.
+    pub fn cursor(&self) -> Option<&String> {
+        self.proof.as_ref().map(|proof| &proof.cursor)
+    }
+
+    /// Waits for a check to end, and says whether a gap must be reported. Cancelling this loses nothing.
+    pub async fn checked(&mut self, client: &Client, account: Address) -> bool {
+        let Some(proof) = &mut self.proof else {
+            return pending().await;
+        };
+        let is_proved = (&mut proof.outcome).await;
+        self.proof = None;
+        let next = self.next.take();
+        !is_proved || next.is_some_and(|cursor| !self.check(client, account, cursor))
+    }
+}
+
+/// Whether `held` comes to hold every payment that was certified before this call.
+async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool {
+    let before = lock(&held).payments.len();
+    let Ok(mut reckoning) = client.reckon(account).await else {
+        return false;
+    };
+    let is_flagged = reckoning.balance.counters.undecided;
+    let mut asked = if is_flagged { 0 } else { before };
+    let sure = {
+        let held = lock(&held);
+        let amounts = held.payments[..asked].iter().map(|it| u128::from(it.1));
+        amounts.fold(held.opening, u128::saturating_add)
+    };
+
+    let mut unsure = Vec::new();
+    while reckoning.lack(sure, &unsure).at_most > 0 {
+        let new = lock(&held).payments[asked..].to_vec();
+        let slots: Vec<_> = new.iter().map(|&(slot, _)| slot).collect();
+        if !new.is_empty() && client.place(&mut reckoning, &slots).await {
+            asked += new.len();
+            unsure.extend(new);
+        } else {
+            sleep(POLL).await;
+        }
+    }
+    true
+}

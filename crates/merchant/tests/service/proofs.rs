@@ -1,0 +1,170 @@
+//! An invoice expires only on proof that it was not paid, and a shop that never pauses still gets its proofs.
+
+use crate::{
+    gateway::{key, now},
+    shop::{NO_REFERENCE, Shop, eventually},
+};
+use lantern_protocol::{Equivocation, Receipt, Transfer, Undecided};
+use serde_json::Value;
+use std::sync::atomic::Ordering::Relaxed;
+
+impl Shop {
+    /// From now on, a payment is in flight at each read, and another comes just after it.
+    fn never_pause(&self, is_so: bool) {
+        for gateway in &self.gateways {
+            gateway.is_busy.store(is_so, Relaxed);
+            gateway.is_behind.store(is_so, Relaxed);
+        }
+    }
+
+    /// An invoice that is paid in time, and the receipt, which no feed shows. No read ends in between.
+    async fn invoice_paid_in_secret(&self) -> (String, Receipt) {
+        self.hold_all_reads(true);
+        let id = self.invoice(1).await;
+        let in_time = self.created_at(&id).await;
+        let receipt = self.committee.certify(self.transfer(&id, 1000), in_time);
+        (id, receipt)
+    }
+
+    /// The invoice, once it is held or closed.
+    async fn verdict(&self, id: &str) -> Value {
+        self.hold_all_reads(false);
+        let path = format!("/v1/invoices/{id}");
+        let is_judged = |it: &Value| it["status"] != "open" || !it["hold"].is_null();
+        eventually(async || Some(self.get(&path).await).filter(is_judged)).await
+    }
+
+    /// Has a customer who equivocated pay 10.00 for `reference`. Reads leave that out, and are flagged.
+    fn freeze(&self, reference: &str) -> Transfer {
+        let transfer = self.transfer(reference, 1000);
+        let sign = |amount| Transfer { amount, ..transfer }.sign(&self.committee.network, &key(9));
+        let (first, second) = (sign(1000), sign(1));
+        let proof = Equivocation { first, second };
+        let undecided = Undecided {
+            transfer: first,
+            proof,
+        };
+        self.committee.undecided.send_replace(vec![undecided]);
+        transfer
+    }
+}
+
+#[tokio::test]
+async fn a_shop_that_never_pauses_expires_unpaid_invoices_and_reports_just_what_is_hidden() {
+    let (mut shop, _) = Shop::with_an_opening_balance().await;
+    shop.never_pause(true);
+    let unpaid = shop.invoice(3).await;
+    shop.restart().await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+
+    let (paid, receipt) = shop.invoice_paid_in_secret().await;
+    assert_eq!(shop.verdict(&paid).await["hold"], "payment_missing");
+    assert_eq!(shop.get("/v1/account").await["missing"], "1000");
+    let later = shop.invoice(1).await;
+    shop.invoice_once(&later, "status", "expired").await;
+
+    shop.show(&receipt);
+    shop.invoice_once(&paid, "status", "paid").await;
+    shop.once("/v1/account", "missing", "0").await;
+}
+
+#[tokio::test]
+async fn a_missing_payment_that_is_found_does_not_cover_one_that_is_hidden_at_that_moment() {
+    let shop = Shop::open().await;
+    let lost = (shop.committee).certify(shop.transfer(NO_REFERENCE, 1000), now());
+    shop.once("/v1/account", "missing", "1000").await;
+
+    let (paid, receipt) = shop.invoice_paid_in_secret().await;
+    shop.show(&lost);
+    shop.once("/v1/account", "received", "1000").await;
+    assert_eq!(shop.verdict(&paid).await["status"], "open");
+    shop.show(&receipt);
+    shop.invoice_once(&paid, "status", "paid").await;
+}
+
+#[tokio::test]
+async fn a_frozen_customers_payment_holds_no_other_invoice_and_covers_none() {
+    let shop = Shop::open().await;
+    // No gateway delivers its receipt.
+    for gateway in &shop.gateways {
+        gateway.is_mute.send_replace(true);
+    }
+    shop.show(&shop.committee.certify(shop.freeze(NO_REFERENCE), now()));
+    shop.never_pause(true);
+    let unpaid = shop.invoice(1).await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+
+    let (paid, _) = shop.invoice_paid_in_secret().await;
+    assert_eq!(shop.verdict(&paid).await["hold"], "payment_missing");
+}
+
+#[tokio::test]
+async fn an_invoice_whose_own_payment_is_undecided_is_held_alone() {
+    let shop = Shop::open().await;
+    shop.hold_all_reads(true);
+    let [contested, unpaid] = [shop.invoice(1).await, shop.invoice(1).await];
+    let in_time = shop.created_at(&contested).await;
+    let receipt = shop.committee.certify(shop.freeze(&contested), in_time);
+
+    assert_eq!(shop.verdict(&contested).await["hold"], "unreconciled");
+    shop.invoice_once(&unpaid, "status", "expired").await;
+    shop.show(&receipt);
+    shop.invoice_once(&contested, "status", "paid").await;
+}
+
+#[tokio::test]
+async fn through_gateways_that_are_too_old_an_invoice_expires_only_at_a_pause() {
+    let shop = Shop::open().await;
+    let set_old = |gateway: usize, is_old| shop.gateways[gateway].is_old.store(is_old, Relaxed);
+    set_old(0, true);
+    set_old(1, true);
+    shop.never_pause(true);
+    shop.linger().await;
+    let first = shop.invoice(1).await;
+    assert_eq!(shop.verdict(&first).await["status"], "open");
+    shop.never_pause(false);
+    shop.invoice_once(&first, "status", "expired").await;
+
+    // One gateway that has been upgraded is enough.
+    shop.never_pause(true);
+    set_old(1, false);
+    let second = shop.invoice(1).await;
+    shop.invoice_once(&second, "status", "expired").await;
+}
+
+/// The shop's marks are worth nothing then, so it cannot tell the old payment from a new one.
+#[tokio::test]
+async fn an_old_payment_covers_nothing_after_every_validator_has_restarted() {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    let (paid, receipt) = shop.invoice_paid_in_secret().await;
+    shop.stop().await;
+    shop.committee.places.lock().unwrap().restart();
+    shop.show(&old);
+    shop.start().await;
+    shop.once("/v1/account", "received", "5000").await;
+    assert_eq!(shop.verdict(&paid).await["status"], "open");
+    shop.show(&receipt);
+    shop.invoice_once(&paid, "status", "paid").await;
+
+    shop.pay(NO_REFERENCE, 2000);
+    let unpaid = shop.invoice(1).await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+}
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_covers_nothing_when_it_comes_after_all() {
+    let mut shop = Shop::open().await;
+    let (given_up, late) = shop.invoice_paid_in_secret().await;
+    assert_eq!(shop.verdict(&given_up).await["hold"], "payment_missing");
+    shop.config.opening_balance = 1000;
+    shop.restart().await;
+    shop.invoice_once(&given_up, "status", "expired").await;
+
+    let (paid, receipt) = shop.invoice_paid_in_secret().await;
+    shop.show(&late);
+    shop.once("/v1/account", "received", "1000").await;
+    assert_eq!(shop.verdict(&paid).await["status"], "open");
+    shop.show(&receipt);
+    shop.invoice_once(&paid, "status", "paid").await;
+    shop.once("/v1/account", "counted_twice", "1000").await;
+}
