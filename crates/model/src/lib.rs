@@ -7,6 +7,7 @@
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
+//! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
@@ -19,6 +20,7 @@
 pub mod checkpoints;
 pub mod credits;
 pub mod doubt;
+pub mod lanes;
 pub mod payments;
 pub mod send_log;
 
