@@ -134,6 +134,13 @@ impl<'a> Proof<'a> {
         self.was_answered != Some(false) && most.saturating_sub_unsigned(self.before.missing) > 0
     }
 
+    /// The least and the most that the books are shown to count twice.
+    pub fn counted_twice(&self) -> (u128, u128) {
+        let Lack { at_least, at_most } = self.lack();
+        let with = |lack: i128| self.before.counted_twice + lack.min(0).unsigned_abs();
+        (with(at_most), with(at_least))
+    }
+
     async fn take_payments(&mut self) -> Result<(), Error> {
         let held_before = self.last_before();
         let is_flagged = self.reckoning.balance.counters.undecided;

@@ -5,7 +5,7 @@
 //! bring it, a search starts at the other gateways, and what that does not find is reported as missing. An invoice expires
 //! only after a read that began past its deadline has been through this. `books/reconciling.rs` says which stay open even then.
 
-use crate::{Error, Merchant, feed, proof::Proof, records::Totals, undecided};
+use crate::{Error, Merchant, feed, proof::Proof, records::Totals};
 use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
@@ -45,22 +45,31 @@ pub async fn checked_totals(
         return Ok((totals, true));
     }
 
-    let read = async {
-        let counters = merchant
-            .client
-            .read(merchant.config.account)
-            .await?
-            .counters;
-        match counters.undecided && counters.credited < totals.explained() {
-            true => undecided::credited_at_most(merchant).await,
-            false => Ok(counters.credited),
-        }
+    let Ok(Ok((least, most))) = timeout(patience, counted_twice(merchant, &totals)).await else {
+        let surplus = totals.explained() - proved;
+        totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);
+        return Ok((totals, false));
     };
-    let credited = timeout(patience, read).await.ok().and_then(Result::ok);
-    let credited = credited.filter(|&credited| credited < u128::MAX);
-    let surplus = (totals.explained()).saturating_sub(credited.unwrap_or(proved));
-    totals.counted_twice = (totals.counted_twice + surplus).min(totals.opening_balance);
-    Ok((totals, credited.is_some()))
+    let [least, most] =
+        [least, most].map(|it| it.clamp(totals.counted_twice, totals.opening_balance));
+    totals.counted_twice = most;
+    Ok((totals, least == most))
+}
+
+/// The least and the most that a new read shows `totals` to count twice.
+async fn counted_twice(merchant: &Merchant, totals: &Totals) -> Result<(u128, u128), Error> {
+    let read = merchant.client.read(merchant.config.account).await?;
+    let surplus = totals.explained().saturating_sub(read.counters.credited);
+    if surplus == 0 || !read.counters.undecided {
+        return Ok((
+            totals.counted_twice + surplus,
+            totals.counted_twice + surplus,
+        ));
+    }
+    // The surplus may be payments that the read left out.
+    let mut proof = Proof::begin(merchant).await?;
+    proof.advance().await?;
+    Ok(proof.counted_twice())
 }
 
 /// Reconciles every few seconds.

@@ -4,7 +4,7 @@ use super::Client;
 use crate::Error;
 use futures_util::stream::{FuturesUnordered, StreamExt as _};
 use lantern_protocol::{Address, Credits, CreditsQuery, Nonce, Query, Reckoning, Signed, Slot};
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 use tokio::time::timeout;
 
 /// How long a gateway is asked alone. It waits half as long for a validator that has fallen silent.
@@ -37,10 +37,12 @@ impl Client {
         true
     }
 
-    /// A gateway can leave out the honest witnesses' answers. So each is asked in turn, until none is left out.
+    /// A gateway can leave out the honest witnesses' answers. So each is asked in turn, until none is left out. The first is
+    /// drawn by lot, since no check shows that it has left out another validator's.
     async fn place_page(&self, reckoning: &mut Reckoning, slots: &[Slot]) -> bool {
         let query = &reckoning.query(slots);
-        let (first, count) = (self.favourite.load(Relaxed), self.gateways.len());
+        let count = self.gateways.len();
+        let first = rand::random_range(0..count);
         let ask = |turn: usize| {
             let gateway = &self.gateways[(first + turn) % count];
             let answer = gateway.post::<Vec<Signed<Credits>>>("/v1/reads/credits", query);

@@ -168,3 +168,25 @@ async fn a_payment_that_was_given_up_covers_nothing_when_it_comes_after_all() {
     shop.invoice_once(&paid, "status", "paid").await;
     shop.once("/v1/account", "counted_twice", "1000").await;
 }
+
+/// No list names it, since the customer's opening of a new lane may have been certified instead.
+#[tokio::test]
+async fn a_thawed_customers_blocked_payment_counts_in_the_balance_and_is_delivered() {
+    let (shop, _) = Shop::with_an_opening_balance().await;
+    shop.committee.are_blocked.store(true, Relaxed);
+    let mute = |is_mute| {
+        shop.gateways
+            .iter()
+            .for_each(|it| _ = it.is_mute.send_replace(is_mute))
+    };
+    mute(true);
+    let [paid, unpaid] = [shop.invoice(900).await, shop.invoice(1).await];
+    shop.show(&shop.committee.certify(shop.freeze(&paid), now()));
+    shop.invoice_once(&paid, "status", "paid").await;
+    shop.invoice_once(&unpaid, "status", "expired").await;
+    shop.once("/v1/treasury", "balance", "6000").await;
+    assert_eq!(shop.get("/v1/account").await["counted_twice"], "0");
+
+    mute(false);
+    eventually(async || shop.committee.undecided.borrow().is_empty().then_some(())).await;
+}

@@ -117,3 +117,42 @@ fn marks_tell_new_payments_from_old_through_pruning_and_never_call_an_old_one_ne
     assert_eq!(third.lack(1, &[later]).at_most, 1);
     assert!(!third.is_after(&marks, old.0) && !third.is_after(&marks, later.0));
 }
+
+#[test]
+fn books_that_count_openings_and_refunds_are_whole_after_the_shop_and_its_customer_thaw() {
+    const LANE: u64 = 1 << 40;
+    let parameters = Parameters {
+        reserve: 5,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[1_000, 1_000, 100, 5], parameters));
+    cluster.corrupt(LIAR, None);
+    cluster.crash(LIAR);
+    let founding = cluster.founding.clone();
+    let rival = founding.transfer(ALICE, 0, RIVAL, 30);
+    cluster.vote(2, &cluster.batch(&[rival])).unwrap();
+    let held = founding.transfer(ALICE, 0, SHOP, 10);
+    let withheld = pocket(&mut cluster, &[held], &[0, 1]);
+    cluster.pay(founding.opening(ALICE, 1, 35), HONEST);
+
+    let settled = [
+        founding.transfer(ALICE, LANE + 1, SHOP, 10),
+        founding.opening(SHOP, 1, 25),
+        founding.transfer(SHOP, 0, SHOP, 20),
+    ];
+    for signed in settled {
+        cluster.pay(signed, HONEST);
+    }
+    let paid = |signed: &SignedTransfer| (signed.transfer.slot(), signed.transfer.amount);
+    let books: Vec<_> = settled.iter().chain([&held]).map(paid).collect();
+    let assert_exact = |cluster: &mut Cluster| {
+        let mut reckoning = reckon(cluster, HONEST);
+        place(cluster, &mut reckoning, &books);
+        assert_eq!(reckoning.lack(100, &books), exactly(0));
+        assert_eq!(reckoning.lack(100, &books[1..]), exactly(10));
+    };
+    assert_exact(&mut cluster);
+    cluster.deliver(2, withheld).unwrap();
+    settles(&mut cluster, HONEST, SHOP, 115);
+    assert_exact(&mut cluster);
+}
