@@ -1,6 +1,6 @@
 # K4: A wallet that lost its folder, and a hostile gateway, freeze an honest account
 
-> 2027-01-02, `835f58a`. **Partly fixed.**
+> 2027-01-02, `835f58a`. **Fixed** on a network that can thaw: see [the last section](#closed-by-thawing).
 
 ## How it showed
 In outside testing, a gateway sat on a payment. The wallet lost its folder, was restored, and paid something else. The gateway showed each transfer to half of the validators, and the account froze.
@@ -40,3 +40,9 @@ A restored wallet's first payment takes a few more reads, and a third of the tim
 A wallet's only gateway answered one read with nonsense. The command then gave up on the validators without a warning, and sent its first transfer to that gateway. `a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read` failed before that was mended.
 
 A first payment that stayed pending was sent again through the gateways. `nor_is_it_given_a_first_transfer_that_stayed_pending` failed before that was mended. The race for the slot was not attacked.
+
+## Closed by thawing
+
+2027-01-08. The wallet still signs the rival, as it must. If the two deadlock, it [opens a new lane](../decisions/a-wallet-that-thaws.md), which holds the larger of them and a reserve.
+`lantern thaw --lost-device` rules the hidden transfer out beforehand. A network that was founded before lanes still freezes.
+The test that was expected to fail is now `a_transfer_that_a_gateway_sits_on_costs_a_restored_wallet_no_more_than_its_amount`.

@@ -83,7 +83,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [C17](C17-frozen-or-spinning.md) | 2 | The TypeScript SDK can be frozen, or spin | Fixed |
 | [C18](C18-long-certificates.md) | 2 | A gateway exhausts a payout's memory | Fixed |
 | [C19](C19-another-keys-outbox.md) | 2 | A new key inherits the old key's outbox | Fixed |
-| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Partly fixed |
+| [K4](K4-a-restore-signs-a-rival.md) | 3 | A wallet that lost its folder, and a hostile gateway, freeze an honest account | Fixed, where accounts can thaw |
 | [J13](J13-links-read-differently.md) | 3 | Rust and TypeScript read some links differently | Fixed |
 | [M1](M1-lost-send-log-on-sqlite.md) | 1 | On SQLite, a lost or renamed send log goes unnoticed | Fixed |
 | [M2](M2-restores-that-wait-for-nobody.md) | 1 | Two kinds of PostgreSQL restore wait for nobody | Fixed |
@@ -262,7 +262,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z182](Z182-requests-that-never-arrive.md) |  | A link that loses large requests keeps a validator behind | Fixed |
 | [Z183](Z183-requests-that-trickle.md) |  | A link that is very slow only towards the peer keeps a validator behind | Open |
 | [Z185](Z185-a-loss-from-a-strangers-place.md) |  | A loss was recorded from a stranger's place, and the cursor skipped a payment | Fixed |
-| [Z186](Z186-a-lock-that-one-validator-holds.md) |  | A restored wallet missed a lock that one validator held, and froze its account | Partly fixed |
+| [Z186](Z186-a-lock-that-one-validator-holds.md) |  | A restored wallet missed a lock that one validator held, and froze its account | Fixed, where accounts can thaw |
 | [Z191](Z191-no-way-back-one-release.md) |  | A validator cannot go back one release with its store | Open |
 | [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | Fixed |
 | [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | Fixed |
@@ -278,7 +278,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z241](Z241-a-port-that-browsers-refuse.md) |  | A test network could take a port that browsers refuse | Fixed |
 | [Z242](Z242-the-explorer-drops-the-focus.md) |  | A reference's page lost the keyboard's focus when a payment came | Fixed |
 | [Z244](Z244-a-wrong-opening-time-holds-invoices.md) |  | A wrong `opened_at` holds invoices that nobody paid | Fixed |
-| [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Partly fixed |
+| [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Fixed |
 | [Z252](Z252-a-report-that-needs-a-checkpoint.md) |  | Two old disks did without a report that needed a checkpoint | Fixed |
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Open |
 | [Z258](Z258-an-opening-time-that-is-yet-to-come.md) |  | An `opened_at` that was yet to come let a paid invoice expire | Fixed |

@@ -1,6 +1,6 @@
 # Z186: A restored wallet missed a lock that one validator held, and froze its account
 
-> 2027-01-03, `ab8ca85`. **Partly fixed.**
+> 2027-01-03, `ab8ca85`. **Fixed** on a network that can thaw: see [the last section](#closed-by-thawing).
 
 ## How it showed
 
@@ -79,3 +79,8 @@ Each of the following was run once, on a loaded machine, and compared with a bui
 - Behind seven, a merchant service was `learning` for about 5 s after its start, up from 3 s.
 - With 45 real validators, of which 37 held 4,000 locks of one account, 150 questions about it from ten addresses were all answered. The gateway held at most 188 MiB, where it held 204, and used 4.0 s of processor time, where it used 2.3.
   That was not run with 100.
+
+## Closed by thawing
+
+2027-01-08. A wallet can still miss a lock in each of those ways, and the gateway's tests of them are still expected to fail. But a miss no longer freezes the account: the wallet [opens a new lane](../decisions/a-wallet-that-thaws.md),
+which holds the larger rival and a reserve. A network that was founded before lanes still freezes. The wallet's two tests are now `a_lock_that_only_a_busy_gateway_would_show_costs…` and `a_lock_that_only_a_paused_gateway_would_show_costs…`.

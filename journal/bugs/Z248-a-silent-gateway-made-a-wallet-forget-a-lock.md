@@ -1,6 +1,6 @@
 # Z248: A silent gateway made a restored wallet forget a lock that another had shown
 
-> 2027-01-03, `402e63b`. **Partly fixed.**
+> 2027-01-03, `402e63b`. **Fixed:** see [the last section](#the-second-fix).
 
 ## How it showed
 
@@ -68,3 +68,8 @@ That reviewer wrote the TypeScript fix. A third attacked it with 35 cases, each 
 | Two locks are shown, and the payment is the second | Repeats say `pending` until `sync()` is called. |
 
 The last is [Z267](Z267-a-repeat-skips-an-earlier-lock.md), an older bug to which this fix added a way in. That case has since been mended. The fix stays, since a frozen account is worse. No browser and no real processes were run.
+
+## The second fix
+
+2027-01-08. The outbox now stores every transfer that it is shown in a table apart from its send queue, so one past a gap holds up nothing. It queues each when its turn comes, and the transaction that signs refuses a slot that has one.
+The last test passes, as `a_wallet_remembers_a_lock_whose_slot_follows_one_that_has_only_just_settled`.

@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use lantern_client::{Client, UndecidedList};
-use lantern_protocol::{Address, Undecided};
+use lantern_protocol::{Address, Network};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
@@ -41,7 +41,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         return Ok(());
     }
 
-    let mut balance = client.read(address).await?;
+    let mut balance = client.read_lane(address.lane(0)).await?;
     let mut list = UndecidedList::default();
     let mut is_listed = true;
     if balance.counters.undecided {
@@ -51,49 +51,26 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         is_listed = matches!(timeout(client.time_left() / 2, listing).await, Ok(Ok(())));
         // Read again. A transfer that settled between the first read and the list would be in
         // neither.
-        balance = client.read(address).await?;
+        balance = client.read_lane(address.lane(0)).await?;
     }
-    let UndecidedList {
-        transfers: undecided,
-        after,
-        unlisted,
-    } = list;
-    let more = after.is_some() || !is_listed;
+    let more = list.after.is_some() || !is_listed;
 
     let mut text = format!(
         "{} (verified: a quorum signed it just now)",
         prose::amount(network, balance.amount)
     );
-    if !undecided.is_empty() {
-        text += "\n\nThese transfers are undecided, and not counted. Their sender signed two transfers for one slot.";
-    }
+    let holds = match balance.counters.held {
+        0 => Vec::new(),
+        _ => client.holds(address).await?,
+    };
+    text += &prose::holds(network, &holds);
+    text += &describe(network, &list);
 
-    for Undecided {
-        transfer: signed, ..
-    } in &undecided
-    {
-        let amount = prose::amount(network, signed.transfer.amount);
-        let transfer = signed.transfer;
-        text += &format!(
-            "\n  {amount} from {} to {}",
-            transfer.sender, transfer.recipient
-        );
-    }
-
-    if after.is_some() {
-        text += "\n  and more";
-    }
-    if unlisted > 0 {
-        text += &format!(
-            "\n\nA payment of up to {}, from a sender that signed several transfers for one slot, may be neither \
-             counted nor listed. If you hold a receipt that is not counted, run `lantern deliver` on it.",
-            prose::amount(network, unlisted)
-        );
-    }
-
-    if let Some(own) = undecided
+    let lane = address.lane(0).slot(balance.counters.next).lane();
+    if let Some(own) = list
+        .transfers
         .iter()
-        .find(|undecided| undecided.proof.slot().sender == address)
+        .find(|undecided| undecided.proof.slot().lane() == lane)
     {
         text += &format!(
             "\n\nThis account cannot send. {}",
@@ -108,9 +85,13 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "next": balance.counters.next,
         "credited": balance.counters.credited.to_string(),
         "debited": balance.counters.debited.to_string(),
-        "undecided": undecided,
+        "paid": balance.counters.paid.to_string(),
+        "lane": lane.number,
+        "held": balance.counters.held.to_string(),
+        "holds": holds,
+        "undecided": list.transfers,
         "more_undecided": more,
-        "unlisted_at_most": unlisted.to_string(),
+        "unlisted_at_most": list.unlisted.to_string(),
     });
     out.print(&value, text);
     ensure!(
@@ -121,6 +102,32 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         )
     );
     Ok(())
+}
+
+fn describe(network: &Network, list: &UndecidedList) -> String {
+    let mut text = String::new();
+    if !list.transfers.is_empty() {
+        text += "\n\nThese transfers are undecided, and not counted. Their sender signed two transfers for one slot.";
+    }
+    for transfer in list.transfers.iter().map(|item| item.transfer.transfer) {
+        let amount = prose::amount(network, transfer.amount);
+        text += &format!(
+            "\n  {amount} from {} to {}",
+            transfer.sender, transfer.recipient
+        );
+    }
+
+    if list.after.is_some() {
+        text += "\n  and more";
+    }
+    if list.unlisted > 0 {
+        text += &format!(
+            "\n\nA payment of up to {}, from a sender whose transfers conflict, may be neither counted nor \
+             listed. If you hold a receipt that is not counted, run `lantern deliver` on it.",
+            prose::amount(network, list.unlisted)
+        );
+    }
+    text
 }
 
 async fn list_undecided(client: &Client, address: Address, all: &mut UndecidedList) -> Result<()> {

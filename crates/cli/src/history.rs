@@ -261,6 +261,8 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
             Fate::Confirmed => "",
             Fate::Pending => ", PENDING: run `lantern finish`",
             Fate::Settled => ", settled, but its receipt is no longer kept",
+            Fate::Held => ", PENDING in a closed lane: see `lantern balance`",
+            Fate::Void => ", NOT PAID: its lane was closed",
             Fate::Beaten => ", NOT PAID: another transfer took its slot",
         };
         let amount = format!("-{}", prose::amount(network, transfer.amount));

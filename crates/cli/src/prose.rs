@@ -1,7 +1,7 @@
 //! How the protocol's things are put to people.
 
 use jiff::Timestamp;
-use lantern_client::format_money;
+use lantern_client::{Hold, format_money};
 use lantern_protocol::{Equivocation, Network, Receipt, Reference, Transfer};
 
 pub fn amount(network: &Network, units: impl Into<u128>) -> String {
@@ -63,7 +63,33 @@ pub fn equivocation(proof: &Equivocation) -> String {
         "The proof is these two transfers, which both carry the account's signature:\n  1. {first}\n  \
          2. {second}\nThis happens when one key is used in two wallets at once. Validators keep trying both, \
          and at most one can\nwin. If one does, or if whoever holds its receipt runs `lantern deliver`, the \
-         account works again.\nThat may never happen: the freeze may be permanent. Have new payments sent to \
-         another address."
+         account works again.\nOtherwise run `lantern thaw`. If the network cannot thaw, the freeze may be \
+         permanent: have new payments sent to\nanother address."
     )
+}
+
+/// A paragraph for each closed lane that holds money, each after an empty line.
+pub fn holds(network: &Network, holds: &[Hold]) -> String {
+    let hold = |hold: &Hold| {
+        let held = amount(network, hold.amount);
+        if hold.claims.is_empty() {
+            return format!(
+                "\n\n{held} more is held in a closed lane, and no payment is known to claim it. `lantern thaw` \
+                 takes back what it can."
+            );
+        }
+        let claim = |claim: &Transfer| {
+            let (sum, purpose) = (amount(network, claim.amount), purpose(claim));
+            format!(
+                "\n  {sum} to {}{purpose} (sequence {})",
+                claim.recipient, claim.sequence
+            )
+        };
+        format!(
+            "\n\n{held} more is held for these payments, which may still go through. Of two with one sequence, at \
+             most one will.{}",
+            hold.claims.iter().map(claim).collect::<String>()
+        )
+    };
+    holds.iter().map(hold).collect()
 }

@@ -63,11 +63,11 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             .buy_depth(wanted, price)
             .await?;
     }
-    show(&network, &wallet, stake, out);
+    show(&network, stake, out);
     Ok(())
 }
 
-fn show(network: &Network, wallet: &Wallet, stake: Stake, out: Output) {
+fn show(network: &Network, stake: Stake, out: Output) {
     let reserve = network.parameters().reserve;
     let outlook = if stake.depth == MAX_DEPTH {
         "No account can have more.".to_owned()
@@ -78,14 +78,16 @@ fn show(network: &Network, wallet: &Wallet, stake: Stake, out: Output) {
         )
     };
     let text = format!(
-        "This account has staked {}. Its depth is {}: one round trip confirms that many of its transfers.\n{outlook}",
+        "This account has staked {}. Its depth is {}: one round trip confirms that many of its transfers.\n{outlook}\n\
+         Its stake address is {}, until it moves to another lane.",
         prose::amount(network, stake.amount),
         stake.depth,
+        stake.address,
     );
     let value = json!({
         "depth": stake.depth,
         "stake": stake.amount.to_string(),
-        "stake_address": wallet.address().stake_address(),
+        "stake_address": stake.address,
         "reserve": reserve.to_string(),
     });
     out.print(&value, text);

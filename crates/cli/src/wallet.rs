@@ -14,7 +14,9 @@ const RESTORE_WARNING: &str = "\
     If you still have the old wallet, run `lantern finish` there, and then stop using it.\n\
     This one finishes the transfers that validators hold. One that was signed, but that no validator accepted,\n\
     cannot be found. Whoever kept it can still put it through until this wallet pays, and if the two collide, the\n\
-    account can freeze for good. `lantern history` fetches its past payments, if it knows of an indexer.";
+    larger may be held for good, or the account may freeze on a network that cannot thaw. To rule that out, for\n\
+    the price of the reserve, run `lantern thaw --lost-device`.\n\
+    `lantern history` fetches its past payments, if it knows of an indexer.";
 
 #[derive(clap::Subcommand)]
 pub enum Args {

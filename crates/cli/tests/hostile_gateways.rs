@@ -198,8 +198,8 @@ fn a_restored_wallet_is_not_wedged_by_a_transfer_that_is_shown_once() {
 
     // The old wallet's last transfer reached only these gateways. One shows it, and the other sits on it.
     let view = json!({
-        "verified": false, "address": alice, "exists": true, "next": 1, "balance": "0", "depth": 16,
-        "pending": [net.sign("alice", 1, bob, 200)], "proof": null,
+        "verified": false, "address": alice, "contested": false, "lanes": [],
+        "locks": [net.sign("alice", 1, bob, 200)],
     });
     let shower = hostile(&net, "/v1/", move |socket| reply(socket, &view.to_string()));
     let was_sent = Arc::new(AtomicBool::new(false));
@@ -481,6 +481,17 @@ async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
     }
 }
 
+/// Bob's `command` must pay from a new lane, and leave only the heavier run of a [`freeze`] held.
+fn assert_thaws_before_it_signs(net: &Net, command: &str) {
+    let receipt = net.run(command).ok();
+    assert_eq!(
+        receipt["inclusion"]["transfer"]["sequence"],
+        (1u64 << 40) + 1
+    );
+    let read = net.run("balance --wallet localnet/wallets/bob").ok();
+    assert_eq!(read["held"], "32");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_strangers_frozen_account_stops_neither_a_payment_nor_a_balance() {
     let net = Net::start("");
@@ -500,9 +511,9 @@ async fn a_strangers_frozen_account_stops_neither_a_payment_nor_a_balance() {
         balance.code == Some(3) && balance.lines[0]["balance"] == "99900"
     });
 
-    // The frozen account is still told why it cannot pay.
+    // The frozen account still finds its contest.
     let frozen = format!("pay {alice} 1 --wallet localnet/wallets/bob --gateway {rationed}");
-    assert_eq!(net.run(&frozen).fails("signed two")["code"], "contested");
+    assert_thaws_before_it_signs(&net, &frozen);
 }
 
 /// Runs `command` in a locked copy of Alice's wallet, which must succeed. `meanwhile` runs while it waits for its passphrase.
@@ -686,10 +697,9 @@ async fn a_gateway_can_neither_invent_nor_hide_a_freeze() {
     });
 
     let rationed = hostile(&net, "/v1/reads/undecided", hold);
-    let beside_a_liar = |address, proof| {
+    let beside_a_liar = |address, locks| {
         let view = json!({
-            "verified": true, "address": address, "exists": true, "next": 0, "balance": "0",
-            "depth": 16, "pending": [], "proof": proof,
+            "verified": true, "address": address, "contested": true, "lanes": [], "locks": locks,
         });
         let is_long = |it: &str| it.contains("/v1/reads/undecided") || it.contains("/v1/accounts/");
         let liar = hostile_if(&net, is_long, move |it| reply(it, &view.to_string()));
@@ -706,11 +716,33 @@ async fn a_gateway_can_neither_invent_nor_hide_a_freeze() {
         (sign("faucet", 9, 1), sign("faucet", 9, 2)),
         (sign("alice", 9, 1), forged),
     ] {
-        let gateways = beside_a_liar(alice, json!({ "first": first, "second": second }));
+        let gateways = beside_a_liar(alice, json!([first, second]));
         net.run(&format!("pay {bob} 1 {gateways}")).ok();
     }
+    assert_eq!(net.run("balance").ok()["lane"], 0);
 
-    let gateways = beside_a_liar(bob, json!(null));
+    let gateways = beside_a_liar(bob, json!([]));
     let frozen = format!("pay {alice} 1 --wallet localnet/wallets/bob {gateways}");
-    assert_eq!(net.run(&frozen).fails("signed two")["code"], "contested");
+    assert_thaws_before_it_signs(&net, &frozen);
+}
+
+#[test]
+fn a_links_payment_that_timed_out_is_not_sent_unasked_and_can_be_cancelled() {
+    let net = Net::start("");
+    let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
+    let link = net.run("address --amount 12.50 --wallet localnet/wallets/shop");
+    let link = link.ok()["link"].as_str().unwrap().to_owned();
+    let deaf = hostile(&net, "POST /v1/transfers", hold);
+    eventually("it is signed, and times out", || {
+        net.run(&format!("pay {link} --timeout 2 --gateway {deaf}"))
+            .code
+            == Some(75)
+    });
+
+    let next = format!("pay {bob} 1 --id next");
+    assert_eq!(net.run(&next).fails("has timed out")["code"], "unasked");
+    assert_eq!(net.run("cancel").ok()["cancelled"], true);
+    net.run(&next).ok();
+    assert_eq!([bob, shop].map(|it| net.balance(it)), [100_100, 100_000]);
+    net.run("cancel --id next").fails("PAID");
 }

@@ -1,6 +1,9 @@
 //! What can go wrong. An unknown outcome is *pending*, never failed.
 
-use lantern_protocol::{Address, Equivocation, Invalid, Receipt, SignedTransfer, api::Code};
+use lantern_protocol::{
+    Address, Equivocation, Invalid, Receipt, SignedTransfer, Transfer, api::Code,
+};
+use lantern_wallet_rules::calls_off;
 use std::{fmt, io, path::PathBuf};
 
 /// Why a gateway did not deliver, in its own words or ours. It proves nothing.
@@ -12,6 +15,11 @@ pub struct Hint {
     pub code: Option<Code>,
     /// What happened.
     pub detail: String,
+}
+
+impl Hint {
+    /// Stands for the gateway when the reason is the wallet's own.
+    pub const WALLET: &str = "the wallet";
 }
 
 impl fmt::Display for Hint {
@@ -32,10 +40,15 @@ pub enum Error {
     Pending(Hint),
     #[error(
         "{} signed two different transfers with sequence {}, so it cannot send until one of them is \
-         certified; that may never happen, and then its funds are frozen for good",
+         certified, which may never happen, or until its key thaws it, if the network allows that",
         .0.slot().sender, .0.slot().sequence
     )]
     Contested(Box<Equivocation>),
+    #[error(
+        "the account signed two different transfers that conflict, and cannot send. Its pending payments may \
+         still go through. The wallet cannot thaw it: {0}"
+    )]
+    Stuck(String, Option<Box<Equivocation>>),
     #[error(
         "the payment's slot is settled, but no gateway or indexer has shown its receipt; do not pay again"
     )]
@@ -44,10 +57,15 @@ pub enum Error {
     // The transfer is signed, and can never go through.
     #[error(
         "another transfer from this key was certified with sequence {}, so this one moved no money and \
-         never will; use each key in one wallet only",
-        .0.transfer().sequence
+         never will; {}",
+        .0.transfer().sequence, why_beaten(.0.transfer())
     )]
     Beaten(Box<Receipt>),
+    #[error(
+        "the account has moved to a new lane, and left too little behind for the payment with sequence {0}, so \
+         that moved no money and never will; repeat it to pay it anew"
+    )]
+    Void(u64),
 
     // Some transfers were signed, and then one of the errors below stopped the rest.
     #[error(
@@ -80,6 +98,20 @@ pub enum Error {
          too many, or in another order, as when last month's look the same. Nothing new was signed"
     )]
     Ambiguous { first: u64, last: u64 },
+    #[error(
+        "another device with this key signed what looks like this payment, with sequence {0}. That is held in a \
+         closed lane, and may still go through. Nothing new was signed"
+    )]
+    MayBeHeld(u64),
+    #[error(
+        "{0} has timed out, and may still go through; nothing was signed. Send it with `lantern finish`, or call \
+         it off with `lantern cancel`"
+    )]
+    Unasked(String),
+    #[error("this wallet holds no payment with sequence {0}")]
+    NotSigned(u64),
+    #[error("this network cannot open lanes; nothing was signed")]
+    NoLanes,
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
@@ -96,8 +128,8 @@ pub enum Error {
     #[error("{0}; nothing was signed")]
     BadDraft(&'static str),
     #[error(
-        "this wallet has already signed another transfer with sequence {}, and a second could freeze the \
-         account for good; nothing was signed. Finish that one, and then make a new draft",
+        "this key has already signed another transfer with sequence {}, and a second could freeze the \
+         account; nothing was signed. Finish that one first",
         .0.transfer.sequence
     )]
     SlotTaken(Box<SignedTransfer>),
@@ -150,6 +182,14 @@ const NOTHING_SIGNED: [(&str, &str); 2] = [
     ("nothing was signed", "the wallet stopped there"),
 ];
 
+fn why_beaten(winner: &Transfer) -> &'static str {
+    if calls_off(winner) {
+        "it was called off"
+    } else {
+        "another device with this key paid first"
+    }
+}
+
 fn without_nothing(cause: &Error) -> String {
     let reword = |text: String, (from, to): &(&str, &str)| text.replace(from, to);
     NOTHING_SIGNED.iter().fold(cause.to_string(), reword)
@@ -195,23 +235,29 @@ impl Error {
         match self {
             Self::Midway { cause, .. } => cause.code(),
             Self::Pending(_) => "pending",
-            Self::Contested(_) => "contested",
+            Self::Contested(_) | Self::Stuck(..) => "contested",
+            Self::Void(_) => "void",
+            Self::Unasked(_) => "unasked",
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
             Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
-            Self::UnknownTransfers(_) | Self::LooksPaid { .. } | Self::Ambiguous { .. } => "unsure",
+            Self::UnknownTransfers(_)
+            | Self::MayBeHeld(_)
+            | Self::LooksPaid { .. }
+            | Self::Ambiguous { .. } => "unsure",
             Self::SlotTaken(_) => "slot_taken",
             Self::Invalid(_)
             | Self::BadDraft(_)
             | Self::Url(_)
             | Self::Token(..)
+            | Self::NoLanes
             | Self::NoGateway
             | Self::NoIndexer
             | Self::Phrase(_) => "invalid",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",
             Self::Unspendable(_) => "unspendable",
-            Self::NoReceipt(_) => "not_found",
+            Self::NoReceipt(_) | Self::NotSigned(_) => "not_found",
             Self::DepthCostsMore { .. } => "depth_costs_more",
             Self::KeyReused(_) => "key_reused",
             Self::Passphrase | Self::Locked => "passphrase",

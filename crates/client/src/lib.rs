@@ -12,12 +12,13 @@ mod wallet;
 
 pub use amount::{AmountError, format_amount, format_money, parse_amount};
 pub use client::{
-    Client, History, HistoryPage, Paid, Payments, Totals, UndecidedList, gateway_rank,
+    Client, History, HistoryPage, Paid, Payments, Rows, Totals, UndecidedList, gateway_rank,
 };
 pub use error::{Error, Hint};
+pub use lantern_wallet_rules::Hold;
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{
-    Draft, Fate, KeyFile, Listed, OfflineWallet, Payment, Phrase, Pruned, Received, Review, Sent,
-    Wallet, slip10,
+    Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, Payment, Phrase, Pruned, Received,
+    Review, Sent, Thaw, Wallet, slip10,
 };

@@ -50,6 +50,12 @@ pub enum LinkError {
         "the link claims to be from {0}, which did not sign it; it is forged or altered, so do not pay it"
     )]
     Forged(String),
+    #[error("the shop says that this invoice is {0}; nothing was paid. Ask it for a new link")]
+    InvoiceClosed(&'static str),
+    #[error(
+        "the shop says that only {0} of this invoice is still due; nothing was paid. Ask it for a new link"
+    )]
+    LessDue(String),
     #[error("the link claims to be from {0}, which could not be asked ({1})")]
     ShopUnreachable(String, String),
     #[error(transparent)]

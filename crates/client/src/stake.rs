@@ -9,7 +9,9 @@ use lantern_protocol::{Address, Parameters};
 /// What an account has staked, and what that has bought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stake {
-    /// The balance of its stake address.
+    /// Where more is paid: the stake address of its highest lane.
+    pub address: Address,
+    /// What counts towards the depth of that lane.
     pub amount: u64,
     /// How many of its transfers one round trip can confirm.
     pub depth: u16,
@@ -29,9 +31,24 @@ impl Stake {
 impl Client {
     /// The stake of `account`, by a quorum read.
     pub async fn stake(&self, account: Address) -> Result<Stake, Error> {
-        let balance = self.read(account.stake_address()).await?.amount;
+        let (mut address, mut balance) = (account.stake_address(), 0);
+        let mut has_first_stake = true;
+        if self.network().thaws() {
+            let read = self.read_lane(account.lane(0)).await?.counters;
+            let lane = account.lane(0).slot(read.next).lane();
+            if lane.number > 0 {
+                address = lane.stake_address();
+                balance = self.read(address).await?.amount;
+                // The first lane's stake serves the lowest lane that can still pay.
+                has_first_stake = read.held == 0;
+            }
+        }
+        if has_first_stake {
+            balance += self.read(account.stake_address()).await?.amount;
+        }
         let amount = u64::try_from(balance).unwrap_or(u64::MAX);
         Ok(Stake {
+            address,
             amount,
             depth: self.network().parameters().depth(amount),
         })
@@ -63,7 +80,7 @@ impl Wallet {
             }
 
             let purchase = Payment {
-                recipient: self.address().stake_address(),
+                recipient: stake.address,
                 amount: price,
                 key: Some(format!(
                     "stake/{}/{price}/at/{}",
@@ -78,7 +95,11 @@ impl Wallet {
                 let amount = stake.amount.saturating_add(price);
                 let depth = network.parameters().depth(amount);
                 let read = wallet.client().stake(self.address()).await;
-                return Ok(read.unwrap_or(Stake { amount, depth }));
+                return Ok(read.unwrap_or(Stake {
+                    amount,
+                    depth,
+                    ..stake
+                }));
             }
         }
     }

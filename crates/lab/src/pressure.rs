@@ -5,6 +5,7 @@
 
 mod abuse;
 mod surge;
+mod two_devices;
 
 use crate::{
     faults::Episode,
@@ -32,6 +33,9 @@ pub struct Options {
     /// Between two seconds, other payers bring the load up to FACTOR times the rate.
     #[arg(long, value_name = "FACTOR@FROM..TO")]
     surge: Option<Surge>,
+    /// So many owners a second split the votes with two payments, thaw, and pay again.
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    two_devices: Option<u64>,
 }
 
 /// The pressure on one run, which may be none.
@@ -67,6 +71,8 @@ pub enum Pressed {
     Flood(Value),
     /// A surge.
     Surge(surge::Tally),
+    /// Owners of two devices, with their keys in the result.
+    TwoDevices(Value),
 }
 
 impl Options {
@@ -81,6 +87,7 @@ impl Options {
         let count = match (self.abuse, self.surge) {
             (Some(abuse), _) => (abuse.wallets)(funds.wallets),
             (_, Some(surge)) => surge.payments(rate),
+            _ if self.two_devices.is_some() => funds.wallets / 4,
             _ => 0,
         };
         let needed = count.saturating_mul(4).div_ceil(3);
@@ -103,7 +110,9 @@ impl Pressure {
     /// Keeps only the part that `shard` plays of an attack at `percent` of its strength, when the load is spread over machines.
     pub fn part(self, shard: Shard, percent: u64) -> Result<Self> {
         ensure!(
-            self.options.surge.is_none() && self.options.abuse.is_none_or(Abuse::can_be_shared),
+            self.options.surge.is_none()
+                && self.options.two_devices.is_none()
+                && self.options.abuse.is_none_or(Abuse::can_be_shared),
             "on many machines, the only pressure is --abuse direct"
         );
         Ok(Self {
@@ -182,7 +191,12 @@ impl Pressure {
             Ok(match (self.options.abuse, self.surging) {
                 (Some(abuse), _) => Pressed::Flood(abuse.flood(scene, first..first + each).await?),
                 (_, Some(surging)) => Pressed::Surge(surging.play(&scene).await?),
-                _ => Pressed::Nothing,
+                _ => match self.options.two_devices {
+                    Some(rate) => {
+                        Pressed::TwoDevices(two_devices::play(scene, self.wallets, rate).await?)
+                    }
+                    None => Pressed::Nothing,
+                },
             })
         };
 
@@ -208,6 +222,7 @@ impl Pressed {
         match self {
             Self::Nothing => json!({}),
             Self::Flood(figures) => json!({ "abuse": figures }),
+            Self::TwoDevices(figures) => figures.clone(),
             Self::Surge(tally) => json!({ "surge": tally.figures(honest) }),
         }
     }

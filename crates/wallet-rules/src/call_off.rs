@@ -4,12 +4,17 @@
 //! whoever holds the first may still win. So it is signed late, and only if nobody shows the first. Only its receipt
 //! means "cancelled".
 
-use crate::{Row, Rules};
+use crate::{REFUND, Row, Rules};
 use lantern_protocol::{Reference, Transfer};
 use serde::Serialize;
 
 /// The reference of a transfer that calls another off. Every device signs the same bytes for one.
 pub const CALL_OFF: Reference = Reference(*b"lantern/call-off");
+
+/// Whether `transfer` is one with which a wallet takes a slot from its own payment: a call-off, or a refund.
+pub fn calls_off(transfer: &Transfer) -> bool {
+    transfer.recipient == transfer.sender && [CALL_OFF, REFUND].contains(&transfer.reference)
+}
 
 /// When a payment at a till may be sent, in seconds since the Unix epoch. Its payer may have paid cash since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -85,6 +85,12 @@ impl Rules {
         }
     }
 
+    /// What each of the `closed` rows holds, if anything.
+    pub fn holds(&self, closed: &[Row], known: &Known) -> Vec<Hold> {
+        let holds = closed.iter().map(|row| self.hold(row, known));
+        holds.filter(|hold| hold.amount > 0).collect()
+    }
+
     /// What `row` shows of a `transfer` in its lane. A closed row must be one that witnesses [agreed](Row::agreed) on.
     pub fn standing(&self, transfer: &Transfer, row: &Row, is_closed: bool) -> Standing {
         debug_assert_eq!(transfer.lane().number, row.lane());

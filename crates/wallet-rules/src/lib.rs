@@ -13,7 +13,7 @@ mod known;
 mod row;
 mod thaw;
 
-pub use call_off::{CALL_OFF, CallOff, Sending, Till};
+pub use call_off::{CALL_OFF, CallOff, Sending, Till, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
 pub use gateways::gateway_rank;
 pub use known::Known;

@@ -1,11 +1,14 @@
 //! A lane's row, as a quorum read shows it.
 
-use lantern_protocol::{Address, Slot, decimal};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lantern_protocol::{Address, Lane, LaneCounters, Slot, decimal};
 use serde::Serialize;
 use std::ops::Range;
 
 /// Where one lane stands. It has spent up to `debited`, and owns the stretch from there to `credited`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
 pub struct Row {
     /// Its first sequence that has not settled.
     pub next: u64,
@@ -20,6 +23,16 @@ pub struct Row {
 }
 
 impl Row {
+    /// The highest row of the account that was read.
+    pub fn top(counters: &LaneCounters) -> Self {
+        Self {
+            next: counters.next,
+            debited: counters.debited,
+            credited: counters.credited,
+            undecided: counters.undecided,
+        }
+    }
+
     /// The number of its lane.
     pub fn lane(&self) -> u16 {
         self.next_slot().lane().number
@@ -28,7 +41,14 @@ impl Row {
     /// The sequences of its lane.
     pub fn sequences(&self) -> Range<u64> {
         let first = self.next_slot().lane().first();
-        first..first + lantern_protocol::Lane::LAST_COUNT
+        first..first + Lane::LAST_COUNT
+    }
+
+    /// Those of `sequences` that lie in its lane, before its `next`. An opening is left out: it pays nobody.
+    pub fn used(&self, sequences: &Range<u64>) -> Range<u64> {
+        let first = self.sequences().start + u64::from(self.lane() > 0);
+        let start = first.max(sequences.start);
+        start..self.next.min(sequences.end).max(start)
     }
 
     fn next_slot(&self) -> Slot {
@@ -46,11 +66,8 @@ impl Row {
     }
 }
 
-/// How many of `sequences` lie before the `next` of one of `rows`, in its lane. Openings are left out: they pay nobody.
+/// How many of `sequences` the `rows` have [used](Row::used).
 pub fn slots_used(rows: &[Row], sequences: Range<u64>) -> u64 {
-    let used = |row: &Row| {
-        let first = row.sequences().start + u64::from(row.lane() > 0);
-        (row.next.min(sequences.end)).saturating_sub(first.max(sequences.start))
-    };
-    rows.iter().map(used).sum()
+    let used = rows.iter().map(|row| row.used(&sequences));
+    used.map(|used| used.end - used.start).sum()
 }

@@ -76,6 +76,18 @@ impl Rules {
         }
     }
 
+    /// As [`Self::step`], for a driver that has sent `stuck`, and has since waited, looked and read.
+    pub fn step_after(
+        &self,
+        row: &Row,
+        known: &Known,
+        wish: Wish,
+        stuck: Option<Transfer>,
+    ) -> Step {
+        let has_waited = stuck.map(Step::Finish) == Some(self.step(row, known, wish));
+        self.step(row, known, Wish { has_waited, ..wish })
+    }
+
     /// The least base for `lane` that every honest validator accepts, if it has locked only what is `known`.
     pub fn base(&self, row: &Row, known: &Known, lane: u16) -> u128 {
         self.account(row)

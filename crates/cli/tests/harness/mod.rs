@@ -4,6 +4,8 @@
 
 #![allow(dead_code, reason = "each test file uses a part of it")]
 
+pub mod votes;
+
 use lantern_client::{Client, KeyFile};
 use lantern_net::{NetworkFolder, hold_port, reserve_ports};
 use lantern_protocol::{Address, Network, SecretKey, SignedTransfer, Transfer};

@@ -40,7 +40,8 @@ pub struct UndecidedList {
 
 impl Client {
     /// A quorum read. It reflects every transfer from or to `account` that was certified before the call,
-    /// except those that are [undecided](Self::undecided).
+    /// except those that are [undecided](Self::undecided). Once an account has thawed, only
+    /// [`Self::read_lane`] says which of its slots have settled, and how much it has paid.
     pub async fn read(&self, account: Address) -> Result<Balance, Error> {
         // Every attempt uses the same nonce. A gateway goes on with a slow read after its caller
         // has timed out, and gives the proof to whoever asks again with that nonce. With a new
@@ -156,25 +157,28 @@ impl Client {
     /// Asks every gateway about `account`, since any one of them may hide a transfer that it has
     /// signed.
     pub async fn account_info_from_all(&self, account: Address) -> Result<Vec<AccountView>, Error> {
-        let (views, is_whole) = self.look_at_all(account).await;
+        let ask = |gateway| async move { self.account_info_at(&gateway, account).await };
+        let (views, is_whole) = self.ask_all(ask).await;
         is_whole.map(|()| views)
     }
 
-    /// What the gateways showed of `account`, and an error unless one answered and all had their time to.
-    pub(crate) async fn look_at_all(
+    /// What the gateways answered, and an error unless one did and all had their time to.
+    pub(super) async fn ask_all<T, F: Future<Output = Result<T, Miss>>>(
         &self,
-        account: Address,
-    ) -> (Vec<AccountView>, Result<(), Error>) {
+        attempt: impl Fn(Gateway) -> F,
+    ) -> (Vec<T>, Result<(), Error>) {
         // A look that the time cuts short must not pass for a whole one, so it is never less than this.
         let look = (self.timeout / 4).clamp(LEAST_LOOK, LOOK.max(5 * self.hedge));
         let left = self.time_left();
-        let ask = |gateway| timeout(left, timeout(look, self.account_info_at(gateway, account)));
-        let others = join_all(self.gateways.iter().map(ask));
-        let (first, others) = tokio::join!(self.account_info(account), others);
+        let ask = |gateway| timeout(left, timeout(look, attempt(gateway)));
+        let others = join_all(self.gateways.iter().cloned().map(ask));
+        let (first, others) = tokio::join!(self.race(self.hedge, &attempt), others);
 
         let is_late = others.iter().any(Result::is_err);
         let mut views: Vec<_> = others.into_iter().flatten().flatten().flatten().collect();
-        let is_answered = first.map(|view| views.push(view));
+        let is_answered = first
+            .map(|view| views.push(view))
+            .map_err(Error::Unanswered);
         if is_late {
             let hint = self.gateways[0].miss("it did not answer in time").hint;
             return (views, Err(Error::Unanswered(hint)));
@@ -182,15 +186,18 @@ impl Client {
         (views, is_answered)
     }
 
-    /// What the gateways that answer soon say of `account`. That may be none, and this leaves most of the time.
-    pub(crate) async fn account_info_from_any(&self, account: Address) -> Vec<AccountView> {
+    /// The answers of the gateways that answer soon. That may be none, and this leaves most of the time.
+    pub(super) async fn ask_any<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        attempt: impl Fn(Gateway) -> F,
+    ) -> Vec<T> {
         let look = (5 * self.hedge).min(self.time_left() / 4);
-        let ask = |gateway| timeout(look, self.account_info_at(gateway, account));
-        let views = join_all(self.gateways.iter().map(ask)).await;
+        let ask = |gateway| timeout(look, attempt(gateway));
+        let views = join_all(self.gateways.iter().cloned().map(ask)).await;
         views.into_iter().flatten().flatten().collect()
     }
 
-    async fn account_info_at(
+    pub(super) async fn account_info_at(
         &self,
         gateway: &Gateway,
         account: Address,

@@ -4,7 +4,10 @@
 //! therefore its web address, which only it can serve, and the keys that count are those that it publishes there.
 
 use super::{LinkError, PaymentLink};
-use lantern_protocol::{Address, Backend, Claim, Network, SecretKey, Signature, encode};
+use crate::format_money;
+use lantern_protocol::{
+    Address, Backend, Claim, Network, Reference, SecretKey, Signature, decimal, encode,
+};
 use reqwest::{Url, redirect::Policy};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -38,8 +41,35 @@ pub struct ShopKeys {
 impl ShopKeys {
     /// Where, at its origin, a shop publishes them.
     pub const PATH: &str = "/.well-known/lantern-pay.json";
+}
 
-    async fn fetch(origin: &str) -> Result<Self, Box<dyn std::error::Error>> {
+/// All that a shop answers at [`ShopKeys::PATH`].
+#[derive(Deserialize)]
+struct Published {
+    #[serde(flatten)]
+    keys: ShopKeys,
+    /// Whether it can be asked about an invoice.
+    #[serde(default)]
+    invoices: bool,
+    /// The invoice that it was asked about, if there is one with that reference.
+    invoice: Option<Invoice>,
+}
+
+#[derive(Deserialize)]
+struct Invoice {
+    state: String,
+    #[serde(with = "decimal")]
+    due: u64,
+}
+
+impl Published {
+    async fn fetch(origin: &str, reference: Option<Reference>) -> Result<Self, LinkError> {
+        let query = reference.map_or_else(String::new, |it| format!("?reference={it}"));
+        (Self::get(origin, &query).await)
+            .map_err(|error| LinkError::ShopUnreachable(origin.into(), error.to_string()))
+    }
+
+    async fn get(origin: &str, query: &str) -> Result<Self, Box<dyn std::error::Error>> {
         // An open redirect at the shop must not let someone else answer for it.
         let mut http = reqwest::Client::builder()
             .redirect(Policy::none())
@@ -48,7 +78,9 @@ impl ShopKeys {
             // Only a test network gets here, whose shop is nearby and has no certificate.
             http = http.tls_certs_only([]).no_proxy();
         }
-        let request = http.build()?.get(format!("{origin}{}", Self::PATH));
+        let request = http
+            .build()?
+            .get(format!("{origin}{}{query}", ShopKeys::PATH));
         let mut response = request.send().await?;
         if !response.status().is_success() {
             return Err(response.status().to_string().into());
@@ -110,14 +142,48 @@ impl PaymentLink {
     /// Asks the shop that the link names for its keys, and returns its origin if one of them signed the link.
     /// Returns nothing for a link that names no shop.
     pub async fn check_shop(&self, network: &Network) -> Result<Option<&str>, LinkError> {
+        Ok(self.ask_shop(network).await?.map(|(origin, _)| origin))
+    }
+
+    /// As [`Self::check_shop`], and refuses to pay `amount` to an invoice that the shop says is no longer owed that much.
+    /// Ask this just before a new payment, and never for a repeat.
+    pub async fn check_payable(
+        &self,
+        network: &Network,
+        amount: u64,
+    ) -> Result<Option<&str>, LinkError> {
+        let Some((origin, published)) = self.ask_shop(network).await? else {
+            return Ok(None);
+        };
+        let Some(reference) = self
+            .amount
+            .and(self.reference)
+            .filter(|_| published.invoices)
+        else {
+            return Ok(Some(origin));
+        };
+        match Published::fetch(origin, Some(reference)).await?.invoice {
+            Some(Invoice { state, .. }) if state != "open" => {
+                // The shop's words are not to be printed as they come.
+                let known = ["paid", "cancelled", "expired"]
+                    .into_iter()
+                    .find(|it| *it == state);
+                Err(LinkError::InvoiceClosed(known.unwrap_or("closed")))
+            }
+            Some(Invoice { due, .. }) if due < amount => {
+                Err(LinkError::LessDue(format_money(due, network)))
+            }
+            _ => Ok(Some(origin)),
+        }
+    }
+
+    async fn ask_shop(&self, network: &Network) -> Result<Option<(&str, Published)>, LinkError> {
         let Some(ShopClaim { origin, .. }) = &self.shop else {
             return Ok(None);
         };
-        let keys = ShopKeys::fetch(origin)
-            .await
-            .map_err(|error| LinkError::ShopUnreachable(origin.clone(), error.to_string()))?;
-        if self.is_signed_by(network, &keys) {
-            Ok(Some(origin))
+        let published = Published::fetch(origin, None).await?;
+        if self.is_signed_by(network, &published.keys) {
+            Ok(Some((origin, published)))
         } else {
             Err(LinkError::Forged(origin.clone()))
         }

@@ -9,9 +9,10 @@ use super::{
     outbox::{Outbox, Tally},
     sign::afford,
 };
-use crate::{Client, Error, Payment};
+use crate::{Client, Error, Payment, client::new_query};
 use lantern_protocol::{
-    Address, Counters, Network, Nonce, Query, ReadProof, SignedTransfer, Transfer,
+    Address, Counters, LaneProof, LaneQuery, Network, Nonce, Query, ReadProof, SignedTransfer,
+    Transfer,
 };
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -25,26 +26,39 @@ pub struct Draft {
     /// The nonce of the quorum read.
     nonce: Nonce,
     /// The quorum's answer.
-    proof: ReadProof,
+    proof: Proof,
+}
+
+/// Only a read that names a lane shows the next slot of an account that has thawed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Proof {
+    Lanes(LaneProof),
+    FirstLane(ReadProof),
 }
 
 impl Client {
     /// Drafts `payment` for the next slot of `sender`. It needs no key.
     pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
-        let views = self.account_info_from_all(sender).await?;
-        let nonce = Nonce(rand::random());
-        let query = Query {
-            nonce,
-            account: sender,
+        let shown = self.shown(sender).await?;
+        let query = new_query(sender.lane(0));
+        let nonce = query.nonce;
+        let (next, proof) = if self.network().thaws() {
+            let (balance, proof) = self.prove_lane(query).await?;
+            (balance.counters.next, Proof::Lanes(proof))
+        } else {
+            let account = sender;
+            let (balance, proof) = self.prove(Query { nonce, account }).await?;
+            (balance.counters.next, Proof::FirstLane(proof))
         };
-        let (balance, proof) = self.prove(query).await?;
-        let next = balance.counters.next;
 
         // A transfer that is locked in this slot would conflict with the draft. The offline wallet
         // cannot be relied on to notice: it knows of one only if it signed it, and was not restored
         // since.
-        let mut locked = views.into_iter().flat_map(|view| view.pending);
-        if let Some(signed) = locked.find(|signed| signed.transfer.sequence == next) {
+        if let Some(signed) = shown
+            .into_iter()
+            .find(|signed| signed.transfer.sequence == next)
+        {
             return Err(Error::SlotTaken(Box::new(signed)));
         }
 
@@ -62,11 +76,24 @@ impl Draft {
     /// Checks that the transfer can settle. Once signed, one that could not would hold its slot for ever.
     pub fn check(&self, network: &Network) -> Result<Counters, Error> {
         let transfer = &self.transfer;
-        let query = Query {
-            nonce: self.nonce,
-            account: transfer.sender,
+        let (nonce, account) = (self.nonce, transfer.sender);
+        let counters = match &self.proof {
+            Proof::FirstLane(proof) => proof.verify(network, &Query { nonce, account })?.counters,
+            Proof::Lanes(proof) => {
+                let query = LaneQuery {
+                    nonce,
+                    account,
+                    lane: 0,
+                };
+                let read = proof.verify(network, &query)?.counters;
+                Counters {
+                    next: read.next,
+                    credited: read.credited,
+                    debited: read.debited,
+                    undecided: read.undecided,
+                }
+            }
         };
-        let counters = self.proof.verify(network, &query)?.counters;
         if transfer.sequence != counters.next {
             return Err(Error::BadDraft(
                 "the draft's sequence is not the one that its proof shows",

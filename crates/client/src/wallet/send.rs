@@ -14,6 +14,8 @@ use super::{
     outbox::{Run, Transaction},
     review::Contents,
     sync::Synced,
+    thaw::unfinished,
+    till::may_send,
 };
 use crate::{Error, Hint};
 use futures_util::future::{join_all, maybe_done};
@@ -21,6 +23,7 @@ use lantern_protocol::{
     Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _,
     api::Code,
 };
+use lantern_wallet_rules::{Till, Wish};
 use std::{
     collections::{HashMap, HashSet},
     future,
@@ -38,13 +41,18 @@ impl Wallet {
         let payments = slice::from_ref(&payment);
         let synced = wallet.vet(payments, self.opened_at).await?;
         let (signed, new) = wallet.sign_first(1, payments, synced).await?;
+        let sequence = signed[0].transfer.sequence;
+        wallet.ask_again(Some(sequence)).await?;
         let outcome = wallet.confirm(signed[0].transfer).await;
+        if outcome.is_err() {
+            self.stop_asking(sequence).await?;
+        }
         let (Err(Error::Beaten(_)), Some(key)) = (&outcome, &payment.key) else {
             return outcome;
         };
 
         // The folder that took its slot may have paid it in another.
-        let began = (new > 0).then_some(signed[0].transfer.sequence);
+        let began = (new > 0).then_some(sequence);
         let vetted = wallet.vet_again(began, payments).await;
         vetted.map_err(|error| error.after_signing(new))?;
         match self.find(key).await? {
@@ -64,14 +72,27 @@ impl Wallet {
     }
 
     /// The receipt of a transfer that is in the outbox.
-    async fn confirm(&self, transfer: Transfer) -> Result<Verified<Receipt>, Error> {
+    pub(super) async fn confirm(&self, transfer: Transfer) -> Result<Verified<Receipt>, Error> {
+        if self.fate(transfer.sequence).await? == Some(Fate::Held) {
+            self.clear_way(Wish::default()).await.map_err(unfinished)?;
+        }
         self.send_through(transfer.sequence).await?;
+        self.check_fate(&transfer, self.fate(transfer.sequence).await?)?;
         match self.receipt(transfer.sequence).await? {
             Some(receipt) if *receipt.transfer() == transfer => {
                 Ok(receipt.verified(self.client.network())?)
             }
             Some(receipt) => Err(Error::Beaten(Box::new(receipt))),
             None => self.pruned_receipt(&transfer).await,
+        }
+    }
+
+    /// Fails if `transfer` was left behind in a closed lane.
+    fn check_fate(&self, transfer: &Transfer, fate: Option<Fate>) -> Result<(), Error> {
+        match fate {
+            Some(Fate::Held) => Err(self.held_error(transfer)),
+            Some(Fate::Void) => Err(Error::Void(transfer.sequence)),
+            _ => Ok(()),
         }
     }
 
@@ -120,6 +141,10 @@ impl Wallet {
         mut progress: impl FnMut(usize),
         new: &mut usize,
     ) -> Result<Vec<Sent>, Error> {
+        if !self.held().await?.is_empty() {
+            // Some of these may have been paid since, or be free to pay anew.
+            self.clear_way(Wish::default()).await?;
+        }
         let synced = self.vet(payments, self.opened_at).await?;
         let vetted = synced.as_ref().map(|synced| synced.tally);
         self.sign_first(0, payments, synced).await?;
@@ -146,20 +171,29 @@ impl Wallet {
         // The folder that took a row's slot may have paid that row in another.
         self.vet_again(Some(began), payments).await?;
         let keys: Vec<_> = payments.iter().map(|payment| payment.key.clone()).collect();
-        self.transact(move |books| {
-            let sent = keys.iter().zip(slots).map(|(key, sequence)| match key {
-                Some(key) => books.by_key(key),
-                None => books.by_sequence(sequence),
-            });
-            Ok(sent
-                .filter_map(Result::transpose)
-                .collect::<Result<_, _>>()?)
-        })
-        .await
+        let rows = self.transact(move |books| {
+            let mut rows = Vec::with_capacity(slots.len());
+            for (key, sequence) in keys.iter().zip(slots) {
+                let named = key.as_ref().map(|key| books.by_key(key)).transpose()?;
+                rows.extend(match named.flatten() {
+                    None => books.by_sequence(sequence)?,
+                    named => named,
+                });
+            }
+            Ok(rows)
+        });
+        let rows = rows.await?;
+        // What is void can be paid by calling this again, so that is reported before what is held.
+        let with = |fate| rows.iter().find(|sent| sent.fate == fate);
+        if let Some(sent) = with(Fate::Void).or(with(Fate::Held)) {
+            self.check_fate(&sent.signed.transfer, Some(sent.fate))?;
+        }
+        Ok(rows)
     }
 
     /// Finds the account's pending transfers, in the outbox and on the network, and sees each one decided.
-    /// Signs nothing, so it needs no passphrase. Returns how many there were.
+    /// Returns how many there were. It signs no payment, and needs the passphrase only to [thaw](Self::thaw) or to
+    /// [cancel](Self::cancel). What is [held](Fate::Held) stays so.
     pub async fn finish(&self) -> Result<usize, Error> {
         let pending = self.pending(SHORT + 1).await?;
         if let Some(oldest) = pending.first().filter(|_| self.not_paid_before) {
@@ -170,7 +204,11 @@ impl Wallet {
         let earlier = self.transact(|books| Ok(books.last_unproved(0..i64::MAX as u64)?));
         let earlier = earlier.await?;
         let wallet = self.timed(pending.len());
+        wallet.ask_again(None).await?;
         let finished = wallet.finish_pending().await;
+        for sequence in self.transact(|books| Ok(books.pending_tills()?)).await? {
+            self.stop_asking(sequence).await?;
+        }
         if let (Ok(_), Some(last)) = (&finished, earlier) {
             // A receipt that nobody showed to an earlier call may only have been late.
             let again = wallet.fetch_unproved(0..last + 1);
@@ -220,15 +258,20 @@ impl Wallet {
                 pending = self.overtaken(first).await?;
             }
             is_stale = !pending.is_empty();
+            let mut till = None;
             if pending.is_empty() {
-                pending = self.sendable(first).await?;
+                (pending, till) = self.next_to_send(first).await?;
             }
             if pending.is_empty() {
                 // Another process has finished them.
                 continue;
             }
             let began = self.client.began();
-            let sent = self.send(&pending).await;
+            let sent = match till {
+                Some(till) => self.send_till(pending[0], till).await,
+                None => self.send(&pending).await,
+            };
+            let sent = self.after_refusal(sent, first).await;
             let left = self
                 .pending(1)
                 .await?
@@ -248,6 +291,57 @@ impl Wallet {
         }
     }
 
+    /// Sees to what may have stopped the rows from the slot `first` on: a rival, or an opening by another device.
+    async fn after_refusal(&self, sent: Result<(), Error>, first: u64) -> Result<(), Error> {
+        let can_look = self.client.network().thaws() && !self.client.time_left().is_zero();
+        let sequence = match &sent {
+            Err(Error::Contested(proof)) => {
+                self.learn(vec![proof.first, proof.second]).await?;
+                proof.slot().sequence
+            }
+            Err(Error::Pending(Hint { code: Some(_), .. })) if can_look => {
+                self.learn(self.client.shown_by_any(self.address()).await)
+                    .await?;
+                first
+            }
+            _ => return sent,
+        };
+        let top = match self.clear_way(Wish::default()).await {
+            Err(Error::Unanswered(_)) => return sent,
+            top => top?,
+        };
+        match self.fate(sequence).await? {
+            Some(Fate::Pending) if top.next <= sequence => sent,
+            Some(Fate::Pending) if sequence == first => self.close_slot(sequence).await,
+            Some(Fate::Pending) => sent,
+            _ => Ok(()),
+        }
+    }
+
+    /// Stops waiting for the oldest pending row, whose slot has settled, and fetches its receipt if anyone has it.
+    pub(super) async fn close_slot(&self, sequence: u64) -> Result<(), Error> {
+        self.fetch_receipt(sequence).await?;
+        self.transact(move |books| Ok(books.settle_before(sequence + 1).map(drop)?))
+            .await
+    }
+
+    /// The rows to send now, from the slot `first` on. One that is at a till goes alone, and comes with its terms.
+    async fn next_to_send(&self, first: u64) -> Result<(Vec<SignedTransfer>, Option<Till>), Error> {
+        let tills = self.transact(move |books| {
+            let next = books.pending_tills()?.first().copied();
+            Ok((next, books.till(first)?, books.by_sequence(first)?))
+        });
+        let (next_till, till, row) = tills.await?;
+        // Whatever may not be sent needs no check that sending it would be safe.
+        if let Some(row) = row.filter(|_| till.is_some_and(|till| !may_send(till))) {
+            return Ok((vec![row.signed], till));
+        }
+        let mut pending = self.sendable(first).await?;
+        let end = next_till.map_or(u64::MAX, |next| next.max(first + 1));
+        pending.retain(|signed| signed.transfer.sequence < end);
+        Ok((pending, till))
+    }
+
     /// The pending rows whose slots are settled, if they would otherwise go one at a time. They can move no more money,
     /// and sending them shows what took the slots.
     async fn overtaken(&self, first: u64) -> Result<Vec<SignedTransfer>, Error> {
@@ -255,10 +349,7 @@ impl Wallet {
         if second.await?.is_none() {
             return Ok(Vec::new());
         }
-        let settled = match self.counters().await {
-            Err(Error::Unanswered(hint)) => return Err(Error::Pending(hint)),
-            counters => counters?.next,
-        };
+        let settled = self.next_in_lane_of(first).await.map_err(unfinished)?;
         let rows = self.transact(move |books| Ok(books.pending_before(settled)?));
         Ok(rows.await?.into_iter().map(|sent| sent.signed).collect())
     }
@@ -285,7 +376,7 @@ impl Wallet {
         match doubts.find_map(|(index, doubt)| Some((index, doubt?))) {
             // Once its own slot is settled, sending it can pay nobody again.
             Some((0, doubt)) => {
-                let settled = self.counters().await.map_or(0, |it| it.next);
+                let settled = self.next_in_lane_of(first).await.unwrap_or(0);
                 if settled <= first {
                     return Err(held(doubt));
                 }
@@ -352,7 +443,8 @@ impl Wallet {
     }
 
     /// Sends `pending`, and records whatever is proved about it.
-    async fn send(&self, pending: &[SignedTransfer]) -> Result<(), Error> {
+    pub(super) async fn send(&self, pending: &[SignedTransfer]) -> Result<(), Error> {
+        let first = pending[0].transfer.sequence;
         let mut bundles = Vec::new();
         // Every slot before this is known to be settled.
         let mut settled = 0;
@@ -367,7 +459,7 @@ impl Wallet {
                 let has_read = AtomicBool::new(false);
                 let mut look = pin!(maybe_done(async {
                     sleep(self.client.time_left() / 3).await;
-                    let next = self.counters().await.map_or(0, |counters| counters.next);
+                    let next = self.next_in_lane_of(first).await.unwrap_or(0);
                     has_read.store(true, Relaxed);
                     if pending.len() > SHORT {
                         return Ok(Look::SettledBefore(next));
@@ -412,12 +504,9 @@ impl Wallet {
         })
         .await?;
         match &outcome {
-            Err(Error::ReceiptExpired) => settled = pending[0].transfer.sequence + 1,
+            Err(Error::ReceiptExpired) => settled = first + 1,
             Err(Error::Pending(hint)) if hint.code == Some(Code::ReceiptExpired) => {
-                settled = self
-                    .counters()
-                    .await
-                    .map_or(settled, |counters| counters.next);
+                settled = self.next_in_lane_of(first).await.unwrap_or(settled);
             }
             Err(Error::Pending(_)) => {}
             _ => return outcome,
@@ -532,7 +621,7 @@ fn contents(transfer: &Transfer) -> Contents {
     (transfer.recipient, transfer.amount, transfer.reference)
 }
 
-fn bundle(receipt: Receipt) -> Bundle {
+pub(super) fn bundle(receipt: Receipt) -> Bundle {
     Bundle {
         inclusions: vec![receipt.inclusion],
         certificate: receipt.certificate,
@@ -553,7 +642,7 @@ fn stamp_of(sent: &Sent) -> Option<Reference> {
 /// The wallet's own reason for leaving a transfer pending.
 pub(super) fn held(detail: String) -> Error {
     Error::Pending(Hint {
-        gateway: "the wallet".into(),
+        gateway: Hint::WALLET.into(),
         code: None,
         detail,
     })

@@ -9,9 +9,9 @@ use super::{
     send::held,
     sync::Synced,
 };
-use crate::{Error, format_money};
+use crate::{Error, Hint, format_money};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
-use std::{collections::BTreeSet, slice, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 impl Wallet {
     /// Signs each payment whose key is new, and stores it. Either all are signed, or none is. Returns the
@@ -80,17 +80,16 @@ impl Wallet {
         let network = self.client.network().clone();
         let sender = self.address();
         let key = self.key.clone();
-        let is_in_order = self.is_in_order;
+        let (is_in_order, till) = (self.is_in_order, self.new_till());
         self.transact(move |books| {
             if is_stale(&books)? {
                 return Ok((Vec::new(), 0));
             }
             // Decided again under the lock, since another task or process may have signed some by now.
-            let needed = unsigned(&books, &payments)?
-                .iter()
-                .map(|payment| u128::from(payment.amount))
-                .sum();
+            let new = unsigned(&books, &payments)?;
+            let needed = new.iter().map(|payment| u128::from(payment.amount)).sum();
             let mut tally = books.tally()?.unwrap_or_default();
+            check_slots(&books, tally.next..tally.next + new.len() as u64)?;
             if let Some(checked) = checked.filter(|_| needed > 0) {
                 let unchecked =
                     tally.next.saturating_sub(checked) - books.own(checked..tally.next)?;
@@ -115,6 +114,8 @@ impl Wallet {
                     .transfer(sender, tally.next)
                     .sign(&network, key.as_ref().ok_or(Error::Locked)?);
                 books.insert(payment.key.as_deref(), &signed)?;
+                till.map(|till| books.set_till(tally.next, till))
+                    .transpose()?;
                 tally = Tally {
                     next: tally.next + 1,
                     debited: tally.debited + u128::from(payment.amount),
@@ -170,9 +171,10 @@ impl Wallet {
     }
 
     /// Refuses a recipient that no key can sign for. Validators would confirm such a payment, and the money
-    /// would be gone. The exception is the wallet's own stake, where that is the purpose.
+    /// would be gone. The exception is the stake of the wallet's own lane, where that is the purpose.
     pub fn check_recipient(&self, recipient: Address) -> Result<(), Error> {
-        if recipient.is_point() || recipient == self.address().stake_address() {
+        let lane = self.address().lane(self.lane());
+        if recipient.is_point() || recipient == lane.stake_address() {
             return Ok(());
         }
         Err(Error::Unspendable(recipient))
@@ -189,6 +191,18 @@ impl Payment {
             reference: self.reference,
         }
     }
+}
+
+/// Fails if the wallet is leaving the lane of these slots, or knows of a transfer in one of them.
+fn check_slots(books: &Transaction<'_>, slots: Range<u64>) -> Result<(), Error> {
+    if !slots.is_empty() && slots.start < books.gate()? {
+        return Err(Error::Unanswered(Hint {
+            gateway: Hint::WALLET.into(),
+            code: None,
+            detail: "the account is moving to a new lane".into(),
+        }));
+    }
+    (books.first_known(slots)?).map_or(Ok(()), |known| Err(Error::SlotTaken(known.into())))
 }
 
 /// Notes whether the unsigned rows of `run` will be [at home](super::send) if they take the slots from `next` on.

@@ -1,9 +1,14 @@
 //! A committee in a mutex, and gateways to it that behave as they are told.
 
+#[path = "fake/lanes.rs"]
+mod lanes;
+
+pub use lanes::Contests;
+
 use axum::{
     Json, Router,
     extract::{
-        Path, RawQuery, State, WebSocketUpgrade,
+        Path, RawQuery, Request, State, WebSocketUpgrade,
         ws::{Message, WebSocket},
     },
     http::StatusCode,
@@ -17,6 +22,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
+use tokio::sync::watch;
 
 /// What every account opens with, except [`unopened`] and stakes.
 pub const FUNDS: u64 = 1_000;
@@ -81,6 +87,10 @@ pub struct Ledger {
     pub settled: BTreeMap<Slot, Transfer>,
     /// Locks that only a look shows.
     pub locks: Vec<SignedTransfer>,
+    /// What becomes of a rival of one of those.
+    pub contests: Contests,
+    /// Transfers that gateways show as locked, though they are not.
+    pub shown_unlocked: Vec<SignedTransfer>,
     /// How long an honest gateway takes over a look.
     pub look_takes: Duration,
     /// Whether it says instead that it is overloaded.
@@ -118,6 +128,8 @@ pub struct Fake {
     pub sender: Address,
     ledger: Arc<Mutex<Ledger>>,
     manner: Manner,
+    /// How many requests its gateways have had.
+    requests: watch::Sender<usize>,
 }
 
 impl Fake {
@@ -127,7 +139,23 @@ impl Fake {
             sender: key(7).address(),
             ledger: Arc::default(),
             manner: Manner::Honest,
+            requests: watch::Sender::new(0),
         }
+    }
+
+    /// A network that can thaw.
+    pub fn thawing() -> Self {
+        let epoch = Genesis::EPOCH;
+        Self {
+            network: Network::new(Genesis { epoch, ..genesis() }).unwrap(),
+            ..Self::new()
+        }
+    }
+
+    /// Ends when its gateways have had `count` more requests.
+    pub async fn after_requests(&self, count: usize) {
+        let goal = *self.requests.borrow() + count;
+        _ = self.requests.subscribe().wait_for(|now| *now >= goal).await;
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -156,6 +184,11 @@ impl Fake {
                     ..self.clone()
                 }),
             };
+            let requests = self.requests.clone();
+            let router = router.layer(axum::middleware::map_request(move |request: Request| {
+                requests.send_modify(|count| *count += 1);
+                async { request }
+            }));
             tokio::spawn(axum::serve(listener, router).into_future());
         }
 
@@ -229,6 +262,39 @@ impl Fake {
         }
     }
 
+    /// As [`Self::submit`], unless a lock or a lane stands in the way.
+    fn submit_signed(&self, signed: SignedTransfer) -> Result<Bundle, Box<Problem>> {
+        if let Some(problem) = self.refusal(signed) {
+            self.ledger().seen.push(signed.transfer);
+            return Err(problem.into());
+        }
+        (self.submit(signed.transfer)).map_err(|code| problem(code).into())
+    }
+
+    /// The locks that this gateway shows.
+    async fn look(&self) -> Result<Vec<SignedTransfer>, Code> {
+        if self.manner != Manner::Honest {
+            return Ok(Vec::new());
+        }
+        if self.ledger().refuses_looks {
+            return Err(Code::Overloaded);
+        }
+        let wait = self.ledger().look_takes;
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        Ok(self.ledger().locks.clone())
+    }
+
+    /// Never ends if no more reads are answered.
+    async fn pass_read(&self) {
+        let left = self.ledger().reads_left;
+        if left == Some(0) {
+            return std::future::pending().await;
+        }
+        self.ledger().reads_left = left.map(|left| left - 1);
+    }
+
     fn counters(&self, account: Address) -> Counters {
         let opening = if account == unopened() || !account.is_point() {
             0
@@ -236,6 +302,7 @@ impl Fake {
             FUNDS
         };
         let mut counters = Counters {
+            undecided: self.is_contested(),
             credited: opening.into(),
             ..Counters::default()
         };
@@ -255,26 +322,33 @@ fn router() -> Router<Fake> {
         .route("/v1/stream", get(stream))
         .route("/v1/receipts", post(deliver))
         .route("/v1/reads", post(read))
+        .route("/v1/reads/lane", post(lanes::read))
+        .route(
+            "/v1/reads/undecided",
+            post(async || respond(Err(Code::NotFound))),
+        )
         .route("/v1/accounts/{address}", get(account_info))
+        .route("/v1/accounts/{address}/lanes", get(lanes::view))
         .route("/v1/accounts/{address}/receipts/{sequence}", get(receipt))
         .route("/v1/accounts/{address}/payments", get(payments))
 }
 
+fn problem(code: Code) -> Problem {
+    let [title, detail, next] = Default::default();
+    Problem {
+        code,
+        status: 409,
+        title,
+        detail,
+        next,
+        retry: false,
+        retry_after_ms: None,
+        proof: None,
+        blocked: None,
+    }
+}
+
 fn respond(outcome: Result<Bundle, Code>) -> Response {
-    let problem = |code| {
-        let [title, detail, next] = Default::default();
-        Problem {
-            code,
-            status: 409,
-            title,
-            detail,
-            next,
-            retry: false,
-            retry_after_ms: None,
-            proof: None,
-            blocked: None,
-        }
-    };
     match outcome {
         Ok(bundle) => Json(bundle.receipts().next()).into_response(),
         Err(code) => (StatusCode::CONFLICT, Json(problem(code))).into_response(),
@@ -282,7 +356,10 @@ fn respond(outcome: Result<Bundle, Code>) -> Response {
 }
 
 async fn pay(State(fake): State<Fake>, Json(signed): Json<SignedTransfer>) -> Response {
-    respond(fake.submit(signed.transfer))
+    match fake.submit_signed(signed) {
+        Ok(bundle) => respond(Ok(bundle)),
+        Err(problem) => (StatusCode::CONFLICT, Json(problem)).into_response(),
+    }
 }
 
 async fn receipt(
@@ -331,7 +408,7 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
             return hold(&fake, socket, true).await;
         }
 
-        for SignedTransfer { transfer, .. } in StreamRequest::decode(&message.into_data())
+        for signed in StreamRequest::decode(&message.into_data())
             .unwrap()
             .transfers
         {
@@ -339,13 +416,13 @@ async fn stream(State(fake): State<Fake>, upgrade: WebSocketUpgrade) -> Response
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 fake.ledger().dripped += 1;
             }
-            let refused = |code| Outcome::Unconfirmed {
-                slots: vec![transfer.slot()],
-                code,
+            let refused = |problem: Box<Problem>| Outcome::Unconfirmed {
+                slots: vec![signed.transfer.slot()],
+                code: problem.code,
                 retry_after_ms: None,
             };
             let outcome = fake
-                .submit(transfer)
+                .submit_signed(signed)
                 .map_or_else(refused, Outcome::Confirmed);
             _ = socket.send(Message::binary(encode(&outcome))).await;
         }
@@ -371,13 +448,7 @@ async fn hold(fake: &Fake, mut socket: WebSocket, heartbeats: bool) {
 
 async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<ReadProof> {
     fake.ledger().queries.push(query);
-    let left = fake.ledger().reads_left;
-    if left == Some(0) {
-        return std::future::pending().await;
-    }
-    if let Some(left) = left {
-        fake.ledger().reads_left = Some(left - 1);
-    }
+    fake.pass_read().await;
     if fake.manner == Manner::Replays {
         query.nonce = Nonce::default();
     }
@@ -409,17 +480,9 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
 }
 
 async fn account_info(State(fake): State<Fake>, Path(address): Path<Address>) -> Response {
-    let pending = if fake.manner == Manner::Honest {
-        if fake.ledger().refuses_looks {
-            return respond(Err(Code::Overloaded));
-        }
-        let wait = fake.ledger().look_takes;
-        if !wait.is_zero() {
-            tokio::time::sleep(wait).await;
-        }
-        fake.ledger().locks.clone()
-    } else {
-        Vec::new()
+    let pending = match fake.look().await {
+        Ok(locks) => locks,
+        Err(code) => return respond(Err(code)),
     };
     Json(AccountView {
         verified: true,

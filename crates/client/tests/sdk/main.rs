@@ -1,9 +1,12 @@
 //! The SDK against gateways that lie, stall and die. `crates/cli/tests` runs it against real ones.
 
+mod cancelling;
 mod client;
 mod copies;
 mod fake;
 mod keys;
 mod links;
+mod old_folders;
+mod thawing;
 mod timeouts;
 mod wallet;

@@ -1,4 +1,7 @@
-use crate::fake::{FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened};
+use crate::{
+    fake::{Contests, FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened},
+    thawing::left_behind,
+};
 use futures_util::future::join_all;
 use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Wallet};
 use lantern_protocol::{SignedTransfer, Transfer, api::Code};
@@ -13,10 +16,17 @@ pub struct Scene {
 
 impl Scene {
     pub fn new() -> Self {
+        Self::on(Fake::new())
+    }
+
+    pub fn thawing() -> Self {
+        Self::on(Fake::thawing())
+    }
+
+    fn on(mut fake: Fake) -> Self {
         let phrase = Phrase::generate();
         let folder = tempfile::tempdir().unwrap();
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
-        let mut fake = Fake::new();
         fake.sender = phrase.key(0).address();
         Self {
             fake,
@@ -49,7 +59,11 @@ impl Scene {
             amount,
             reference: Default::default(),
         };
-        transfer.sign(&self.fake.network, &own)
+        self.sign(transfer)
+    }
+
+    pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
+        transfer.sign(&self.fake.network, &self.phrase.key(0))
     }
 
     fn assert_never_signed_twice(&self) {
@@ -559,18 +573,30 @@ async fn a_new_key_does_not_inherit_the_outbox_of_another() {
     }
 }
 
-/// An open bug: see `journal/bugs/K4-a-restore-signs-a-rival.md`.
+/// A restored `wallet` has not been shown the lost wallet's transfer of 100, and the two deadlock. It must go on paying,
+/// and lose the use of no more than that and a reserve.
+async fn assert_loses_at_most_the_hidden_transfer(scene: &Scene, wallet: &Wallet) {
+    scene.fake.ledger().contests = Contests::Deadlock;
+    let met = wallet.pay(payment(60, "b")).await;
+    assert!(matches!(met, Err(Error::Pending(_))), "{met:?}");
+    assert_eq!(left_behind(scene), 100 + RESERVE);
+    let rest = FUNDS - 100 - 2 * RESERVE;
+    wallet.pay(payment(rest, "c")).await.unwrap();
+}
+
+/// K4. The gateway releases what it sat on once it has the restored wallet's transfer too.
 #[tokio::test]
-#[should_panic(expected = "a slot was signed twice")]
-async fn a_restored_wallet_signs_no_rival_of_a_transfer_that_a_gateway_sits_on() {
-    let scene = Scene::new();
+async fn a_transfer_that_a_gateway_sits_on_costs_a_restored_wallet_no_more_than_its_amount() {
+    let scene = Scene::thawing();
     let lost = scene.open(&[Refuses(Code::Invalid)]).await;
     let held = lost.pay(payment(100, "a")).await;
     assert!(matches!(held, Err(Error::Pending(_))));
 
     let (restored, _folder) = scene.restore().await;
-    restored.pay(payment(200, "b")).await.unwrap();
-    scene.assert_never_signed_twice();
+    restored.sign(&[payment(60, "b")]).await.unwrap();
+    let hidden = lost.pending(1).await.unwrap()[0].signed;
+    scene.fake.ledger().locks = vec![hidden];
+    assert_loses_at_most_the_hidden_transfer(&scene, &restored).await;
 }
 
 /// Z186. One gateway hides a lock, and the other takes over five hedges to show it.
@@ -588,7 +614,7 @@ async fn a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock() {
 
 /// A wallet of a key that has a lock, which only the second of its gateways shows, after `look_takes`.
 async fn beside_a_hidden_lock(scene: &Scene, look_takes: Duration, timeout: Duration) -> Wallet {
-    scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
+    scene.fake.ledger().locks = vec![scene.elsewhere(0, 100)];
     scene.fake.ledger().look_takes = look_takes;
     let client = scene.fake.client(&[Forges, Honest]).await;
     let wallet = Wallet::open(scene.folder.path(), client.with_timeout(timeout));
@@ -632,7 +658,7 @@ async fn a_silent_gateway_does_not_make_a_wallet_forget_a_lock_that_another_show
 
 /// Z248. The look is whole, and the time ends in the read that follows it.
 #[tokio::test]
-async fn nor_does_a_read_that_outlasts_the_call() {
+async fn a_read_that_outlasts_the_call_does_not_make_a_wallet_forget_a_lock() {
     let scene = Scene::new();
     scene.fake.ledger().locks = vec![scene.elsewhere(0, 50)];
     let client = scene.fake.client(&[Honest]).await;
@@ -653,11 +679,9 @@ async fn nor_does_a_read_that_outlasts_the_call() {
     assert_eq!(receipt.transfer().sequence, 1, "it signed a rival");
 }
 
-/// An open bug: see `journal/bugs/Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md`. As that, but the first read does
-/// not count slot 0 yet, and the look no longer shows it.
+/// Z248. The first read does not count slot 0 yet, and the look no longer shows it.
 #[tokio::test]
-#[should_panic(expected = "it signed a rival")]
-async fn nor_if_the_slot_before_the_lock_has_only_just_settled() {
+async fn a_wallet_remembers_a_lock_whose_slot_follows_one_that_has_only_just_settled() {
     let scene = Scene::new();
     scene.fake.ledger().locks = vec![scene.elsewhere(1, 50)];
     scene.fake.ledger().reads_left = Some(1);
@@ -675,27 +699,24 @@ async fn nor_if_the_slot_before_the_lock_has_only_just_settled() {
     assert_eq!(receipt.transfer().sequence, 2, "it signed a rival");
 }
 
-/// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. The honest gateway is overloaded.
+/// Z186. The honest gateway is overloaded.
 #[tokio::test]
-#[should_panic(expected = "a slot was signed twice")]
-async fn a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_busy_gateway_would_show() {
-    let scene = Scene::new();
+async fn a_lock_that_only_a_busy_gateway_would_show_costs_a_restored_wallet_no_more_than_its_amount()
+ {
+    let scene = Scene::thawing();
     scene.fake.ledger().refuses_looks = true;
     let wallet = beside_a_hidden_lock(&scene, Duration::ZERO, Duration::from_secs(120)).await;
-    _ = wallet.pay(payment(200, "b")).await;
-    scene.assert_never_signed_twice();
+    assert_loses_at_most_the_hidden_transfer(&scene, &wallet).await;
 }
 
-/// An open bug: see `journal/bugs/Z186-a-lock-that-one-validator-holds.md`. A gateway that is this slow cannot be told
-/// from one that will never answer.
+/// Z186. A gateway that is this slow cannot be told from one that will never answer.
 #[tokio::test]
-#[should_panic(expected = "a slot was signed twice")]
-async fn a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_paused_gateway_would_show() {
-    let scene = Scene::new();
+async fn a_lock_that_only_a_paused_gateway_would_show_costs_a_restored_wallet_no_more_than_its_amount()
+ {
+    let scene = Scene::thawing();
     let [look_takes, timeout] = [600, 120].map(Duration::from_secs);
     let wallet = beside_a_hidden_lock(&scene, look_takes, timeout).await;
-    _ = wallet.pay(payment(200, "b")).await;
-    scene.assert_never_signed_twice();
+    assert_loses_at_most_the_hidden_transfer(&scene, &wallet).await;
 }
 
 #[tokio::test]

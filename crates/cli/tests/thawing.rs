@@ -1,0 +1,170 @@
+//! Wallets thaw among real validators of which one is dark.
+
+mod harness;
+
+use harness::{
+    Net,
+    Server::*,
+    eventually,
+    votes::{votes_for, votes_on},
+};
+use lantern_client::{Payment, Wallet};
+use lantern_protocol::{Certificate, InclusionBuilder, MAX_RUN, Receipt, Vote};
+use std::time::Duration;
+
+const LANE: u64 = 1 << 40;
+const RESERVE: u64 = 10;
+const FUNDS: u64 = 100_000;
+
+/// The folder of Alice's other device.
+const LAPTOP: &str = "restored";
+const PHONE: &str = "localnet/wallets/alice";
+
+fn open(net: &Net, folder: &str) -> Wallet {
+    Wallet::open(&net.path(folder), net.client()).unwrap()
+}
+
+/// Has each of Alice's devices sign a payment to the shop, and splits the votes. Validator 3 then stays dark, but
+/// votes in secret for the phone's. Returns that receipt, which no other validator has seen.
+async fn split(net: &mut Net) -> Receipt {
+    net.restore_alice();
+    let mut rivals = Vec::new();
+    for (folder, amount, id) in [(PHONE, 1_000, "phone"), (LAPTOP, 3_000, "laptop")] {
+        let payment = Payment {
+            recipient: net.address("shop"),
+            amount,
+            key: Some(id.into()),
+            ..Payment::default()
+        };
+        let payment = payment.stamped(net.address("alice"));
+        rivals.extend(open(net, folder).sign(&[payment]).await.unwrap());
+    }
+    // At no time can a validator pass its rival on to one that has yet to lock the other, or to a quorum.
+    [0, 2, 3].into_iter().for_each(|id| net.kill(Validator(id)));
+    assert!(votes_for(net, 1, rivals[1]).await);
+    net.kill(Validator(1));
+    [0, 2, 3]
+        .into_iter()
+        .for_each(|id| net.launch(Validator(id)));
+    let unfunded = net.sign("bob", 0, net.address("shop"), 2 * FUNDS);
+    votes_on(net, [0, 2], unfunded).await;
+    net.kill(Validator(3));
+    let (batch, votes) = votes_on(net, [0, 2], rivals[0]).await;
+    net.launch(Validator(1));
+
+    let header = batch.batch.header();
+    let key = lantern_net::KeyFile::load(&net.path("localnet/validators/3/validator.key"));
+    let secret = Vote::new(net.network(), 3, &key.unwrap().key(), &header, Vec::new());
+    let votes = votes.into_iter().chain([secret]).collect();
+    Receipt {
+        inclusion: InclusionBuilder::new(&batch.batch).inclusion(0),
+        certificate: Certificate { header, votes },
+    }
+}
+
+#[tokio::test]
+async fn two_devices_that_split_the_votes_both_pay_again_and_only_the_larger_rival_is_held() {
+    let mut net = Net::start("--reserve 0.10 --indexer");
+    split(&mut net).await;
+    let [alice, bob, shop] = ["alice", "bob", "shop"].map(|name| net.address(name));
+
+    std::thread::scope(|scope| {
+        for (folder, rest) in [(PHONE, "10 --id phone"), (LAPTOP, "30 --id laptop")] {
+            let net = &net;
+            scope.spawn(move || {
+                let outcome = net.run(&format!("pay {shop} {rest} --wallet {folder}"));
+                assert_eq!(outcome.code, Some(75), "{:?}", outcome.lines);
+                outcome.fails("held in a closed lane");
+            });
+        }
+    });
+    for (count, folder) in (1..).zip([PHONE, LAPTOP]) {
+        let receipt = net.run(&format!("pay {bob} 1 --id next-{count} --wallet {folder}"));
+        assert_eq!(
+            receipt.ok()["inclusion"]["transfer"]["sequence"],
+            LANE + count
+        );
+    }
+
+    let read = net.run("balance").ok();
+    assert_eq!((&read["lane"], &read["held"]), (&1.into(), &"3000".into()));
+    assert_eq!(read["holds"][0]["claims"][1]["recipient"], shop.to_string());
+    assert_eq!(net.balance(alice), FUNDS - 3_000 - RESERVE - 200);
+
+    // Neither device pays the other's held id.
+    let repeat = net.run(&format!("pay {shop} 30 --id laptop"));
+    assert_eq!(repeat.fails("may still go through")["code"], "unsure");
+
+    // A later credit can be spent, here by a key with no network, and the new lane has a stake of its own.
+    net.run(&format!("pay {alice} 500 --wallet localnet/wallets/bob"))
+        .ok();
+    net.run(&format!("draft {bob} 1400 --from {alice}")).ok();
+    net.run("sign draft.json --yes").ok();
+    net.run("finish signed.json").ok();
+    let stake = net.run("stake --depth 32 --yes").ok();
+    assert_eq!(
+        stake["stake_address"],
+        alice.lane(1).stake_address().to_string()
+    );
+    assert_eq!(net.run("stake").ok()["depth"], 32);
+}
+
+#[tokio::test]
+async fn a_withheld_receipt_settles_after_the_thaw_and_the_difference_is_taken_back() {
+    let mut net = Net::start("--reserve 0.10");
+    let receipt = split(&mut net).await;
+    let [alice, shop] = ["alice", "shop"].map(|name| net.address(name));
+    let thawed = net.run("thaw").ok();
+    assert_eq!(
+        (&thawed["lane"], &thawed["held"]),
+        (&1.into(), &"3000".into())
+    );
+    assert!(!(net.client().is_settled(receipt.transfer().slot()).await).unwrap());
+
+    std::fs::write(net.path("late.json"), serde_json::to_vec(&receipt).unwrap()).unwrap();
+    net.run("deliver late.json").ok();
+    assert_eq!(net.balance(shop), FUNDS + 1_000);
+    eventually("the rest is taken back", || {
+        net.run("thaw").ok()["held"] == "0"
+    });
+    assert_eq!(net.balance(alice), FUNDS - 1_000 - RESERVE);
+
+    // Each device learns what became of its own.
+    net.run(&format!("pay {shop} 10 --id phone")).ok();
+    let lost = net.run(&format!("pay {shop} 30 --id laptop --wallet {LAPTOP}"));
+    lost.fails("moved no money");
+    assert_eq!(net.balance(shop), FUNDS + 1_000);
+}
+
+#[tokio::test]
+async fn a_hidden_payout_that_is_released_after_an_opening_pays_nobody_and_leaves_no_lock() {
+    let mut net = Net::start("--reserve 0.10");
+    let [alice, shop] = ["alice", "shop"].map(|name| net.address(name));
+    let row = |row: usize| Payment {
+        recipient: shop,
+        amount: 10,
+        key: Some(row.to_string()),
+        ..Payment::default()
+    };
+    let rows: Vec<_> = (0..MAX_RUN).map(row).collect();
+    let hidden = open(&net, PHONE).sign(&rows).await.unwrap();
+
+    net.kill(Validator(3));
+    net.restore_alice();
+    let thawed = net.run("thaw --lost-device --wallet restored").ok();
+    assert_eq!((&thawed["lane"], &thawed["held"]), (&1.into(), &"0".into()));
+
+    let hurried = net.client().with_timeout(Duration::from_secs(2));
+    let released = hurried.pay_all(&hidden, |_| panic!("a row was paid")).await;
+    assert!(released.is_err());
+    for validator in 0..3 {
+        assert!(!votes_for(&net, validator, hidden[0]).await);
+    }
+    assert_eq!(net.client().shown(alice).await.unwrap(), []);
+    assert_eq!(
+        [alice, shop].map(|it| net.balance(it)),
+        [FUNDS - RESERVE, FUNDS]
+    );
+    net.run(&format!("pay {shop} 1 --id first --wallet restored"))
+        .ok();
+}

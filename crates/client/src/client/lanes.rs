@@ -1,0 +1,241 @@
+//! Reading an account across its lanes.
+//!
+//! Once an account has thawed, one sequence no longer says which of its slots have settled. Each lane has its own.
+
+use super::{
+    Client,
+    gateway::{Gateway, Miss},
+};
+use crate::Error;
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::{StreamExt as _, TryStreamExt as _, stream};
+use lantern_protocol::{
+    Address, Equivocation, Lane, LaneBalance, LaneCounters, LaneProof, LaneQuery, MAX_RUN, Nonce,
+    SignedTransfer, Slot, api::LanesView,
+};
+use lantern_wallet_rules::{Hold, Row, Rules};
+
+/// How many lanes are read at once.
+const READS_AT_ONCE: usize = 8;
+
+/// The most transfers that one gateway may show, since each costs a signature to check: three rivals for each slot of a
+/// closed lane and of the highest, and their openings.
+const MAX_SHOWN: usize = 8 * MAX_RUN;
+
+/// All the rows of an account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rows {
+    /// The highest, which takes credits and makes new payments.
+    pub top: Row,
+    /// The others, in order of lane.
+    pub closed: Vec<Row>,
+}
+
+impl Client {
+    /// A wallet's rules for `account`, on this network.
+    pub fn rules(&self, account: Address) -> Rules {
+        Rules::new(account, self.network.parameters().reserve)
+    }
+
+    /// A quorum read of an account and one of its lanes. On a network that cannot thaw, there is only lane 0.
+    pub async fn read_lane(&self, lane: Lane) -> Result<LaneBalance, Error> {
+        if self.network.thaws() {
+            return Ok(self.prove_lane(new_query(lane)).await?.0);
+        }
+        let read = self.read(lane.owner).await?;
+        let counters = LaneCounters {
+            lane_next: read.counters.next,
+            lane_balance: read.amount.try_into().unwrap_or(u64::MAX),
+            lane_debited: read.counters.debited,
+            next: read.counters.next,
+            credited: read.counters.credited,
+            debited: read.counters.debited,
+            paid: read.counters.debited,
+            held: 0,
+            undecided: read.counters.undecided,
+        };
+        let amount = read.amount;
+        Ok(LaneBalance { counters, amount })
+    }
+
+    /// Whether a quorum read shows that some transfer has settled in `slot`.
+    pub async fn is_settled(&self, slot: Slot) -> Result<bool, Error> {
+        Ok(self.read_lane(slot.lane()).await?.counters.lane_next > slot.sequence)
+    }
+
+    /// Answers `query`, whose nonce must be new.
+    pub(crate) async fn prove_lane(
+        &self,
+        query: LaneQuery,
+    ) -> Result<(LaneBalance, LaneProof), Error> {
+        let attempt = |gateway: Gateway| async move {
+            let proof: LaneProof = gateway.post("/v1/reads/lane", &query).await?;
+            (proof.verify(&self.network, &query))
+                .map(|balance| (balance, proof))
+                .map_err(|invalid| gateway.lied(invalid))
+        };
+        (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
+    }
+
+    /// Reads every row of `account`. Those that were spent in an `earlier` answer are not read again.
+    pub async fn rows(&self, account: Address, earlier: &Rows) -> Result<Rows, Error> {
+        if !self.network.thaws() {
+            let top = Row::top(&self.read_lane(account.lane(0)).await?.counters);
+            let closed = Vec::new();
+            return Ok(Rows { top, closed });
+        }
+
+        let rules = self.rules(account);
+        let mut closed = earlier.closed.clone();
+        closed.retain(|row| rules.spare(row) == 0);
+        let is_open_to_change = |lane: &u16| closed.binary_search_by_key(lane, Row::lane).is_err();
+
+        let first = (0..=Lane::HIGHEST).find(is_open_to_change).unwrap_or(0);
+        let (balance, proof) = self.prove_lane(new_query(account.lane(first))).await?;
+        let top = Row::top(&balance.counters);
+        let lanes: Vec<_> = (first..top.lane()).filter(is_open_to_change).collect();
+        let mut proof = Some(proof);
+        let reads =
+            stream::iter(lanes).map(|lane| self.closed_row(account.lane(lane), proof.take()));
+        let rows: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+
+        closed.extend(rows.into_iter().flatten());
+        closed.sort_by_key(Row::lane);
+        Ok(Rows { top, closed })
+    }
+
+    /// The row of a lane below the highest, unless that lane is not open. It reads until witnesses agree.
+    async fn closed_row(
+        &self,
+        lane: Lane,
+        mut proof: Option<LaneProof>,
+    ) -> Result<Option<Row>, Error> {
+        let client = self.since(self.began());
+        loop {
+            let LaneProof { witnesses, .. } = match proof.take() {
+                Some(proof) => proof,
+                None => client.prove_lane(new_query(lane)).await?.1,
+            };
+            let counters = witnesses.iter().map(|witness| witness.counters);
+            let rows: Vec<_> = counters
+                .filter(|counters| Row::top(counters).lane() > lane.number)
+                .map(|counters| Row {
+                    next: counters.lane_next,
+                    debited: counters.lane_debited,
+                    credited: (counters.lane_debited).saturating_add(counters.lane_balance.into()),
+                    undecided: false,
+                })
+                .collect();
+            let faults = self.network.size() - self.network.quorum();
+            if let Some(row) = Row::agreed(&rows, faults) {
+                return Ok((lane.number == 0 || row.next > lane.first()).then_some(row));
+            }
+        }
+    }
+
+    /// What the closed lanes of `account` hold. A quorum proves the amounts, but gateways can leave out a claim.
+    pub async fn holds(&self, account: Address) -> Result<Vec<Hold>, Error> {
+        let none = Rows::default();
+        let (rows, shown) = tokio::join!(self.rows(account, &none), self.shown_by_any(account));
+        let known = shown.iter().map(|signed| signed.transfer).collect();
+        Ok(self.rules(account).holds(&rows?.closed, &known))
+    }
+
+    /// Every lock, rival and opening of `account` that any gateway shows. Their signatures have been checked.
+    pub async fn shown(&self, account: Address) -> Result<Vec<SignedTransfer>, Error> {
+        let (shown, is_whole) = self.shown_by_all(account).await;
+        is_whole.map(|()| shown)
+    }
+
+    /// What the gateways showed, and an error unless one answered and all had their time to.
+    pub(crate) async fn shown_by_all(
+        &self,
+        account: Address,
+    ) -> (Vec<SignedTransfer>, Result<(), Error>) {
+        let (shown, is_whole) = self.ask_all(|it| self.shown_at(it, account)).await;
+        (shown.concat(), is_whole)
+    }
+
+    /// What the gateways that answer soon show. That may be none, and this leaves most of the time.
+    pub(crate) async fn shown_by_any(&self, account: Address) -> Vec<SignedTransfer> {
+        self.ask_any(|it| self.shown_at(it, account)).await.concat()
+    }
+
+    async fn shown_at(
+        &self,
+        gateway: Gateway,
+        account: Address,
+    ) -> Result<Vec<SignedTransfer>, Miss> {
+        if !self.network.thaws() {
+            let view = self.account_info_at(&gateway, account).await?;
+            let rivals = view.proof.iter().flat_map(|it| [it.first, it.second]);
+            return Ok(view.pending.iter().copied().chain(rivals).collect());
+        }
+
+        let path = format!("/v1/accounts/{account}/lanes");
+        let LanesView { locks, .. } = gateway.get(&path).await?;
+        if locks.len() > MAX_SHOWN || locks.iter().any(|it| it.transfer.sender != account) {
+            return Err(gateway.lied("its locks are too many, or another account's"));
+        }
+        SignedTransfer::verify_all(&self.network, &locks).map_err(|it| gateway.lied(it))?;
+        Ok(locks)
+    }
+
+    /// The proof that `account` cannot send: it signed twice for a slot that a quorum read shows open, in its highest lane.
+    ///
+    /// It reads only if a gateway says that there is one, so a gateway can hide it.
+    pub async fn freeze(&self, account: Address) -> Result<Option<Equivocation>, Error> {
+        let is_suspect = if self.network.thaws() {
+            let path = &format!("/v1/accounts/{account}/lanes");
+            let ask = |gateway: Gateway| async move { gateway.get::<LanesView>(path).await };
+            (self
+                .race(self.hedge, ask)
+                .await
+                .map_err(Error::Unanswered)?)
+            .contested
+        } else {
+            self.account_info(account).await?.proof.is_some()
+        };
+        if !is_suspect {
+            return Ok(None);
+        }
+
+        let read = self.read_lane(account.lane(0)).await?.counters;
+        if !read.undecided {
+            return Ok(None);
+        }
+        let next = account.lane(0).slot(read.next);
+        let list = self.undecided(account, before(next)).await?;
+        let mut proofs = list.transfers.iter().map(|item| item.proof);
+        Ok(proofs.find(|proof| proof.slot().sender == account && proof.slot() >= next))
+    }
+}
+
+pub(crate) fn new_query(lane: Lane) -> LaneQuery {
+    LaneQuery {
+        nonce: Nonce(rand::random()),
+        account: lane.owner,
+        lane: lane.number,
+    }
+}
+
+/// The slot that comes just before `slot`, in the order of all accounts' slots.
+///
+/// An undecided list is in that order, and also holds frozen accounts' payments to its account, of which an attacker can
+/// make any number. So whoever wants an account's own contest starts the list here.
+pub(crate) fn before(
+    Slot {
+        mut sender,
+        sequence,
+    }: Slot,
+) -> Option<Slot> {
+    if sequence == 0 {
+        let last = sender.0.iter().rposition(|&byte| byte > 0)?;
+        sender.0[last] -= 1;
+        sender.0[last + 1..].fill(u8::MAX);
+    }
+    Some(Slot {
+        sender,
+        sequence: sequence.checked_sub(1).unwrap_or(Slot::MAX_SEQUENCE),
+    })
+}
