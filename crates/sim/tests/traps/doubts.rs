@@ -73,6 +73,27 @@ fn a_mass_reboot_that_waits_ends_by_itself_once_the_dark_one_returns() {
     bob_pays(&mut cluster, 0..7);
 }
 
+/// A peer says that it doubts, and then never reports, as a liar might. No pause or step of a clock makes the others do without it.
+#[test]
+fn a_doubter_that_gives_no_report_holds_up_a_reboot_of_seven_whatever_their_clocks_do() {
+    for (pause, step) in [(0, 0), (20_000, 0), (0, -10_000), (0, DAY)] {
+        let mut cluster = of_size(7);
+        (0..7).for_each(|id| reboot(&mut cluster, id));
+        cluster.run(6_000);
+        cluster.crash(6);
+        cluster.run(2_000);
+        for id in 0..6 {
+            cluster.pause(id, pause);
+            cluster.skew(id, step);
+        }
+        none_joins(&mut cluster, 0..6);
+        (0..6).for_each(|id| cluster.skew(id, 0));
+        (0..5).for_each(|id| cluster.vouch_for_disk(id));
+        all_join(&mut cluster, 0..6);
+        bob_pays(&mut cluster, 0..6);
+    }
+}
+
 /// Validator 1's word is not enough while it doubts, with validator 0 dark.
 #[test]
 fn a_doubter_that_has_reported_is_asked_again_once_it_votes() {
@@ -91,6 +112,29 @@ fn one_lost_disk_does_not_hold_up_a_reboot_of_all() {
     (0..7).for_each(|id| reboot(&mut cluster, id));
     all_join(&mut cluster, 0..7);
     bob_pays(&mut cluster, 0..7);
+}
+
+/// Every machine reboots, and two on old disks. Validator 2 has the lock, and is paused from just before anybody asks for it.
+#[test]
+fn two_old_disks_wait_for_the_other_voter_however_late_it_reports() {
+    for pause in [500, 5_000, 50_000] {
+        let mut cluster = of_size(7);
+        cluster.run(30_000);
+        let backups = [0, 1].map(|id| cluster.disk(id).clone());
+        pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
+        for (id, backup) in (0..).zip(backups) {
+            cluster.roll_back_in_silence(id, backup);
+        }
+        cluster.heal();
+        (0..7).for_each(|id| reboot(&mut cluster, id));
+        cluster.run(6_900);
+        cluster.pause(2, pause);
+        (0..2).for_each(|id| joins(&mut cluster, id));
+        (3..5).for_each(|id| joins(&mut cluster, id));
+        let is_spent_twice = spends_again(&mut cluster, &[0, 1, 3, 4], &[5, 6]);
+        assert!(!is_spent_twice, "after a pause of {pause} ms");
+        settles(&mut cluster, &[0, 1, 2, 3, 4], SHOP, 100);
+    }
 }
 
 /// Two old disks among seven. Validator 2 is in their reach, and has the lock. It recovers needlessly, on its whole store.
@@ -163,6 +207,10 @@ fn a_trusted_disk_still_asks_the_voters_that_are_there() {
     cluster.cut(1, LIAR);
     reboot(&mut cluster, 0);
     joins(&mut cluster, 0);
+
+    // Its own fence must be past, or that would refuse the rival.
+    scatter(&mut cluster);
+    cluster.run(3_000);
     assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
 }
 
