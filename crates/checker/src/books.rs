@@ -3,10 +3,12 @@
 //! A slot is *open* until the record shows which transfer must settle in it. Then it is added to the
 //! expected ledger and forgotten, but for eight bytes of that transfer's id. So memory grows with the
 //! senders and with what is in flight, and hardly with the history.
+//!
+//! Each lane is a sender of its own. So one that thaws is promised everything again in its new lane.
 
 use crate::{
     Act, Address, Promise, Setup, Summary,
-    bytes::{Counters, Slot, Transfer, prefix},
+    bytes::{COUNT, Counters, DEBITED, NEXT, Slot, Transfer, lane_key, lane_of, name, prefix},
     doubts::Doubt,
 };
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -14,11 +16,16 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 /// The first half of an address. That is plenty to tell test accounts apart, and saves memory.
 type Key = [u8; 16];
 
+fn key(slot: Slot) -> Key {
+    prefix(&lane_key(slot))
+}
+
+/// One lane of an account.
 #[derive(Clone, Copy, Default)]
 struct Sender {
-    /// The slots before this are closed.
-    next: u64,
-    /// What those add up to.
+    /// So many of its slots are closed.
+    count: u64,
+    /// What those add up to, with its base.
     debited: u128,
     equivocated: bool,
 }
@@ -53,6 +60,8 @@ pub struct Bounds {
     /// What a read must show even if it reports undecided transfers.
     pub firm: Counters,
     pub certified: Counters,
+    /// As `certified`, but with the next sequence of the highest lane, and not of the first.
+    pub reached: Counters,
     pub sent: Counters,
 }
 
@@ -63,6 +72,7 @@ impl Bounds {
         Self {
             firm: sum(self.firm, other.firm),
             certified: sum(self.certified, other.certified),
+            reached: sum(self.reached, other.reached),
             sent: sum(self.sent, other.sent),
         }
     }
@@ -70,6 +80,11 @@ impl Bounds {
 
 pub struct Books {
     senders: HashMap<Key, Sender>,
+    /// Slot 0 of each later lane in which anything was sent, with its base once its opening is certified.
+    lanes: BTreeMap<Slot, Option<u128>>,
+    /// For each account, the highest lane whose opening was declared hostile. That may block any lower lane.
+    blocked_below: HashMap<Key, u64>,
+    reserve: u64,
     open: BTreeMap<Slot, Open>,
     closed: HashSet<[u8; 8]>,
     /// Each account's credits. Nearly always, all that was sent is firm, and one sum does for the three.
@@ -81,10 +96,13 @@ pub struct Books {
 }
 
 impl Books {
-    pub fn new(setup: &Setup) -> Self {
+    pub fn new(setup: &Setup, reserve: u64) -> Self {
         let watched = setup.shard.iter().flat_map(|shard| &shard.watched);
         Self {
             senders: HashMap::new(),
+            lanes: BTreeMap::new(),
+            blocked_below: HashMap::new(),
+            reserve,
             open: BTreeMap::new(),
             closed: HashSet::new(),
             even: watched.map(|address| (prefix(address), 0)).collect(),
@@ -99,8 +117,20 @@ impl Books {
             return false;
         }
 
-        let sender = self.senders.entry(prefix(&transfer.sender)).or_default();
-        let late = transfer.sequence < sender.next;
+        if transfer.sequence > COUNT {
+            self.senders.entry(prefix(&transfer.sender)).or_default();
+            self.lanes.entry(lane_of(transfer.slot())).or_default();
+        }
+        if transfer.opens() && act == Act::Equivocate {
+            let highest = self
+                .blocked_below
+                .entry(prefix(&transfer.sender))
+                .or_default();
+            *highest = transfer.sequence.max(*highest);
+        }
+
+        let sender = self.senders.entry(key(transfer.slot())).or_default();
+        let late = transfer.sequence & COUNT < sender.count;
         let rivals = self
             .open
             .get(&transfer.slot())
@@ -147,9 +177,12 @@ impl Books {
             return summary.verdict.violate(Promise::Confirmed, how);
         }
 
-        let honest = !self.equivocated(&transfer.sender);
+        let honest = !self.equivocated(transfer.slot());
         let mut newly = Vec::new();
-        for (_, open) in self.open.range_mut((transfer.sender, 0)..=transfer.slot()) {
+        for (_, open) in self
+            .open
+            .range_mut(lane_of(transfer.slot())..=transfer.slot())
+        {
             let alone = open.signed.len() == 1;
             let implied =
                 |signed: &&mut Signed| !signed.certified && (alone || signed.transfer == *transfer);
@@ -161,7 +194,10 @@ impl Books {
 
         for (transfer, act) in newly {
             self.credit(&transfer, |credits| &mut credits.certified);
-            if honest {
+            // Validators cannot tell whether an opening is blocked, so a flagged read may miss even an honest one.
+            if transfer.opens() {
+                self.lanes.insert(transfer.slot(), Some(transfer.base));
+            } else if honest {
                 self.credit(&transfer, |credits| &mut credits.firm);
             }
             if act == Act::Overdraw {
@@ -182,7 +218,7 @@ impl Books {
 
     /// Notes that `slot`, and so each before it, must end up settled for `promise` to hold.
     pub fn owe(&mut self, slot: Slot, promise: Promise, summary: &mut Summary) {
-        for (_, open) in self.open.range_mut((slot.0, 0)..=slot) {
+        for (_, open) in self.open.range_mut(lane_of(slot)..=slot) {
             let abandoned = promise == Promise::Durable && open.signed[0].act == Act::Abandon;
             open.owed.get_or_insert(if abandoned {
                 Promise::Finishable
@@ -191,18 +227,18 @@ impl Books {
             });
         }
 
-        let Some(sender) = self.senders.get_mut(&prefix(&slot.0)) else {
+        let Some(sender) = self.senders.get_mut(&key(slot)) else {
             return;
         };
-        while let Some(open) = self.open.get(&(slot.0, sender.next))
+        while let Some(open) = self.open.get(&(slot.0, lane_of(slot).1 + sender.count))
             && let Some(promise) = open.owed
             && let Some(&Signed { transfer, .. }) =
                 open.signed.iter().find(|signed| signed.certified)
         {
             self.open.remove(&transfer.slot());
             self.closed.insert(prefix(&transfer.id));
-            sender.next += 1;
-            sender.debited += u128::from(transfer.amount);
+            sender.count += 1;
+            sender.debited += transfer.debit();
             summary.expect(&transfer, promise);
         }
     }
@@ -214,15 +250,16 @@ impl Books {
 
     /// Whether some transfer is known to be certified for `slot`.
     pub fn is_decided(&self, slot: Slot) -> bool {
-        slot.1 < self.sender(&slot.0).next
+        slot.1 & COUNT < self.sender(slot).count
             || self
                 .open
                 .get(&slot)
                 .is_some_and(|open| open.signed.iter().any(|signed| signed.certified))
     }
 
-    pub fn equivocated(&self, sender: &Address) -> bool {
-        self.sender(sender).equivocated
+    /// Whether the sender is promised nothing in the lane of `slot`.
+    pub fn equivocated(&self, slot: Slot) -> bool {
+        self.sender(slot).equivocated || self.blocked_below.get(&prefix(&slot.0)) > Some(&slot.1)
     }
 
     pub fn credits(&self, account: &Address) -> Credits {
@@ -237,35 +274,52 @@ impl Books {
         })
     }
 
+    /// The lane's next sequence and its row's debits, if the heaviest that `counts` in each open slot settles.
+    fn end_of(&self, lane: Slot, counts: impl Fn(&Signed) -> bool) -> Counters {
+        let sender = self.sender(lane);
+        let mut end = [(lane.1 + sender.count).into(), 0, sender.debited];
+        for (_, open) in self.open.range(lane..=(lane.0, lane.1 + COUNT)) {
+            let counted = open.signed.iter().filter(|signed| counts(signed));
+            if let Some(debit) = counted.map(|signed| signed.transfer.debit()).max() {
+                end = [end[NEXT] + 1, 0, end[DEBITED].saturating_add(debit)];
+            }
+        }
+        // A lane that is not open counts for nothing.
+        if end[NEXT] == lane.1.into() {
+            [0; 3]
+        } else {
+            end
+        }
+    }
+
+    fn later_lanes(&self, account: &Address) -> impl Iterator<Item = (&Slot, &Option<u128>)> {
+        self.lanes.range((*account, 0)..=(*account, u64::MAX))
+    }
+
+    /// A read gives the debits of the highest row, and the next sequence of any.
     pub fn bounds(&self, account: &Address) -> Bounds {
-        let sender = self.sender(account);
         let credits = self.credits(account);
-        let sum = |credited, counts: &dyn Fn(&Signed) -> bool| {
-            let slots = self.open.range((*account, 0)..=(*account, u64::MAX));
-            let amounts = slots.filter_map(|(_, open)| {
-                open.signed
-                    .iter()
-                    .filter(|signed| counts(signed))
-                    .map(|signed| signed.transfer.amount)
-                    .max()
-            });
-            amounts.fold(
-                [sender.next.into(), credited, sender.debited],
-                |[next, credited, debited], amount| {
-                    [next + 1, credited, debited + u128::from(amount)]
-                },
-            )
+        let highest = |credited, counts: &dyn Fn(&Signed) -> bool| {
+            let lanes = self.later_lanes(account).map(|(lane, _)| *lane);
+            let ends = lanes
+                .chain([(*account, 0)])
+                .map(|lane| self.end_of(lane, counts));
+            ends.fold([0, credited, 0], |[next, credited, debited], end| {
+                [end[NEXT].max(next), credited, end[DEBITED].max(debited)]
+            })
         };
 
-        let certified = sum(credits.certified, &|signed| signed.certified);
+        let [next, _, debited] = self.end_of((*account, 0), |signed| signed.certified);
+        let reached = highest(credits.certified, &|signed| signed.certified);
         let mut bounds = Bounds {
-            firm: if sender.equivocated {
+            firm: if self.equivocated((*account, 0)) {
                 [0, credits.firm, 0]
             } else {
-                [certified[0], credits.firm, certified[2]]
+                [next, credits.firm, debited]
             },
-            certified,
-            sent: sum(credits.sent, &|signed| signed.act != Act::Overdraw),
+            certified: [next, credits.certified, reached[DEBITED]],
+            reached,
+            sent: highest(credits.sent, &|signed| signed.act != Act::Overdraw),
         };
         if !self.whole {
             // Other shards may pay this account, and may own it.
@@ -279,18 +333,37 @@ impl Books {
         bounds
     }
 
+    /// Whatever is certified in a lane must end a reserve below the base of the next whose opening is certified.
+    fn check_bases(&self, summary: &mut Summary) {
+        let mut below = None;
+        for (&lane, base) in &self.lanes {
+            let Some(base) = *base else { continue };
+            let lower = (below.replace(lane).filter(|lower: &Slot| lower.0 == lane.0))
+                .unwrap_or((lane.0, 0));
+            let end = self.end_of(lower, |signed| signed.certified)[DEBITED];
+            summary.verdict.saw(Promise::Conserved, 1);
+            if end.saturating_add(self.reserve.into()) > base {
+                let (account, sequence) = (name(&lane.0), lane.1);
+                let how = format!(
+                    "{account}#{sequence} opens at {base}, and the lane below it ends at {end}"
+                );
+                summary.verdict.violate(Promise::Conserved, how);
+            }
+        }
+    }
+
     /// Ends the record. What must settle joins the expected ledger, and what may becomes a doubt.
     pub fn finish(mut self, summary: &mut Summary) {
+        self.check_bases(summary);
         let mut slots = std::mem::take(&mut self.open).into_iter().peekable();
-        while let Some(&((address, _), _)) = slots.peek() {
-            let Sender {
-                mut next,
-                equivocated,
-                ..
-            } = self.sender(&address);
+        while let Some(lane) = slots.peek().map(|(slot, _)| lane_of(*slot)) {
+            let (address, equivocated) = (lane.0, self.equivocated(lane));
+            let mut next = lane.1 + self.sender(lane).count;
 
             let mut doubt = Doubt::default();
-            while let Some(((_, sequence), open)) = slots.next_if(|(slot, _)| slot.0 == address) {
+            while let Some(((_, sequence), open)) =
+                slots.next_if(|(slot, _)| lane_of(*slot) == lane)
+            {
                 let candidates = open.candidates();
                 if sequence != next || candidates.is_empty() {
                     continue;
@@ -320,11 +393,8 @@ impl Books {
         }
     }
 
-    fn sender(&self, address: &Address) -> Sender {
-        self.senders
-            .get(&prefix(address))
-            .copied()
-            .unwrap_or_default()
+    fn sender(&self, slot: Slot) -> Sender {
+        self.senders.get(&key(slot)).copied().unwrap_or_default()
     }
 
     fn find(&self, transfer: &Transfer) -> Option<&Signed> {

@@ -69,20 +69,46 @@ impl<'a> Reader<'a> {
 /// A sender and a sequence.
 pub type Slot = (Address, u64);
 
+/// A sequence's low bits count within its lane.
+pub const COUNT: u64 = (1 << 40) - 1;
+
+/// Slot 0 of the lane that `slot` is in.
+pub fn lane_of(slot: Slot) -> Slot {
+    (slot.0, slot.1 & !COUNT)
+}
+
+/// What stands for the lane of `slot` wherever lanes are kept apart. For lane 0 it is the account, and for any it has the
+/// account's [`name`].
+pub fn lane_key((mut account, sequence): Slot) -> Address {
+    let [.., low, high, _] = sequence.to_le_bytes();
+    account[14] ^= low;
+    account[15] ^= high;
+    account
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Transfer {
     pub sender: Address,
     pub sequence: u64,
     pub recipient: Address,
     pub amount: u64,
+    /// Its base if it is an opening, and otherwise zero.
+    pub base: u128,
     pub id: Hash,
 }
 
 impl Transfer {
     pub fn new(bytes: &[u8; 96]) -> Self {
+        let sequence = u64::from_le_bytes(prefix(&bytes[32..]));
+        let opens = sequence > 0 && sequence & COUNT == 0;
         Self {
+            base: if opens {
+                u128::from_le_bytes(prefix(&bytes[80..]))
+            } else {
+                0
+            },
             sender: prefix(bytes),
-            sequence: u64::from_le_bytes(prefix(&bytes[32..])),
+            sequence,
             recipient: prefix(&bytes[40..]),
             amount: u64::from_le_bytes(prefix(&bytes[72..])),
             id: hash(&[&[2], bytes]),
@@ -95,6 +121,15 @@ impl Transfer {
 
     pub fn slot(&self) -> Slot {
         (self.sender, self.sequence)
+    }
+
+    pub fn opens(&self) -> bool {
+        self.sequence > 0 && self.sequence & COUNT == 0
+    }
+
+    /// What it adds to its row's debits. An opening's row begins at its base.
+    pub fn debit(&self) -> u128 {
+        self.base.saturating_add(self.amount.into())
     }
 }
 

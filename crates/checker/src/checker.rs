@@ -41,7 +41,7 @@ impl Checker {
             Committee::new(&setup.genesis).ok_or(io::Error::other("the genesis is malformed"))?;
         Ok(Self {
             share,
-            books: Books::new(setup),
+            books: Books::new(setup, committee.reserve),
             pool: Pool::new(setup, committee.quorum()),
             reads: Reads::new(setup),
             summary: Summary::new(setup, committee.supply),
@@ -147,7 +147,7 @@ impl Checker {
         } = self;
         for (transfer, _) in waiting
             .values()
-            .filter(|(transfer, _)| !books.equivocated(&transfer.sender))
+            .filter(|(transfer, _)| !books.equivocated(transfer.slot()))
         {
             summary
                 .verdict
@@ -169,7 +169,7 @@ impl Checker {
             return;
         }
         match act {
-            Act::Pay if !self.books.equivocated(&transfer.sender) => {
+            Act::Pay if !self.books.equivocated(transfer.slot()) => {
                 self.summary.verdict.saw(Promise::Live, 1);
                 self.waiting.insert(transfer.id, (transfer, at));
             }
@@ -214,7 +214,7 @@ impl Checker {
         {
             let placed = transfers.pop().expect("an inclusion has its own transfer");
             let transfer = placed.transfer;
-            if included && self.books.equivocated(&transfer.sender) {
+            if included && self.books.equivocated(transfer.slot()) {
                 self.pool.place(header, 0, [placed]);
             }
             let signers = votes
@@ -257,7 +257,7 @@ impl Checker {
         let waited = self
             .healed
             .map_or(0, |healed| at.saturating_sub(sent.max(healed)));
-        let late = waited > self.patience && !self.books.equivocated(&transfer.sender);
+        let late = waited > self.patience && !self.books.equivocated(transfer.slot());
         if late {
             self.summary.verdict.violate(
                 Promise::Live,
@@ -268,8 +268,7 @@ impl Checker {
     }
 
     fn refuse(&mut self, transfer: &Transfer) {
-        if !self.books.equivocated(&transfer.sender) && self.waiting.remove(&transfer.id).is_some()
-        {
+        if !self.books.equivocated(transfer.slot()) && self.waiting.remove(&transfer.id).is_some() {
             self.summary
                 .verdict
                 .violate(Promise::Live, format!("{transfer} was refused for good"));

@@ -15,6 +15,7 @@ pub struct Committee {
     epoch: u64,
     keys: Vec<VerificationKey>,
     pub supply: u64,
+    pub reserve: u64,
     good: HashSet<Hash>,
 }
 
@@ -41,7 +42,8 @@ impl Committee {
             let epoch = reader.u64()?;
             let keys =
                 reader.list(|member| text(member).and(member.array::<32>())?.try_into().ok())?;
-            let _parameters = reader.take(44)?;
+            let _parameters = reader.take(36)?;
+            let reserve = reader.u64()?;
             let supply = reader.u64()?;
             let _state = reader.take(48)?;
 
@@ -52,6 +54,7 @@ impl Committee {
                 epoch,
                 keys,
                 supply,
+                reserve,
                 good: HashSet::new(),
             })
         })

@@ -9,7 +9,7 @@ use crate::{
     doubts::{Doubt, resolve},
     watch::Watch,
 };
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 impl Summary {
     /// Judges every promise, given the genesis state and each honest validator's state after the run.
@@ -190,14 +190,22 @@ impl Summary {
         if !self.is_exact() {
             return;
         }
-        for transfer in unfunded(opening, self.detail.transfers.iter().chain(chosen)) {
+        // All that is certified in a lower lane ends below a base, so an account can pay in order of sequence.
+        let mut settled: Vec<_> = self.detail.transfers.iter().chain(chosen).collect();
+        settled.sort_by_key(|transfer| transfer.sequence);
+        let thawed: HashSet<_> = (settled.iter())
+            .filter_map(|one| one.opens().then_some(one.sender))
+            .collect();
+        for transfer in unfunded(opening, settled.into_iter()) {
             verdict.violate(
                 Promise::Conserved,
                 format!("{transfer} settled, but no order of events funds it"),
             );
         }
 
-        for (account, shown) in &self.detail.shown {
+        // A thawed account has no one cell that a read could be held to.
+        let shown = self.detail.shown.iter();
+        for (account, shown) in shown.filter(|(account, _)| !thawed.contains(account)) {
             if shown
                 .iter()
                 .zip(ledger.get(account))

@@ -4,10 +4,13 @@
 //! account and a weight of one. A fingerprint hashes the salted address to one of 2,048 cells and to an
 //! odd 128-bit weight. Both are linear, so shards add up, and the opening ledger plus the transfers must
 //! equal the final one. Sums wrap at 2^128, so errors below 2^64 cancel with a chance of at most 2^-63.
+//!
+//! Each lane has its own count and debits. An account's credits are those of all its rows together. A closed row's are the
+//! base of the row above it, so an opening adds its base to them.
 
 use crate::{
     Address, Comparison,
-    bytes::{CREDITED, Counters, DEBITED, NEXT, Transfer, hash, prefix},
+    bytes::{COUNT, CREDITED, Counters, DEBITED, NEXT, Transfer, hash, lane_key, prefix},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -50,21 +53,29 @@ impl Ledger {
             "accounts are added whole"
         );
         for account in accounts.chunks_exact(ACCOUNT) {
-            let [next, balance] =
-                [32, 40].map(|at| u128::from(u64::from_le_bytes(prefix(&account[at..]))));
+            let [next, balance] = [32, 40].map(|at| u64::from_le_bytes(prefix(&account[at..])));
+            let (count, balance) = (u128::from(next & COUNT), u128::from(balance));
             let debited = u128::from_le_bytes(prefix(&account[48..]));
             self.supply += balance;
-            self.transfers += next;
+            self.transfers += count;
+
             let (cell, weight) = self.locate(&prefix(account));
-            self.add_cell(cell, weight, [next, balance.wrapping_add(debited), debited]);
+            let credited = balance.wrapping_add(debited);
+            if next <= COUNT {
+                self.add_cell(cell, weight, [count, credited, debited]);
+            } else {
+                self.add_cell(cell, weight, [0, credited, 0]);
+                let (cell, weight) = self.locate(&lane_key((prefix(account), next)));
+                self.add_cell(cell, weight, [count, 0, debited]);
+            }
         }
     }
 
     /// What `transfer` adds: to the sender's sequence, to its debits, and to the recipient's credits.
     pub(crate) fn terms(&self, transfer: &Transfer) -> [Term; 3] {
-        let (from, out) = self.locate(&transfer.sender);
+        let (from, out) = self.locate(&lane_key(transfer.slot()));
         let (to, into) = self.locate(&transfer.recipient);
-        let amount = u128::from(transfer.amount);
+        let amount = transfer.debit();
         [
             ((from, NEXT), out),
             ((from, DEBITED), out.wrapping_mul(amount)),

@@ -82,7 +82,7 @@ impl Reads {
             begun.bounds.certified
         };
         let mut most = if self.sees_every_vote {
-            now.certified
+            now.reached
         } else {
             now.sent
         };

@@ -59,7 +59,8 @@ pub enum Act {
     Pay,
     /// It reaches an honest validator and vanishes, or withholds the certificate. The transfer must settle.
     Abandon,
-    /// It signs, or will sign, another for this slot. From here on the sender is promised nothing.
+    /// It signs, or will sign, another for this slot. From here on the sender is promised nothing in this lane.
+    /// An opening that may leave too little room is declared so too, and that also covers every lower lane.
     Equivocate,
     /// It can never afford this. The transfer must never be certified.
     Overdraw,

@@ -103,7 +103,7 @@ impl Pool {
             }
 
             let transfer = placed.transfer;
-            if self.sees_every_vote || books.equivocated(&transfer.sender) {
+            if self.sees_every_vote || books.equivocated(transfer.slot()) {
                 let first = *self
                     .first
                     .entry((transfer.slot(), vote.voter))

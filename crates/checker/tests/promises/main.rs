@@ -1,5 +1,6 @@
 //! Each promise's check can fail, and names the right promise when it does.
 
+mod lanes;
 mod reads;
 mod run;
 mod shards;

@@ -5,8 +5,9 @@
 
 use super::{Cluster, Party};
 use lantern_protocol::{
-    Account, Balance, Certificate, Entry, InclusionBuilder, Millis, Nonce, Query, Read, ReadProof,
-    Receipt, SignedBatch, SignedTransfer, ValidatorId, Vote, Witness,
+    Account, Balance, Certificate, Entry, InclusionBuilder, LaneBalance, LaneProof, LaneQuery,
+    LaneWitness, Millis, Nonce, Query, Read, ReadProof, Receipt, SignedBatch, SignedTransfer,
+    ValidatorId, Vote, Witness,
     wire::{Delivery, Reply, Request, RequestError, RequestFrame, VoteRefusal},
 };
 use std::collections::BTreeMap;
@@ -156,16 +157,69 @@ impl Cluster {
             nonce: Nonce(self.dice.bytes()),
             account: self.founding.address(wallet),
         };
+        let request = Request::Read(Read {
+            queries: vec![query],
+        });
+        let witnesses = self.gather(request, validators, |signer, reply| match reply {
+            Reply::ReadResult(counters, result) => Some(Witness {
+                signer,
+                counters: counters[0],
+                path: Vec::new(),
+                signature: result.signature,
+            }),
+            _ => None,
+        })?;
+        let proof = ReadProof {
+            leaf: 0,
+            leaves: 1,
+            witnesses,
+        };
+        Some((query, proof))
+    }
+
+    /// A quorum read that names one of a wallet's lanes.
+    pub fn read_lane(
+        &mut self,
+        wallet: usize,
+        lane: u16,
+        validators: &[ValidatorId],
+    ) -> Option<LaneBalance> {
+        let query = LaneQuery {
+            nonce: Nonce(self.dice.bytes()),
+            account: self.founding.address(wallet),
+            lane,
+        };
+        let request = Request::LaneRead(Read {
+            queries: vec![query],
+        });
+        let witnesses = self.gather(request, validators, |signer, reply| match reply {
+            Reply::LaneResult(counters, result) => Some(LaneWitness {
+                signer,
+                counters: counters[0],
+                path: Vec::new(),
+                signature: result.signature,
+            }),
+            _ => None,
+        })?;
+        let proof = LaneProof {
+            leaf: 0,
+            leaves: 1,
+            witnesses,
+        };
+        proof.verify(&self.founding.network, &query).ok()
+    }
+
+    /// Takes a read through its two rounds, until a quorum's replies have each made a `witness`.
+    fn gather<W>(
+        &mut self,
+        read: Request,
+        validators: &[ValidatorId],
+        witness: impl Fn(ValidatorId, Reply) -> Option<W>,
+    ) -> Option<Vec<W>> {
         let client = self.client();
         let everyone = validators.iter().copied();
         let end = self.now + READ_TIMEOUT;
-        let id = self.tell(
-            client,
-            everyone.clone(),
-            Request::Read(Read {
-                queries: vec![query],
-            }),
-        );
+        let id = self.tell(client, everyone.clone(), read);
 
         let mut witnesses = BTreeMap::new();
         while witnesses.len() < self.founding.network.quorum() {
@@ -177,29 +231,12 @@ impl Cluster {
                         Request::AwaitBarriers(vec![barrier]),
                     );
                 }
-                (signer, Reply::ReadResult(counters, read_result)) => {
-                    let counters = counters[0];
-                    let signature = read_result.signature;
-                    witnesses.insert(
-                        signer,
-                        Witness {
-                            signer,
-                            counters,
-                            path: Vec::new(),
-                            signature,
-                        },
-                    );
+                (signer, reply) => {
+                    witnesses.extend(witness(signer, reply).map(|one| (signer, one)))
                 }
-                _ => {}
             }
         }
-
-        let proof = ReadProof {
-            leaf: 0,
-            leaves: 1,
-            witnesses: witnesses.into_values().collect(),
-        };
-        Some((query, proof))
+        Some(witnesses.into_values().collect())
     }
 
     /// A wallet's account at one validator. All its counters are zero if it does not exist there.

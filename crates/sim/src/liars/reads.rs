@@ -3,8 +3,8 @@
 
 use super::{Lie, Mouth, To};
 use lantern_protocol::{
-    Counters, Credits, CreditsQuery, Nonce, Position, Read, ReadBarrier, ReadPlace, ReadResult,
-    UndecidedPage,
+    Counters, Credits, CreditsQuery, Digest, LaneCounters, LaneQuery, Nonce, Position, Question,
+    Read, ReadBarrier, ReadPlace, ReadResult, Slot, UndecidedPage,
     wire::{Reply, Request, RequestError},
 };
 
@@ -15,6 +15,9 @@ impl Lie for LiesInReads {
         if let Request::Read(read) = request {
             misread(mouth, to, read);
         }
+        if let Request::LaneRead(read) = request {
+            misread_lanes(mouth, to, read);
+        }
         if let Request::Credits(query) = request {
             misplace(mouth, to, query);
         }
@@ -22,7 +25,10 @@ impl Lie for LiesInReads {
 
     fn reply(&mut self, mouth: &mut Mouth, to: To, mut reply: Reply) {
         match &mut reply {
-            Reply::ReadBarrier(_) | Reply::ReadResult(..) | Reply::Credits(_) => return,
+            Reply::ReadBarrier(_)
+            | Reply::ReadResult(..)
+            | Reply::LaneResult(..)
+            | Reply::Credits(_) => return,
             Reply::Receipt(_) => {
                 reply = Reply::Rejected(
                     mouth
@@ -35,6 +41,13 @@ impl Lie for LiesInReads {
                 if let Some(account) = &mut look.account {
                     account.next = mouth.distort(account.next);
                     account.balance = mouth.distort(account.balance);
+                }
+            }
+            Reply::Lanes(info) => {
+                info.locks.clear();
+                for (row, _) in &mut info.rows {
+                    row.balance = mouth.distort(row.balance);
+                    row.debited = mouth.distort(0).into();
                 }
             }
             Reply::Undecided(page) => {
@@ -69,7 +82,7 @@ fn misplace(mouth: &mut Mouth, to: To, query: &CreditsQuery) {
     mouth.reply(to, Reply::Credits(mouth.sign(credits)));
 }
 
-fn misread(mouth: &mut Mouth, to: To, read: &Read) {
+fn give_false_barrier(mouth: &mut Mouth, to: To, read: Digest) {
     let position = mouth.false_position(Position::default());
     let skipped = if mouth.dice.percent(10) {
         vec![0, u16::MAX]
@@ -79,12 +92,34 @@ fn misread(mouth: &mut Mouth, to: To, read: &Read) {
     mouth.reply(
         to,
         Reply::ReadBarrier(mouth.sign(ReadBarrier {
-            read: read.id(),
+            read,
             position,
             skipped,
         })),
     );
+}
 
+fn misread_lanes(mouth: &mut Mouth, to: To, read: &Read<LaneQuery>) {
+    give_false_barrier(mouth, to, read.id());
+    let mut invent = || mouth.distort(0).min(Slot::MAX_SEQUENCE);
+    let invent = |_| LaneCounters {
+        lane_next: invent(),
+        lane_balance: invent(),
+        lane_debited: invent().into(),
+        next: invent(),
+        credited: invent().into(),
+        debited: invent().into(),
+        paid: invent().into(),
+        held: invent(),
+        undecided: false,
+    };
+    let counters: Vec<_> = read.queries.iter().map(invent).collect();
+    let result = LaneQuery::result(counters.len() as u32, read.tree(&counters).root());
+    mouth.reply(to, Reply::LaneResult(counters, mouth.sign(result)));
+}
+
+fn misread(mouth: &mut Mouth, to: To, read: &Read) {
+    give_false_barrier(mouth, to, read.id());
     let mut invent = || Counters {
         next: mouth.distort(0).min((1 << 53) - 1),
         credited: mouth.distort(0).into(),

@@ -228,14 +228,14 @@ fn is_settled(scene: &Scene) -> bool {
             .cluster
             .validator(id)
             .accounts()
-            .map(|account| (account.address, account.next))
+            .map(|account| (account.lane(), account.next))
             .collect()
     };
     let first = frontier(scene.plan.honest[0]);
     scene
         .owed
         .keys()
-        .all(|slot| first.get(&slot.sender) > Some(&slot.sequence))
+        .all(|slot| first.get(&slot.lane()) > Some(&slot.sequence))
         && scene
             .plan
             .honest

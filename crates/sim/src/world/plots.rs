@@ -22,6 +22,8 @@ pub enum Step {
     Issue(Vec<SignedTransfer>),
     /// Hands transfers to an ordinary gateway.
     Submit(Vec<SignedTransfer>),
+    /// Hands a transfer to ordinary gateways until a validator that keeps its disk has settled it.
+    Pay(SignedTransfer),
     /// Sends the batch that was issued at this index.
     Show(usize, Vec<ValidatorId>),
     /// Waits a while for these validators' votes on the last batch.
@@ -136,6 +138,7 @@ impl Plot {
                 );
             }
             Step::Submit(transfers) => scene.to_submit.push(transfers),
+            Step::Pay(signed) => self.pay(scene, signed),
             Step::Insist(keeper) => self.insist(scene, keeper),
             Step::Crash(victim) if scene.is_stormy() => scene.take_down(victim, Fault::Crash, 0),
             Step::Wipe(victim) if scene.is_stormy() => {
@@ -160,6 +163,25 @@ impl Plot {
             | Step::AwaitJoin(_)
             | Step::Crash(_)
             | Step::Wipe(_) => {}
+        }
+    }
+
+    fn pay(&mut self, scene: &mut Scene, signed: SignedTransfer) {
+        let (lane, sequence) = (signed.transfer.lane(), signed.transfer.sequence);
+        let has_settled = |&keeper: &ValidatorId| {
+            scene.cluster.is_running(keeper)
+                && scene
+                    .cluster
+                    .validator(keeper)
+                    .safety()
+                    .ledger()
+                    .next(&lane)
+                    > sequence
+        };
+        if !scene.plan.keepers().iter().any(has_settled) {
+            scene.to_submit.push(vec![signed]);
+            self.steps.push_front(Step::Pay(signed));
+            self.steps.push_front(Step::Wait(VOTE));
         }
     }
 

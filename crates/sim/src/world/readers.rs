@@ -239,12 +239,13 @@ fn judge_list(scene: &mut Scene, pages: &[Signed<UndecidedPage>], pocketed: &[Tr
     let honest = pages
         .iter()
         .filter(|page| scene.plan.honest.contains(&page.signer));
-    // Only a hoarder signs the three transfers for one slot that can make a validator forget one.
+    // Only a hoarder signs the three transfers for one slot that can make a validator forget one. Nor is a transfer
+    // listed if an opening blocks it.
     let unlisted = honest
         .clone()
         .map(|page| page.statement.unlisted)
         .max()
-        .filter(|_| scene.plan.hoarders > 0);
+        .filter(|_| scene.plan.hoarders > 0 || scene.has_lanes);
     let listed: Vec<_> = honest
         .flat_map(|page| &page.statement.transfers)
         .map(|item| item.transfer.transfer)

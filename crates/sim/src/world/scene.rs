@@ -15,6 +15,8 @@ pub struct Scene {
     pub cluster: Cluster,
     pub plan: Plan,
     pub dice: Dice,
+    /// Whether attackers sign openings.
+    pub has_lanes: bool,
     checker: Checker,
     /// The transfers that must settle, each with its recipient.
     pub owed: BTreeMap<Slot, Address>,
@@ -80,6 +82,7 @@ impl Scene {
             cluster,
             plan,
             dice,
+            has_lanes: options.lanes,
             checker,
             owed,
             shown,

@@ -5,6 +5,7 @@ use super::{
     hoarder::hoard,
     plan::STAKE,
     plots::{Plot, Step},
+    thaws::{cut_short, thaw},
 };
 use lantern_checker::Act;
 use lantern_protocol::{Millis, SignedTransfer, ValidatorId};
@@ -28,6 +29,8 @@ pub fn choose_attacks(scene: &mut Scene) -> Vec<Plot> {
         let is_hoarder = wallet + scene.plan.hoarders >= scene.plan.balances.len();
         let steps = if is_hoarder {
             hoard(scene, wallet)
+        } else if scene.has_lanes && scene.dice.percent(80) {
+            scene.dice.pick(&[thaw, cut_short, cut_short])(scene, wallet)
         } else {
             scene.dice.pick(&schemes)(scene, wallet)
         };
@@ -165,7 +168,7 @@ fn twice(scene: &mut Scene, wallet: usize, victim: ValidatorId, blow: Step) -> V
     .concat()
 }
 
-fn rivals(scene: &mut Scene, wallet: usize) -> [Step; 2] {
+pub fn rivals(scene: &mut Scene, wallet: usize) -> [Step; 2] {
     [10, 20].map(|amount| Step::Issue(run(scene, wallet, amount, Act::Equivocate)))
 }
 

@@ -235,14 +235,8 @@ impl Finisher {
 /// A batch has one run for each account, so this keeps one lane of each. It is drawn afresh each time, so that a lane which
 /// never settles cannot starve another.
 fn one_lane_each(replica: &Replica, mut stuck: Vec<SignedTransfer>) -> Vec<SignedTransfer> {
-    let lot = |lane: Lane| {
-        (
-            replica
-                .hasher()
-                .hash_one((replica.now().steady, lane.number)),
-            lane.number,
-        )
-    };
+    let draw = |number| replica.hasher().hash_one((replica.now().steady, number));
+    let lot = |lane: Lane| (draw(lane.number), lane.number);
     let mut chosen = BTreeMap::new();
     for lane in stuck.iter().map(|signed| signed.transfer.lane()) {
         let least = chosen.entry(lane.owner).or_insert(lot(lane));
