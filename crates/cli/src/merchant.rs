@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
 use lantern_merchant::{ApiKey, Config, Endpoint, Enrolment, Merchant, Scope};
 use lantern_net::NetworkFolder;
-use lantern_protocol::{Address, Counters};
+use lantern_protocol::{Address, LaneCounters};
 use serde_json::json;
 use std::{
     fs::File,
@@ -247,17 +247,17 @@ impl NewKey {
 
 impl Init {
     /// What the account did before the books were opened. The service would otherwise search for it.
-    async fn opening(&self, account: Address) -> Result<Counters> {
+    async fn opening(&self, account: Address) -> Result<LaneCounters> {
         let NetworkFolder { network, peers } = self.folder.load()?;
         if let Some(credited) = self.opening_balance {
-            return Ok(Counters {
+            return Ok(LaneCounters {
                 credited,
-                ..Counters::default()
+                ..LaneCounters::default()
             });
         }
         let patience = Duration::from_secs(self.timeout.into());
         let client = Client::new(network, &peers.gateways)?.with_timeout(patience);
-        let balance = client.read(account).await.context(
+        let balance = client.read_lane(account.lane(0)).await.context(
             "cannot learn what the account was credited so far; give --opening-balance, which is 0 for a new wallet",
         )?;
         Ok(balance.counters)
@@ -292,7 +292,7 @@ impl Init {
         );
         config.opening_balance = opening.credited;
         config.opening_sequence = opening.next;
-        config.opening_spent = opening.debited;
+        config.opening_spent = opening.paid;
         config.opened_at = (opening.credited > 0).then_some(opened_at.as_millis() as u64);
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);

@@ -247,10 +247,11 @@ fn a_shop_that_was_down_while_validators_pruned_learns_from_the_history_who_paid
         fs::write(file, bytes).unwrap();
     }
 
+    // Slots 0 and 4 are the proofs that follow a start.
     let _service = serve(&scene.net, "merchant");
     assert_eq!(
         ["a", "b", "c", "d"].map(|key| scene.withdraw(key)),
-        [0, 1, 2, 3]
+        [1, 2, 3, 5]
     );
     let balance = scene.net.balance(scene.config.account).to_string();
     eventually("the books agree", || {

@@ -107,6 +107,7 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(payouts::resume))
         .routes(routes!(payouts::retire))
         .routes(routes!(payouts::write_off))
+        .routes(routes!(payouts::open_lane))
         .routes(routes!(api::events))
         .routes(routes!(api::resend_event))
         .routes(routes!(api::account))

@@ -79,10 +79,11 @@ async fn refund(merchant: &Merchant, id: &str) -> Result<(), Error> {
             if amount == 0 || payment.amount < merchant.books.dust_below() {
                 continue;
             }
+            let warning = merchant.warning_about(payment.sender).await;
             let key = format!("{REQUESTER}/{}", payment.id);
             match merchant
                 .books
-                .open_refund(&key, &payment.id, Some(amount), REQUESTER)
+                .open_refund(&key, &payment.id, Some(amount), REQUESTER, warning)
                 .await
             {
                 // A person has refunded it meanwhile, or has cancelled this refund.

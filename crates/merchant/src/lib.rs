@@ -164,6 +164,7 @@ impl Merchant {
         tasks.spawn(keep("late refunds", self.clone(), late_refunds::run));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
+        tasks.spawn(keep("closed lanes", self.clone(), treasury::tend));
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
         tasks.spawn(keep("watch", self.clone(), watch));

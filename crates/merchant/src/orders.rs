@@ -4,14 +4,18 @@
 //! validators refuse would hold its slot, and so every later payout, for ever.
 
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms,
+    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Terms,
     answers::patiently,
-    books::Order,
+    books::{Order, lane_of},
     keys::Caller,
     records::{Payment, check_text},
 };
-use lantern_protocol::Reference;
-use std::sync::Arc;
+use lantern_protocol::{Address, Reference};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// How long a request waits to learn whether its recipient is frozen. A first read of such an account takes a second.
+const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Merchant {
     /// Opens an invoice, or gives the one that `idempotency_key` already has.
@@ -48,20 +52,39 @@ impl Merchant {
             requested_by: Some(caller.name().into()),
             ..request
         };
+        let request = match self.warning_about(request.recipient).await {
+            Some(warning) => request.held_in(PayoutStatus::AwaitingApproval, warning),
+            None => request,
+        };
         patiently(|| self.payout_writes.place(request.clone())).await
     }
 
+    /// Why a second key should look at a payout to `recipient`. A request is still taken while no quorum answers.
+    pub(crate) async fn warning_about(&self, recipient: Address) -> Option<&'static str> {
+        let freeze = timeout(FREEZE_TIMEOUT, self.client.freeze(recipient)).await;
+        matches!(freeze, Ok(Ok(Some(_))))
+            .then_some("its recipient's account is frozen, and cannot spend it unless it thaws")
+    }
+
     async fn check_transfer(&self, payout: &Payout) -> Result<(), Error> {
-        let wallet = self.wallet()?;
+        self.wallet()?;
         let invalid = |reason: &dyn std::fmt::Display| {
             Error::Invalid(format!("This cannot be paid: {reason}."))
         };
 
         let transfer = payout.transfer(self.config.account, 0);
         transfer.check_fields().map_err(|error| invalid(&error))?;
-        wallet
-            .check_recipient(payout.recipient)
-            .map_err(|error| invalid(&error))?;
+        if !payout.recipient.is_point() {
+            let lane = self
+                .config
+                .account
+                .lane(lane_of(self.books.next_sequence().await?));
+            if payout.recipient != lane.stake_address() {
+                return Err(invalid(&lantern_client::Error::Unspendable(
+                    payout.recipient,
+                )));
+            }
+        }
         if payout.recipient == self.config.account {
             return Err(invalid(&"the recipient is this service's own account"));
         }
@@ -102,9 +125,10 @@ impl Merchant {
         caller.needs(&[Scope::Refunds])?;
         self.wallet()?;
         let payment: Payment = self.look_up(payment).await?;
+        let warning = self.warning_about(payment.sender).await;
         patiently(|| {
             self.books
-                .open_refund(key, &payment.id, amount, caller.name())
+                .open_refund(key, &payment.id, amount, caller.name(), warning)
         })
         .await
     }

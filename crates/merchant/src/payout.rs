@@ -40,6 +40,8 @@ pub enum PayoutKind {
     Discovered,
     /// It stands for transfers whose receipts could not be found. Only their sum is known.
     WrittenOff,
+    /// The treasury sent it to its own account or stake: to prove a slot, open a lane, take back what that held, or buy depth.
+    Upkeep,
 }
 
 /// How far a payout has got. It is *pending* until it is confirmed or cancelled.
@@ -149,6 +151,17 @@ impl Payout {
         }
     }
 
+    /// A signed payout for `transfer`, which no request names.
+    pub(crate) fn of_transfer(kind: PayoutKind, transfer: &Transfer, now: Millis) -> Self {
+        let id = Self::id_of(PayoutKind::Discovered, &transfer.id().to_string());
+        Self {
+            status: PayoutStatus::Signed,
+            reference: transfer.reference,
+            sequence: Some(transfer.sequence),
+            ..Self::new(id, kind, transfer.recipient, transfer.amount, now)
+        }
+    }
+
     /// The id that `key` has among payouts of `kind`.
     pub(crate) fn id_of(kind: PayoutKind, key: &str) -> Reference {
         let mut id = Self::unprefixed_id_of(kind, key);
@@ -167,6 +180,7 @@ impl Payout {
             PayoutKind::Withdrawal => b"lantern/payout",
             PayoutKind::Refund => b"lantern/refund",
             PayoutKind::Sweep => b"lantern/sweep",
+            PayoutKind::Upkeep => b"lantern/upkeep",
             PayoutKind::Discovered | PayoutKind::WrittenOff => b"lantern/slot",
         };
         hashed_reference(&[domain, key.as_bytes()])

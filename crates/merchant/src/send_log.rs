@@ -79,7 +79,7 @@ pub struct Entry {
     pub payouts: Vec<Payout>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub payout_bundles: Vec<PayoutBundle>,
-    /// In a table, the transfers that were signed or adopted. A file log keeps its last run apart.
+    /// The transfers that were signed or adopted. A file log keeps its last run apart, and has them only when a lane closes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub signed: Vec<SignedTransfer>,
     /// In a table, where an operator has vouched for the books.

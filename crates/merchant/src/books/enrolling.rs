@@ -57,7 +57,7 @@ impl Table {
             if let Some(stretch) = stretch {
                 // The books have the last word on halts, which the beginning carries.
                 let entry = Entry {
-                    signed: log.run().to_vec(),
+                    signed: [&stretch.signed, log.run()].concat(),
                     switch: None,
                     is_loss: false,
                     instances: None,

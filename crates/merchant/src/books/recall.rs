@@ -96,6 +96,8 @@ pub(super) struct Memory {
     pub check_ins: u64,
     /// What that was when the books were last compared with a quorum's count of the account's transfers.
     surveyed_after: u64,
+    /// What it was when this process last proved its slot (`upkeep.rs`).
+    pub proved_after: Option<u64>,
 }
 
 impl Memory {
@@ -327,7 +329,8 @@ impl Books {
                 Some(Switch::Resumed) => halt = None,
                 None => {}
             }
-            let write = self.begin().await?.restore(stretch, log.run()).await?;
+            let signed = [&stretch.signed, log.run()].concat();
+            let write = self.begin().await?.restore(stretch, &signed).await?;
             write.commit_anyway().await?;
         }
         Ok(Copied {
@@ -615,10 +618,11 @@ impl PayoutWrite<'_> {
 
     /// Brings each payout as far as it is in `logged`. `run` is the last that the same log has sent.
     async fn restore(&mut self, logged: Vec<Payout>, run: &[SignedTransfer]) -> Result<(), Error> {
-        let sent: HashMap<_, _> = run.iter().map(|it| (it.transfer.sequence, it)).collect();
+        let sent: HashMap<_, _> = run.iter().map(|it| (it.transfer, it)).collect();
+        let account = self.treasury.id;
         let sent_for = |payout: &Payout| {
-            let signed = sent.get(&payout.sequence?)?;
-            payout.is_paid_by(&signed.transfer).then_some(*signed)
+            sent.get(&payout.transfer(account, payout.sequence?))
+                .copied()
         };
 
         // A signature that is not in the run has either been confirmed since, or was not sent from here.
@@ -706,7 +710,7 @@ impl PayoutWrite<'_> {
         let slot = payout.sequence.unwrap_or_default();
         let Some(holder) = holder else {
             // The opening figures or a write-off stand for this slot, and have counted its amount.
-            if slot < self.treasury.next_sequence {
+            if self.accounts_for(slot) {
                 self.halt("A send log holds transfers from before the books were opened, or that were written off.");
                 payout.status = PayoutStatus::Confirmed;
                 payout.confirmed_at.get_or_insert(self.inner.now);

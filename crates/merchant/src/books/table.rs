@@ -24,7 +24,7 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
-const CREATE: &str = "SELECT pg_advisory_xact_lock(7371);
+const CREATE: &str = "SET LOCAL client_min_messages = warning; SELECT pg_advisory_xact_lock(7371);
     CREATE TABLE IF NOT EXISTS lantern_send_log (
         log TEXT NOT NULL,
         position BIGINT NOT NULL,

@@ -3,7 +3,7 @@
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{HELD, REBOOTED, TreasuryState},
+    books::{HELD, REBOOTED, TreasuryState, lane_start},
     now,
 };
 use axum::{
@@ -23,8 +23,9 @@ use std::sync::atomic::Ordering::SeqCst;
 const STALE_MS: u64 = 60_000;
 
 /// Picks the payouts that nobody means to wait, and that have a problem or have been due since before `$1`.
+/// One that a closed lane holds, below the slot `$2`, may wait for ever, and nobody can help it.
 const STUCK: &str = "confirmed_at IS NULL AND status IN ('unsigned', 'awaiting_funds', 'signed') \
-    AND (problem IS NOT NULL OR coalesce(approved_at, created_at) < $1)";
+    AND (problem IS NOT NULL OR coalesce(approved_at, created_at) < $1) AND coalesce(sequence, $2) >= $2";
 
 /// Each gauge that is a count of rows: its name, its help, and its query.
 const COUNTS: [(&str, &str, &str); 6] = [
@@ -91,9 +92,12 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let standing = books.standing().await?;
     let state = standing.state();
     let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
+    let open_from = lane_start(standing.treasury.next_sequence);
     let is_stuck = async |kind: &str| {
         let clause = format!("WHERE {STUCK} AND kind {kind} LIMIT 1");
-        let found = books.select::<Payout>(&clause, &[stale.into()]).await;
+        let found = books
+            .select::<Payout>(&clause, &[stale.into(), open_from.into()])
+            .await;
         found.map(|found| !found.is_empty())
     };
 
@@ -177,8 +181,8 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
         ("payments", "Payments in the books", totals.payments),
         (
             "transfers_sent",
-            "Transfers that the account has sent",
-            treasury.next_sequence,
+            "Transfers that the account has sent in its present lane",
+            treasury.next_sequence - lane_start(treasury.next_sequence),
         ),
         ("events", "Events raised", totals.events),
     ];
@@ -203,6 +207,16 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
             "balance",
             "The balance, by the books",
             treasury.balance as f64,
+        ),
+        (
+            "lane",
+            "The lane in which the treasury signs",
+            treasury.lane.into(),
+        ),
+        (
+            "held",
+            "What closed lanes keep for transfers that may still go through",
+            treasury.held.iter().map(|held| held.amount.0 as f64).sum(),
         ),
         (
             "spent_today",

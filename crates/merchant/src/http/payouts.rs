@@ -5,7 +5,7 @@
 use super::{Answer, Body, Key, Options, Service, api::Patience, idempotency_key};
 use crate::{
     Error, Merchant, Payout, PayoutKind, Scope,
-    books::{DAY_MS, Filter, TreasuryState},
+    books::{DAY_MS, Filter, Held, TreasuryState, lane_of},
     now,
     orders::scope_of,
     records::{Amount, Instance, Metadata},
@@ -328,6 +328,10 @@ pub struct TreasuryView {
     pub next_sequence: u64,
     /// A quorum has shown every transfer below this one certified. While it is the greater, the books are learning.
     pub certified_below: u64,
+    /// The lane in which it signs. It rises at each thaw.
+    pub lane: u16,
+    /// What closed lanes keep. That and a reserve for each are part of `balance`, and cannot be spent.
+    pub held: Vec<Held>,
     /// A payout to this address buys the account depth, and can never be taken back.
     pub stake_address: Address,
     pub instances: Vec<InstanceView>,
@@ -363,6 +367,7 @@ impl TreasuryView {
             }
         };
         let present = standing.present.iter().map(view(true));
+        let lane = lane_of(treasury.next_sequence);
         let is_today = treasury.day >= now() / DAY_MS;
         Ok(Self {
             state: standing.state(),
@@ -371,7 +376,9 @@ impl TreasuryView {
             spent_today: if is_today { treasury.spent_today } else { 0 },
             next_sequence: treasury.next_sequence,
             certified_below: treasury.certified_below,
-            stake_address: merchant.config.account.stake_address(),
+            lane,
+            held: books.holds().await?,
+            stake_address: merchant.config.account.lane(lane).stake_address(),
             instances: present
                 .chain(standing.absent.iter().map(view(false)))
                 .collect(),
@@ -416,6 +423,31 @@ pub async fn resume(State(merchant): Service, caller: Key) -> Answer<TreasuryVie
     TreasuryView::of(&merchant).await.map(Json)
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenLane {
+    /// The treasury's `lane`. Naming it makes the request safe to repeat.
+    closing: u16,
+}
+
+/// Open a new lane
+///
+/// Once `lane` has risen, nothing can be paid that the key signed before and no validator had seen. It costs a reserve,
+/// and works during a halt. Scope: `operate`.
+#[utoipa::path(
+    post, path = "/treasury/open-lane", tag = "Treasury", request_body = OpenLane,
+    responses((status = 200, description = "How it now stands", body = TreasuryView)),
+)]
+pub async fn open_lane(
+    State(merchant): Service,
+    caller: Key,
+    request: Body<OpenLane>,
+) -> Answer<TreasuryView> {
+    caller.needs(&[Scope::Operate])?;
+    merchant.open_lane(request?.closing).await?;
+    TreasuryView::of(&merchant).await.map(Json)
+}
+
 /// Retire an instance
 ///
 /// Only once its process is gone for good: one that is merely paused may still send what it had signed. Scope: `operate`.
@@ -442,7 +474,6 @@ pub async fn retire(
 )]
 pub async fn write_off(State(merchant): Service, caller: Key) -> Answer<TreasuryView> {
     caller.needs(&[Scope::Operate])?;
-    let balance = merchant.client.read(merchant.config.account).await?;
-    merchant.books.write_off(balance.counters).await?;
+    merchant.books.write_off(merchant.counters().await?).await?;
     TreasuryView::of(&merchant).await.map(Json)
 }

@@ -322,6 +322,8 @@ pub fn payment_kind(merchant: &Merchant, payment: &Payment) -> &'static str {
         "deposit"
     } else if cold.is_some_and(|cold| cold.account == payment.sender) {
         "refill"
+    } else if payment.sender == merchant.config.account {
+        "upkeep"
     } else {
         "payment"
     }

@@ -1,7 +1,8 @@
-//! A database whose machine loses power. It closes no socket, and answers on none of them again.
+//! PostgreSQL as it is run: behind a pooler, through a switchover, and on a machine that loses power.
 
 use crate::shop::{Shop, eventually};
 use serde_json::json;
+use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
 use std::future::pending;
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _, copy},
@@ -48,7 +49,7 @@ async fn unreliable(server: String) -> String {
     address
 }
 
-/// Only PostgreSQL is on another machine.
+/// It closes no socket, and answers on none of them again. Only PostgreSQL is on another machine.
 #[tokio::test]
 async fn the_service_goes_on_after_its_database_vanished_in_a_write() {
     let mut shop = Shop::funded(1_000).await;
@@ -73,4 +74,67 @@ async fn the_service_goes_on_after_its_database_vanished_in_a_write() {
         .await
         .expect("it never wrote again");
     shop.paid("a", 100).await;
+}
+
+/// The trigger notes each invoice's settings, and then takes the session's away, as a pooler does.
+#[tokio::test]
+async fn every_write_is_synced_and_guarded_whatever_its_session_has() {
+    let mut shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let name = shop.config.database.rsplit('/').next().unwrap();
+    shop.execute(&format!(
+        "ALTER DATABASE {name} SET synchronous_commit = off;
+        ALTER DATABASE {name} SET default_transaction_isolation = 'repeatable read';
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            NEW.description = concat_ws(', ', current_setting('synchronous_commit'), current_setting('lock_timeout'),
+                current_setting('transaction_isolation'), current_setting('application_name'));
+            RESET ALL;
+            RETURN NEW;
+        END $$;
+        CREATE TRIGGER note BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION note()"
+    ))
+    .await;
+    shop.restart().await;
+    for _ in 0..2 {
+        let invoice = shop
+            .get(&format!("/v1/invoices/{}", shop.invoice(900).await))
+            .await;
+        assert_eq!(
+            invoice["description"],
+            "on, 3s, read committed, lantern merchant writer"
+        );
+    }
+}
+
+/// The address leads for a while to a server that takes no writes, and whose sessions never will.
+#[tokio::test]
+async fn the_service_writes_again_after_a_switchover() {
+    let shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let (server, name) = shop.config.database.rsplit_once('/').unwrap();
+    let mut db = PgConnection::connect(&format!("{server}/postgres"))
+        .await
+        .unwrap();
+    let mut run = async |sql: String| db.execute(AssertSqlSafe(sql)).await.unwrap();
+    run(format!(
+        "ALTER DATABASE {name} SET default_transaction_read_only = on"
+    ))
+    .await;
+    run(format!(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{name}'"
+    ))
+    .await;
+    // Time for a heartbeat to connect. A slow machine can only hide the bug.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    run(format!(
+        "ALTER DATABASE {name} RESET default_transaction_read_only"
+    ))
+    .await;
+
+    let sell = async || shop.post("/v1/invoices", "k", json!({"amount": "5"})).await;
+    eventually(async || (sell().await["status"] == "open").then_some(())).await;
 }

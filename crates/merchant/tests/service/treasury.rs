@@ -304,3 +304,22 @@ async fn a_service_without_the_key_records_what_is_sent_by_hand() {
     shop.restart().await;
     assert_eq!(shop.paid("a", 100).await["sequence"], 1);
 }
+
+#[tokio::test]
+async fn no_more_than_the_cap_is_signed_and_undecided_unless_it_is_one_payout() {
+    let mut shop = Shop::funded(10_000).await;
+    shop.config.max_in_flight = Some(Amount(250));
+    shop.restart().await;
+    shop.post("/v1/treasury/halt", "k", json!({})).await;
+    for key in ["a", "b", "c", "d", "e"] {
+        shop.withdraw(key, 100).await;
+    }
+    shop.committee.holds_transfers.send_replace(true);
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    eventually(async || (!shop.committee.seen.borrow().is_empty()).then_some(())).await;
+    assert_eq!(shop.count("/v1/payouts?status=signed").await, 2);
+
+    shop.committee.holds_transfers.send_replace(false);
+    shop.paid("large", 1_000).await;
+    assert_eq!(shop.sent(), [100, 100, 100, 100, 100, 1_000]);
+}

@@ -85,6 +85,16 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
             .map(|reason| Notice::new(reason, HOME)),
     );
 
+    notices.extend(treasury.held.iter().map(|held| {
+        let words = format!(
+            "Lane {} has closed, and holds {} for transfers that may still go through. Payouts among them: {}.",
+            held.lane,
+            merchant.money(held.amount.0.into()),
+            held.payouts.len()
+        );
+        Notice::new(&words, format!("{HOME}payouts?status=signed"))
+    }));
+
     let is_signing = treasury.state == TreasuryState::Signing;
     let state = Cell::badge(
         treasury.state,

@@ -1,0 +1,120 @@
+//! What the treasury signs for itself, and how little it puts at stake at once.
+//!
+//! A deadlock holds the whole run behind it for good. So a run's value is capped, and a process that may not know all
+//! that the key has signed first *proves its slot* with a payment of one unit to itself.
+
+use super::{Books, lanes::lane_of, payouts::PayoutWrite};
+use crate::{Error, Payout, PayoutKind, PayoutStatus};
+use lantern_protocol::{Address, Lane, SignedTransfer};
+
+/// By default, a run takes at most one part in so many of what the account can spend.
+const PARTS_IN_FLIGHT: u128 = 10;
+
+impl Books {
+    /// Whether a run may be signed without first proving its slot. Where no lane can open, a contest costs as much anyway.
+    pub fn is_slot_proved(&self) -> bool {
+        let memory = self.memory();
+        !self.thaws || memory.proved_after == Some(memory.check_ins)
+    }
+
+    /// Has the next run prove its slot: another process may have signed meanwhile.
+    pub fn doubt_slot(&self) {
+        self.memory().proved_after = None;
+    }
+
+    pub(super) fn trust_slot(&self) {
+        let mut memory = self.memory();
+        memory.proved_after = Some(memory.check_ins);
+    }
+
+    /// Puts an opening or a refund in the outbox, unless its slot is taken. During a halt, only an operator may.
+    /// Says whether it did: otherwise `signed` must go nowhere.
+    pub async fn sign_upkeep(
+        &self,
+        signed: SignedTransfer,
+        is_ordered: bool,
+    ) -> Result<bool, Error> {
+        let mut write = self.write_payouts().await?;
+        write.needs_every_transfer()?;
+        let slot = signed.transfer.sequence;
+        let is_taken = write.accounts_for(slot) || !write.by_slot(slot..slot + 1).await?.is_empty();
+        let is_late = signed.transfer.is_opening() && slot < write.treasury.next_sequence;
+        if is_taken || is_late || (write.treasury.halted.is_some() && !is_ordered) {
+            return Ok(false);
+        }
+        let payout = Payout::of_transfer(PayoutKind::Upkeep, &signed.transfer, write.inner.now);
+        let before = write.by_id(&[payout.id]).await?.remove(&payout.id);
+        write.save(before.as_ref(), payout);
+        write.treasury.remembered_below = write.treasury.remembered_below.max(slot + 1);
+        write.put_in_outbox(&[signed]).await?;
+        write.log_outbox().await?;
+        write.commit().await?;
+        Ok(true)
+    }
+
+    /// Asks for `amount` to be paid into the stake of `lane`, once.
+    pub async fn buy_stake(&self, lane: Lane, amount: u64) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        write.needs_every_transfer()?;
+        let stake = write.upkeep(
+            &format!("stake {}", lane.number),
+            lane.stake_address(),
+            amount,
+        );
+        let is_current = lane_of(write.treasury.next_sequence) == lane.number;
+        if is_current && write.by_id(&[stake.id]).await?.is_empty() {
+            write.save(None, stake);
+        }
+        write.commit().await
+    }
+}
+
+impl PayoutWrite<'_> {
+    /// Every instance gives one `name` the same id, and so signs the same bytes for it.
+    fn upkeep(&self, name: &str, recipient: Address, amount: u64) -> Payout {
+        let id = Payout::id_of(PayoutKind::Upkeep, name);
+        Payout::new(id, PayoutKind::Upkeep, recipient, amount, self.inner.now)
+    }
+
+    /// What to sign now of the payouts that are `due`, in an account that can spend `available`.
+    pub(super) async fn limit_run(
+        &mut self,
+        mut due: Vec<Payout>,
+        available: u128,
+    ) -> Result<Vec<Payout>, Error> {
+        let books = self.inner.books;
+        let next = self.treasury.next_sequence;
+        if books.is_new && next == 0 {
+            books.trust_slot();
+        }
+
+        let by_default = books.thaws.then_some(available / PARTS_IN_FLIGHT);
+        let cap = books
+            .config
+            .max_in_flight
+            .map(|cap| cap.0.into())
+            .or(by_default);
+        let mut sum = 0;
+        let fits = |payout: &&Payout| {
+            sum += u128::from(payout.amount);
+            cap.is_none_or(|cap| sum <= cap)
+        };
+        // A larger payout goes alone.
+        let count = due.iter().take_while(fits).count().max(1).min(due.len());
+        let needs_proof = count > 0 && !books.is_slot_proved();
+        for payout in due.split_off(if needs_proof { 0 } else { count }) {
+            if payout.status == PayoutStatus::AwaitingFunds {
+                self.save(Some(&payout), payout.moved_to(PayoutStatus::Unsigned));
+            }
+        }
+
+        if needs_proof {
+            let proof = self.upkeep(&format!("proof {next}"), self.treasury.id, 1);
+            let stored = self.by_id(&[proof.id]).await?.remove(&proof.id);
+            let before = self.latest(proof.id).cloned().or(stored);
+            self.save(before.as_ref(), proof.clone());
+            due.push(proof);
+        }
+        Ok(due)
+    }
+}
