@@ -11,11 +11,7 @@ use sqlx::{
     AssertSqlSafe, ConnectOptions as _, PgConnection, Row as _,
     postgres::{PgConnectOptions, PgRow, PgSslMode},
 };
-use std::{
-    io,
-    net::{IpAddr, SocketAddr, UdpSocket},
-    time::Duration,
-};
+use std::{io, time::Duration};
 
 /// A request that takes longer, with any connecting, is given up and sent again.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -218,28 +214,9 @@ impl Database {
     }
 
     async fn is_on_this_machine(&self) -> io::Result<bool> {
-        let host = self.options.get_host();
-        if self.options.get_socket().is_some() || host.starts_with('/') {
-            return Ok(true);
-        }
-        let host = host.trim_matches(['[', ']']);
-        let mut addresses = tokio::net::lookup_host((host, self.options.get_port())).await?;
-        Ok(addresses.any(is_ours))
+        let (host, port) = (self.options.get_host(), self.options.get_port());
+        Ok(self.options.get_socket().is_some() || lantern_net::is_this_machine(host, port).await?)
     }
-}
-
-/// Whether `address` is this machine's: the kernel would then use it at both ends. No packet is sent.
-fn is_ours(address: SocketAddr) -> bool {
-    let ip = address.ip().to_canonical();
-    let anywhere: IpAddr = match ip {
-        IpAddr::V4(_) => [0; 4].into(),
-        IpAddr::V6(_) => [0u8; 16].into(),
-    };
-    let source = UdpSocket::bind((anywhere, 0)).and_then(|socket| {
-        socket.connect((ip, address.port()))?;
-        socket.local_addr()
-    });
-    ip.is_loopback() || ip.is_unspecified() || source.is_ok_and(|source| source.ip() == ip)
 }
 
 fn quoted(head: Head) -> String {
@@ -269,16 +246,4 @@ fn read(answer: &PgRow) -> Result<Row, Problem> {
             Row::Held(head.ok_or(Problem::MalformedRow)?, swaps.cast_unsigned())
         }
     })
-}
-
-#[test]
-fn every_spelling_of_loopback_is_this_machine() {
-    let ours = [
-        "127.0.0.1:1",
-        "127.8.8.8:1",
-        "0.0.0.0:1",
-        "[::1]:1",
-        "[::ffff:127.0.0.1]:1",
-    ];
-    assert!(ours.iter().all(|address| is_ours(address.parse().unwrap())));
 }

@@ -15,10 +15,12 @@ use super::{
 use crate::{Config, Error, now, send_log::Entry};
 use lantern_protocol::{Digest, Millis, Network};
 use serde::{Deserialize, Serialize};
-use sqlx::{AnyConnection, Executor as _, postgres::PgConnectOptions};
+use sqlx::{
+    AnyConnection, Executor as _,
+    postgres::{PgConnectOptions, PgSslMode},
+};
 use std::{
     fs::{self, File},
-    net::UdpSocket,
     os::unix::fs::{FileExt as _, OpenOptionsExt as _},
     path::Path,
     sync::{Mutex, MutexGuard},
@@ -164,11 +166,22 @@ impl Table {
     pub async fn open(url: &str, config: &Config, network: &Network) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
         let is_real = !network.genesis().test;
-        if is_real && is_on_this_machine(url).await.map_err(Error::Table)? {
+        let options: PgConnectOptions = url.parse().map_err(Error::Table)?;
+        let is_here = async || {
+            let is_here =
+                lantern_net::is_this_machine(options.get_host(), options.get_port()).await;
+            is_here.map_err(|error| Error::Table(error.into()))
+        };
+        if is_real && (options.get_socket().is_some() || is_here().await?) {
             return Err(Error::TableUnfit(
                 "it is on this machine, so a snapshot would take it back too",
             ));
         }
+        let url = if is_real {
+            &with_verified_tls(url, &options)
+        } else {
+            url
+        };
         let pool = Pool::connect(url, READERS + 2)
             .await
             .map_err(Error::Table)?;
@@ -352,13 +365,25 @@ impl Table {
     }
 }
 
-/// Whether `url` names a socket file, or an address that this machine has.
-async fn is_on_this_machine(url: &str) -> Result<bool, sqlx::Error> {
-    let options: PgConnectOptions = url.parse()?;
-    let host = options.get_host().trim_matches(['[', ']']);
-    if options.get_socket().is_some() || host.starts_with('/') {
-        return Ok(true);
+/// `url`, for a real network. Whoever can answer for the table can add a payout, so TLS is never left to chance.
+fn with_verified_tls(url: &str, options: &PgConnectOptions) -> String {
+    match options.get_ssl_mode() {
+        PgSslMode::Prefer | PgSslMode::Allow => {
+            let separator = if url.contains('?') { '&' } else { '?' };
+            format!("{url}{separator}sslmode=verify-full")
+        }
+        _ => url.into(),
     }
-    let mut addresses = tokio::net::lookup_host((host, 0)).await?;
-    Ok(addresses.any(|address| UdpSocket::bind(address).is_ok()))
+}
+
+#[test]
+fn the_tables_certificate_is_checked_unless_its_url_says_otherwise() {
+    let mode = |query| {
+        let url = format!("postgres://log.example/lantern{query}");
+        let url = with_verified_tls(&url, &url.parse().unwrap());
+        url.parse::<PgConnectOptions>().unwrap().get_ssl_mode()
+    };
+    assert!(matches!(mode(""), PgSslMode::VerifyFull));
+    assert!(matches!(mode("?sslmode=prefer"), PgSslMode::VerifyFull));
+    assert!(matches!(mode("?sslmode=disable"), PgSslMode::Disable));
 }
