@@ -17,6 +17,7 @@ None of them calls a history complete on such a read. The command and the statem
 ## What it cost
 
 Whoever leaves an undecided payment to an account keeps its history from being called complete: the command exits with 3.
+One frozen customer did that to a shop for ever, with no attacker. So the command and `Totals::prove` now make sure that each row which the list could hide has settled, and then accept a flagged read.
 
 ## Tests
 

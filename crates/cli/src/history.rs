@@ -9,18 +9,13 @@ use crate::{
     prose,
 };
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt as _, stream};
-use lantern_client::{Error, Fate, Received, Sent, Wallet};
+use lantern_client::{Counted, Error, Fate, Received, Sent, UndecidedList, Wallet};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Address, Digest, Manifest, Network, Undecided, decode, decode_chunk, history::Direction,
+    Address, Digest, LaneBalance, Manifest, Network, decode, decode_chunk, history::Direction,
 };
 use serde_json::json;
 use std::{fs, path::Path, time::Duration};
-use tokio::time::timeout;
-
-/// Anyone can make the list of undecided transfers long, and few of those have a receipt.
-const DELIVERIES_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,12 +34,16 @@ pub struct Args {
 /// How the wallet's rows compare with a quorum read.
 struct Comparison {
     balance: u128,
-    /// What was debited, beyond the rows that are known to be paid.
+    /// What closed lanes may yet pay.
+    held: u64,
+    /// What was paid, beyond the rows that are known to be paid.
     unlisted_out: u128,
     /// What was credited, beyond the rows and the opening balance.
     unlisted_in: u128,
     /// Whether the read may leave out transfers whose senders equivocated.
-    undecided: bool,
+    is_flagged: bool,
+    /// Those transfers, if none of them is among the rows.
+    undecided: Option<UndecidedList>,
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
@@ -78,6 +77,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
 }
 
+async fn read(wallet: &Wallet) -> Result<LaneBalance, Error> {
+    wallet.client().read_lane(wallet.address().lane(0)).await
+}
+
 async fn collect_and_compare(
     wallet: &Wallet,
     opening: Option<u64>,
@@ -86,10 +89,10 @@ async fn collect_and_compare(
     if wallet.client().history().is_some() {
         // Fetch only up to this one read. An account that is paid all the time would stay ahead of
         // any later one, and we would never finish.
-        let goal = wallet.client().read(wallet.address()).await?.counters;
+        let goal = read(wallet).await?.counters;
         let has_reached = async || {
             let listed = wallet.listed().await?;
-            Ok(listed.sent >= goal.debited
+            Ok(listed.sent >= goal.paid
                 && listed.received + u128::from(opening.unwrap_or(0)) >= goal.credited)
         };
         wallet
@@ -98,11 +101,7 @@ async fn collect_and_compare(
     }
 
     // A gateway's feed has only the last few minutes, and only what was received.
-    let mut before = Comparison::make(wallet, opening).await?;
-    if before.undecided {
-        _ = timeout(time, deliver_undecided(wallet)).await;
-        before = Comparison::make(wallet, opening).await?;
-    }
+    let before = Comparison::make(wallet, opening).await?;
     if before.unlisted_in == 0 {
         return Ok(before);
     }
@@ -112,34 +111,27 @@ async fn collect_and_compare(
     Comparison::make(wallet, opening).await
 }
 
-/// A read leaves out an undecided transfer even if it has a receipt. Once that is delivered, the next read counts it.
-async fn deliver_undecided(wallet: &Wallet) -> Result<(), Error> {
-    let client = wallet.client();
-    let deliver = async |undecided: Undecided| {
-        let receipt = client.receipt(undecided.transfer.transfer.slot()).await?;
-        client.deliver(&receipt).await
-    };
-    let list = client.undecided(wallet.address(), None).await?;
-    let deliveries = stream::iter(list.transfers).map(deliver);
-    deliveries
-        .buffer_unordered(DELIVERIES_AT_ONCE)
-        .count()
-        .await;
-    Ok(())
-}
-
 impl Comparison {
     async fn make(wallet: &Wallet, opening: Option<u64>) -> Result<Self, Error> {
         // The read begins after the rows were added up, so it counts every one of them.
         let listed = wallet.listed().await?;
-        let read = wallet.client().read(wallet.address()).await?;
+        let counted = wallet.read_counting().await.unwrap_or_else(|error| {
+            tracing::warn!("the undecided transfers could not be checked: {error}");
+            None
+        });
+        let (read, undecided) = match counted {
+            Some(Counted { read, undecided }) => (read, Some(undecided)),
+            None => (read(wallet).await?, None),
+        };
 
         let explained_in = listed.received + u128::from(opening.unwrap_or(0));
         Ok(Self {
             balance: read.amount,
-            unlisted_out: read.counters.debited.abs_diff(listed.sent),
+            held: read.counters.held,
+            unlisted_out: read.counters.paid.abs_diff(listed.sent),
             unlisted_in: read.counters.credited.abs_diff(explained_in),
-            undecided: read.counters.undecided,
+            is_flagged: read.counters.undecided,
+            undecided,
         })
     }
 
@@ -166,7 +158,7 @@ impl Comparison {
         }
 
         // A row that the read left out could stand in for a missing one of its size.
-        if self.undecided {
+        if self.is_flagged && self.undecided.is_none() {
             differences.push(
                 "Some transfers may be undecided, and the balance leaves those out: see `lantern balance`.".into(),
             );
@@ -186,9 +178,21 @@ impl Comparison {
         if differences.is_empty() {
             text += " The wallet's rows add up to it.";
         }
+        if self.held > 0 {
+            text += &format!(
+                " Another {} is held in closed lanes.",
+                prose::amount(network, self.held)
+            );
+        }
+        let undecided = self.undecided.clone().unwrap_or_default();
+        text += &undecided_lines(network, &undecided);
+
         let value = json!({
             "complete": differences.is_empty(),
-            "undecided": self.undecided,
+            "undecided": self.is_flagged,
+            "undecided_transfers": undecided.transfers,
+            "undecided_unlisted_at_most": undecided.unlisted.to_string(),
+            "held": self.held.to_string(),
             "balance": self.balance.to_string(),
             "opening": opening.map(|opening| opening.to_string()),
             "unlisted_out": self.unlisted_out.to_string(),
@@ -206,6 +210,32 @@ impl Comparison {
         );
         Ok(())
     }
+}
+
+fn undecided_lines(network: &Network, list: &UndecidedList) -> String {
+    let mut text = String::new();
+    if !list.transfers.is_empty() {
+        text +=
+            "\nUNDECIDED, and not counted, since their senders signed two transfers for one slot:";
+    }
+    for undecided in &list.transfers {
+        let transfer = &undecided.transfer.transfer;
+        let (amount, purpose) = (
+            prose::amount(network, transfer.amount),
+            prose::purpose(transfer),
+        );
+        text += &format!(
+            "\n{amount:>18}  from {} to {}{purpose}",
+            transfer.sender, transfer.recipient
+        );
+    }
+    if list.unlisted > 0 {
+        let most = prose::amount(network, list.unlisted);
+        text += &format!(
+            "\nTransfers of up to {most} each, which cannot be listed, may be undecided too."
+        );
+    }
+    text
 }
 
 /// What `account` held at genesis, if the network folder has the opening state. Wallets can do without it.

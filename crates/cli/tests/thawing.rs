@@ -1,6 +1,7 @@
 //! Wallets thaw among real validators of which one is dark.
 
 mod harness;
+mod histories;
 
 use harness::{
     Net,

@@ -12,7 +12,8 @@ mod wallet;
 
 pub use amount::{AmountError, format_amount, format_money, parse_amount};
 pub use client::{
-    Client, History, HistoryPage, Paid, Payments, Rows, Totals, UndecidedList, gateway_rank,
+    Client, Counted, History, HistoryPage, Paid, Payments, Rows, Totals, UndecidedList,
+    gateway_rank,
 };
 pub use error::{Error, Hint};
 pub use lantern_wallet_rules::Hold;

@@ -4,7 +4,7 @@
 //! one twice. Count each slot once, and compare the sums with a quorum read: [`Totals`] does both.
 
 use super::{
-    Client,
+    Client, Counted,
     gateway::{Gateway, Miss},
 };
 use crate::Error;
@@ -15,11 +15,7 @@ use lantern_protocol::{
 };
 use reqwest::StatusCode;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 /// How long one indexer may take before the next is asked as well. It is long, since a cursor means nothing to
 /// another indexer, which starts the search again.
@@ -229,7 +225,8 @@ fn check_page(network: &Network, search: &Search, page: Page) -> Result<HistoryP
 #[derive(Clone, Debug)]
 pub struct Totals {
     account: Address,
-    seen: HashSet<Slot>,
+    /// The amount of each.
+    seen: HashMap<Slot, u64>,
     /// How many transfers the account sent.
     pub sent: u64,
     /// All that it received, its opening balance included.
@@ -243,7 +240,7 @@ impl Totals {
     pub fn new(account: Address, opening: u64) -> Self {
         Self {
             account,
-            seen: HashSet::new(),
+            seen: HashMap::new(),
             sent: 0,
             credited: opening.into(),
             debited: 0,
@@ -252,7 +249,7 @@ impl Totals {
 
     /// Counts `transfer`, and says whether it is new.
     pub fn add(&mut self, transfer: &Transfer) -> bool {
-        if !self.seen.insert(transfer.slot()) {
+        if self.seen.insert(transfer.slot(), transfer.amount).is_some() {
             return false;
         }
         if transfer.recipient == self.account {
@@ -265,7 +262,23 @@ impl Totals {
         true
     }
 
-    /// Whether these are exactly the counters of a quorum read.
+    /// Makes a quorum read, and returns it if it proves that no transfer was left out. Otherwise one was, or has been made
+    /// meanwhile. This also works for an account that has been thawed, or that a frozen one has tried to pay.
+    pub async fn prove(&self, client: &Client) -> Result<Option<Counted>, Error> {
+        let rows = async || {
+            Ok(self
+                .seen
+                .iter()
+                .map(|(&slot, &amount)| (slot, amount))
+                .collect())
+        };
+        let counted = client.read_counting(self.account, rows, async |_| Ok(None));
+        Ok(counted.await?.filter(|Counted { read, .. }| {
+            (read.counters.credited, read.counters.paid) == (self.credited, self.debited)
+        }))
+    }
+
+    /// Whether these are exactly the counters of a quorum read. They may never be after a thaw, so prefer [`Self::prove`].
     ///
     /// If the read began after the last transfer was counted, it reflects them all. Equal counters then prove that
     /// none was left out. Unequal ones may only mean that a payment has been made meanwhile.
