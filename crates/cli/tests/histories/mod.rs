@@ -24,7 +24,8 @@ fn complete_history(net: &Net, wallet: &str) -> Value {
 
 fn undecided_amounts(history: &Value) -> Vec<&str> {
     let listed = history["undecided_transfers"].as_array().unwrap().iter();
-    let mut amounts = Vec::from_iter(listed.map(|it| it["transfer"]["amount"].as_str().unwrap()));
+    let mut amounts =
+        Vec::from_iter(listed.map(|it| it["transfer"]["transfer"]["amount"].as_str().unwrap()));
     amounts.sort_unstable();
     amounts
 }

@@ -42,19 +42,7 @@ impl Client {
         }
 
         let mut undecided = self.all_undecided(account).await?;
-        let mut listed: HashSet<_> = (undecided.transfers.iter())
-            .map(|it| it.transfer.transfer.slot())
-            .collect();
-        // A lane settles in order, so its last doubtful row answers for the others.
-        let mut doubtful = BTreeMap::<Lane, Slot>::new();
-        for (slot, amount) in rows().await? {
-            if listed.remove(&slot) || amount <= undecided.unlisted {
-                let last = doubtful.entry(slot.lane()).or_insert(slot);
-                *last = slot.max(*last);
-            }
-        }
-        (undecided.transfers).retain(|it| listed.contains(&it.transfer.transfer.slot()));
-
+        let doubtful = take_doubtful(rows().await?, &mut undecided);
         let settle = async |slot| {
             if self.is_settled(slot).await? {
                 return Ok::<_, Error>(true);
@@ -65,7 +53,7 @@ impl Client {
             };
             Ok(self.deliver(&receipt).await? == Delivery::Settled)
         };
-        let settled = stream::iter(doubtful.into_values()).map(settle);
+        let settled = stream::iter(doubtful).map(settle);
         let settled = settled.buffer_unordered(SLOTS_AT_ONCE);
         if !settled.try_all(std::future::ready).await? {
             return Ok(None);
@@ -89,4 +77,47 @@ impl Client {
             }
         }
     }
+}
+
+/// The slots that must have settled before a read is sure to count all of `rows`. Those rows are taken off the list.
+fn take_doubtful(rows: Vec<(Slot, u64)>, undecided: &mut UndecidedList) -> Vec<Slot> {
+    let mut listed: HashSet<_> = (undecided.transfers.iter())
+        .map(|it| it.transfer.transfer.slot())
+        .collect();
+    // A lane settles in order, so its last doubtful row answers for the others.
+    let mut doubtful = BTreeMap::<Lane, Slot>::new();
+    for (slot, amount) in rows {
+        if listed.remove(&slot) || amount <= undecided.unlisted {
+            let last = doubtful.entry(slot.lane()).or_insert(slot);
+            *last = slot.max(*last);
+        }
+    }
+    (undecided.transfers).retain(|it| listed.contains(&it.transfer.transfer.slot()));
+
+    doubtful.into_values().collect()
+}
+
+#[test]
+fn a_row_is_doubtful_if_a_transfer_that_the_list_lacks_could_be_as_large() {
+    let slot = |lane, count| {
+        let lane = Address::default().lane(lane);
+        lane.slot(lane.first() + count)
+    };
+    let doubtful = |unlisted| {
+        let rows = vec![
+            (slot(0, 2), 5),
+            (slot(0, 1), 1),
+            (slot(0, 3), 6),
+            (slot(1, 0), 1),
+        ];
+        take_doubtful(
+            rows,
+            &mut UndecidedList {
+                unlisted,
+                ..UndecidedList::default()
+            },
+        )
+    };
+    assert_eq!(doubtful(0), []);
+    assert_eq!(doubtful(5), [slot(0, 2), slot(1, 0)]);
 }
