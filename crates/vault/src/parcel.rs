@@ -77,3 +77,25 @@ fn split_entry(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
     rest.split_at_checked(u32::from_le_bytes(*length) as usize)
 }
+
+/// The store's golden files hold the record's own bytes.
+#[test]
+fn a_parcel_of_version_one_is_still_written_and_read() {
+    use lantern_protocol::{Address, Batch, Certificate, Digest, Transfer};
+    let transfer = Transfer::opening(Address([1; 32]).lane(1), 5);
+    let batch = Batch::new(7, vec![transfer], Digest::default()).unwrap();
+    let certificate = Certificate {
+        header: batch.header(),
+        votes: Vec::new(),
+    };
+    let entry = Entry::Batch(Arc::new(batch), certificate);
+    let record = encode(&Record::Learnt(Arc::new(entry.clone())));
+    let length = (record.len() as u32).to_le_bytes();
+    let bytes = [&b"lantern parcel 1\n"[..], &length, &record].concat();
+
+    let mut parcel = Parcel::default();
+    parcel.push(entry.clone());
+    assert_eq!(parcel.into_bytes(), bytes);
+    let read = Parcel::from_bytes(bytes).unwrap();
+    assert_eq!(Vec::from_iter(read.entries()), [Ok(entry)]);
+}
