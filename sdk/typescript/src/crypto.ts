@@ -6,7 +6,16 @@ import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex, join, u8, u32, type Hex } from "./bytes.ts";
 import { demand } from "./errors.ts";
 
-const TAGS = { leaf: 0, node: 1, transfer: 2, run: 3, genesis: 4, stake: 8, stakeRetry: 9 } as const;
+const TAGS = {
+  leaf: 0,
+  node: 1,
+  transfer: 2,
+  run: 3,
+  genesis: 4,
+  stake: 8,
+  stakeRetry: 9,
+  credits: 10,
+} as const;
 
 export function hash(tag: keyof typeof TAGS, ...parts: Uint8Array[]): Uint8Array {
   return sha256(join(u8(TAGS[tag]), ...parts));

@@ -5,6 +5,7 @@ export type { Decimal, Hex } from "./bytes.ts";
 export { Client, type ClientOptions } from "./client.ts";
 export { hasCode, LanternError, type ErrorCode } from "./errors.ts";
 export type { FeedOptions, PaymentEvent } from "./feed.ts";
+export type { Holding } from "./gaps.ts";
 export { Indexer, type HistoryPage, type Listing, type Search } from "./history.ts";
 export { Key, newPhrase, type SealedKey } from "./key.ts";
 export { upkeepOf } from "./lane.ts";

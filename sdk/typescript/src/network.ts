@@ -91,14 +91,18 @@ export class Network {
   verifyQuorum(domain: string, claims: Claim[]): void {
     demand(claims.length >= this.quorum, "fewer than a quorum of validators signed it");
     let previous = -1;
-    for (const { signer, statement, signature } of claims) {
-      const key = Number.isInteger(signer) && this.#keys[signer];
-      demand(key, "a signer is not in the committee");
-      demand(signer > previous, "the signers are out of order, or one is repeated");
-      const signed = isSigned(key, domain, this.message(statement), signature);
-      demand(signed, "a signature is wrong, or was made for another network");
-      previous = signer;
+    for (const claim of claims) {
+      this.verifyClaim(domain, claim);
+      demand(claim.signer > previous, "the signers are out of order, or one is repeated");
+      previous = claim.signer;
     }
+  }
+
+  verifyClaim(domain: string, { signer, statement, signature }: Claim): void {
+    const key = Number.isInteger(signer) && this.#keys[signer];
+    demand(key, "a signer is not in the committee");
+    const signed = isSigned(key, domain, this.message(statement), signature);
+    demand(signed, "a signature is wrong, or was made for another network");
   }
 
   /** The depth of an account whose stake address holds `stake`. With no reserve, depth is free. */

@@ -15,7 +15,7 @@ import type { Outbox, Store } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import { bundleWithoutPadding, receiptsOf, type Bundle, type Receipt } from "./receipt.ts";
 import { sleep, within } from "./time.ts";
-import type { Slot, Transfer } from "./transfer.ts";
+import { slotName, type Transfer } from "./transfer.ts";
 
 /** How long one source is read before the sums are compared again. A liar could send pages for ever. */
 const TURN_MS = 5000;
@@ -219,8 +219,8 @@ export class Statement {
       for await (const { transfer: signed } of client.undecided(this.#account, (most) => (unlisted = most))) {
         // Anyone can make the list long.
         demand(client.leftMs > 0, "the list is too long");
-        const receipt = this.#receipts.get(nameOf(signed.transfer));
-        if (receipt) await deliver(nameOf(signed.transfer), receipt);
+        const receipt = this.#receipts.get(slotName(signed.transfer));
+        if (receipt) await deliver(slotName(signed.transfer), receipt);
         else undecided.push(signed.transfer);
       }
       // The list may have left out any payment that is this small.
@@ -284,7 +284,7 @@ export class Statement {
 
   /** Stores the bundles that hold a new payment. They are named by their payments, so that tabs store them once. */
   async #keep(source: string, page: { cursor: string; bundles: Bundle[] }): Promise<void> {
-    const idsIn = ({ inclusions }: Bundle) => inclusions.map(({ transfer }) => nameOf(transfer));
+    const idsIn = ({ inclusions }: Bundle) => inclusions.map(({ transfer }) => slotName(transfer));
     const isNew = (bundle: Bundle) => idsIn(bundle).some((id) => !this.#receipts.has(id));
     const bundles = page.bundles.filter(isNew).map(bundleWithoutPadding);
     const ids = bundles.flatMap(idsIn);
@@ -316,8 +316,8 @@ export class Statement {
   #add(receipts: Receipt[]): void {
     for (const receipt of receipts) {
       const { transfer } = receipt.inclusion;
-      if (this.#receipts.has(nameOf(transfer))) continue;
-      this.#receipts.set(nameOf(transfer), receipt);
+      if (this.#receipts.has(slotName(transfer))) continue;
+      this.#receipts.set(slotName(transfer), receipt);
       if (transfer.recipient === this.#account) this.#sums.received += BigInt(transfer.amount);
       if (transfer.sender !== this.#account) continue;
       this.#sums.sent += BigInt(transfer.amount);
@@ -325,5 +325,3 @@ export class Statement {
     }
   }
 }
-
-const nameOf = ({ sender, sequence }: Slot) => `${sender}/${sequence}`;

@@ -38,6 +38,8 @@ export interface Equivocation {
   second: SignedTransfer;
 }
 
+export const slotName = ({ sender, sequence }: Slot): string => `${sender}/${sequence}`;
+
 export function slotBytes({ sender, sequence }: Slot): Uint8Array {
   return join(addressBytes(sender), u64(sequence));
 }

@@ -153,6 +153,14 @@ export class View {
       if (row && row.next > firstOf(lane) && this.#rules.spare(row) === 0n) continue;
       this.closed.set(lane, await client.row(this.#address, lane));
     }
+    if (highest === 0) return;
+
+    // Only a receipt says which of the held payments won.
+    const receipts = await this.#statement.sent();
+    const isDecided = ({ sequence }: Transfer) =>
+      !receipts.has(sequence) && sequence < (this.closed.get(laneOf(sequence))?.next ?? 0);
+    const decided = (await this.#outbox.claims()).filter(isDecided).slice(-RECALL);
+    await Promise.all(decided.map(({ sequence }) => this.#recall(client.timed(client.lookMs), sequence)));
   }
 
   async #recall(client: Client, sequence: number): Promise<void> {

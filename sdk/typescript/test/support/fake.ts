@@ -9,6 +9,7 @@ import type { TestContext } from "node:test";
 import { addressBytes } from "../../src/address.ts";
 import { bool, decimal, hex, join, u16, u32, u64 } from "../../src/bytes.ts";
 import { hash } from "../../src/crypto.ts";
+import { creditsBytes, creditsId } from "../../src/gaps.ts";
 import { transferId, type Receipt, type SignedTransfer, type Transfer } from "../../src/index.ts";
 import type { Query, ReadProof } from "../../src/read.ts";
 import { gatewayRank } from "../../src/retry.ts";
@@ -24,6 +25,8 @@ export class Ledger extends EventEmitter {
   readonly receipts: Receipt[] = [];
   /** Whether transfers are only locked, as when no quorum can be reached. */
   stalled = false;
+  /** How many payments had settled at each read, by the root that was signed. */
+  readonly #reads = new Map<string, number>();
   /** Whether reads say that they may have left a contested transfer out. */
   undecided = false;
 
@@ -87,9 +90,9 @@ export class Ledger extends EventEmitter {
       decimal(counters.debited, 16),
       bool(counters.undecided),
     );
-    const readout = network.message(
-      join(u32(1), hash("leaf", hex(nonce, 16), addressBytes(account), numbers)),
-    );
+    const root = hash("leaf", hex(nonce, 16), addressBytes(account), numbers);
+    this.#reads.set(bytesToHex(root), this.receipts.length);
+    const readout = network.message(join(u32(1), root));
     const witnesses = QUORUM.map((key, signer) => ({
       signer,
       counters,
@@ -97,6 +100,25 @@ export class Ledger extends EventEmitter {
       signature: key.sign("lantern/readout", readout),
     }));
     return { leaf: 0, leaves: 1, witnesses };
+  }
+
+  credits(query: Parameters<typeof creditsId>[0]) {
+    const root = query.roots[0]!;
+    const places = query.slots.map(
+      ({ sender, sequence }) => this.receipts.indexOf(this.receipt(sender, sequence)!) + 1 || null,
+    );
+    const statement = {
+      asked: creditsId(query),
+      numbering: "00".repeat(16),
+      read: { root, place: this.#reads.get(root)! },
+      places,
+    };
+    const message = network.message(creditsBytes(statement));
+    return QUORUM.map((key, signer) => ({
+      signer,
+      statement,
+      signature: key.sign("lantern/credits", message),
+    }));
   }
 }
 
@@ -171,6 +193,7 @@ async function route(ledger: Ledger, path: string, request: IncomingMessage) {
   const [, , kind, account = "", , sequence] = path.split("/");
   if (kind === "transfers") return ledger.submit((await json(request)) as SignedTransfer);
   if (kind === "receipts") return ledger.deliver((await json(request)) as Receipt);
+  if (path === "/v1/reads/credits") return ledger.credits((await json(request)) as any);
   if (kind === "reads") return ledger.read((await json(request)) as Query);
   return sequence
     ? (ledger.receipt(account, Number(sequence)) ?? "not_found")

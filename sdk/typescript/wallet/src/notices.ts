@@ -38,7 +38,7 @@ function holding(account: Account, { amount, claims }: Hold): string {
 }
 
 /** `draw` brings it up to date. */
-export function notices(account: Account, open: (activity: Activity) => void) {
+export function notices(account: Account, open: (activity: Activity) => void, hasHolds = true) {
   const element = h("div", { className: "notices", role: "status" });
   let drawn = "";
   const draw = () => {
@@ -46,7 +46,7 @@ export function notices(account: Account, open: (activity: Activity) => void) {
     const payments = account.unseen.among(account.activity).filter((it) => !isHeld(it));
     const texts = [
       ...payments.map((it) => news(account, it)),
-      ...account.holds.map((it) => holding(account, it)),
+      ...(hasHolds ? account.holds : []).map((it) => holding(account, it)),
     ];
     // Redrawing would take the focus away, and have it read aloud again.
     if (texts.join() === drawn) return;

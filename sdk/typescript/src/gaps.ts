@@ -1,0 +1,201 @@
+// Checking a gateway's gap before the subscriber is told of it.
+//
+// A gateway does not know what its subscriber holds, so its gap says only that it cannot prove that nothing was missed.
+// The subscriber can. An honest witness of a quorum read has credited every payment that was certified before the read.
+// If the payments that it counted, of those held, come to all that it has credited, then none is lacking. Of any f + 1
+// witnesses one is honest. Payments keep arriving during a read, so witnesses are asked which of the new ones they counted.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Address } from "./address.ts";
+import { hex, join, list, optional, u64, type Hex } from "./bytes.ts";
+import { hash } from "./crypto.ts";
+import { demand } from "./errors.ts";
+import type { Gateways } from "./gateways.ts";
+import type { Network } from "./network.ts";
+import { newQuery, verifyWitnessed, type ReadProof, type Witnessed } from "./read.ts";
+import { sleep, within } from "./time.ts";
+import { slotBytes, slotName, type Slot, type Transfer } from "./transfer.ts";
+
+/** How long a gap is held back. Validators can delay a payment in a feed by about three seconds. */
+const PATIENCE_MS = 5000;
+/** How often a proof looks for payments that have come meanwhile. */
+const POLL_MS = 100;
+/** The most payments that are added up. After that, every gap is reported. */
+const MAX_HELD = 1 << 16;
+/** The most slots in one question. */
+const MAX_SLOTS = 1024;
+
+/** All that a subscriber has been paid so far. */
+export interface Holding {
+  /** What the genesis gave the account. Too great a figure could hide a payment. */
+  opening: bigint;
+  transfers: Iterable<Transfer>;
+}
+
+/** Whether a gap must be reported. Whoever passes that on calls `release`, which lets the cursor move past it. */
+export interface Verdict {
+  isGap: boolean;
+  release: () => void;
+}
+
+interface CreditsQuery {
+  roots: Hex[];
+  slots: Slot[];
+}
+
+/** A validator numbers transfers as it settles them. Its answer to the read counted those up to `read.place`. */
+interface SignedCredits {
+  signer: number;
+  statement: {
+    asked: Hex;
+    numbering: Hex;
+    read: { root: Hex; place: number } | null;
+    places: (number | null)[];
+  };
+  signature: Hex;
+}
+
+export function creditsId({ roots, slots }: CreditsQuery): Hex {
+  return bytesToHex(
+    hash(
+      "credits",
+      list(roots, (root) => hex(root, 32)),
+      list(slots, slotBytes),
+    ),
+  );
+}
+
+export function creditsBytes({ asked, numbering, read, places }: SignedCredits["statement"]): Uint8Array {
+  return join(
+    hex(asked, 32),
+    hex(numbering, 16),
+    optional(read ?? undefined, ({ root, place }) => join(hex(root, 32), u64(place))),
+    list(places, (place) => optional(place ?? undefined, u64)),
+  );
+}
+
+export class Gaps {
+  readonly #network: Network;
+  readonly #gateways: Gateways;
+  readonly #account: Address;
+  readonly #opening: bigint;
+  /** Each payment once, oldest first. Undefined if there are too many, or the subscriber's are not known. */
+  #held?: Map<string, Transfer>;
+  /** The last cursor before each gap that is being checked. All but the first came after its read began, and share the next. */
+  readonly #open: string[] = [];
+  #wake = () => {};
+
+  constructor(network: Network, gateways: Gateways, account: Address, holding?: Holding) {
+    this.#network = network;
+    this.#gateways = gateways;
+    this.#account = account;
+    this.#opening = holding?.opening ?? 0n;
+    this.#held = holding && new Map();
+    this.add(holding?.transfers ?? []);
+  }
+
+  /** The cursor that the subscriber must keep for now. If it stops meanwhile, it is then told of the gap again. */
+  get cursor(): string | undefined {
+    return this.#open[0];
+  }
+
+  /** Counts payments that the subscriber holds. They may be repeats. */
+  add(transfers: Iterable<Transfer>): void {
+    for (const it of transfers)
+      if (it.recipient === this.#account) this.#held?.set(slotName(it), this.#held.get(slotName(it)) ?? it);
+    if (this.#held && this.#held.size > MAX_HELD) this.#held = undefined;
+  }
+
+  /** Takes on a gap that came after `cursor`, if it can be checked. Says whether it did. */
+  check(cursor: string): boolean {
+    if (this.#held && this.#open.length < 2) this.#open.push(cursor);
+    this.#wake();
+    return this.#held !== undefined;
+  }
+
+  /** The end of each check. */
+  async *verdicts(signal: AbortSignal): AsyncGenerator<Verdict> {
+    signal.addEventListener("abort", () => this.#wake());
+    while (!signal.aborted) {
+      if (this.#open.length === 0) {
+        await new Promise<void>((resolve) => (this.#wake = resolve));
+        continue;
+      }
+      const isProved = await within(PATIENCE_MS, signal, (inner) => this.#prove(inner)).catch(() => false);
+      if (!signal.aborted) yield { isGap: !isProved, release: () => void this.#open.shift() };
+    }
+  }
+
+  /** Whether the subscriber comes to hold every payment that was certified before this call. */
+  async #prove(signal: AbortSignal): Promise<boolean> {
+    const held = this.#held;
+    if (!held) return false;
+    const before = [...held.values()];
+    const query = newQuery(this.#account);
+    const read = async (gateway: string, inner: AbortSignal) =>
+      verifyWitnessed(
+        this.#network,
+        query,
+        await this.#gateways.request<ReadProof>(`${gateway}/v1/reads`, inner, query),
+      );
+    const witnesses = await this.#gateways.first(PATIENCE_MS, read, signal);
+
+    // An undecided read may have left out even a payment that was held before it began.
+    const sure = witnesses.some(({ undecided }) => undecided) ? [] : before;
+    const base = sure.reduce((sum, { amount }) => sum + BigInt(amount), this.#opening);
+    const counted = new Map(witnesses.map(({ signer }) => [signer, new Set<Transfer>()]));
+    const isExact = ({ signer, credited }: Witnessed) =>
+      credited <= [...counted.get(signer)!].reduce((sum, { amount }) => sum + BigInt(amount), base);
+    const isProved = () => witnesses.filter(isExact).length > this.#network.faults;
+
+    for (let asked = sure.length; !isProved();) {
+      if (signal.aborted) return false;
+      const unsure = held.size > asked ? [...held.values()].slice(asked, asked + MAX_SLOTS) : [];
+      if (unsure.length > 0 && (await this.#place(witnesses, unsure, counted, signal)))
+        asked += unsure.length;
+      else await sleep(POLL_MS, signal);
+    }
+    return true;
+  }
+
+  /** Adds to `counted` those of `unsure` that each witness counted. Says whether any answered. */
+  async #place(
+    witnesses: Witnessed[],
+    unsure: Transfer[],
+    counted: Map<number, Set<Transfer>>,
+    outer: AbortSignal,
+  ): Promise<boolean> {
+    const query = {
+      roots: witnesses.map(({ root }) => root),
+      slots: unsure.map(({ sender, sequence }) => ({ sender, sequence })),
+    };
+    const id = creditsId(query);
+    const heard = new Set<number>();
+    const ask = async (gateway: string, signal: AbortSignal) => {
+      const pages = await this.#gateways.request<SignedCredits[]>(
+        `${gateway}/v1/reads/credits`,
+        signal,
+        query,
+      );
+      demand(pages.length <= this.#network.genesis.validators.length, "there are too many answers");
+      for (const { signer, statement, signature } of pages) {
+        const { asked, read, places } = statement;
+        const root = witnesses.find((it) => it.signer === signer)?.root;
+        if (!read || read.root !== root || heard.has(signer)) continue;
+        demand(asked === id && places.length === unsure.length, "an answer is to another question");
+        this.#network.verifyClaim("lantern/credits", {
+          signer,
+          statement: creditsBytes(statement),
+          signature,
+        });
+        heard.add(signer);
+        for (const [at, place] of places.entries())
+          if (typeof place === "number" && place <= read.place) counted.get(signer)!.add(unsure[at]!);
+      }
+      // A gateway can leave out the honest witnesses' answers, so the next is asked until none is left out.
+      demand(heard.size === witnesses.length, "a witness was left out");
+    };
+    await this.#gateways.first(PATIENCE_MS / 3, ask, outer).catch(() => {});
+    return heard.size > 0;
+  }
+}

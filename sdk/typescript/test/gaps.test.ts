@@ -1,0 +1,70 @@
+// A gateway's gap reaches the subscriber only if a quorum read cannot disprove it.
+
+import assert from "node:assert/strict";
+import { describe, test, type TestContext } from "node:test";
+import { Client, signTransfer, type FeedOptions } from "../src/index.ts";
+import { gateway, Ledger } from "./support/fake.ts";
+import { order } from "./support/orders.ts";
+import { alice, carol, network } from "./support/vectors.ts";
+
+interface Scene {
+  /** The payment, counted from 1, that the feed leaves out. */
+  hidden?: number;
+  /** When a third payment of the same size settles: just before the read is answered, or just after. */
+  third?: "before" | "after";
+  isUndecided?: boolean;
+  options?: (ledger: Ledger) => FeedOptions;
+}
+
+/** Carol is paid twice, and the feed claims a gap before the second. Says whether she is told of one. */
+async function isToldOfGap(
+  t: TestContext,
+  { hidden, third, isUndecided = false, options }: Scene,
+): Promise<boolean> {
+  const ledger = new Ledger();
+  const pay = (sequence: number) =>
+    ledger.submit(
+      signTransfer(network, alice, { ...order(5), amount: "5", sender: alice.address, sequence }),
+    );
+  for (const sequence of [0, 1]) pay(sequence);
+  ledger.undecided = isUndecided;
+  const read = ledger.read.bind(ledger);
+  t.mock.method(ledger, "read", (query: any) => {
+    if (third === "before") pay(2);
+    const proof = read(query);
+    if (third === "after") pay(2);
+    return proof;
+  });
+  const url = await gateway(t, ledger, (event) =>
+    event.bundles
+      ? { ...event, bundles: event.cursor === `${hidden}` ? [] : event.bundles, gap: event.cursor === "2" }
+      : event,
+  );
+
+  const feed = new Client(network, [url]).subscribe(carol.address, options?.(ledger) ?? { cursor: "oldest" });
+  // The cursor passes the gap only with the verdict on it.
+  for await (const { cursor, gap } of feed) if (Number(cursor) >= 2 || gap) return gap;
+  assert.fail("the feed ended");
+}
+
+describe("a gateway's gap", { concurrency: true }, () => {
+  const holding = (ledger: Ledger) => ({ opening: 0n, transfers: ledger.transfers.slice(0, 1) });
+  const scenes: Record<string, [Scene, boolean]> = {
+    "is dropped if nothing was missed": [{}, false],
+    "is dropped though a payment arrives during the read": [{ third: "before" }, false],
+    "is dropped though the read is undecided": [{ isUndecided: true }, false],
+    "is dropped after a restart, given what is held": [
+      { options: (ledger) => ({ cursor: "1", holding: holding(ledger) }) },
+      false,
+    ],
+    "is reported after a restart, if what is held is not given": [{ options: () => ({ cursor: "1" }) }, true],
+    "is reported if a payment was missed": [{ hidden: 1 }, true],
+    "is reported though a later payment has the missed one's size": [{ hidden: 1, third: "after" }, true],
+    "is reported though a held payment is shown again": [
+      { hidden: 2, options: (ledger) => ({ cursor: "oldest", holding: holding(ledger) }) },
+      true,
+    ],
+  };
+  for (const [name, [scene, expected]] of Object.entries(scenes))
+    test(name, async (t) => assert.equal(await isToldOfGap(t, scene), expected));
+});
