@@ -7,7 +7,7 @@
 import { demand, LanternError } from "./errors.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
-import { backoff, lastCall, sleep, within } from "./time.ts";
+import { backoff, lastCall, sleep, within, type Stops } from "./time.ts";
 import type { Equivocation, SignedTransfer } from "./transfer.ts";
 
 /** How long a gateway has to itself, before the next is asked as well. It is less if the last would be too late. */
@@ -155,7 +155,7 @@ export class Gateways {
   first<T>(
     timeoutMs: number,
     attempt: Attempt<T>,
-    outer?: AbortSignal,
+    outer?: Stops,
     lead = this.#urls[0]!,
     lastCallMs = lastCall(timeoutMs),
   ): Promise<T> {

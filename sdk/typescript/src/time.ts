@@ -32,18 +32,23 @@ export class Clock {
   readonly timeoutMs: number;
   readonly #began: number;
   readonly #end: number;
-  /** Ends the call early. */
-  readonly signal?: AbortSignal;
+  /** Each ends the call early. */
+  readonly stops: AbortSignal[];
 
-  constructor(timeoutMs: number, began = performance.now(), end = began + timeoutMs, signal?: AbortSignal) {
-    this.signal = signal;
+  constructor(
+    timeoutMs: number,
+    began = performance.now(),
+    end = began + timeoutMs,
+    stops: AbortSignal[] = [],
+  ) {
+    this.stops = stops;
     this.timeoutMs = timeoutMs;
     this.#began = began;
     this.#end = end;
   }
 
   get leftMs(): number {
-    return this.signal?.aborted ? 0 : Math.max(this.#end - performance.now(), 0);
+    return this.stops.some(({ aborted }) => aborted) ? 0 : Math.max(this.#end - performance.now(), 0);
   }
 
   /** How long it is until `ms` after the call began. */
@@ -54,31 +59,30 @@ export class Clock {
   /** The same call, for a step that may take at most `ms`. */
   part(ms: number, signal?: AbortSignal): Clock {
     const end = Math.min(this.#end, performance.now() + ms);
-    return new Clock(this.timeoutMs, this.#began, end, either(this.signal, signal));
+    return new Clock(this.timeoutMs, this.#began, end, signal ? [...this.stops, signal] : this.stops);
   }
 }
 
-/** A signal that aborts when `a` or `b` does. */
-export function either(a?: AbortSignal, b?: AbortSignal): AbortSignal | undefined {
-  return a && b ? AbortSignal.any([a, b]) : (a ?? b);
-}
+/** What ends some work early: a signal, or any of several. */
+export type Stops = AbortSignal | undefined | (AbortSignal | undefined)[];
 
 /** Runs `work` with a signal that aborts after `ms`, when `outer` does, or once the work is over. */
 export async function within<T>(
   ms: number,
-  outer: AbortSignal | undefined,
+  outer: Stops,
   work: (signal: AbortSignal) => Promise<T>,
 ): Promise<T> {
   const controller = new AbortController();
   const abort = () => controller.abort();
   const timer = setTimeout(abort, ms);
-  if (outer?.aborted) abort();
-  outer?.addEventListener("abort", abort);
+  const stops = [outer].flat();
+  if (stops.some((stop) => stop?.aborted)) abort();
+  for (const stop of stops) stop?.addEventListener("abort", abort);
   try {
     return await work(controller.signal);
   } finally {
     clearTimeout(timer);
-    outer?.removeEventListener("abort", abort);
+    for (const stop of stops) stop?.removeEventListener("abort", abort);
     abort();
   }
 }

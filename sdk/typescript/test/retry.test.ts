@@ -104,3 +104,14 @@ test("a call ends once every gateway has refused for good", async (t) => {
   const { paid, made } = await send(t, () => Promise.reject(refusal("conflict")));
   assert.deepEqual([paid, made.join(" ")], [false, "0,0 1,0 2,0 3,0"]);
 });
+
+test("a call that was ended before it began fails at once", async () => {
+  const sending = sendWithRetries(
+    alice.address,
+    ["http://127.0.0.1:2"],
+    1000,
+    async () => "sent",
+    AbortSignal.abort(),
+  );
+  await assert.rejects(sending, { code: "unreachable" });
+});
