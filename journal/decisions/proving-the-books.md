@@ -42,6 +42,20 @@ Deleted: the doubts that a gap, a broken connection or a failed task raised, the
 
 It takes a read to be fresh. It leaves out a second loss, a search that is given up, two instances, and an old payment whose sender equivocated.
 
+## On real processes
+
+One run upgraded a network of `8cf3c353` step by step, with the books that its shop had written. Four validators, a gateway, the shop and a payer shared three cores of a busy machine, in the tests' build. The shop had an opening balance.
+
+| The network | Payments to the shop, a second | An unpaid invoice |
+|---|---|---|
+| All old, or with a new gateway | None | Expired 0.1 and 1.0 s after its deadline |
+| All old | 1,394 deposits | Was held, and expired at the pause |
+| Three validators new | 1,056 to 1,359 that name nothing | Expired after 0.6 to 2.7 s, four times of four |
+| All new | 1,281 to 1,440 | After 2.1 to 2.6 s, three of three |
+| One dark | 1,066 to 1,282 | After 2.5 to 2.6 s, three of three, and across a kill of the shop |
+
+Nothing was called missing. Through the gateway, a question with no slots took 4 ms, and one with 1,024 took 14 ms (medians of nine). No run had more than four validators.
+
 ## Wrong guesses
 
 - **Leave out what the undecided list shows.** A payment that one honest validator has settled may be missing from that list and from the next read too. So it must be settled at a quorum, which `SettledByFew` confirms.

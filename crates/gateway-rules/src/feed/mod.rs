@@ -16,6 +16,7 @@
 //! - A subscriber is told of a **gap** once it has a loss at a quorum of sources. A payment is
 //!   missed only if every honest validator has lost it. The honest validators make a quorum by
 //!   themselves, and the `f` Byzantine ones do not, so those can neither hide a gap nor invent one.
+//!   It means only "unproved". The subscriber knows what it holds, and may yet prove that it lacks nothing.
 //! - An **audit** shows that it has missed nothing, and then its holes and losses are dropped. That
 //!   is a quorum read of its account, answered by `f + 1` validators at which it has neither, and
 //!   whose feeds we have since followed to their ends. One of them is honest, and whoever answers a

@@ -474,7 +474,7 @@ impl<'a> Write<'a> {
         Ok(sql::put(&mut self.db, &awaited).await?)
     }
 
-    /// Begins an era. The feed will have to catch up, and new payments may hide old ones until it has.
+    /// Begins an era. Its invoices are in doubt until a read shows that the books are whole.
     pub(super) async fn begin_era(&mut self) -> Result<(), Error> {
         // New books number from 1.
         if self.books.is_new && self.books.check_ins() == 0 {
