@@ -62,6 +62,7 @@ Nothing was called missing. Through the gateway, a question with no slots took 4
 - **Renew the marks after each proof.** A payment in flight then lies before some honest marks, and liars could deny that it is new. The oldest mark is the best.
 - **`f + 1` suffice to say that a payment is not the missing one.** The loss may be by the word of another honest witness. That is `FoundByFew`.
 - **The first comparison can take the first marks.** Three tests stop the service before it ends, and their unpaid invoices were held. So a first start takes marks before it serves.
+- **A search may as well raise a doubt.** While money was missing, a feed that was two seconds late then held later invoices. A test met that on a loaded machine. Now only a read or a restart does.
 
 ## The cost
 

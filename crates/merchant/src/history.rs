@@ -4,8 +4,8 @@
 //! pruned, each payment with the time of its batch. So an invoice that was paid in time is marked so. Meanwhile
 //! `books/reconciling.rs` keeps that invoice from expiring.
 //!
-//! The first indexer is followed all the time, since in a busy shop no sum shows that a payment is lacking. The
-//! others are asked only while the books are in doubt. No indexer is trusted: each payment comes with its receipt.
+//! The first indexer is followed all the time, and the
+//! others only during a search, or while the books are in doubt. No indexer is trusted: each payment comes with its receipt.
 
 use crate::{Config, Error, Merchant, records::HistoryCursor};
 use futures_util::future::try_join_all;
@@ -14,7 +14,10 @@ use lantern_protocol::{
     Network,
     history::{Direction, Order, Search},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 use tokio::time::sleep;
 
 /// How often an indexer that had nothing new is asked again. The feed brings payments sooner, so
@@ -55,7 +58,8 @@ pub async fn follow(merchant: Arc<Merchant>) -> Result<(), Error> {
 async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> Result<(), Error> {
     let Merchant { books, config, .. } = merchant;
     loop {
-        let is_wanted = is_first || books.totals().await?.doubted_at.is_some();
+        let is_searching = merchant.is_searching.load(SeqCst);
+        let is_wanted = is_first || is_searching || books.totals().await?.doubted_at.is_some();
         // While an instance is awaited, no cursor moves.
         let is_awaiting = !books.standing().await?.absent.is_empty();
         if !is_wanted || is_awaiting || !*merchant.is_leader.borrow() {

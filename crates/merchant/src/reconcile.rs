@@ -81,8 +81,6 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         let mut proof = Proof::begin(&merchant).await?;
         let is_short = !is_brought(&mut proof, FEED_TIMEOUT).await?;
         if is_short {
-            // This has every indexer asked too.
-            books.doubt().await?;
             merchant.is_searching.store(true, SeqCst);
             search = Some(start_search());
             is_brought(&mut proof, SEARCH_TIMEOUT).await?;

@@ -200,13 +200,6 @@ impl Write<'_> {
 }
 
 impl Books {
-    /// Notes that the books may lack a payment.
-    pub async fn doubt(&self) -> Result<(), Error> {
-        let mut write = self.write().await?;
-        write.doubt().await?;
-        write.commit().await
-    }
-
     /// The totals, and what earlier reads have shown.
     pub async fn progress(&self) -> Result<(Totals, Progress), Error> {
         let mut write = self.write().await?;

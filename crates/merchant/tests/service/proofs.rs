@@ -190,3 +190,23 @@ async fn a_thawed_customers_blocked_payment_counts_in_the_balance_and_is_deliver
     mute(false);
     eventually(async || shop.committee.undecided.borrow().is_empty().then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_slow_feed_does_not_put_later_invoices_in_doubt_while_money_is_missing() {
+    let shop = Shop::open().await;
+    (shop.committee).certify(shop.transfer(NO_REFERENCE, 1000), now());
+    shop.once("/v1/account", "missing", "1000").await;
+    shop.linger().await;
+
+    let later = shop.invoice(6).await;
+    let slow = (shop.committee).certify(shop.transfer(NO_REFERENCE, 300), now());
+    let is_searching = async || {
+        shop.text("/health")
+            .await
+            .contains("not known yet")
+            .then_some(())
+    };
+    eventually(is_searching).await;
+    shop.show(&slow);
+    assert_eq!(shop.verdict(&later).await["status"], "expired");
+}
