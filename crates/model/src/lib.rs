@@ -8,6 +8,7 @@
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
+//! - [`anchor`] has one validator, its copies, and the row that tells them apart.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
@@ -17,6 +18,7 @@
 //! These are models written from the rules of a validator, not their code, which the simulator runs.
 //! They leave out paging, timers, floods, clocks that step back, and the witness, which only picks the kind of start.
 
+pub mod anchor;
 pub mod checkpoints;
 pub mod credits;
 pub mod doubt;
@@ -65,6 +67,7 @@ pub trait Searchable:
 {
 }
 
+impl Searchable for anchor::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for doubt::Scenario {}

@@ -25,7 +25,7 @@
 //!
 //! If the row and the disk both go back, nothing here notices.
 
-use crate::{LogIndex, Record, Replay};
+use crate::{LogIndex, Record, Replay, Safety};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Digest, Entry, encode};
 
@@ -39,6 +39,11 @@ pub struct Head {
 }
 
 impl Head {
+    /// A number that changes with each claim.
+    pub fn claim(&self) -> u64 {
+        self.claim
+    }
+
     /// How many records come before it.
     pub fn index(&self) -> u64 {
         self.index.0
@@ -271,6 +276,19 @@ impl Replay {
     /// What the log says of itself, once it holds the row.
     pub fn standing(&self) -> Option<Standing> {
         self.safety.wal.anchored_mark().map(|mark| mark.standing)
+    }
+}
+
+impl Safety {
+    /// This start has its operator's word that the disk is whole. If a claim left that in doubt, the word is logged, so that a
+    /// crash or a load does not bring the doubt back.
+    pub fn end_claims_doubt(&mut self) {
+        if let Some(mark) = self.wal.anchored_mark()
+            && mark.standing == Standing::Doubted
+        {
+            let standing = Standing::Whole;
+            self.wal.append(Record::Anchor(Mark { standing, ..mark }));
+        }
     }
 }
 

@@ -39,6 +39,18 @@ const REBOOT_PATHS: [&str; 4] = [
     "witnessed_a_rollback",
 ];
 
+/// Those that only [`Options::anchors`] leads to.
+const ANCHOR_PATHS: [&str; 8] = [
+    "anchor_emptied",
+    "anchor_restored",
+    "anchor_timed_out",
+    "anchored_twins",
+    "claimed_an_anchor",
+    "displaced",
+    "resumed_a_snapshot",
+    "yielded_to_a_twin",
+];
+
 /// A sweep of at least this many seeds must take every rare path.
 const THOROUGH: u64 = 400;
 
@@ -106,6 +118,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             .filter(is_expected)
             .map(|event| event.name())
             .chain(PATHS)
+            .chain(ANCHOR_PATHS.into_iter().filter(|_| options.anchors))
             .chain(REBOOT_PATHS.into_iter().filter(|_| options.reboots));
         sweep.missed = rare
             .filter(|path| !sweep.paths.contains_key(path))

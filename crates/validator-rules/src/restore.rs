@@ -326,8 +326,9 @@ impl Restore {
         let begins_recovery = !self.replay.is_trusted();
         let mut safety = self.replay.finish(now.wall);
         self.feed.note_restart(safety.restarted_at());
-        if let Some(is_trusted) = self.doubt {
-            safety.doubt_disk(is_trusted);
+        match self.doubt {
+            Some(is_trusted) => safety.doubt_disk(is_trusted),
+            None => safety.end_claims_doubt(),
         }
 
         // The place of a jump is in the log until the next snapshot holds it. If it moved with each start, a client would be

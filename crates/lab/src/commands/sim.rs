@@ -24,6 +24,9 @@ pub struct Args {
     /// Honest machines also reboot, get old disks that nobody declares, and have their clocks set far wrong
     #[arg(long)]
     reboots: bool,
+    /// Anchor some honest validators. The anchors fail, and those validators get snapshots of memory and twins.
+    #[arg(long)]
+    anchors: bool,
     /// Give validators disk budgets that fill, and make one slow to read the answers of its peers.
     #[arg(long)]
     cramped: bool,
@@ -46,6 +49,7 @@ pub fn run(
         worst,
         hoarders,
         reboots,
+        anchors,
         cramped,
         sluggish,
         lanes,
@@ -62,6 +66,7 @@ pub fn run(
             worst,
             hoarders,
             reboots,
+            anchors,
             cramped,
             sluggish,
             lanes,

@@ -8,7 +8,7 @@ use super::{
 use lantern_protocol::{Millis, ValidatorId};
 use lantern_validator_rules::{
     Anchoring, Input, LogIndex, Record, Step, Testimony,
-    anchor::{Displaced, Holder, Mark, Round, Row, Swap},
+    anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
 };
 
 /// How long a process waits for an answer, and how long after a failure it asks again or is started again.
@@ -21,6 +21,8 @@ pub(super) struct Server {
     is_down: bool,
     /// How long a request may take, and as long its answer.
     latency: Millis,
+    /// The latest time of day that any of those processes has read.
+    pub latest_wall: Millis,
 }
 
 /// How far a process has got with its anchor.
@@ -68,6 +70,7 @@ impl Cluster {
             row: Row::Held(mark.head_at(LogIndex(end)), 0),
             is_down: false,
             latency: 1,
+            latest_wall: 0,
         };
         self.anchors.insert(validator, server);
         if was_running {
@@ -78,6 +81,10 @@ impl Cluster {
     /// Whether a validator, or the one whose twin this is, has an anchor.
     pub fn is_anchored(&self, validator: Party) -> bool {
         self.anchors.contains_key(&self.host(validator).id)
+    }
+
+    pub(crate) fn has_anchors(&self) -> bool {
+        !self.anchors.is_empty()
     }
 
     /// Whether a process has found that it must not run, and has given up until it is next started.
@@ -186,6 +193,11 @@ impl Cluster {
             Step::Claim(record, swap) => {
                 host.disk.append(&record);
                 host.disk.sync(host.disk.end());
+                // Its twin may have voted.
+                if matches!(&host.hold, Hold::Starting(it) if it.1.standing() == Standing::Old) {
+                    host.is_amnesiac = true;
+                    self.watch.forget(validator);
+                }
                 self.narrate(format_args!("validator {validator}: claims its anchor"));
                 self.reach("claimed_an_anchor");
                 self.after(validator, self.conditions.sync, AnchorTask::Ask(Some(swap)));

@@ -184,7 +184,7 @@ impl Cluster {
             narrates: false,
         };
         for validator in cluster.validators() {
-            cluster.add_host(validator);
+            cluster.add_machine(validator);
         }
 
         // The party that a script asks from.
@@ -198,7 +198,8 @@ impl Cluster {
         self.party_states.len() as Party - 1
     }
 
-    fn add_host(&mut self, id: ValidatorId) -> Party {
+    /// A stopped machine with the key of validator `id`, and a store that is founded.
+    pub(crate) fn add_machine(&mut self, id: ValidatorId) -> Party {
         let party = self.add_client();
         let mut disk = MemoryDisk::empty(self.founding.clone());
         disk.append(&Record::Founded);

@@ -6,10 +6,15 @@ use lantern_checker::Event;
 use lantern_protocol::Millis;
 use std::collections::BTreeMap;
 
+/// By this long after the storm, each of its swaps has arrived, and each holder has made one since.
+const LAST_SWAP: Millis = 5_000;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Stage {
     #[default]
     Storm,
+    /// Anchored validators find out how they stand, and sit out their quarantines.
+    Anchoring,
     /// A validator cannot vote while it recovers, so for liveness it counts among the `f`. While
     /// those and the liars are more than `f`, nothing could be promised, so the liars behave. One
     /// that doubts its disk needs one more peer than that, and many that do need nearly all. If too few can
@@ -67,7 +72,11 @@ impl Calm {
                 ));
                 Stage::Over
             }
-            (None, Stage::Storm | Stage::Truce) => self.mend(scene),
+            (None, Stage::Storm) if scene.cluster.has_anchors() => {
+                scene.cluster.conditions = scene.plan.conditions;
+                Stage::Anchoring
+            }
+            (None, Stage::Storm | Stage::Anchoring | Stage::Truce) => self.mend(scene),
             (None, Stage::Islands) => Stage::Whole,
             (None, Stage::Whole) if std::mem::take(&mut scene.plan.awaits_checkpoint) => {
                 // Checkpoint turns are far shorter here than on a real network, so clock skew and
@@ -124,6 +133,15 @@ impl Calm {
         let lacks = |transfers, &id| scene.cluster.validator(id).status().checkpoint < transfers;
         match self.stage {
             Stage::Storm | Stage::Over => None,
+            _ if !scene
+                .plan
+                .honest
+                .iter()
+                .all(|&id| scene.cluster.is_running(id)) =>
+            {
+                Some("P10 Amnesia: taking hold of an anchor")
+            }
+            Stage::Anchoring => (scene.now() < self.since + LAST_SWAP).then_some("a swap"),
             Stage::Truce => {
                 (recovering(scene) + doubting(scene).len() > 0).then_some("P10 Amnesia: a recovery")
             }

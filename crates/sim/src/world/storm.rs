@@ -1,7 +1,7 @@
 //! The faults. Each seed picks a few kinds, and leaves out the rest: a fault that always strikes can hide
 //! what another would show.
 
-use super::{Gateways, Options, Scene, machines::Machines, plan::Role};
+use super::{Gateways, Options, Scene, anchors::Anchors, machines::Machines, plan::Role};
 use crate::{Conditions, MemoryDisk, Party};
 use lantern_checker::{Event, Fault};
 use lantern_protocol::{Millis, ValidatorId};
@@ -28,6 +28,7 @@ pub struct Storm {
     backups: BTreeMap<ValidatorId, MemoryDisk>,
     twins: Vec<[Party; 2]>,
     machines: Option<Machines>,
+    anchors: Option<Anchors>,
     stalls_jobs: bool,
 }
 
@@ -60,6 +61,7 @@ impl Storm {
             backups: BTreeMap::new(),
             twins,
             machines: options.reboots.then(|| Machines::new(scene)),
+            anchors: options.anchors.then(|| Anchors::new(scene)),
             stalls_jobs: options.sluggish,
         };
         storm.divide_twins(scene);
@@ -79,6 +81,9 @@ impl Storm {
         if let Some(machines) = &mut self.machines {
             machines.beat(scene);
         }
+        if let Some(anchors) = &mut self.anchors {
+            anchors.beat(scene);
+        }
         if self.stalls_jobs && scene.happens(2_000) {
             stall_jobs(scene);
         }
@@ -90,6 +95,13 @@ impl Storm {
         if scene.happens(1_500) && scene.cluster.is_running(witness) {
             scene.record(&Event::Snapshot(witness, scene.accounts(witness)));
             scene.check_depths(witness);
+        }
+    }
+
+    /// Undoes what the calm knows nothing of.
+    pub fn end(&mut self, scene: &mut Scene) {
+        if let Some(anchors) = self.anchors.take() {
+            anchors.mend(scene);
         }
     }
 

@@ -6,7 +6,7 @@ use lantern_protocol::{
     wire::{Reply, Request},
 };
 use lantern_sim::Party;
-use lantern_validator_rules::anchor::Row;
+use lantern_validator_rules::{Restore, anchor::Row};
 
 /// Four anchored validators, which have run for long enough that no fence is near.
 fn anchored() -> Cluster {
@@ -49,6 +49,15 @@ fn refuses_the_rival(cluster: &mut Cluster, span: u64) {
         assert!(!votes_for(cluster, 0, RIVAL), "a second vote");
         cluster.run(200);
     }
+}
+
+fn read_of_the_shop(cluster: &Cluster) -> Request {
+    let query = Query {
+        nonce: Nonce([1; 16]),
+        account: cluster.founding.address(SHOP),
+    };
+    let queries = vec![query];
+    Request::Read(Read { queries })
 }
 
 fn bob_pays(cluster: &mut Cluster, voters: &[ValidatorId]) {
@@ -188,12 +197,7 @@ fn a_displaced_process_signs_no_read_barrier() {
     cluster.set_anchor_down(0, true);
 
     cluster.run(wakes_at - cluster.now() + 100);
-    let query = Query {
-        nonce: Nonce([1; 16]),
-        account: cluster.founding.address(SHOP),
-    };
-    let queries = vec![query];
-    let read = Request::Read(Read { queries });
+    let read = read_of_the_shop(&cluster);
     assert!(cluster.is_voting(0), "it has noticed nothing");
     assert!(cluster.ask(0, read.clone()).is_none());
     assert!(matches!(cluster.ask(1, read), Some(Reply::ReadBarrier(_))));
@@ -289,4 +293,52 @@ fn a_key_that_has_left_its_anchor_does_not_start_on_it() {
     cluster.set_anchor_row(0, Row::Left);
     assert!(cluster.run_until(5_000, |it| it.has_yielded(0)));
     assert_eq!(cluster.anchor_row(0), Row::Left);
+}
+
+#[test]
+fn an_operators_word_ends_the_doubt_of_an_emptied_anchor_for_good() {
+    let mut cluster = anchored();
+    scatter(&mut cluster);
+    cluster.set_anchor_row(0, Row::Empty);
+    assert!(cluster.run_until(20_000, |it| it.is_doubting(0)));
+    cluster.vouch_for_disk(0);
+    cluster.run(1_000);
+
+    cluster.heal();
+    cluster.crash(LIAR);
+    reboot(&mut cluster, 0);
+    assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
+}
+
+/// A copy that lacks a lock can take it, and so the holder's very log, before its round ends.
+#[test]
+fn a_read_waits_for_a_lock_that_is_taken_before_its_round_ends() {
+    let mut cluster = anchored();
+    scatter(&mut cluster);
+    cluster.set_anchor_down(0, true);
+    let read = cluster.tell(cluster.client(), [0], read_of_the_shop(&cluster));
+    cluster.run(100);
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 100)]);
+    cluster.tell(cluster.client(), [0], Request::Vote(batch.clone()));
+    cluster.run(100);
+
+    cluster.set_anchor_down(0, false);
+    assert!(cluster.await_reply(read, cluster.now() + 500).is_none());
+    let certificate = cluster.collect(&batch, &[0, 1], &[LIAR]);
+    let receipt = Cluster::receipt(&batch, 0, &certificate);
+    cluster.deliver(0, receipt).unwrap();
+    let barrier = cluster.await_reply(read, cluster.now() + 500);
+    assert!(matches!(barrier, Some((_, Reply::ReadBarrier(_)))));
+}
+
+#[test]
+fn the_fence_of_a_claim_is_a_whole_quarantine_after_it() {
+    let mut cluster = anchored();
+    let displaced = cluster.anchor_row(0).head();
+    cluster.wipe(0);
+    cluster.start(0);
+    assert!(cluster.run_until(10_000, |it| it.anchor_row(0).head() != displaced));
+    let claimed_at = cluster.now();
+    assert!(cluster.run_until(10_000, |it| it.is_running(0)));
+    assert!(cluster.now() >= claimed_at + Restore::quarantine(&cluster.founding.network));
 }
