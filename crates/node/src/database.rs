@@ -1,7 +1,7 @@
 //! One validator's row, in PostgreSQL.
 //!
-//! Each request is one message of the simple protocol, and so one transaction and one round trip. It sets nothing, prepares
-//! nothing, and asks in that same transaction whether the server is fit. So it is right behind a pooler, and after a failover.
+//! Each request is one message of the simple protocol, and so one transaction and one round trip. It leaves nothing set or
+//! prepared, and asks in that same transaction whether the server is fit. So it is right behind a pooler, and after a failover.
 //! The answer counts only once the commit has been confirmed. Only numbers and hexadecimal digits are put into a statement.
 
 use crate::Config;
@@ -13,7 +13,7 @@ use sqlx::{
 };
 use std::{io, time::Duration};
 
-/// A request that takes longer, with any connecting, is given up and sent again.
+/// A request that takes longer, with any connecting, is given up and sent again. The server gives it up too, or they would pile up.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A row with no head is a tombstone.
@@ -184,11 +184,12 @@ impl Database {
     /// Commits `change`, and returns the row as that left it.
     async fn run(&mut self, change: &str) -> Result<Row, Problem> {
         let statements = format!(
-            "{change}
+            "SET LOCAL statement_timeout = {}; {change}
              SELECT head, swaps, pg_is_in_recovery() AS is_standby,
                  current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
                  (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'lantern_anchors'::regclass) AS is_logged
              FROM (SELECT) AS one LEFT JOIN lantern_anchors ON (network, validator) = ({})",
+            TIMEOUT.as_millis(),
             self.key
         );
         let exchange = async {

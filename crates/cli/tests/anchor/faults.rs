@@ -214,6 +214,37 @@ async fn no_vote_leaves_while_the_anchor_is_dead_and_voting_resumes_with_it() {
 }
 
 #[tokio::test]
+async fn a_vote_outwaits_an_anchor_that_takes_connections_and_does_not_answer() {
+    let (cluster, postgres) = anchored().await;
+    // The function outlasts the server's own timeout.
+    postgres.sql(
+        "CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             WHILE EXISTS (TABLE hanging) LOOP
+                 BEGIN PERFORM pg_sleep(0.05); EXCEPTION WHEN query_canceled THEN NULL; END;
+             END LOOP;
+             RETURN NULL;
+         END $$;
+         CREATE TABLE hanging AS SELECT;
+         CREATE TRIGGER hang BEFORE UPDATE ON lantern_anchors EXECUTE FUNCTION hang()",
+    );
+
+    // The swap under way times out, and then one that began after the vote would have.
+    let batch = batch(&cluster.run(1, 0..1, 1));
+    let mut vote = std::pin::pin!(cluster.vote(0, &batch));
+    let hanging = "SELECT count(*) >= 12 FROM pg_stat_activity
+        WHERE application_name = 'lantern-validator' AND state = 'active'";
+    let has_tried = async || (postgres.sql(hanging) == "t\n").then_some(());
+    tokio::select! {
+        vote = &mut vote => panic!("{vote:?} has left"),
+        () = eventually("three tries each", has_tried) => {}
+    }
+    assert!(cluster.log(0).contains("did not answer"));
+
+    postgres.sql("DELETE FROM hanging");
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
+
+#[tokio::test]
 async fn an_old_disk_beside_an_emptied_anchor_gives_no_second_receipt() {
     let (mut cluster, postgres) = anchored().await;
     cluster.kill(&[0]);

@@ -129,6 +129,20 @@ fn an_anchor_finds_an_old_disk_whose_witness_went_back_with_it() {
 }
 
 #[test]
+fn an_anchor_finds_a_disk_that_lacks_just_one_record() {
+    let mut cluster = anchored();
+    scatter(&mut cluster);
+    cluster.run(1_000);
+    let backup = cluster.disk(0).clone();
+    pocket_alices(&mut cluster);
+    assert_eq!(cluster.disk(0).end(), backup.end() + 1);
+
+    cluster.roll_back(0, backup, false);
+    cluster.start(0);
+    assert!(cluster.run_until(20_000, |it| it.count(0, Event::Recovering) == 1));
+}
+
+#[test]
 fn an_anchor_finds_a_disk_that_is_as_long_and_has_another_lock() {
     let mut cluster = anchored();
     scatter(&mut cluster);
@@ -150,6 +164,7 @@ fn an_anchor_finds_a_disk_that_is_as_long_and_has_another_lock() {
     [2, LIAR].into_iter().for_each(|peer| cluster.mend(0, peer));
     cluster.start(0);
     refuses_the_rival(&mut cluster, 20_000);
+    assert_eq!(cluster.count(0, Event::Recovering), 1);
 }
 
 #[test]
