@@ -228,14 +228,14 @@ async fn a_vote_outwaits_an_anchor_that_takes_connections_and_does_not_answer() 
          CREATE TRIGGER hang BEFORE UPDATE ON lantern_anchors EXECUTE FUNCTION hang()",
     );
 
-    // The swap under way times out, and then one that began after the vote would have.
+    // A caller that waits for long is hung up on, so it asks again.
     let batch = batch(&cluster.run(1, 0..1, 1));
-    let mut vote = std::pin::pin!(cluster.vote(0, &batch));
+    let vote = eventually("a vote", async || cluster.vote(0, &batch).await);
     let hanging = "SELECT count(*) >= 12 FROM pg_stat_activity
         WHERE application_name = 'lantern-validator' AND state = 'active'";
     let has_tried = async || (postgres.sql(hanging) == "t\n").then_some(());
     tokio::select! {
-        vote = &mut vote => panic!("{vote:?} has left"),
+        vote = vote => panic!("{vote:?} has left"),
         () = eventually("three tries each", has_tried) => {}
     }
     assert!(cluster.log(0).contains("did not answer"));
