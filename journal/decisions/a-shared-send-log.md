@@ -47,7 +47,8 @@ The first run failed with no weakening. A resumed database had one transaction o
 ## What it costs
 
 Each write makes two more round trips, one of them a synced commit, and each answer one or two. An outage of the table stops the service, with no fallback.
-Twins are safe and slow: each of one's writes makes the other restart its feeds and ask a quorum. The files' machinery stays, for settings that name no table.
+Twins are safe and slow: each of one's writes makes the other restart its feeds and ask a quorum. In three alternate pairs of `lantern-lab treasury` at 1,000 withdrawals a second, on an overloaded machine, the table's cost was lost in the noise: p50s of 3.2, 3.2 and 1.2 s, against 3.8, 1.7 and 1.7 s with files.
+The files' machinery stays, for settings that name no table.
 
 ## The guards on PostgreSQL
 
