@@ -4,6 +4,7 @@ mod cancelling;
 mod client;
 mod copies;
 mod fake;
+mod invoices;
 mod keys;
 mod links;
 mod old_folders;

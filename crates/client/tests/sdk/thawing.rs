@@ -144,6 +144,34 @@ async fn queued_payments_that_no_validator_locked_are_not_held_and_can_be_paid_a
 }
 
 #[tokio::test]
+async fn a_payout_that_meets_a_rival_midway_pays_each_other_row_once() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await.in_order();
+    let rows: Vec<_> = (0..20)
+        .map(|row| payment(20 + row, &row.to_string()))
+        .collect();
+    wallet.sign(&rows).await.unwrap();
+    scene.fake.ledger().locks = vec![scene.elsewhere(3, 11)];
+    scene.fake.ledger().contests = Contests::Deadlock;
+
+    let stopped = wallet.pay_all(&rows, |_| {}).await.unwrap_err();
+    assert!(matches!(stopped.reason(), Error::Void(4)), "{stopped:?}");
+    let again = wallet.pay_all(&rows, |_| {}).await;
+    assert!(matches!(again, Err(Error::Pending(_))), "{again:?}");
+
+    assert_eq!(left_behind(&scene), 23 + RESERVE);
+    let settled = scene.fake.ledger().settled.clone().into_values();
+    let paid: Vec<_> = settled
+        .filter(|it| !it.is_opening())
+        .map(|it| it.amount)
+        .collect();
+    assert_eq!(
+        paid,
+        Vec::from_iter((20..40).filter(|amount| *amount != 23))
+    );
+}
+
+#[tokio::test]
 async fn an_opening_after_a_lost_device_leaves_nothing_for_its_hidden_payout() {
     let scene = Scene::thawing();
     let lost = scene.open(&[Refuses(Code::Invalid)]).await;
@@ -159,7 +187,10 @@ async fn an_opening_after_a_lost_device_leaves_nothing_for_its_hidden_payout() {
     assert_eq!(left_behind(&scene), RESERVE);
     assert!(restored.client().pay(&hidden[0]).await.is_err());
 
-    // If the device turns up, it learns that none of them was paid.
+    // If the device turns up, it learns that none of them was paid, even if an older release has called some settled.
+    let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
+    let outbox = rusqlite::Connection::open(scene.folder.path().join(outbox)).unwrap();
+    (outbox.execute_batch("UPDATE sent SET fate = 'settled' WHERE sequence < 5")).unwrap();
     let found = scene.open(&[Honest]).await;
     found.finish().await.unwrap();
     let fates = found.unconfirmed().await.unwrap();

@@ -7,7 +7,7 @@ use crate::{
     line::Line,
     measure::{Latencies, Micros, SECOND, unix_ms},
     testnet::Conduct,
-    wallets::{self, ACCOMPLICES, Wallet},
+    wallets::{self, Wallet},
 };
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join_all, try_join};
@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-/// What the two devices pay.
+/// What the two devices pay, to the first two wallets. Less than the reserve could not be paid to a new account.
 const AMOUNTS: [u64; 2] = [1, 2];
 /// An owner that cannot pay for this long is counted as frozen.
 const GIVE_UP: Duration = Duration::from_secs(60);
@@ -66,6 +66,7 @@ pub(super) async fn play(scene: Arc<Scene>, owners: Range<Wallet>, rate: u64) ->
     }
 
     let mut times = Latencies::default();
+    times.due = count;
     let (mut frozen, mut thawed, mut most_held) = (0, 0, 0);
     for outcome in tasks.join_all().await {
         match outcome {
@@ -100,8 +101,8 @@ impl Owner {
         let rivals = [0, 1].map(|device| self.sign(self.payment(0, device), Act::Equivocate));
         let show = async |(index, line): (usize, &Line)| {
             let batch = SignedBatch::new(unix_ms(), vec![rivals[index % 2]]);
-            line.ask(Request::Vote(batch.expect("one transfer is a batch")))
-                .await
+            let request = Request::Vote(batch.expect("one transfer is a batch"));
+            line.ask(request).await
         };
         join_all(self.stage.lines.iter().enumerate().map(show)).await;
 
@@ -174,7 +175,7 @@ impl Owner {
         Transfer {
             sender: self.key.address(),
             sequence,
-            recipient: wallets::key(ACCOMPLICES[device]).address(),
+            recipient: wallets::key(device as Wallet).address(),
             amount: AMOUNTS[device],
             reference: Reference::default(),
         }

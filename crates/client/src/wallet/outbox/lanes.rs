@@ -92,6 +92,10 @@ impl Transaction<'_> {
         let mut has_settled = false;
         for row in &rows.closed {
             self.hold_before(row.sequences().end)?;
+            // A release that knew nothing of lanes took every slot below the highest for settled.
+            self.0
+                .prepare_cached("UPDATE sent SET fate = 'held' WHERE fate = 'settled' AND sequence >= ? AND sequence < ?")?
+                .execute([row.next, row.sequences().end])?;
             for Sent { signed, .. } in self.held_in(row)? {
                 let change = match rules.standing(&signed.transfer, row, true) {
                     Standing::Open | Standing::Held => continue,
