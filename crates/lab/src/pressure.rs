@@ -33,7 +33,7 @@ pub struct Options {
     /// Between two seconds, other payers bring the load up to FACTOR times the rate.
     #[arg(long, value_name = "FACTOR@FROM..TO")]
     surge: Option<Surge>,
-    /// So many owners a second split the votes with two payments, thaw, and pay again.
+    /// So many owners a second send rival payments through two gateways, thaw if the votes split, and pay again.
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u64).range(1..=10_000))]
     two_devices: Option<u64>,
 }

@@ -1,21 +1,18 @@
-//! Owners whose two devices pay at the same moment and split the votes. Each device then follows a wallet's rules.
+//! Owners whose two devices pay at the same moment. Each device then follows a wallet's rules.
 //!
-//! The lab shows the rivals to the validators itself, since one gateway would pass on only one of them.
+//! Each device has a gateway of its own, since one gateway would pass on only one rival. So the votes split only if the
+//! two batches cross on their way.
 
 use super::Scene;
 use crate::{
-    line::Line,
-    measure::{Latencies, Micros, SECOND, unix_ms},
-    testnet::Conduct,
+    measure::{Latencies, Micros, SECOND},
     wallets::{self, Wallet},
 };
 use anyhow::{Result, bail, ensure};
-use futures_util::future::{join_all, try_join};
+use futures_util::future::try_join;
 use lantern_checker::{Act, Event};
 use lantern_client::{Client, Error, Rows};
-use lantern_protocol::{
-    Reference, SecretKey, SignedBatch, SignedTransfer, Transfer, encode, wire::Request,
-};
+use lantern_protocol::{Reference, SecretKey, SignedTransfer, Transfer, encode};
 use lantern_wallet_rules::{Known, PATIENCE, Row, Step, Wish};
 use serde_json::{Value, json};
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
@@ -33,8 +30,8 @@ const GIVE_UP: Duration = Duration::from_secs(60);
 struct Stage {
     scene: Arc<Scene>,
     client: Client,
-    /// A line to each honest validator.
-    lines: Vec<Line>,
+    /// The client of each device, which knows one gateway.
+    devices: [Client; 2],
 }
 
 struct Owner {
@@ -50,10 +47,12 @@ pub(super) async fn play(scene: Arc<Scene>, owners: Range<Wallet>, rate: u64) ->
         "each owner of two devices takes a wallet: give --wallets {}",
         4 * count
     );
-    let honest = scene.spec.with(Conduct::Honest).into_iter();
+    let (network, gateways) = (&scene.folder.network, &scene.folder.peers.gateways);
+    ensure!(gateways.len() >= 2, "two devices need two gateways");
+    let client = |urls| Client::new(network.clone(), urls);
     let stage = Arc::new(Stage {
-        client: Client::new(scene.folder.network.clone(), &scene.folder.peers.gateways)?,
-        lines: honest.map(|id| Line::open(&scene.folder, id)).collect(),
+        client: client(&gateways[..])?,
+        devices: [client(&gateways[..1])?, client(&gateways[1..2])?],
         scene,
     });
 
@@ -99,14 +98,7 @@ impl Owner {
     /// Returns how long after it was `due` the next payment was confirmed, and the account's rows then.
     async fn collide(self, due: Micros) -> Result<(Micros, Rows)> {
         let rivals = [0, 1].map(|device| self.sign(self.payment(0, device), Act::Equivocate));
-        let show = async |(index, line): (usize, &Line)| {
-            let batch = SignedBatch::new(unix_ms(), vec![rivals[index % 2]]);
-            let request = Request::Vote(batch.expect("one transfer is a batch"));
-            line.ask(request).await
-        };
-        join_all(self.stage.lines.iter().enumerate().map(show)).await;
-
-        let (one, other) = try_join(self.device(rivals[0]), self.device(rivals[1])).await?;
+        let (one, other) = try_join(self.device(0, rivals[0]), self.device(1, rivals[1])).await?;
         let next = self.sign(self.payment(one.next.max(other.next), 0), Act::Stray);
         let receipt = self.stage.client.pay(&next).await?;
         let time = self.stage.scene.clock.now().saturating_sub(due);
@@ -115,8 +107,8 @@ impl Owner {
     }
 
     /// Sends its `own` payment, and follows the rules until they let it pay again. Returns the highest row.
-    async fn device(&self, own: SignedTransfer) -> Result<Row> {
-        let (client, address) = (&self.stage.client, self.key.address());
+    async fn device(&self, device: usize, own: SignedTransfer) -> Result<Row> {
+        let (client, address) = (&self.stage.devices[device], self.key.address());
         let rules = client.rules(address);
         let mut shown = HashMap::new();
         let learn = |shown: &mut HashMap<_, _>, new: Vec<SignedTransfer>| {
