@@ -32,6 +32,9 @@ has shown are each a new folder, and an old store needs no migration. Deleting a
 A gateway can hold a request for 30 s, so the wallet cannot wait for a refusal. Sending for only 2 s at a time would start at the same gateway each time, and never get past a silent one.
 So the request stays open, and a watcher beside it looks and reads after 2 s. If nothing is contested, its pauses double, so that a slow network is not given more to do.
 
+With four validators, one paused, and two gateways on three cores, both devices had paid again 5.0 to 6.1 s after a split, in seven runs. With the machine's load average above 100 it twice took over 10 s (10.6 and 10.8).
+A trace showed two waits that were not needed. The device that was refused began its 2 s only after a read that took a second, and the other sat out its own wait though the account had thawed. Both are gone, but their gain was not measured apart from the load.
+
 ## A long history
 
 Only all of a key's receipts prove that an order was not paid before, since an indexer can leave one out of a search. Measured on a payout of 102,000 rows, with four validators and an indexer on three busy cores:

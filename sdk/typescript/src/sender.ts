@@ -173,7 +173,10 @@ export class Sender {
     const onShown = async (shown: Transfer[]) => {
       await this.#view.learn(shown);
       const step = await this.#step({});
-      if (step?.kind === "finish" && !isSame(step.transfer, transfer)) stop.abort();
+      if (step?.kind !== "finish" || isSame(step.transfer, transfer)) return;
+      // The gateway has it already, and the next read can take a second of the wait.
+      this.#tried = { transfer: step.transfer, since: performance.now() };
+      stop.abort();
     };
     const watching = client.network.canThaw ? this.#watch(pushing, transfer, goal, since) : undefined;
     const sending = pushing.submit(this.#sign(client, transfer), onShown).catch(async (cause) => {
@@ -199,7 +202,7 @@ export class Sender {
   /** While `transfer` is late, looks for what holds it up. Says whether to stop sending it, or else that the time is up. */
   async #watch(client: Client, transfer: Transfer, { consents }: Goal, since: number): Promise<boolean> {
     for (let due = since + PATIENCE_MS, rests = 0; ; due = performance.now() + PATIENCE_MS * 2 ** rests) {
-      await client.rest(due - performance.now());
+      if (await this.#isClosedBefore(client, transfer, due)) return true;
       if (client.leftMs === 0) return false;
 
       const from = this.#view.top?.next ?? transfer.sequence;
@@ -223,6 +226,22 @@ export class Sender {
         return true;
       }
     }
+  }
+
+  /** Waits until `due`. If the slot is contested, the other device may thaw the account sooner, which ends the wait. */
+  async #isClosedBefore(client: Client, { sender, sequence }: Transfer, due: number): Promise<boolean> {
+    const step = PATIENCE_MS / 8;
+    while (due - performance.now() > 2 * step && client.leftMs > 0) {
+      await client.rest(step);
+      if (client.leftMs === 0 || (await this.#outbox.known()).at(sequence).length < 2) continue;
+      const read = await client
+        .timed(due - performance.now())
+        .balance(sender)
+        .catch(() => undefined);
+      if (read && laneOf(read.next) > laneOf(sequence)) return true;
+    }
+    await client.rest(due - performance.now());
+    return false;
   }
 
   /** What the rules say of the row that was last read. */

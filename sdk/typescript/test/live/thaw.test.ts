@@ -94,40 +94,41 @@ async function setUp(t: TestContext) {
   };
 }
 
+// It runs first and alone, so that its clock does not count four other networks and a browser starting.
+test("with a validator dark, two devices split the votes, and both pay again within 10 s", async (t) => {
+  const { client, open, collide, lantern } = await setUp(t);
+  const { key, devices, began } = await collide();
+  for (const [at, device] of devices.entries()) await device.pay(order(300 + at));
+  const took = performance.now() - began;
+  t.diagnostic(`both had paid again after ${Math.round(took)} ms`);
+  assert.ok(took < 10_000, `it took ${took} ms`);
+
+  // Only the larger rival and a reserve stay behind, and later credits can be spent.
+  const { amount, held } = await client.balance(key.address);
+  assert.deepEqual([amount, held], [10_000n - 601n - 200n - 10n, 200n]);
+  assert.equal(await client.isFrozen(key.address), false);
+  await lantern("pay", key.address, "50");
+  await devices[0]!.pay(order(14_000));
+
+  // A third device knows what is held and for whom, and pays no held order again without consent.
+  const restored = open(key);
+  await restored.sync();
+  const [hold] = await restored.holds();
+  assert.deepEqual([hold!.amount, hold!.claims.map((it) => it.amount)], [200n, ["100", "200"]]);
+  for (const number of [100, 200])
+    await assert.rejects(restored.pay(order(number)), { code: "contested", message: /held/ });
+  assert.equal((await restored.pay(order(300))).inclusion.transfer.sequence, 2 ** 40 + 1);
+  await restored.pay({ ...order(100), again: true });
+  await eventually(async () => (await restored.statement.reconcile()).addsUp);
+
+  // The shop's history is complete too, with the held payments listed apart.
+  const { statement } = open(carol);
+  await eventually(async () => (await statement.reconcile()).addsUp);
+  const { undecided } = await statement.reconcile();
+  assert.deepEqual(undecided.map((it) => it.amount).sort(), ["100", "200"]);
+});
+
 describe("with a validator dark", { concurrency: true }, () => {
-  test("two devices split the votes, and both pay again within 10 s", async (t) => {
-    const { client, open, collide, lantern } = await setUp(t);
-    const { key, devices, began } = await collide();
-    for (const [at, device] of devices.entries()) await device.pay(order(300 + at));
-    const took = performance.now() - began;
-    t.diagnostic(`both had paid again after ${Math.round(took)} ms`);
-    assert.ok(took < 10_000, `it took ${took} ms`);
-
-    // Only the larger rival and a reserve stay behind, and later credits can be spent.
-    const { amount, held } = await client.balance(key.address);
-    assert.deepEqual([amount, held], [10_000n - 601n - 200n - 10n, 200n]);
-    assert.equal(await client.isFrozen(key.address), false);
-    await lantern("pay", key.address, "50");
-    await devices[0]!.pay(order(14_000));
-
-    // A third device knows what is held and for whom, and pays no held order again without consent.
-    const restored = open(key);
-    await restored.sync();
-    const [hold] = await restored.holds();
-    assert.deepEqual([hold!.amount, hold!.claims.map((it) => it.amount)], [200n, ["100", "200"]]);
-    for (const number of [100, 200])
-      await assert.rejects(restored.pay(order(number)), { code: "contested", message: /held/ });
-    assert.equal((await restored.pay(order(300))).inclusion.transfer.sequence, 2 ** 40 + 1);
-    await restored.pay({ ...order(100), again: true });
-    await eventually(async () => (await restored.statement.reconcile()).addsUp);
-
-    // The shop's history is complete too, with the held payments listed apart.
-    const { statement } = open(carol);
-    await eventually(async () => (await statement.reconcile()).addsUp);
-    const { undecided } = await statement.reconcile();
-    assert.deepEqual(undecided.map((it) => it.amount).sort(), ["100", "200"]);
-  });
-
   test("a held payment that wins later is reported paid, and the rest is taken back", async (t) => {
     const { network, client, funded, sites, race, open, darken, wake } = await setUp(t);
     for (;;) {
