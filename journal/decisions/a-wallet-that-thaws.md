@@ -25,11 +25,29 @@ These were weighed by argument, and not built, unless a number is given.
 | Calling off a payment of which no byte left | Fill its slot, as for any other | Deleting it. To know that nothing left takes one more sync of the disk before every send. |
 | Paying a frozen account | Refuse where it cannot thaw, and warn where it can | Always refusing: its owner's next payment thaws it. |
 
+## What was measured
+
+`lantern-lab bench --wallets 10000 --two-devices R`, at `999f0990`. These are debug builds, with everything on four cores of a machine whose load average was over 60, so the times are rough.
+In every run the checker found nothing, no owner stayed frozen, and none left more behind than the larger rival and a reserve.
+
+| Validators | Other payments a second | R | Owners that opened a lane | `thaw_ms` p99 | Others' p99, ms | The same with no two devices |
+|---|---|---|---|---|---|---|
+| 4, one dark | 300 | 20 | 83 of 300 | 5,833 | 15.9 | 13.2 |
+| 4, one dark | 300 | 20 | 95 of 300 | 6,029 | 49.7 | 41.5 |
+| 7, two worst | 100 | 20 | 92 of 200 | 7,337 | 69.7 | |
+| 31, ten dark | 20 | 4 | 23 of 40 | 12,069 | 1,393 | |
+
+The last misses the goal of 10 s. Its four cores were overloaded, and it was not run on more. Others' p99 was a fifth higher in both pairs.
+
+A restored wallet with 80,000 transfers in two lanes paid a new id in 8 s, and found both of its payouts paid.
+
 ## What went wrong
 
 - The first wallet that was killed between a refund's certificate and its receipt could no longer pay by id: it counted the refund's slot as another device's unknown payment. The test that kills it after each request found that.
   It now asks the gateways for the last receipt of each closed lane.
 - The first rule for a base ignored an opening that the row had passed. Validators count it, so the wallet now uses their arithmetic.
+- The command of `8cf3c353` calls an unpaid transfer in a spent lane settled, and at first the new wallet believed such a row. It now judges it again.
+- The lab first showed the rivals straight to the validators. They refuse a stranger that leaves many locks open, so half of the owners never split the votes. Asking again split them all, with a p99 of 10.5 s that included the asking. Its devices now use two gateways.
 
 ## What it costs
 
