@@ -101,3 +101,19 @@ test("with --phone, a phone on the same network pays, though it has no HTTPS", {
   await phone.locator("input[type=file]").setInputFiles(photo);
   await payAndReturn(phone, till, demo);
 });
+
+test("a wallet does not pay an invoice that another has paid meanwhile", async (t) => {
+  const demo = await startDemo(t);
+  const browser = await launch(t);
+  const [till, phone] = await Promise.all([order(t, browser, demo), fundedWallet(t, browser, demo)]);
+  const link = await till.locator("[data-copy]").getAttribute("data-copy");
+  await phone.goto(`${demo.shop}/wallet/#${link}`);
+  await phone.getByRole("heading", { name: "Check this payment" }).waitFor();
+
+  demo.lantern("pay", link, "--wallet", "localnet/wallets/alice");
+  await till.getByRole("heading", { name: "Paid", exact: true }).waitFor();
+  await phone.getByRole("button", { name: "Pay 12.50 TEST" }).click();
+  await phone.getByText("This invoice has already been paid").waitFor();
+  await phone.getByRole("button", { name: "Go to wallet" }).click();
+  assert.deepEqual(await phone.locator(".sum").allTextContents(), ["+100.00 TEST"]);
+});
