@@ -99,6 +99,7 @@ fn vectors() -> Value {
         "bad_receipts": refused(receipts::bad()),
         "bundles": Value::from_iter(bundles::good().iter().map(both)),
         "gateway_order": gateway_order(),
+        "lanes": crate::lanes::vectors(),
         "query": reads::query(),
         "reads": good_reads(),
         "bad_reads": refused(reads::bad()),
