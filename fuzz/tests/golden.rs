@@ -221,12 +221,16 @@ fn a_streams_outcomes_keep_their_bytes() {
 fn envelopes_keep_their_bytes() {
     let ask: RequestFrame = seeds("ask").next().unwrap();
     let answer: ReplyFrame = seeds("answer").next().unwrap();
-    let payload = [RelayPayload::Request(ask), RelayPayload::Reply(answer)];
+    let payload = [
+        RelayPayload::Request(ask.clone()),
+        RelayPayload::Reply(answer),
+        RelayPayload::Joining(ask),
+    ];
     pin_kinds(
         WIRE,
         "envelopes",
         payload.into_iter(),
-        names!(RelayPayload: Request = "Ask" Reply = "Answer"),
+        names!(RelayPayload: Request = "Ask" Reply = "Answer" Joining),
     );
 }
 

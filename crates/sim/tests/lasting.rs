@@ -182,7 +182,7 @@ impl Attack {
             let payload = decode(&relayed.statement.payload);
             if let (
                 LIAR,
-                Ok(RelayPayload::Request(RequestFrame {
+                Ok(RelayPayload::Joining(RequestFrame {
                     id,
                     request: Request::Report { .. },
                 })),

@@ -27,6 +27,11 @@ impl Request {
         }
     }
 
+    /// Whether its sender needs the answer in order to begin voting.
+    pub fn is_for_joining(&self) -> bool {
+        matches!(self, Self::Report { .. } | Self::ReportInDoubt { .. })
+    }
+
     /// The group that it belongs to.
     pub fn purpose(&self) -> Purpose {
         match self {

@@ -402,7 +402,9 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Proofs(proofs) => 2 * proofs.len(),
         Request::Blocked(hints) => 2 * hints.len(),
         Request::Relayed(relayed) => match decode(&relayed.statement.payload).unwrap() {
-            RelayPayload::Request(ask) => 1 + signatures_in_request(&ask.request),
+            RelayPayload::Request(ask) | RelayPayload::Joining(ask) => {
+                1 + signatures_in_request(&ask.request)
+            }
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
         Request::Propose(_) | Request::Endorse(_) => 1,

@@ -166,7 +166,7 @@ fn mangled_messages_never_panic_and_have_one_encoding() {
     ];
 
     let verify = |payload: &RelayPayload| match payload {
-        RelayPayload::Request(ask) => ask.verify(&network),
+        RelayPayload::Request(ask) | RelayPayload::Joining(ask) => ask.verify(&network),
         RelayPayload::Reply(answer) => answer.verify(&network),
     };
     assert!(samples.iter().all(|sample| verify(sample).is_ok()));

@@ -109,7 +109,12 @@ impl EffectQueue {
             }
             Outgoing::Request(audience, ask, relays) => {
                 if !relays.is_empty() {
-                    let payload = encode(&RelayPayload::Request(ask.clone()));
+                    let payload = encode(&match ask.request.is_for_joining()
+                        && replica.network().thaws()
+                    {
+                        true => RelayPayload::Joining(ask.clone()),
+                        false => RelayPayload::Request(ask.clone()),
+                    });
                     for copies in relays.chunk_by(|(a, _), (b, _)| a == b) {
                         let (peer, _) = copies[0];
                         let relayed = relayed(replica, peer, payload.clone());

@@ -346,7 +346,14 @@ impl Net {
         }
 
         match decode(&relayed.statement.payload).expect("a verified relayed message decodes") {
-            RelayPayload::Request(RequestFrame { id, request }) => {
+            // Its author knows nothing of lanes, and must never come to vote here.
+            RelayPayload::Request(ask)
+                if ask.request.is_for_joining() && replica.network().thaws() =>
+            {
+                None
+            }
+            RelayPayload::Request(RequestFrame { id, request })
+            | RelayPayload::Joining(RequestFrame { id, request }) => {
                 // An answer that could not be paid for is not worth reading from the disk.
                 let reads_disk = matches!(
                     request,
