@@ -2,7 +2,7 @@
 
 > 2027-01-02, `f595b9b`. **Fixed with anchors; a stated limit without.**
 
-**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator votes again as after a kill, and the open test passes so. Without an anchor each reboot still begins the wait again, which is now 13 s. The rest of this page is from before.
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator votes again as after a kill, and the open test passes so. So does the scenario, [with `--anchors`](../decisions/anchors.md#the-cost). Without an anchor each reboot still begins the wait again, which is now 13 s. The rest of this page is from before.
 
 ## How it showed
 
