@@ -1,6 +1,6 @@
 # Anchoring the log's head in PostgreSQL
 
-> 2027-01-08. **Holds.** [The guide](../../docs/anchors.md) says how it is used, and [the architecture](../../ARCHITECTURE.md#an-anchor-notices-every-copy) why it is safe.
+> 2027-01-08, `8732dc39`. **Holds.** [The guide](../../docs/anchors.md) says how it is used, and [the architecture](../../ARCHITECTURE.md#an-anchor-notices-every-copy) why it is safe.
 
 ## The problem
 
