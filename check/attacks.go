@@ -12,8 +12,8 @@ import (
 )
 
 var attackActs = []Act{
-	{"reboot", 1, false, (*Scene).reboot},
 	{"reboot-all", 1, true, (*Scene).rebootAll},
+	{"reboot-all-trusted", 0, true, (*Scene).rebootAllTrusted},
 	{"reboot-beside-faulty", 0, true, (*Scene).reboot},
 	{"reboot-old-disk", 2, true, (*Scene).rebootOldDisk},
 	{"lopsided", 0, true, (*Scene).lopsided},
@@ -28,8 +28,10 @@ var attackActs = []Act{
 	{"false-delivery", 0, true, (*Scene).falseDelivery},
 }
 
-// Some acts show nothing with small disks and frequent checkpoints. They set these flags, unless those were given.
+// Some acts need a table or a vault, and some show nothing with small disks and frequent checkpoints. They set these flags, unless those were given.
 var actNeeds = map[string]map[string]string{
+	"merchant-snapshot":    {"send-log-table": "true"},
+	"indexers-away-vault":  {"vault": "true"},
 	"download-interrupted": {"budget-mib": "256", "checkpoint-kib": "4096", "idle-accounts": "20000"}, // Peers must still list what the laggard missed.
 	"replaying-gateway":    {"budget-mib": "512", "checkpoint-kib": "65536"},                          // Validators must still vote for old transfers.
 }
@@ -38,6 +40,9 @@ func meetActsNeeds() {
 	given := map[string]bool{}
 	flag.Visit(func(f *flag.Flag) { given[f.Name] = true })
 	for act := range strings.SplitSeq(*actsFlag, ",") {
+		if strings.HasPrefix(act, "anchor") && !given["anchor"] {
+			*anchorFlag = true
+		}
 		for name, value := range actNeeds[act] {
 			if !given[name] {
 				must(flag.Set(name, value))
@@ -60,27 +65,48 @@ func (s *Scene) rebootAll() {
 	s.restart(s.x, s.rng, nil, func() { s.Blackout(s.lasts, forget, s.x) }, nothing)
 }
 
-// rebootOldDisk boots a validator from a snapshot, and tells it nothing. The only honest validators that voted with it
-// since are cut off for a minute. It can reach all the others, which with itself are a quorum.
+// rebootAllTrusted is that beside two faulty validators, where with no anchors each operator must vouch for its disk.
+func (s *Scene) rebootAllTrusted() {
+	trust := func() {
+		each(s.Validators, (*Node).forgetBoot)
+		each(s.Honest, func(v *Node) { v.command("trust") })
+	}
+	s.restart(s.x, s.rng, nil, func() { s.Blackout(s.lasts, trust, s.x) }, nothing)
+}
+
+// rebootOldDisk boots a validator from a snapshot, and tells it nothing.
 func (s *Scene) rebootOldDisk() {
+	s.rollBackUnseen(time.Minute, func(trap func()) *Time {
+		since, restore := s.x.snapshot("store")
+		trap()
+		s.x.kill()
+		restore()
+		s.x.forgetBoot()
+		return since
+	})
+}
+
+// rollBackUnseen has a validator forget the votes of a trap. The only honest validators that voted with it are cut off
+// for a while. It can reach all the others, which with itself are a quorum.
+func (s *Scene) rollBackUnseen(cutFor Time, rollBack func(trap func()) (since *Time)) {
 	others := shuffled(s.rng, without(s.Honest, s.x))
 	friends, foes := others[:faulty:faulty], others[faulty:]
 	friendsBack, back := s.Away(friends...), s.Away(s.x)
 	healFriends := s.cut(func(l *Link) bool { return slices.Contains(friends, l.from) || slices.Contains(friends, l.to) })
 	heal := s.cut(func(l *Link) bool { return l.from == s.x || l.to == s.x })
 	time.Sleep(time.Second)
-	since, restore := s.x.snapshot("store")
-	spring := s.setTrap(s.x, friends, foes)
-
-	before, at := s.x.settled[0].Load(), now()
-	s.x.kill()
-	restore()
-	s.x.forgetBoot()
+	var spring func()
+	var before uint64
+	var at Time
+	since := rollBack(func() {
+		spring = s.setTrap(s.x, friends, foes)
+		before, at = s.x.settled[0].Load(), now()
+	})
 	heal(true)
 	s.note(at, s.name, s.x, since)
 	s.x.start()
 	s.tasks.Go(spring)
-	time.Sleep(time.Minute)
+	time.Sleep(cutFor)
 	healFriends(true)
 	friendsBack()
 	s.tasks.Go(spring)

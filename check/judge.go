@@ -123,7 +123,7 @@ func (c *Case) deduce() *Facts {
 		for slot, rivals := range f.rivals {
 			end := c.final.Reads[slot.Sender]
 			for _, t := range rivals {
-				if len(winners[slot]) == 0 && slot.Sequence < end.Next && len(rivals) > 1 == contested &&
+				if len(winners[slot]) == 0 && c.final.settled(slot) && len(rivals) > 1 == contested &&
 					(!contested || spent[t.Sender]+Total(t.Amount) == end.Debited) {
 					f.certified[t], winners[slot], spent[t.Sender] = never, []Transfer{t}, spent[t.Sender]+Total(t.Amount)
 				}
@@ -133,7 +133,7 @@ func (c *Case) deduce() *Facts {
 	// If an account has several such slots, the sum must tell them all, in only one way.
 	open := map[Address][][]Transfer{}
 	for slot, rivals := range f.rivals {
-		if len(winners[slot]) == 0 && slot.Sequence < c.final.Reads[slot.Sender].Next {
+		if len(winners[slot]) == 0 && c.final.settled(slot) {
 			open[slot.Sender] = append(open[slot.Sender], rivals)
 		}
 	}
@@ -144,7 +144,7 @@ func (c *Case) deduce() *Facts {
 	}
 	for slot, won := range winners {
 		// A hidden receipt may also lose to a rival that validators certified among themselves.
-		if end := c.final.Reads[slot.Sender]; len(won) == 1 && end.Next > slot.Sequence {
+		if end := c.final.Reads[slot.Sender]; len(won) == 1 && c.final.settled(slot) {
 			for _, t := range f.rivals[slot] {
 				if t != won[0] && spent[t.Sender]-Total(won[0].Amount)+Total(t.Amount) == end.Debited {
 					won = append(won, t)
@@ -160,7 +160,7 @@ func (c *Case) deduce() *Facts {
 	}
 	for t := range f.certified {
 		// Validators go on trying to finish a contested slot, and may succeed after the last reads.
-		afterwards := f.cheats[t.Sender] && c.final.At < f.certified[t] && c.final.Reads[t.Sender].Next <= t.Sequence
+		afterwards := f.cheats[t.Sender] && c.final.At < f.certified[t] && !c.final.settled(t.Slot)
 		if len(f.doubled[t.Slot]) == 0 && !afterwards {
 			f.inOrder = append(f.inOrder, t)
 		}
@@ -169,8 +169,8 @@ func (c *Case) deduce() *Facts {
 		}
 	}
 	slices.SortFunc(f.inOrder, func(a, b Transfer) int { return a.compare(b.Slot) })
-	for i := len(f.inOrder) - 1; i > 0; i-- { // A transfer is certified only after those before it.
-		if later, t := f.inOrder[i], f.inOrder[i-1]; later.Sender == t.Sender {
+	for i := len(f.inOrder) - 1; i > 0; i-- { // A transfer is certified only after those before it in its lane.
+		if later, t := f.inOrder[i], f.inOrder[i-1]; later.Sender == t.Sender && later.lane() == t.lane() {
 			earliest(f.certified, t, f.certified[later])
 			if at, ok := f.delivered[later]; ok {
 				earliest(f.delivered, t, at)
@@ -288,10 +288,10 @@ func (t Transfer) String() string {
 
 // beforeTheEnd are the checks that still mean something if the network stopped, so that there are no last reads.
 var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit", "D6/hung", "D17/slow-read", "D23/blackout",
-	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory"}
+	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory", "D102/reboot", "D105/goes-on", "D106/pays-again"}
 
 // ofNamedActs are the checks that the default timetable does not put to the test.
-var ofNamedActs = []string{"D86/delivered"}
+var ofNamedActs = []string{"D86/delivered", "D113/signs-again"}
 
 // Report judges a record, prints the verdict, and returns the exit code.
 func Report(path string) int {
@@ -318,7 +318,8 @@ func Report(path string) int {
 		t := tallies[i]
 		id, _, _ := strings.Cut(check.name, "/")
 		promises[id] = Tally{Tested: promises[id].Tested + t.Tested, Broken: promises[id].Broken + t.Broken}
-		if t.Tested == 0 && slices.Contains(ofNamedActs, check.name) {
+		ofAnchors := slices.ContainsFunc(anchorChecks, func(c Check) bool { return c.name == check.name })
+		if ok = ok && !(on.Anchored && ofAnchors && t.Tested == 0); t.Tested == 0 && (slices.Contains(ofNamedActs, check.name) || ofAnchors && !on.Anchored) {
 			continue
 		} else if t.Tested == 0 {
 			untested = append(untested, check.name)
