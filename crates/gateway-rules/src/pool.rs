@@ -23,7 +23,7 @@ use super::{
     tuning::pool as tuning,
 };
 use hashbrown::HashMap;
-use lantern_protocol::{Lane, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, api::Code};
 use lantern_safety::{Duration, Instant};
 use let_go::LetGo;
 use sender::{Schedule, Sender, SentRun, State};
@@ -615,7 +615,8 @@ impl Pool {
 
         let has_met_its_depth = failed.verdict.is_too_deep && failed.covered > 0;
         if has_met_its_depth {
-            sender.depth = failed.covered;
+            // An opening goes alone, which says nothing of its lane's depth.
+            sender.depth = failed.covered.max(BASE_DEPTH.into());
         }
         if has_met_its_depth || sender.transfers[0].sequence() != failed.slot.sequence {
             self.schedule.requeue(context, sender);

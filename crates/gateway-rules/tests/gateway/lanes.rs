@@ -206,3 +206,20 @@ fn an_opening_in_a_refusal_is_a_hint_and_makes_a_conflict_only_from_more_than_f(
     assert_eq!(blocked_by(1), (Code::Pending, true));
     assert_eq!(blocked_by(2), (Code::Conflict, true));
 }
+
+/// Bug Z320.
+#[test]
+fn payments_that_were_sent_with_an_opening_go_in_long_runs_once_it_has_settled() {
+    let mut world = World::new(4, 20);
+    for validator in &mut world.validators {
+        validator.account(wallet(1).address()).next = LANE;
+    }
+    let payments = (1..=320).map(|count| world.transfer(1, LANE + count, 2, 1));
+    let all = [opening(&world, 1, 5)]
+        .into_iter()
+        .chain(payments)
+        .collect();
+    world.submit(0, 1, all);
+    world.run(2_000);
+    assert_eq!((world.confirmed.len(), world.codes()), (321, vec![]));
+}

@@ -407,7 +407,9 @@ impl Scripted {
             } = signed.transfer;
             let Account { next, balance, .. } = *self.account(sender);
             let lock = self.signed.get(&signed.transfer.slot()).copied();
+            let follows_an_opening = offset > 0 && self.account(sender).next_slot().opens();
             let refusal = match lock {
+                _ if follows_an_opening => VoteRefusal::TooDeep { depth: 1 },
                 _ if offset == self.depth => VoteRefusal::TooDeep { depth: self.depth },
                 Some(lock)
                     if sequence < next && self.remembers && lock.transfer == signed.transfer =>
