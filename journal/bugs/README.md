@@ -292,3 +292,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z275](Z275-a-pause-on-a-fast-clock.md) |  | On a fast clock, a pause still used up the time in which voters are asked | Fixed |
 | [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock used up the last 3 s of a doubt | Fixed |
 | [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Fixed with anchors, and without if clocks are set during the doubt |
+| [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
+| [Z321](Z321-a-false-dropped-rival-blocks-a-thaw.md) |  | A false report of a dropped rival blocks a thaw | Open |
+| [Z322](Z322-failing-openings-crowd-out-a-deep-one.md) |  | Two staked accounts could keep a deep row's opening out of every batch | Fixed |
+| [Z324](Z324-a-stranded-opening-stops-every-recovery.md) |  | One stranded opening stopped every recovery and reboot | Fixed |

@@ -184,7 +184,8 @@ fn lane_zeros_stake_serves_the_oldest_lane_that_can_pay() {
     assert_eq!(depths(&node), [6, 2]);
 
     node.settle(&[pay(ALICE, LANE + 1, ALICE, 99 - 2 * RESERVE)]);
-    assert_eq!(depths(&node), [1, 7]);
+    assert_eq!(depths(&node), [6, 7]);
+    assert!(!accepts(&mut node, pay(ALICE, LANE + 2, BOB, 1)));
 }
 
 #[test]
@@ -262,8 +263,8 @@ fn on_an_older_network_a_lock_that_dropped_a_rival_allows_no_base() {
     assert!(beyond(&node).is_some());
 }
 
-#[test]
-fn one_vote_walks_the_locks_of_only_two_deep_rows() {
+/// A validator with three accounts whose rows are as deep as can be, and the opening of each at one of the `bases`.
+fn three_deep_rows(bases: [u128; 3]) -> (Node, [SignedTransfer; 3]) {
     let owners = [0x41, 0x42, 0x43].map(|byte| Address([byte; 32]));
     let account = |address| Account {
         address,
@@ -276,19 +277,74 @@ fn one_vote_walks_the_locks_of_only_two_deep_rows() {
     let accounts: Vec<_> = accounts.chain([BOB]).map(account).collect();
     let mut node = Node::start_on(&accounts, LogIndex(0), vec![Record::Founded]).joined();
 
-    let openings = owners.map(|owner| {
+    let openings = [0, 1, 2].map(|nth| {
         let run: Vec<_> = (0..MAX_RUN as u64)
-            .map(|at| pay(owner, at, BOB, 1))
+            .map(|at| pay(owners[nth], at, BOB, 1))
             .collect();
         assert_eq!(node.refusal(&run), None);
         SignedTransfer {
-            transfer: Transfer::opening(owner.lane(1), 50_000),
+            transfer: Transfer::opening(owners[nth].lane(1), bases[nth]),
             ..run[0]
         }
     });
-    assert_eq!(
-        node.vote(&openings).refusals,
-        [VoteRefusal::TooDeep { depth: 0 }]
-    );
-    assert!(accepts(&mut node, openings[2]));
+    (node, openings)
+}
+
+#[test]
+fn one_vote_walks_the_locks_of_only_two_deep_rows() {
+    let (mut node, openings) = three_deep_rows([50_000; 3]);
+    let accepted = node.vote(&openings);
+    assert_eq!(accepted.refusals, [VoteRefusal::TooDeep { depth: 0 }]);
+    let left_out = usize::from(accepted.shortfalls[0].run);
+    assert!(accepts(&mut node, openings[left_out]));
+}
+
+/// Bug Z322. The first two bases are too low, so those openings cost nothing, and can be put in every batch.
+#[test]
+fn failing_openings_of_deep_rows_do_not_keep_another_out_of_every_batch() {
+    let (mut node, openings) = three_deep_rows([4_000, 4_000, 50_000]);
+    let is_accepted = |_| {
+        node.now.wall.0 += 1;
+        let shortfalls = node.vote(&openings).shortfalls;
+        shortfalls.iter().all(|shortfall| shortfall.run != 2)
+    };
+    assert!((0..10).any(is_accepted));
+}
+
+/// The least base of a validator that lost its disk, and was told of a payment of 30 and a rival that no account could fund.
+fn least_base_beside_an_unfunded_rival(has_more: bool) -> Option<u64> {
+    let lock = ReportedLock {
+        conflicting: Some(alice(0, u64::MAX)),
+        has_more,
+        ..alice(0, 30).into()
+    };
+    let mut node = Node::wiped();
+    node.adopt(1, &report([lock])).unwrap();
+    least_base(&mut node.joined(), 1)
+}
+
+/// Bug Z321. Alice signed only those two, and a liar says that it has dropped a third.
+#[test]
+#[should_panic(expected = "no base gets a vote")]
+fn a_false_report_of_a_dropped_rival_does_not_block_a_thaw() {
+    let least = least_base_beside_an_unfunded_rival;
+    assert_eq!(least(false), Some(30 + RESERVE));
+    assert!(least(true).is_some(), "no base gets a vote");
+}
+
+/// Bug Z324. Lane 1 has lane 0's stake and its own, and so a window of 24. Lane 2 then has 16.
+#[test]
+fn a_report_may_hold_the_openings_of_any_row_that_was_below_them_and_no_farther_ones() {
+    let mut node = Node::wiped();
+    let stakes = [ALICE.lane(0), ALICE.lane(1)].map(|lane| lane.stake_address());
+    node.settle(&[0, 1].map(|at| pay(BOB, at, stakes[at as usize], RESERVE)));
+    node.settle(&[opening(1, RESERVE)]);
+    node.settle(&[opening(2, 2 * RESERVE + 1)]);
+    assert!(node.safety.is_spent(&ALICE.lane(1)));
+
+    assert!(node.adopt(1, &report([opening(26, 500)])).is_err());
+    assert!(node.adopt(1, &report([opening(25, 500)])).is_ok());
+    // A peer that lags may still hold the long run of a lane that is spent here.
+    let late = pay(ALICE, LANE + 40, BOB, 1);
+    assert!(node.adopt(2, &report([late])).is_ok());
 }

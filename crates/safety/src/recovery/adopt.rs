@@ -140,8 +140,7 @@ impl Safety {
         let last = locks[locks.len() - 1].slot();
         let lane = last.lane();
         let Some(account) = self.ledger.row(&lane, Row::UNKNOWN) else {
-            let below = self.ledger.below(&lane);
-            return last.opens() && below.is_some_and(|row| self.is_near(row, &lane));
+            return last.opens() && self.was_ever_near(&lane);
         };
         let ahead = last.sequence.saturating_sub(account.next);
         ahead < BASE_DEPTH.into() || ahead < self.depth(&lane).into()
