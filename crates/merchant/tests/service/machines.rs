@@ -84,6 +84,13 @@ impl Shop {
         self.assert_nothing_waits().await;
     }
 
+    /// A small payout can pass one that awaits funds, so that it goes alone does not show that `path` never will.
+    async fn assert_stays_cancelled(&self, path: &str) {
+        self.assert_nothing_waits().await;
+        assert_eq!(self.get(path).await["status"], "cancelled");
+        assert_eq!(self.sent(), [100], "a cancelled payout was sent");
+    }
+
     async fn assert_resumes(&self) {
         self.insist("/v1/treasury/resume", "k", json!({})).await;
         self.paid("after the halt", 100).await;
@@ -277,7 +284,7 @@ async fn a_cancellation_holds_through_a_snapshot_of_the_machines_memory_too() {
     shop.revert().await;
     Shop::write_witness(&witness, &memory);
     shop.start().await;
-    shop.assert_nothing_waits().await;
+    shop.assert_stays_cancelled(&path).await;
 }
 
 #[tokio::test]
@@ -1828,7 +1835,7 @@ async fn a_cancellation_holds_though_the_witness_was_out_of_reach_for_its_run() 
     fs::rename(&usual, memory.path().join("cover")).unwrap();
     fs::rename(&aside, &usual).unwrap();
     shop.start().await;
-    shop.assert_nothing_waits().await;
+    shop.assert_stays_cancelled(&path).await;
 }
 
 /// The first instance has found that it was called absent, and the second's log still says so. An old disk takes away
