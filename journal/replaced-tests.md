@@ -1203,3 +1203,72 @@ An independent reviewer read every change to a test from `d64283d` to `bea75e0`.
 
 An independent reviewer agreed that the old test can raise a false alarm, but found the new one slightly weaker. It hides a failure to finish whenever all holders later lose their disks, even if the transfer had been passed on or was long overdue.
 So it was undone, and the lab is as it was. A rule as strict would first have to show that no honest validator holds the transfer. That was not built.
+
+## A third audit: anchors, lanes and the send log's table
+
+A model that wrote none of these read every older test, oracle and planted bug that has lost a line since `8cf3c353`. The verdicts are model-labelled, and are by reading unless they say otherwise.
+No file of `scenarios/` changed. Imports from the split of `lantern_core`, new signatures, `Genesis::EPOCH` in fixtures and the TypeScript linter's rewrites changed no assertion, and are not listed.
+The new epoch does change each test network's id, and so whose turn it is. A seed is therefore not the run that it was.
+
+### Mass reboots now need anchors
+
+The price was decided beforehand: with no anchors, a mass reboot beside dark validators waits for an operator. Each test that demanded otherwise must pass with anchors at its old limits, and have a twin that shows the wait and its end. All are in `crates/sim/tests/traps`.
+
+| Test | Its twin with no anchors | Verdict |
+|---|---|---|
+| `reboots.rs`: `a_whole_cluster_reboots_by_itself_with_fewer_than_f_dark` | `doubts.rs`: `a_mass_reboot_beside_more_dark_waits_until_operators_vouch` | Decided. Only the anchors are new, and the limit is still 11 s. The twin has the same seven and one dark. It sees nobody vote for 120 s, vouches, and pays. `cli/tests/validator/reboots.rs` runs the real `lantern trust`. |
+| `reboots.rs`: `a_doubter_that_gives_no_report_holds_up_a_reboot_for_only_three_seconds`, and `full_disks_that_lack_nothing_come_back_from_a_reboot_of_all` | `doubts.rs`: `a_doubter_that_gives_no_report_holds_up_a_reboot_of_seven_…` | **Were weaker, and are restored.** Both kept their bodies, and the first was renamed. But reports now come before their crash at 9 s, so nobody was missing any more, and neither ran with anchors. `one_that_goes_early_holds_up_no_anchored_reboot_even_of_full_disks` now does, with the same 4.5 s, and crashes at 0, 6 and 9 s. |
+| `reboots.rs`: `a_reboot_beside_f_silent_validators_needs_no_operator` (K10) | `with_f_dark_a_reboot_ends_at_its_operators_word`, unchanged | Stricter: it was expected to fail. |
+| `reboots.rs`: `power_cuts_in_quick_succession_leave_time_to_pay` (Z200) | `with_no_anchors_a_payment_waits_until_…` | Stricter: it was expected to fail, and keeps its 30 s. It skips its hand-made quarantine, rightly, since the simulator's anchored start imposes any that is due. **`lantern trust` does not end the twin's wait.** The end of the cuts does. |
+| `reboots.rs`: `a_reboot_of_all_on_fast_clocks_ends_once_they_are_set` (Z281) | The last two tests of `doubts.rs` | Stricter: it must now also pay. The twin's wait is ended by `lantern recover` on each validator, and not by `trust`. |
+| `standstills.rs`: `and_with_clocks_at_the_very_edge_of_the_bound` (Z66), renamed | `doubters_with_clocks_at_the_very_edge_…` | Stricter, with the same 1,999 ms. The twin's wait ends once the clocks are closer. |
+| `sim/src/world/calm.rs`: operators also vouch if at most `2f` voters are left and over `m` may be missing | | Decided, and no wider than that. It vouches only for doubters, and only once the storm is over. |
+
+### The expected failures
+
+| Bug | What became of its test | Verdict |
+|---|---|---|
+| V1, Z262, Z272, Z201 in `traps/reboots.rs`; Z170, Z244 in `merchant/tests/service/missing.rs`; Z159 in `indexer/tests/indexer/clickhouse.rs`; Z248 in `client/tests/sdk/wallet.rs`; Z267 in `earlier-locks.test.ts` | Plain | Stricter. None needs an anchor, and none has an easier workload. Z267's repeat has 120 s, since its 1.5 s only ended a stall that was expected. |
+| V1's snapshot of memory, in `traps/amnesia.rs` | Plain with anchors, and still expected to fail without | Stricter. It need no longer join while the other voter is cut off, which K10 rules out, and the second spend is tried before and after. The argument for the rest holds: such a machine is bit for bit one that never voted. So does the one for `n − 2f − m` old disks, which the model finds exact. |
+| K10's lost disk, in `traps/amnesia.rs` | It now asserts the wait, and its end | Decided. The argument holds at `n = 3f + 1` alone, and `doubts.rs` shows that five and eight recover. |
+| J22, in `traps/amnesia.rs` | It asserts that the first vote can never count, and that the rival settles | Decided. This argument and K10's assume that a vote is stored only on the disk that is lost. An anchor that held the votes, and not only the log's head, would escape both. So they are limits of this protocol, and not of every one. |
+| J21, in `traps/reading.rs`; G2, in `gateway-rules/tests/gateway/asking.rs` | Unchanged, and still expected to fail | Both arguments hold: each gives two runs that look the same, and need different answers. Both are stated limits. |
+| Z66, Z281, Z200 with no anchors | Plain twins that assert the wait | **Not shown to be beyond a fix.** They are the cost of declining an anchor, and the operator's guide or the design states each. Z66 also still holds for an anchored validator that has lost its disk. |
+| K3, now in `indexer/tests/indexer/vaults.rs` | Plain, and it has a vault | Decided. It first asserts the old 65 holes. With bounded storage the argument by counting holds. No vault is set by default, so the loss is now [a stated limit](../docs/security.md#answers-that-are-less-than-whole). |
+| Z50, Z118, Z192, Z193, in `merchant/tests/service/machines.rs` | Plain, with the log in a table | Stricter, but for the next row. With files the argument holds, since the machine is as if the request had never come. That is a stated limit. No test now plays Z50, Z118 or Z169 with files. |
+| `a_cancellation_holds_through_a_snapshot_…` (Z50) and `a_cancellation_holds_though_the_witness_…` (Z169) | They ended by paying 100, and seeing nothing else go | **Were weaker, and are restored.** A small payout passes one that awaits funds, so a revived payout could have gone just afterwards. Both now also assert that it is cancelled. |
+| Z194, in `missing.rs` | Plain. Its ten tries run side by side | Each try is as strict. Together they are **a little weaker**, since one stall of the machine can now spare all ten. That was left: in turn they took 220 s, and `cli/tests/credits.rs` plays the same on real processes. |
+| Z6, in `traps/reboots.rs` | Plain. Its rivals had grown from 1 and 3 to 100, in `07d4cb5a` | The growth was needed: a lock now keeps its heaviest rival, so small ones no longer push the payment out. But the old workload had gone untested, so it now runs both. |
+| K11, in `gateway-rules/tests/gateway/feed.rs` | **Inverted:** it asserts that the gateway reports a gap | Decided: a gap now means "unproved", and the SDKs look for a proof. `cli/tests/credits.rs` tests that, on a gap which a proxy injects. A client of the bare feed is told as before. |
+| K4 and Z186, three tests in `client/tests/sdk/wallet.rs` | They no longer ask that no rival is signed, but that a thaw holds only the larger one and a reserve | Decided, and K4's argument holds. They run only on a network that can thaw, so **nothing tests these on an older one, where the account still freezes.** The gateway's four tests of Z186 are still expected to fail, and had lost their row. Z186 is back among [the known issues](../docs/known-issues.md), and K4 is a stated limit. |
+
+Every other test that is expected to fail has a row or a stated limit.
+
+### Other changes
+
+| Change | Verdict |
+|---|---|
+| `traps/reading.rs`: `frozen_dust_is_paged` failed under the new id, and was put back on its old network | As strict, since that is its old run. But it left paging untested where accounts can thaw. A second test now covers that, and asks 500 ms later. |
+| `traps/reboots.rs`: `nor_when_all_reboot_and_the_other_voter_is_merely_the_last_to_report` was not changed, but its pause at 9.9 s now comes after the reports | **Was weaker, and is restored:** it also pauses at 6.9 s. `nor_when_their_clocks_are_set_back_…` still strikes during the doubt, which cannot end before 11.5 s. |
+| `traps/review.rs`: `rivals_never_hide_a_pocketed_payment_…` pays 1, and not 100. `cli/tests/validator/pockets.rs`: the decoys are over 100 | As strict, for Z6's reason. Each still makes a recovery drop the payment, and asserts all that it did. |
+| `07d4cb5a`'s third edit, in `protocol/tests/protocol/checkpoints.rs`, counts a row's slots within its lane | As strict. In lane 0 it is the same sum. |
+| `traps/review.rs`, `sim/tests/lasting.rs` and `protocol/tests/protocol/{forgeries,wire}.rs` know of `RelayPayload::Joining` | As strict. |
+| `sim/src/cluster/watch.rs` excuses a lock in a spent lane, and a rival opening that a lock has dropped. `world/readers.rs` lets a list be incomplete in seeds with lanes | Decided. Neither touches a run with no opening in a seed without lanes. In seeds with lanes the second excuses any payment up to the sum that the list admits, blocked or not. |
+| `sim/src/cluster/faults.rs`: an anchored validator on an old disk no longer counts among the `f` | Stricter. |
+| `crates/checker/src` keeps each lane apart | As strict for an account that never thaws, and it gains a check of bases. For one that has thawed, `judge.rs` **does not hold reads to the final ledger**, though `reads.rs` still bounds them. |
+| `checker/tests/promises/main.rs`: unfinished abandoned transfers break P6, and not P2 | As strict. The run still fails, and nothing in it had been confirmed. |
+| `planted-bugs.toml`: three bugs went with their code, and 38 came | As strict. Each of the three has a successor. `the-quickest-doubters-are-enough` names a new test, and the other edits follow code that moved. |
+| `cli/tests/hostile_gateways.rs`: two frozen accounts now thaw, where `pay` failed. Its mock gateways answer in the shape of `/lanes` | Decided. The tests assert the new lane and the exact sum held, and that false proofs leave Alice in lane 0. |
+| `cli/tests/treasury.rs` expects slots 1, 2, 3 and 5 | Decided: each start proves its slot with a transfer. It still shows that nothing is paid twice. |
+| `client/tests/sdk/wallet.rs`: the hidden lock is for 100. `cli/tests/genesis.rs` tampers with the new epoch. `merchant/tests/service/office.rs` first undoes migration 6. The fakes in `gateway.rs`, `fake.rs`, `fake.ts` and the indexer's `world.rs` answer more | As strict. |
+| `browser.test.ts`: a reopened wallet must not send a timed-out payment unasked | Decided, and it keeps its last assertions. |
+| `indexer/tests/indexer/{clickhouse,searches}.rs` lose their branches for ClickHouse 18.16 (Z158), which is now refused | Decided. A proxy plays the old server. |
+| `scripts/test-clickhouse` runs every test on the current engine, behind an HTTP server of ours | Stricter about the engine. But **no test now meets ClickHouse's own HTTP server.** None that is current could be installed. |
+| The indexer's `it_agrees_with_a_plain_set…` draws 20 sequences in each of three lanes, where it drew 40 in one | As strict. |
+
+### New tests
+
+None of the new Rust tests is ignored, and each asserts something, if only through a helper. Those that return early without PostgreSQL or ClickHouse are all run by `scripts/test-postgres` or `scripts/test-clickhouse`, and `scripts/test-anchor` runs the target that `cargo test` passes over.
+
+One bounded the wall clock: in `sdk/typescript/test/live/thaw.test.ts`, two devices had to pay again within 10 s. It failed twice on a loaded machine, at 10.6 and 10.8 s, and was then moved to run alone.
+Speed is for a benchmark to show, so it now asserts the outcome with the suite's usual patience. **No test holds a thaw to 10 s,** and [the lab's figures](decisions/a-wallet-that-thaws.md) are the evidence for that.

@@ -1,6 +1,6 @@
 # Z186: A restored wallet missed a lock that one validator held, and froze its account
 
-> 2027-01-03, `ab8ca85`. **Fixed** on a network that can thaw: see [the last section](#closed-by-thawing).
+> 2027-01-03, `ab8ca85`. **Partly fixed.** The account now thaws, on a network that can: see [the last section](#closed-by-thawing).
 
 ## How it showed
 
