@@ -1222,6 +1222,7 @@ The price was decided beforehand: with no anchors, a mass reboot beside dark val
 | `reboots.rs`: `power_cuts_in_quick_succession_leave_time_to_pay` (Z200) | `with_no_anchors_a_payment_waits_until_…` | Stricter: it was expected to fail, and keeps its 30 s. It skips its hand-made quarantine, rightly, since the simulator's anchored start imposes any that is due. **`lantern trust` does not end the twin's wait.** The end of the cuts does. |
 | `reboots.rs`: `a_reboot_of_all_on_fast_clocks_ends_once_they_are_set` (Z281) | The last two tests of `doubts.rs` | Stricter: it must now also pay. The twin's wait is ended by `lantern recover` on each validator, and not by `trust`. |
 | `standstills.rs`: `and_with_clocks_at_the_very_edge_of_the_bound` (Z66), renamed | `doubters_with_clocks_at_the_very_edge_…` | Stricter, with the same 1,999 ms. The twin's wait ends once the clocks are closer. |
+| `check/attacks.go`: the act `reboot-all` is unchanged, and now breaks P5 with no anchors | `reboot-all-trusted` | Decided. `anchored-reboot-all` has the same limits beside two faulty validators, and CI plays it. |
 | `sim/src/world/calm.rs`: operators also vouch if at most `2f` voters are left and over `m` may be missing | | Decided, and no wider than that. It vouches only for doubters, and only once the storm is over. |
 
 ### The expected failures
@@ -1257,6 +1258,8 @@ Every other test that is expected to fail has a row or a stated limit.
 | `sim/src/cluster/faults.rs`: an anchored validator on an old disk no longer counts among the `f` | Stricter. |
 | `crates/checker/src` keeps each lane apart | As strict for an account that never thaws, and it gains a check of bases. For one that has thawed, `judge.rs` **does not hold reads to the final ledger**, though `reads.rs` still bounds them. |
 | `checker/tests/promises/main.rs`: unfinished abandoned transfers break P6, and not P2 | As strict. The run still fails, and nothing in it had been confirmed. |
+| `check/{checks,judge,indexer,main,network,wallet}.go` ask whether a slot has settled in its own lane, and add an account's lanes up. `faults.go` draws five more acts after the old ones | As strict for an account with one lane. |
+| `check/main.go` asks a validator for its last ledger again for up to 30 s. One answer had passed the check's own 2 s on a loaded machine, and was judged as an empty ledger | The old rule was wrong: no promise gives that list 2 s. It is as strict about what the ledger holds, and a validator that never answers still fails. |
 | `planted-bugs.toml`: three bugs went with their code, and 38 came | As strict. Each of the three has a successor. `the-quickest-doubters-are-enough` names a new test, and the other edits follow code that moved. |
 | `cli/tests/hostile_gateways.rs`: two frozen accounts now thaw, where `pay` failed. Its mock gateways answer in the shape of `/lanes` | Decided. The tests assert the new lane and the exact sum held, and that false proofs leave Alice in lane 0. |
 | `cli/tests/treasury.rs` expects slots 1, 2, 3 and 5 | Decided: each start proves its slot with a transfer. It still shows that nothing is paid twice. |
