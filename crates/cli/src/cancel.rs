@@ -9,6 +9,8 @@ use anyhow::{Context as _, Result, bail};
 use lantern_client::{Cancellation, Wallet};
 use serde_json::json;
 
+const NO_SUCH_ID: &str = "this wallet has no payment with that id";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The payment's sequence [default: that of the only pending payment]
@@ -28,7 +30,11 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let wallet = args.wallet.unlock(wallet)?;
     let network = wallet.client().network();
 
-    match wallet.cancel(sequence).await? {
+    let outcome = match &args.id {
+        Some(id) => wallet.cancel_named(id).await?.context(NO_SUCH_ID)?,
+        None => wallet.cancel(sequence).await?,
+    };
+    match outcome {
         Cancellation::Cancelled(receipt) => {
             let text = format!(
                 "Cancelled: it was not paid, and never will be. This transfer took its slot:\n{}",
@@ -51,9 +57,7 @@ impl Args {
             return Ok(sequence);
         }
         let sent = match &self.id {
-            Some(id) => {
-                (wallet.find(id).await?).context("this wallet has no payment with that id")?
-            }
+            Some(id) => (wallet.find(id).await?).context(NO_SUCH_ID)?,
             None => match &wallet.pending(2).await?[..] {
                 [] => bail!("this wallet has no payment to send; see `lantern history`"),
                 [only] => only.clone(),

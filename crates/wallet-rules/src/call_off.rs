@@ -64,7 +64,7 @@ pub enum CallOff {
 
 impl Rules {
     /// What to do about `transfer`, once every earlier slot of `row` has settled. `is_shown` if a gateway or a validator
-    /// has shown it.
+    /// has shown it, or another transfer that the row can pay in its slot.
     pub fn call_off(
         &self,
         transfer: &Transfer,

@@ -70,6 +70,8 @@ export class Outbox {
   readonly #upkeep: Folder<Transfer>;
   /** The claims that the payer no longer wants paid, by sequence. */
   readonly #withdrawn: Folder<true>;
+  /** The claims at a till whose call has failed, by sequence. */
+  readonly #lapsed: Folder<true>;
 
   constructor(store: Store, network: string, account: string) {
     const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
@@ -78,6 +80,7 @@ export class Outbox {
     this.#shown = folder("shown");
     this.#upkeep = folder("upkeep");
     this.#withdrawn = folder("withdrawn");
+    this.#lapsed = folder("lapsed");
   }
 
   /** Whether `transfer` got its slot. */
@@ -103,6 +106,15 @@ export class Outbox {
 
   async isWithdrawn(sequence: number): Promise<boolean> {
     return (await this.#withdrawn.read(sequence)) === true;
+  }
+
+  /** Ends the leave to send a payment at a till. Its call can fail long before its time is up. */
+  async lapse(sequence: number): Promise<void> {
+    await this.#lapsed.create(sequence, true);
+  }
+
+  async hasLapsed(sequence: number): Promise<boolean> {
+    return (await this.#lapsed.read(sequence)) === true;
   }
 
   /** Keeps transfers that the network has shown, whose signatures have been checked. */

@@ -126,7 +126,7 @@ export class View {
   async pauseOf({ transfer, till }: Claim): Promise<"unasked" | "cancelling" | undefined> {
     const verdict = till ? sending(till, Date.now() / 1000) : "send";
     if (verdict === "call_off" || (await this.#outbox.isWithdrawn(transfer.sequence))) return "cancelling";
-    return verdict === "ask" ? "unasked" : undefined;
+    return verdict === "ask" || (await this.#outbox.hasLapsed(transfer.sequence)) ? "unasked" : undefined;
   }
 
   /**

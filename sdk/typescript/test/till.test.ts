@@ -54,6 +54,21 @@ describe("a payment that timed out at a till", { concurrency: true }, () => {
     }
   });
 
+  test("is not sent by the next payment, however early its call failed", async (t) => {
+    const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+    const url = await gateway(t, ledger, (answer) => (answer === "pending" ? "not_found" : answer));
+    const open = () => new Wallet(new Client(network, [url], PATIENT), alice, store);
+    ledger.stalled = true;
+    await assert.rejects(open().payLink(formatLink(network, order(450))), { code: "pending" });
+    ledger.seen.clear();
+    ledger.stalled = false;
+
+    await assert.rejects(open().pay(order(1)), { code: "blocked" });
+    assert.deepEqual(amounts(ledger), []);
+    await open().resend(transfer);
+    assert.deepEqual(amounts(ledger), [450]);
+  });
+
   test("is called off once its link has expired, whoever asks", async (t) => {
     const { ledger, open } = await timedOut(t, 2);
     await assert.rejects(open().pay({ ...order(450), expires: 2 }), { code: "expired" });

@@ -42,6 +42,9 @@ impl Wallet {
         let synced = wallet.vet(payments, self.opened_at).await?;
         let (signed, new) = wallet.sign_first(1, payments, synced).await?;
         let sequence = signed[0].transfer.sequence;
+        if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
+            wallet.check_lane().await?;
+        }
         wallet.ask_again(Some(sequence)).await?;
         let outcome = wallet.confirm(signed[0].transfer).await;
         if outcome.is_err() {
@@ -134,6 +137,22 @@ impl Wallet {
         paid.map_err(|error| error.after_signing(new))
     }
 
+    /// Whether any of `payments` is signed and pending.
+    async fn has_pending(&self, payments: &[Payment]) -> Result<bool, Error> {
+        let keys: Vec<_> = payments.iter().filter_map(|it| it.key.clone()).collect();
+        self.transact(move |books| {
+            if books.next_named(0)?.is_some() {
+                for key in &keys {
+                    if (books.by_key(key)?).is_some_and(|sent| sent.fate == Fate::Pending) {
+                        return Ok(true);
+                    }
+                }
+            }
+            Ok(false)
+        })
+        .await
+    }
+
     /// Does the work of [`Self::pay_all`], and adds to `new` for each transfer that it signs.
     async fn pay_runs(
         &self,
@@ -141,6 +160,9 @@ impl Wallet {
         mut progress: impl FnMut(usize),
         new: &mut usize,
     ) -> Result<Vec<Sent>, Error> {
+        if self.has_pending(payments).await? {
+            self.check_lane().await?;
+        }
         if !self.held().await?.is_empty() {
             // Some of these may have been paid since, or be free to pay anew.
             self.clear_way(Wish::default()).await?;

@@ -243,7 +243,10 @@ fn place(books: &Transaction<'_>, run: &[Payment], next: u64) -> Result<u64, Err
     Ok(end)
 }
 
-fn unsigned(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Payment>, Error> {
+pub(super) fn unsigned(
+    books: &Transaction<'_>,
+    payments: &[Payment],
+) -> Result<Vec<Payment>, Error> {
     let mut new = Vec::new();
     for payment in payments {
         if lookup(books, payment)?.is_none() {

@@ -93,18 +93,14 @@ impl Wallet {
         let wallet = self.timed(1);
         // The transfer that was last sent and did not settle, and how long it was given.
         let mut stuck: Option<(Transfer, Duration)> = None;
-        let mut opened = None;
+        // An opening that an earlier call left on its way serves as well as a new one.
+        let left = rows.top.lane();
         loop {
-            let has_opened = opened.is_some_and(|lane| rows.top.lane() >= lane);
-            let wants_lane = wish.wants_lane && !has_opened;
+            let wants_lane = wish.wants_lane && rows.top.lane() == left;
             let wish = Wish { wants_lane, ..wish };
             let transfer = match wallet.plan(rows.top, wish, stuck.map(|it| it.0)).await? {
                 Step::Pay => break,
-                Step::Finish(transfer) => transfer,
-                Step::Open(opening) => {
-                    opened = Some(opening.lane().number);
-                    opening
-                }
+                Step::Finish(transfer) | Step::Open(transfer) => transfer,
                 stopped => return Err(self.cannot_open(stopped, rows.top).await?),
             };
 
@@ -128,6 +124,16 @@ impl Wallet {
             Ok(Err(Error::Unanswered(_))) | Err(_) => Ok(top),
             Ok(Err(error)) => Err(error),
         }
+    }
+
+    /// Comes before a call sends named payments that an earlier call left. Another copy may since have closed their lane,
+    /// and paid them in the next, and a closed lane still pays what it can afford.
+    pub(super) async fn check_lane(&self) -> Result<(), Error> {
+        let named = self.transact(|books| Ok(books.next_named(0)?));
+        if self.client.network().thaws() && named.await?.is_some() {
+            self.survey().await.map_err(unfinished)?;
+        }
+        Ok(())
     }
 
     /// Reads every row, and records what that shows.

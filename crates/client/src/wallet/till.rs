@@ -3,10 +3,10 @@
 //! A customer whose payment times out pays cash, and leaves. So that payment is sent only during a call that asks for it,
 //! and never after its link has expired. Its slot must still be filled before the account can go on.
 
-use super::{Fate, Wallet, send::held, thaw::unfinished};
+use super::{Fate, Payment, Sent, Wallet, send::held, thaw::unfinished};
 use crate::{Error, format_money};
 use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
-use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish};
+use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, calls_off};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::time::sleep;
 
@@ -34,21 +34,48 @@ impl Wallet {
     /// Calls off the payment with this `sequence`, after finishing any that are pending before it. This folder never sends
     /// it again, even if this fails, unless the network shows that it holds it. Once it is cancelled, its key is free.
     pub async fn cancel(&self, sequence: u64) -> Result<Cancellation, Error> {
-        let sent = self.transact(move |books| {
-            let sent = books
-                .by_sequence(sequence)?
-                .ok_or(Error::NotSigned(sequence))?;
-            let till = Till {
-                unasked_until: 0,
-                expires: Some(0),
-            };
-            books.set_till(sequence, till)?;
-            Ok(sent)
-        });
-        match self.timed(1).confirm(sent.await?.signed.transfer).await {
-            Ok(receipt) => Ok(Cancellation::Paid(receipt)),
-            Err(Error::Beaten(winner)) => Ok(Cancellation::Cancelled(*winner)),
-            Err(error) => Err(error),
+        let sent = self.transact(move |books| Ok(books.by_sequence(sequence)?));
+        (self.cancel_sent(sent.await?.ok_or(Error::NotSigned(sequence))?)).await
+    }
+
+    /// As [`Self::cancel`], for the payment with this `key`, if there is one. Another copy may have made it.
+    pub async fn cancel_named(&self, key: &str) -> Result<Option<Cancellation>, Error> {
+        match self.find(key).await? {
+            Some(sent) => self.cancel_sent(sent).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn cancel_sent(&self, sent: Sent) -> Result<Cancellation, Error> {
+        let (wallet, transfer) = (self.timed(1), sent.signed.transfer);
+        let till = Till {
+            unasked_until: 0,
+            expires: Some(0),
+        };
+        self.transact(move |books| Ok(books.set_till(transfer.sequence, till)?))
+            .await?;
+        wallet.check_lane().await?;
+        let winner = match wallet.confirm(transfer).await {
+            Err(Error::Beaten(winner)) => *winner,
+            outcome => return outcome.map(Cancellation::Paid),
+        };
+        let Some(key) = sent.key.filter(|_| !calls_off(winner.transfer())) else {
+            return Ok(Cancellation::Cancelled(winner));
+        };
+
+        // The folder that took its slot may have paid it in another.
+        let payment = Payment {
+            recipient: transfer.recipient,
+            amount: transfer.amount,
+            reference: transfer.reference,
+            key: Some(key.clone()),
+        };
+        wallet.vet_from(transfer.sequence, &[payment], 0).await?;
+        match self.find(&key).await? {
+            Some(sent) if sent.fate != Fate::Beaten => {
+                (wallet.confirm(sent.signed.transfer).await).map(Cancellation::Paid)
+            }
+            _ => Ok(Cancellation::Cancelled(winner)),
         }
     }
 
@@ -144,20 +171,23 @@ impl Wallet {
                 if fate != Some(Fate::Pending) {
                     return Ok(None);
                 }
-                let is_shown = books.signature_of(&transfer)?.is_some();
-                match rules.call_off(&transfer, &top, is_shown, has_waited) {
+                // A filler would also be the rival of what another device has in this slot.
+                let known = books.all_known()?;
+                let mut claims = rules.claims(&top, &known).concat().into_iter();
+                let shown = claims.find(|it| it.sequence == transfer.sequence);
+                match rules.call_off(&transfer, &top, shown.is_some(), has_waited) {
                     CallOff::Fill(filler) if !signer.sign(&books, filler)? => {
                         Err(held("it needs its passphrase to call a payment off".into()))
                     }
-                    step => Ok(Some(step)),
+                    step => Ok(Some((step, shown.unwrap_or(transfer)))),
                 }
             });
             match step.await? {
                 None => {}
-                Some(CallOff::Settled) => wallet.close_slot(transfer.sequence).await?,
-                Some(CallOff::Wait) => sleep(PATIENCE.min(wallet.client.time_left())).await,
-                Some(CallOff::Finish) => _ = wallet.press(transfer, PATIENCE).await?,
-                Some(CallOff::Fill(filler)) => _ = wallet.press(filler, PATIENCE).await?,
+                Some((CallOff::Settled, _)) => wallet.close_slot(transfer.sequence).await?,
+                Some((CallOff::Wait, _)) => sleep(PATIENCE.min(wallet.client.time_left())).await,
+                Some((CallOff::Finish, shown)) => _ = wallet.press(shown, PATIENCE).await?,
+                Some((CallOff::Fill(filler), _)) => _ = wallet.press(filler, PATIENCE).await?,
             }
             has_waited = true;
         }

@@ -6,6 +6,7 @@ mod copies;
 mod fake;
 mod invoices;
 mod keys;
+mod left_behind;
 mod links;
 mod old_folders;
 mod thawing;

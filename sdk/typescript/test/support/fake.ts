@@ -122,13 +122,13 @@ export class Ledger extends EventEmitter {
   }
 }
 
-export function certify(transfer: Transfer): Receipt {
-  const { inclusions, certificate } = certifyRun([transfer]);
+export function certify(transfer: Transfer, on = network): Receipt {
+  const { inclusions, certificate } = certifyRun([transfer], on);
   return { inclusion: inclusions[0]!, certificate };
 }
 
 /** A bundle of one whole run, whose length is a power of two. */
-export function certifyRun(run: Transfer[]): Bundle {
+export function certifyRun(run: Transfer[], on = network): Bundle {
   let running: Uint8Array = new Uint8Array(32);
   let level = run.map((transfer, offset) => {
     running = hash("run", running, hex(transferId(transfer), 32));
@@ -142,11 +142,11 @@ export function certifyRun(run: Transfer[]): Bundle {
   }
 
   const [root, seal, issued, leaves] = [level[0]!, new Uint8Array(32), Date.now(), run.length];
-  const ballot = join(u64(network.genesis.epoch), u64(issued), u32(leaves), root, seal, u32(0));
+  const ballot = join(u64(on.genesis.epoch), u64(issued), u32(leaves), root, seal, u32(0));
   const votes = QUORUM.map((key, voter) => ({
     voter,
     shortfalls: [],
-    signature: key.sign("lantern/vote", network.message(ballot)),
+    signature: key.sign("lantern/vote", on.message(ballot)),
   }));
   return {
     inclusions: run.map((transfer, leaf) => {

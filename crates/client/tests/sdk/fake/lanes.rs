@@ -18,6 +18,8 @@ pub enum Contests {
     FirstWins,
     /// Both stay locked for ever.
     Deadlock,
+    /// The gateway refuses it, and does not show the first.
+    Silent,
 }
 
 impl Fake {
@@ -75,6 +77,9 @@ impl Fake {
         {
             if contests == Contests::Deadlock && !locks.contains(&signed) {
                 self.ledger().locks.push(signed);
+            }
+            if contests == Contests::Silent {
+                return Some(problem(Code::Invalid));
             }
             let second = signed;
             return Some(Problem {

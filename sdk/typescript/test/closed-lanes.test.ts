@@ -1,0 +1,105 @@
+// A restored wallet meets a closed lane that holds money, and no gateway says for whom.
+
+import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { addressBytes } from "../src/address.ts";
+import { bool, decimal, hex, join, u16, u32, u64 } from "../src/bytes.ts";
+import { hash } from "../src/crypto.ts";
+import { Client, Network, Wallet, type SignedTransfer, type Transfer } from "../src/index.ts";
+import { firstOf } from "../src/lane.ts";
+import { fileStore } from "../src/node.ts";
+import type { Query } from "../src/read.ts";
+import { NO_REFERENCE } from "../src/transfer.ts";
+import { certify, OPENING } from "./support/fake.ts";
+import { scratch, serve } from "./support/harness.ts";
+import { order } from "./support/orders.ts";
+import { alice, key, vectors } from "./support/vectors.ts";
+
+const network = new Network({ ...vectors.genesis.json, epoch: 2 ** 32 });
+const reserve = BigInt(network.genesis.parameters.reserve);
+const HELD = 450n;
+const base = HELD + reserve;
+const sender = alice.address;
+
+/** A quorum's answer about `lane`, once `settled` has settled. */
+function readLane({ nonce, account, lane }: Query & { lane: number }, settled: Transfer[]) {
+  const [closed, open] = [0, 1].map((lane) => {
+    const paid = settled.filter(({ sequence }) => sequence >= firstOf(1) === (lane === 1));
+    return { next: firstOf(lane) + paid.length, sum: paid.reduce((sum, it) => sum + BigInt(it.amount), 0n) };
+  });
+  const [credited, debited] = [OPENING + 1n + closed!.sum, base + open!.sum];
+  const counters = {
+    lane_next: lane === 0 ? closed!.next : open!.next,
+    lane_balance: `${lane === 0 ? base - closed!.sum : credited - debited}`,
+    lane_debited: `${lane === 0 ? closed!.sum : debited}`,
+    next: open!.next,
+    credited: `${credited}`,
+    debited: `${debited}`,
+    paid: `${closed!.sum + open!.sum}`,
+    held: `${HELD - closed!.sum}`,
+    undecided: false,
+  };
+  const numbers = join(
+    u64(counters.lane_next),
+    decimal(counters.lane_balance, 8),
+    decimal(counters.lane_debited, 16),
+    u64(counters.next),
+    ...[counters.credited, counters.debited, counters.paid].map((total) => decimal(total, 16)),
+    decimal(counters.held, 8),
+    bool(false),
+  );
+  const root = hash("leaf", hex(nonce, 16), addressBytes(account), u16(lane), numbers);
+  const witnesses = [0, 1, 2].map((signer) => {
+    const signature = key(signer + 1).sign("lantern/lanes", network.message(join(u32(1), root)));
+    return { signer, counters, path: [], signature };
+  });
+  return { leaf: 0, leaves: 1, witnesses };
+}
+
+/** A gateway that shows no locks. If `isLocked`, nothing in the closed lane can settle. */
+async function restored(t: TestContext, isLocked: boolean) {
+  const opening = { sender, sequence: firstOf(1), recipient: sender, amount: "1", reference: NO_REFERENCE };
+  const settled: Transfer[] = [opening];
+  const url = await serve(t, async (request, response) => {
+    const path = request.url!;
+    const answer = (value: unknown) => response.end(JSON.stringify(value));
+    if (path === "/v1/reads/lane") return answer(readLane((await json(request)) as any, settled));
+    if (path === "/v1/receipts") return answer({ state: "settled" });
+    if (path.endsWith("/lanes")) return answer({ locks: [] });
+    if (path === "/v1/transfers") {
+      const { transfer } = (await json(request)) as SignedTransfer;
+      const isNew = settled.every(({ sequence }) => sequence !== transfer.sequence);
+      if (isNew && !(isLocked && transfer.sequence < firstOf(1))) settled.push(transfer);
+      if (!isNew || settled.includes(transfer)) return answer(certify(transfer, network));
+    }
+    const found = settled.find(({ sequence }) => path.endsWith(`/receipts/${sequence}`));
+    if (found) return answer(certify(found, network));
+    return response.writeHead(400).end(JSON.stringify({ code: "not_found", detail: "", retry: false }));
+  });
+  const client = new Client(network, [url], { timeoutMs: 120_000 });
+  return { settled, wallet: new Wallet(client, alice, fileStore(scratch(t))) };
+}
+
+test("an order that a hidden lock may pay is paid only with consent", async (t) => {
+  const { settled, wallet } = await restored(t, true);
+  await assert.rejects(wallet.pay(order(Number(HELD))), { code: "unsure" });
+  assert.equal(settled.length, 1);
+
+  await wallet.pay(order(Number(HELD) + 1));
+  await wallet.pay({ ...order(Number(HELD)), notPaidBefore: true });
+});
+
+test("an order is paid once a refund has shown that no lock was hidden", async (t) => {
+  const { settled, wallet } = await restored(t, false);
+  // A slow machine may not see the refund through in one call.
+  for (let isPaid = false; !isPaid;)
+    isPaid = await wallet.pay(order(Number(HELD))).then(
+      () => true,
+      (error) => (error.code === "unsure" ? false : Promise.reject(error)),
+    );
+  assert.deepEqual(
+    settled.map(({ sequence }) => sequence),
+    [firstOf(1), 0, firstOf(1) + 1],
+  );
+});
