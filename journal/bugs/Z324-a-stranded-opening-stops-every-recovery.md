@@ -21,7 +21,7 @@ Up to 64 rows are looked at for a reported opening. A liar can plant no opening 
 
 ## Tests
 
-Both tests in [`windows.rs`](../../crates/sim/tests/traps/lanes/windows.rs), and `a_report_may_hold_the_openings_of_any_row_that_was_below_them_and_no_farther_ones` in [`tests.rs`](../../crates/safety/src/lanes/tests.rs).
+The staked owner's storm in [`storm.rs`](../../crates/sim/tests/traps/lanes/storm.rs), both tests in [`windows.rs`](../../crates/sim/tests/traps/lanes/windows.rs), and `a_report_may_hold_the_openings_of_any_row_that_was_below_them_and_no_farther_ones` in [`tests.rs`](../../crates/safety/src/lanes/tests.rs).
 
 ## The independent attack
 

@@ -18,6 +18,8 @@ The worst lay in an older rule that lanes had hardly touched. It assumed that a 
 **Keeping a hint from a blocked payment's holder.** A collector that has locked the opening keeps no hint, and passes it on only within its limit on what it tells everyone. So a liar handed each of 66 collectors one blocked payment every millisecond.
 The holder still knew after 644 ms. It has another way to learn: collectors also try the opening, and its own refusal of that is the hint.
 
+**A staked owner's storm.** The first storm had no stake, so every row had the same window. A second adds far openings and long runs, with wipes, reboots and a checkpoint. Without Z324's fix its first seed fails. With it, 1,000 seeds passed.
+
 ## What held by reading only
 
 | Part | The attack | Why it fails |

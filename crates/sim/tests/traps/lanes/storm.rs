@@ -100,6 +100,29 @@ impl Storm {
         self.note(what);
     }
 
+    /// Shows some validators what only a stake allows: a far opening, or a long run. Or tries a near opening below those.
+    fn offer_with_a_stake(&mut self) {
+        let founding = self.cluster.founding.clone();
+        let rows = self.alices_rows(0);
+        let row = rows[self.below(rows.len())];
+        let opening = |above, held: u64| {
+            let base = row.debited + u128::from(held + RESERVE);
+            vec![founding.opening(ALICE, row.lane().number + above, base)]
+        };
+        let choice = self.below(4);
+        for &voter in ALL {
+            let extra = self.below(2) as u64;
+            let pay = |sequence| founding.transfer(ALICE, sequence, SHOP, 1 + extra);
+            let run = match choice {
+                0 => opening(1, 60),
+                1 => (row.next..row.next + 24).map(pay).collect(),
+                _ => opening(20, 400 + extra),
+            };
+            let batch = self.cluster.batch(&run);
+            self.cluster.ask(voter, Request::Vote(batch));
+        }
+    }
+
     /// With the liar silent, one opening that leaves room for all that was signed must get every honest vote.
     fn thaw(&mut self) {
         self.cluster.crash(LIAR);
@@ -209,4 +232,34 @@ fn no_storm_overdraws_a_lane_or_leaves_the_account_frozen() {
     }
     println!("{seen:?}");
     assert!(seen["thaws"] >= seeds / 2 && seen["late payments"] > 0 && seen["late openings"] > 0);
+}
+
+/// Bug Z324. Windows and depths differ from row to row here, and each wiped or rebooted validator must still vote again.
+#[test]
+fn no_storm_of_a_staked_owner_overdraws_a_lane_or_stops_a_recovery() {
+    let seeds = std::env::var("LANES_SEEDS").map_or(10, |text| text.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut storm = Storm {
+            cluster: cluster(),
+            dice: seed,
+            signed: Vec::new(),
+            credits: 0,
+            seen: BTreeMap::new(),
+        };
+        let founding = storm.cluster.founding.clone();
+        let stake = founding.address(ALICE).stake_address();
+        (storm.cluster).pay(founding.transfer_to(ALICE, 0, stake, 2 * RESERVE), ALL);
+        for _ in 0..12 {
+            storm.offer_with_a_stake();
+            (0..4).for_each(|_| storm.step());
+        }
+        storm.strike(0, "wipes", Cluster::wipe);
+
+        storm.cluster.crash(LIAR);
+        storm.cluster.run(15_000);
+        storm.check_reads();
+        storm.deliver_everything();
+        storm.check_the_end();
+    }
 }
