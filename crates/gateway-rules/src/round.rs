@@ -144,6 +144,11 @@ impl Round {
             return;
         }
 
+        if reply == Reply::Rejected(RequestError::Early) {
+            // Its time may be held back by old readings of its peers' clocks, and it may have no other way to new ones.
+            relay::offer(context, vec![from]);
+        }
+
         self.awaited.remove(index);
         if self.awaited.len() <= context.network.size() - context.network.quorum() {
             self.quorum_at.get_or_insert(context.now);

@@ -73,7 +73,7 @@ impl Calm {
                 Stage::Over
             }
             (None, Stage::Storm) if scene.cluster.has_anchors() => {
-                mend_wires_and_clocks(scene);
+                scene.cluster.conditions = scene.plan.conditions;
                 Stage::Anchoring
             }
             (None, Stage::Storm | Stage::Anchoring | Stage::Truce) => self.mend(scene),
@@ -168,7 +168,17 @@ impl Calm {
 
     /// Makes the wires, machines and clocks behave, and begins or ends the truce.
     fn mend(&self, scene: &mut Scene) -> Stage {
-        mend_wires_and_clocks(scene);
+        scene.cluster.conditions = scene.plan.conditions;
+        for party in 0..scene.cluster.parties() as Party {
+            scene.cluster.skew(
+                party,
+                scene
+                    .dice
+                    .within(0..=scene.plan.parameters.skew_ms / 2)
+                    .cast_signed(),
+            );
+        }
+
         let recovering = recovering(scene);
         let faults = scene.cluster.founding.network.faults();
         let doubting = doubting(scene);
@@ -205,19 +215,6 @@ impl Calm {
             (false, true) => Stage::Islands,
             (false, false) => Stage::Whole,
         }
-    }
-}
-
-fn mend_wires_and_clocks(scene: &mut Scene) {
-    scene.cluster.conditions = scene.plan.conditions;
-    for party in 0..scene.cluster.parties() as Party {
-        scene.cluster.skew(
-            party,
-            scene
-                .dice
-                .within(0..=scene.plan.parameters.skew_ms / 2)
-                .cast_signed(),
-        );
     }
 }
 

@@ -1,9 +1,10 @@
 //! Relayed messages: none is written in vain, strangers cannot crowd out a listed gateway, and the author pays.
 
 use super::*;
+use lantern_gateway_rules::{Gateway, Input, Settings};
 use lantern_protocol::{
     Millis, Signed, decode, encode,
-    wire::{RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
+    wire::{RelayPayload, RelayedMessage, Reply, Request, RequestError, RequestFrame},
 };
 use std::collections::BTreeSet;
 
@@ -106,4 +107,39 @@ fn a_validator_that_asks_for_much_by_letter_uses_up_only_its_own_allowance() {
         (1..ALLOWED).contains(&bytes),
         "{bytes} bytes went back to the flooder"
     );
+}
+
+/// Z380. Each validator goes by what its peers' clocks last read, and only a relay can bring it newer readings.
+#[test]
+fn slow_clocks_that_are_set_as_validators_lose_each_other_stop_no_payment() {
+    let mut cluster = honest_cluster();
+    ALL.iter().for_each(|&id| cluster.skew(id, -10_000));
+    cluster.run(6_000);
+    for &id in ALL {
+        cluster.isolate(id);
+        cluster.skew(id, 0);
+    }
+    cluster.run(30_000);
+
+    // Its own clock alone must not move a validator's time.
+    let payment = cluster.founding.transfer(ALICE, 0, SHOP, 1);
+    let batch = cluster.batch(&[payment]);
+    for &id in ALL {
+        assert_eq!(cluster.vote(id, &batch), Err(RequestError::Early));
+    }
+
+    let network = cluster.founding.network.clone();
+    let submit = Input::Submit {
+        client: 1,
+        ticket: 1,
+        transfers: vec![payment].verified(&network).unwrap(),
+    };
+    let mut gateway = Gateway::new(network, Settings::default(), 1);
+    gateway.handle(cluster.time(cluster.client()), submit);
+    let (mut ids, end) = (BTreeSet::new(), cluster.now() + 10_000);
+    while ALL.iter().any(|&id| cluster.account(id, ALICE).next == 0) {
+        assert!(cluster.now() < end, "the payment never settles");
+        cluster.run(5);
+        slow_reads::drive(&mut gateway, &mut cluster, &mut ids);
+    }
 }

@@ -9,7 +9,7 @@ use lantern_protocol::{
 use std::{collections::BTreeSet, iter::repeat};
 
 /// Gives a real gateway the replies to the requests in `ids`, and sends its new ones. Returns its answer to a call, if any.
-fn drive(
+pub(super) fn drive(
     gateway: &mut Gateway,
     cluster: &mut Cluster,
     ids: &mut BTreeSet<u64>,
