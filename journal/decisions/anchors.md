@@ -50,8 +50,7 @@ It takes recovery as correct, and has neither checkpoints nor enrolment.
 ## What went wrong on the way
 
 - `lantern trust` ended the doubt of an emptied row only until the next load, since the claim's record still said "in doubt". Seed 488 found it. The word is now logged.
-- Seed 140 stalled because the first version of the anchors' calm left clocks wrong for five more seconds, and set them just as validators stopped reaching each other. Two then answered `Early` for good, since no gateway
-  offers a relay for that. The calm now sets the clocks at its start, as it does with no anchors. The stall needs no anchor, and its cause is not mended here.
+- Seed 140 stalled because clocks were set just as validators stopped reaching each other. The first answer was to have the calm set them sooner, which only hid [Z380](../bugs/Z380-clocks-set-as-validators-lose-each-other.md).
 
 ## The cost
 
