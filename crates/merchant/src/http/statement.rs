@@ -4,8 +4,8 @@
 
 use super::{Key, Options, Service};
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, Scope, books::PAGE, reconcile::checked_totals,
-    records::Payment, timestamp,
+    Error, Invoice, Merchant, Payout, PayoutKind, Scope, answers::patiently, books::PAGE, now,
+    reconcile::checked_totals, records::Payment, timestamp,
 };
 use axum::{
     body::Body,
@@ -148,6 +148,9 @@ pub async fn respond(
         ));
     }
     merchant.caught_up(true).await?;
+    if let (Dated::Made, Ok(until)) = (dated, Millis::try_from(period[1])) {
+        patiently(|| check_reconciled(&merchant, until)).await?;
+    }
     let check_ins = merchant.books.check_ins();
     let (credited, last) = match period[0] {
         0 => opened_with(&merchant).await?,
@@ -172,6 +175,14 @@ pub async fn respond(
     });
     let kind = [(CONTENT_TYPE, "text/csv; charset=utf-8")];
     Ok((kind, Body::from_stream(pages)).into_response())
+}
+
+/// Refuses a period that has ended until the books have been compared with a quorum since. After an outage they may not
+/// yet hold its last payments.
+async fn check_reconciled(merchant: &Merchant, until: Millis) -> Result<(), Error> {
+    let reconciled_at = merchant.books.totals().await?.reconciled_at;
+    let is_known = until > now() || reconciled_at >= Some(until);
+    is_known.then_some(()).ok_or(Error::CatchingUp)
 }
 
 /// The part of the opening balance that is not among the payments, and the number of the last payment that this is true

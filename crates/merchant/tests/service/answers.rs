@@ -166,6 +166,25 @@ async fn a_payment_is_dated_by_its_receipt_and_not_by_when_the_service_learnt_of
 }
 
 #[tokio::test]
+async fn a_day_that_ended_during_an_outage_has_no_statement_until_the_books_are_checked() {
+    let mut shop = Shop::funded(1_000).await;
+    let hold = |shop: &Shop, holds| {
+        shop.gateways
+            .iter()
+            .for_each(|it| _ = it.holds_reads.send_replace(holds))
+    };
+    shop.stop().await;
+    shop.execute("UPDATE totals SET reconciled_at = 1").await;
+    hold(&shop, true);
+    shop.start().await;
+
+    let path = "/v1/statement.csv?from=2020-01-01&until=2020-01-02";
+    assert_eq!(shop.get(path).await["code"], "catching_up");
+    hold(&shop, false);
+    eventually(async || shop.text(path).await.starts_with("time,").then_some(())).await;
+}
+
+#[tokio::test]
 async fn two_customers_keep_two_names_in_the_statement() {
     let shop = Shop::open().await;
     for customer in ["@ann", "'@ann"] {
