@@ -319,3 +319,114 @@ fn validators_that_joined_on_clocks_that_were_all_fast_vote_again_after_recoveri
     }
     bob_pays(&mut cluster, 0..4);
 }
+
+/// Bug Z300. Validator 2 still has its disk, and the lock. It is out of reach for a minute.
+#[test]
+fn trust_disk_does_not_vouch_for_a_disk_whose_loss_was_accepted() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    pays_in_secret(&mut cluster, &[0, 2], &[LIAR]);
+    for id in 0..2 {
+        cluster.trust_disk(id);
+        cluster.wipe(id);
+        cluster.start(id);
+        cluster.mend(id, LIAR);
+    }
+    cluster.mend(0, 1);
+    none_joins(&mut cluster, 0..2);
+    (0..2).for_each(|id| cluster.accept_loss(id));
+    cluster.run(60_000);
+    let is_spent_twice = spends_again(&mut cluster, &[0, 1], &[LIAR]);
+    assert!(!is_spent_twice, "money was spent twice");
+
+    cluster.heal();
+    all_join(&mut cluster, 0..2);
+    settles(&mut cluster, ALL, SHOP, 100);
+}
+
+/// Nobody is missing, but those in doubt have only `2f` peers that can report.
+#[test]
+fn a_reboot_of_all_beside_f_lost_disks_waits_until_operators_vouch() {
+    for (size, lost) in [(4, 1), (7, 2)] {
+        let mut cluster = of_size(size);
+        (0..lost).for_each(|id| cluster.wipe(id));
+        (0..size).for_each(|id| reboot(&mut cluster, id));
+        none_joins(&mut cluster, 0..size);
+        (lost..size).for_each(|id| cluster.vouch_for_disk(id));
+        all_join(&mut cluster, 0..size);
+        bob_pays(&mut cluster, 0..size);
+    }
+}
+
+/// The backup was taken just after the operator's word, and the vote came later.
+#[test]
+fn an_old_disk_that_holds_an_accepted_loss_still_asks_its_peers() {
+    let mut cluster = of_size(4);
+    cluster.isolate(0);
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.run(10_000);
+    cluster.accept_loss(0);
+    let backup = cluster.disk(0).clone();
+    cluster.heal();
+    joins(&mut cluster, 0);
+    cluster.run(30_000);
+
+    pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
+    cluster.roll_back_in_silence(0, backup);
+    reboot(&mut cluster, 0);
+    [2, LIAR].into_iter().for_each(|peer| cluster.mend(0, peer));
+    none_joins(&mut cluster, 0..1);
+    cluster.mend(0, 1);
+    joins(&mut cluster, 0);
+    assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
+}
+
+/// Three of seven forget a payment, and never more than two at a time. Validator 0 doubts an old disk all the while.
+/// Returns whether the money is then spent again.
+fn forget_in_turn(hears_of_the_loss: bool) -> bool {
+    let mut cluster = of_size(7);
+    cluster.run(30_000);
+    let [first, second] = [0, 1].map(|id| cluster.disk(id).clone());
+    pays_in_secret(&mut cluster, &[0, 1, 2], &[5, 6]);
+    cluster.roll_back_in_silence(0, first);
+    reboot(&mut cluster, 0);
+    (3..7).for_each(|peer| cluster.mend(0, peer));
+
+    // Validator 2 loses its disk, gets the lock back from validator 1, and is cut off.
+    cluster.wipe(2);
+    cluster.start(2);
+    if hears_of_the_loss {
+        cluster.mend(0, 2);
+    }
+    cluster.run(30_000);
+    cluster.cut(0, 2);
+    for peer in [1, 3, 4, 5, 6] {
+        cluster.mend(2, peer);
+    }
+    joins(&mut cluster, 2);
+    cluster.isolate(2);
+    cluster.run(3_000);
+    let alice = cluster.founding.address(ALICE);
+    assert_eq!(cluster.validator(2).look(&alice).locks.len(), 1);
+
+    cluster.roll_back_in_silence(1, second);
+    reboot(&mut cluster, 1);
+    for peer in [0, 3, 4, 5, 6] {
+        cluster.mend(1, peer);
+    }
+    cluster.run(60_000);
+    spends_again(&mut cluster, &[0, 3, 4], &[5, 6])
+}
+
+#[test]
+fn a_doubter_waits_for_a_peer_that_is_cut_off_after_recovering() {
+    assert!(!forget_in_turn(false));
+}
+
+/// Bug Z301.
+#[test]
+#[should_panic(expected = "money was spent twice")]
+fn a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from() {
+    assert!(!forget_in_turn(true), "money was spent twice");
+}
