@@ -23,7 +23,7 @@
 //! with the very same log can have put that there, and so with the same locks. But that process may have had them sooner.
 //! So a read waits for a round *before* it looks at the locks.
 //!
-//! If the row and the disk both go back, nothing here notices.
+//! If the row goes back to a head that an old disk or a displaced process has, nothing here notices.
 
 use crate::{LogIndex, Record, Replay, Safety};
 use borsh::{BorshDeserialize, BorshSerialize};

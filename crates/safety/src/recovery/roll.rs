@@ -11,8 +11,9 @@
 //! # What a doubt survives
 //!
 //! A certificate has at least `n - 2f` honest voters. For one of them to vote again without its lock, each of the others
-//! must have forgotten too, or be missing. So nothing is spent twice with up to `n - 2f - 1 - m` old or lost disks at once.
-//! No rule that lets `m` be missing does better: with one more, all who answer are as they would be had nobody paid.
+//! must have forgotten too, or be missing. So nothing is spent twice with up to `n - 2f - 1 - m` old or lost disks in the
+//! course of one doubt. An answer stands even if its peer has recovered since, so they need not fail together (bug Z301). If they do,
+//! no rule that lets `m` be missing does better: with one more, all who answer are as they would be had nobody paid.
 //!
 //! `m` is `⌊(f - 1) / 2⌋`. With none, one dark validator would stop every reboot of a third of the network. With `f - 1`, two old
 //! disks would spend twice at any size. `crates/model/src/doubt.rs` checks both sides of the bound.

@@ -2,7 +2,7 @@
 
 use super::*;
 use lantern_protocol::{
-    Nonce, Query, Read,
+    CreditsQuery, LaneQuery, Nonce, Query, Read,
     wire::{Reply, Request},
 };
 use lantern_sim::Party;
@@ -356,4 +356,78 @@ fn the_fence_of_a_claim_is_a_whole_quarantine_after_it() {
     let claimed_at = cluster.now();
     assert!(cluster.run_until(10_000, |it| it.is_running(0)));
     assert!(cluster.now() >= claimed_at + Restore::quarantine(&cluster.founding.network));
+}
+
+/// Validator 0 is paused, and its standby takes over and helps to certify Alice's payment. The old process then wakes.
+/// Returns whether it votes for the rival.
+fn wakes_after_a_takeover(is_row_restored: bool) -> bool {
+    let mut cluster = anchored();
+    cluster.isolate(0);
+    cluster.pause(0, 40_000);
+    let wakes_at = cluster.now() + 40_000;
+    cluster.run(100);
+    let row = cluster.anchor_row(0);
+    let standby = standby(&mut cluster);
+    joins(&mut cluster, standby);
+    cluster.divert(cluster.client(), standby);
+    cluster.isolate(standby);
+    pocket_alices(&mut cluster);
+
+    cluster.crash(standby);
+    if is_row_restored {
+        cluster.set_anchor_row(0, row);
+    }
+    cluster.divert(cluster.client(), 0);
+    cluster.run(wakes_at - cluster.now() + 100);
+    votes_for(&mut cluster, 0, RIVAL)
+}
+
+#[test]
+fn a_process_that_wakes_after_its_standby_has_died_gives_no_vote() {
+    assert!(!wakes_after_a_takeover(false));
+}
+
+/// Bug Z302. No disk goes back, and only the row does.
+#[test]
+#[should_panic(expected = "a second vote")]
+fn a_restored_row_does_not_let_a_displaced_process_vote_again() {
+    assert!(!wakes_after_a_takeover(true), "a second vote");
+}
+
+/// None of these logs anything.
+#[test]
+fn every_kind_of_read_waits_for_the_anchor() {
+    let mut cluster = anchored();
+    let (nonce, account, lane) = (Nonce([2; 16]), cluster.founding.address(SHOP), 0);
+    let queries = vec![LaneQuery {
+        nonce,
+        account,
+        lane,
+    }];
+    let (roots, slots) = (vec![Default::default()], Vec::new());
+    for request in [
+        read_of_the_shop(&cluster),
+        Request::LaneRead(Read { queries }),
+        Request::Undecided(Query { nonce, account }, None),
+        Request::Credits(CreditsQuery { roots, slots }),
+    ] {
+        cluster.set_anchor_down(0, true);
+        let id = cluster.tell(cluster.client(), [0], request.clone());
+        let early = cluster.await_reply(id, cluster.now() + 1_000);
+        assert!(early.is_none(), "{request:?}: {early:?}");
+        cluster.set_anchor_down(0, false);
+        let (_, reply) = cluster.await_reply(id, cluster.now() + 1_000).unwrap();
+        assert!(!matches!(reply, Reply::Rejected(_)), "{request:?}");
+    }
+}
+
+#[test]
+fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
+    let mut cluster = anchored();
+    cluster.set_anchor_down(0, true);
+    cluster.wipe(1);
+    cluster.start(1);
+    assert!(!cluster.run_until(60_000, |it| it.is_voting(1)));
+    cluster.set_anchor_down(0, false);
+    joins(&mut cluster, 1);
 }
