@@ -39,6 +39,6 @@ Nothing.
 
 ## Tests
 
-In `crates/gateway-rules/tests/gateway/draining.rs`, `so_does_a_short_one` is expected to fail, at the scenarios' limit of 90%. Its load is 15% of capacity. A long backlog passes beside it.
+In `crates/gateway-rules/tests/gateway/draining.rs`, `a_short_backlog_drains_at_nine_tenths_of_capacity` is expected to fail, at the scenarios' limit of 90%. Its load is 15% of capacity. A long backlog passes beside it.
 
 Lost packets have no such test. Their cost is in the kernel's TCP, which neither simulator has. The simulator's `loss` drops whole messages, which TCP never does, so a test with it would fail for another reason.

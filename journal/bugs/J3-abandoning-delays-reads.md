@@ -24,7 +24,7 @@ A lock counts for `f` minutes at most, and so does a stranger's. By arithmetic, 
 ## What is left
 
 Each address has its own limit, so many addresses can leave that many each. Until a transfer is overdue, nothing tells it from an honest one, and a new address has no record.
-**We tried one limit for all strangers together.** In `nor_do_many_addresses` the read then took 9.3 s, and not 24.7. But an honest stranger who asked for a vote during that flood was told `Busy` 22 times of 29, and never without the limit.
+**We tried one limit for all strangers together.** In `many_addresses_that_abandon_faster_than_validators_finish_delay_no_read_for_long` the read then took 9.3 s, and not 24.7. But an honest stranger who asked for a vote during that flood was told `Busy` 22 times of 29, and never without the limit.
 One attacker could so keep every unlisted gateway from paying, where today only reads of the accounts that it pays wait. So we did not keep it.
 
 The bound for liars is also large in a large committee. By arithmetic, 33 that flood each of 67 validators apart can leave up to eighteen million locks, which take most of an hour to finish. One address that does so can leave two million, which take five minutes.
@@ -43,7 +43,7 @@ If partitions leave every collector at its limit, finishing can wait for `f` min
 
 ## Tests
 
-`traps/abandoning.rs`. `nor_does_a_liar` was expected to fail, and now passes. `a_liar_leaves_only_so_many_locks…`, `a_strangers_locks_count_for_longer…` and `reads_that_wait_share_their_lists…` fail without their fixes. `nor_do_many_addresses` is expected to fail.
+`traps/abandoning.rs`. `a_liar_that_abandons_faster_than_validators_finish_delays_no_read_for_long` was expected to fail, and now passes. `a_liar_leaves_only_so_many_locks…`, `a_strangers_locks_count_for_longer…` and `reads_that_wait_share_their_lists…` fail without their fixes. `many_addresses_that_abandon_faster_than_validators_finish_delay_no_read_for_long` is expected to fail.
 
 ## The independent attack
 

@@ -35,8 +35,8 @@ A validator's disk can exceed its budget for that. A full one now verifies its p
 ## Tests
 
 `everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum`, in [`paying.rs`](../../crates/gateway-rules/tests/gateway/paying.rs), fails without the fix. CI also runs 150 seeds with budgets of 20 KB and more.
-`so_are_locks_that_take_half_of_it`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), failed without the second, and so did `abandoned_locks_that_fill_every_disk…` in `validator/budget.rs`, with real processes.
-`even_if_each_side_of_a_split_took_its_own` was expected to fail, and now passes. `or_if_those_fill_the_file_systems` is expected to fail.
+`locks_that_take_half_of_the_budget_are_finished`, in [`standstills.rs`](../../crates/sim/tests/traps/standstills.rs), failed without the second, and so did `abandoned_locks_that_fill_every_disk…` in `validator/budget.rs`, with real processes.
+`locks_are_finished_even_if_each_side_of_a_split_took_its_own` was expected to fail, and now passes. `locks_are_finished_even_if_those_of_a_split_fill_the_file_systems` is expected to fail.
 
 ## The independent attack
 

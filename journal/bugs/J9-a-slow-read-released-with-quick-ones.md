@@ -46,4 +46,4 @@ A released read may start 400 ms later. While liars split them, two more reads s
 
 Ten liars of 31 each said that they waited for a random half of the queries, so that nearly every quick query needed a read of its own. At 50 reads a second, 292 of 1,000 failed. At 25 a second none did.
 The culprits came of that. `liars_cannot_give_each_quick_query_a_read_of_its_own` now passes, and so does the same with a client for each query.
-`nor_if_every_slow_query_has_a_new_address_and_a_new_account` shows what is left, and is expected to fail. Nobody else has attacked that last change.
+`liars_fail_no_quick_read_though_every_slow_query_has_a_new_address_and_account` shows what is left, and is expected to fail. Nobody else has attacked that last change.

@@ -33,7 +33,7 @@ A refused entry is fetched again. If no checkpoint comes, it counts for five tur
 
 ## Tests
 
-`a_burst_does_not_take_a_small_store_over_its_budget` and `nor_does_a_burst_that_it_has_fetched` in `validator/budget.rs`, and `a_disk_that_hangs_does_not_hide…` in `validator/faults.rs`. Each failed without its fix.
+`a_burst_does_not_take_a_small_store_over_its_budget` and `a_burst_that_a_validator_short_of_room_has_fetched_does_not_stop_it_for_good` in `validator/budget.rs`, and `a_disk_that_hangs_does_not_hide…` in `validator/faults.rs`. Each failed without its fix.
 `traps/room.rs` tests the refusal of votes, and an entry that is sent again. `old_records_go_before_a_burst_is_written…` tests the earlier pruning. Each of those fails with its rule taken out. Expected to fail: `a_vote_on_one_large_batch_does_not_take_a_tiny_store_over_its_budget`.
 
 The outside check's seed 2, with its budget of 4 MiB, had shown a store 59% over for 8 s. Run again, it showed one sample 0.3% over, while that validator had gone beyond its budget on purpose.

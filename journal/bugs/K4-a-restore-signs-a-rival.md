@@ -39,7 +39,7 @@ A restored wallet's first payment takes a few more reads, and a third of the tim
 ## The independent attack
 A wallet's only gateway answered one read with nonsense. The command then gave up on the validators without a warning, and sent its first transfer to that gateway. `a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read` failed before that was mended.
 
-A first payment that stayed pending was sent again through the gateways. `nor_is_it_given_a_first_transfer_that_stayed_pending` failed before that was mended. The race for the slot was not attacked.
+A first payment that stayed pending was sent again through the gateways. `a_gateway_is_not_given_a_restored_wallets_first_transfer_that_stayed_pending` failed before that was mended. The race for the slot was not attacked.
 
 ## Closed by thawing
 

@@ -26,7 +26,7 @@ A liar can still hold a fetch for 2 s.
 
 ## Tests
 
-`traps/sitting.rs`. `nor_do_they_if_the_follower_is_busy` was expected to fail, and now passes. It passed among 19, 31 and 46 validators too, in one run that is too slow for CI. `starved.rs` passes unchanged.
+`traps/sitting.rs`. `many_liars_that_keep_fetches_unread_do_not_delay_a_busy_follower_for_long` was expected to fail, and now passes. It passed among 19, 31 and 46 validators too, in one run that is too slow for CI. `starved.rs` passes unchanged.
 
 ## The independent attack
 

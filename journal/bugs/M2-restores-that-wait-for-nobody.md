@@ -26,7 +26,7 @@ Each instance has one more connection, and five small queries a second.
 ## Tests
 For the first fix, in `crates/merchant/tests/service/restores.rs`: `a_cancellation_holds_through_a_restore_that_keeps_the_lineage`, `a_cancellation_holds_when_another_instance_starts_first` and `an_instance_that_the_backup_lacks_is_waited_for`.
 
-For the rest: `an_instance_that_no_other_ever_saw_is_waited_for`, in `two_logs.rs`, and in `machines.rs` `a_new_instance_records_nothing…`, `an_instance_that_starts_waits…` and `so_does_an_instance_that_was_cut_off`. Each failed with the rule taken out, the last by never coming to wait. `and_of_any_story_of_two_machines` tells random stories with the logs apart.
+For the rest: `an_instance_that_no_other_ever_saw_is_waited_for`, in `two_logs.rs`, and in `machines.rs` `a_new_instance_records_nothing…`, `an_instance_that_starts_waits…` and `an_instance_that_was_cut_off_waits_for_what_a_revert_may_have_lost`. Each failed with the rule taken out, the last by never coming to wait. `what_was_acknowledged_holds_at_the_end_of_any_story_of_two_machines` tells random stories with the logs apart.
 
 ## The independent attack
 That of the first fix found the two cases. `restores_that_interrupt_check_ins_lose_nothing` passed on both databases.

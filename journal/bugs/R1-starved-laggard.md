@@ -56,8 +56,8 @@ By reading, glances and the rule for silence held. We did not run 100 real valid
 
 **A second attack found a twin with whole answers.** A fetch also claims its entries' batches. So liars listed entries that each certify one more transfer of a batch, and sent all that was asked, after 1.8 s. That woke no list.
 In six runs the follower took 19 to 32 s to get those batches from the honest source. Now an entry that leaves some of its batch out wakes every list too, and it takes 2.4 to 3.3 s.
-`nor_can_they_keep_a_batch_back_by_certifying_it_bit_by_bit` failed before that. Honest entries of that kind wake the lists as well, and we did not measure what that costs.
+`liars_cannot_keep_a_batch_back_by_certifying_it_bit_by_bit` failed before that. Honest entries of that kind wake the lists as well, and we did not measure what that costs.
 
 Answers of 1,024 copies, which cost little once they share a batch, did no better than four.
 
-A third attack had all 33 liars list the same 24 to 100 entries, and claim them in turn without sending any. The follower had them all within the test's 10 s, so the fix held: `nor_can_they_keep_entries_back_by_claiming_them_in_turn`.
+A third attack had all 33 liars list the same 24 to 100 entries, and claim them in turn without sending any. The follower had them all within the test's 10 s, so the fix held: `liars_cannot_keep_entries_back_by_claiming_them_in_turn`.

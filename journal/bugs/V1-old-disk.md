@@ -76,13 +76,13 @@ The second reviewer showed that a liar and a peer that was dark from the first c
 
 A third reviewer attacked that change, and the rules for a witness out of reach. By reading, `init`'s word cannot be used twice, through the handover or otherwise, and no other user can plant one. Two routes were shown, and each test failed first:
 
-- A backup that was copied over the witness was believed, and the old disk restarted as if whole: `nor_does_one_that_is_copied_over_the_witness`.
+- A backup that was copied over the witness was believed, and the old disk restarted as if whole: `a_backup_that_is_copied_over_the_witness_leaves_the_validator_doubting`.
 - A resumed snapshot spent twice 11 s later, with every peer in reach, since a split slot waits for ever: `a_snapshot_of_memory_is_exposed_by_the_first_peer_that_follows_it`.
   That is in the simulator, where the new rule ends it. No real machine's memory was resumed. `a_liars_cursor_beyond_the_log_exposes_nobody` shows that a liar gains nothing.
 
 A witness that is no longer believed also forgot that its key had run, so a second `init` gave its word. It now remembers.
 
-A fourth reviewer attacked the first two of those changes, and found no harm. A liar that shows every position that it has kept, across restarts, reboots and lost disks, puts nobody out of voting: `nor_does_any_position_that_it_has_kept`.
+A fourth reviewer attacked the first two of those changes, and found no harm. A liar that shows every position that it has kept, across restarts, reboots and lost disks, puts nobody out of voting: `no_position_that_a_liar_has_kept_exposes_anybody`.
 A preloaded clock does not spoil the witness: `a_restart_on_a_wrong_clock_still_believes_its_witness`. The machine's own clock was not stepped. By reading, a step or a pause within a write makes it write again,
 so only a kill between those two writes leaves an honest disk in doubt.
 

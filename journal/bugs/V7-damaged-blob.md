@@ -25,7 +25,7 @@ It still recovers if a file and its spare are both damaged, if no start of this 
 ## Tests
 
 `a_damaged_blob_does_not_cost_a_validator_its_votes`, with the same checkpoint and with a later one. It failed before the fix. So did `a_damaged_base_does_not_cost_a_validator_its_votes`.
-`nor_does_a_lost_label_or_base_after_a_checkpoint` has real processes too. The store's tests harm each byte of each copy, and cut the power at each step of a replacement.
+`a_lost_label_or_base_after_a_checkpoint_does_not_cost_a_validator_its_votes` has real processes too. The store's tests harm each byte of each copy, and cut the power at each step of a replacement.
 
 ## The independent attack
 

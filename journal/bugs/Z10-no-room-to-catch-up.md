@@ -22,7 +22,7 @@ If two validators are each filled to their budgets with different entries, each 
 File systems of three budgets survived it among four validators. A larger committee can be given more different entries, so that is no general bound.
 By reading, a liar's feed can also use up the room, since fetching is what the room is for. To close those, a validator must limit the news that few others hold.
 
-**That was built, for L2,** as [news on credit](../proposals/news-on-credit.md). On its last commit, `da43baf`, the attack of `nor_fill_two_validators…` fails: neither validator is filled, and payments go on.
+**That was built, for L2,** as [news on credit](../proposals/news-on-credit.md). On its last commit, `da43baf`, the attack of `a_stranger_cannot_fill_two_validators…` fails: neither validator is filled, and payments go on.
 It was [not shipped](../proposals/news-on-credit.md#the-decision), because it slows recovery from an ordinary outage.
 
 ## What it cost
@@ -31,7 +31,7 @@ A receipt that only its holder has cannot be delivered to such a validator until
 
 ## Tests
 
-`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `nor_fill_two_validators…` is expected to fail.
+`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` is expected to fail.
 
 ## The independent attack
 

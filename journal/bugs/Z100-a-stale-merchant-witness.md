@@ -17,7 +17,7 @@ A backup that is both taken and restored within two seconds still passes. So doe
 Three more system calls for each write to the witness, or about 0.05 ms for a payout ([measured](../runs/the-merchant-service-in-ordinary-use.md#what-z100-to-z104-cost)). A change of the witness's owner or mode counts as a reboot.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `nor_is_a_witness_that_is_restored_in_place` and `a_witness_that_the_service_has_run_without_is_not_believed` each failed with its rule taken out.
+In `crates/merchant/tests/service/machines.rs`, `a_treasury_whose_witness_is_restored_in_place_halts` and `a_witness_that_the_service_has_run_without_is_not_believed` each failed with its rule taken out.
 
 ## The independent attack
 Books of `41281c3`, on SQLite and with two instances on PostgreSQL, were upgraded in place and killed again, with no halt and every record kept. The witness's rule was only read, and nothing was found.

@@ -19,7 +19,7 @@ An instance whose log's disk fails goes on watching, so it is not called absent.
 One more query for each write on PostgreSQL, and two every two seconds. That is about 4 of the 97 statements of a lone payout, and 0.5 ms of the server's time ([measured](../runs/the-merchant-service-in-ordinary-use.md#what-z100-to-z104-cost)). An instance that returns records no deposits until the others have checked in. It does take a halt, which a revert of the database's memory could then lose.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `the_last_instance_to_run_needs_nobody…` failed with absences ignored. `an_absent_instance_that_returns…` failed with either half of the return taken out. `so_is_one_that_was_retired_meanwhile` brings a retired one back.
+In `crates/merchant/tests/service/machines.rs`, `the_last_instance_to_run_needs_nobody…` failed with absences ignored. `an_absent_instance_that_returns…` failed with either half of the return taken out. `a_retired_instance_that_returns_is_waited_for_again` brings a retired one back.
 
 ## The independent attack
 It found [Z107](Z107-an-absence-across-a-pause.md). Three real instances were then stopped one by one, and the last was killed and paused, and paid each time. A dump that held both absences was restored after a cancellation, which held.

@@ -16,7 +16,7 @@ The log notes the loss too, apart from the reason. So it comes back if the datab
 Nothing.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `another_reason_to_halt_hides_no_loss` failed before the fix. `nor_does_it_after_a_second_restore` failed before the log had its note.
+In `crates/merchant/tests/service/machines.rs`, `another_reason_to_halt_hides_no_loss` failed before the fix. `a_repeated_request_does_not_revive_a_cancelled_payout_after_a_second_restore` failed before the log had its note.
 
 ## The independent attack
 It restored the database again, after a halt by hand, and got 404 on SQLite and on PostgreSQL. The note in the log mends that. A second attack found nothing, on either database: it gave the halted service an empty database, and restored twice after a retirement. On PostgreSQL it also restored under two running instances. The bug was found by the attack on [Z103](Z103-denying-what-may-be-forgotten.md).

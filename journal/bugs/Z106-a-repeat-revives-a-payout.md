@@ -15,7 +15,7 @@ A repeated withdrawal, sweep or refund gets `catching_up` too, and so does an ap
 One more query for a repeated request or an approval. After a reboot, an older payout can be approved only once the operator has resumed.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `a_repeated_request_does_not_revive_a_cancelled_payout` failed before the fix. `neither_a_repeated_refund_nor_an_approval_revives_a_cancelled_one` failed on the approval.
+In `crates/merchant/tests/service/machines.rs`, `a_repeated_request_does_not_revive_a_cancelled_payout` failed before the fix. `a_cancelled_refund_is_not_revived_by_a_repeat_or_an_approval` failed on the approval.
 
 ## The independent attack
 On SQLite and on PostgreSQL, a repeated refund held. But an approval of the cancelled refund was taken, and answered `unsigned`. That was mended. A second attack found two more routes, which are [Z167](Z167-two-more-ways-to-revive-a-payout.md). The bug was found by the attack on [Z103](Z103-denying-what-may-be-forgotten.md).

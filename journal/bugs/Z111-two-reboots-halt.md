@@ -15,7 +15,7 @@ An instance that is awaited only as a precaution keeps its lineage within the ma
 Nothing.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `nor_does_a_reboot_of_both_machines` failed before the fix. It also shows the halt if the database was restarted too.
+In `crates/merchant/tests/service/machines.rs`, `a_reboot_of_both_machines_needs_nobody_unless_the_database_restarted_too` failed before the fix. It also shows the halt if the database was restarted too.
 
 ## The independent attack
 Its real case was run again by another, on books that came from `8fbde3f` and from `8379158`, and held. It was found by [following the guide](../runs/the-merchant-service-in-ordinary-use.md).

@@ -18,7 +18,7 @@ If that read fails or takes 10 s, the statement gets `catching_up`. The treasury
 One more row is written at each read. In a shop with an opening balance, the treasury's view, the dashboard, the metrics and the statement may each make a quorum read, and wait for it.
 
 ## Tests
-In `crates/merchant/tests/service/missing.rs`, `an_old_payment_is_never_counted_twice_and_a_new_one_counts_at_once` and `nor_is_it_counted_twice_while_no_quorum_answers` failed before the fix. The first also asks for a payout that only the wrong balance would cover.
+In `crates/merchant/tests/service/missing.rs`, `an_old_payment_is_never_counted_twice_and_a_new_one_counts_at_once` and `an_old_payment_is_not_counted_twice_while_no_quorum_answers` failed before the fix. The first also asks for a payout that only the wrong balance would cover.
 
 ## The independent attack
 On both databases, the balance and the statement stayed right through a raised and lowered opening balance, a restore and an empty database, with [Z168](Z168-a-restore-forgets-what-was-counted-twice.md) mended. It found [Z170](Z170-an-old-payment-hides-a-missing-one.md). Its twin is [Z145](Z145-a-new-opening-balance-expires-an-invoice.md).

@@ -30,8 +30,8 @@ While some receipts are nowhere to be found and some peer never finishes its log
 
 ## Tests
 
-All are in `sim/tests/installing.rs`. `and_waits_for_the_one_peer_that_has_its_receipts` was expected to fail, and passes with the same body. `an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards` has the other cases.
-`a_peer_that_stays_down_does_not_fill_an_archives_log_with_lists` and `nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint` weigh the log, then restart the archive and bring the holder back. All failed before.
+All are in `sim/tests/installing.rs`. `an_archive_waits_for_the_one_peer_that_has_its_receipts` was expected to fail, and passes with the same body. `an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards` has the other cases.
+`a_peer_that_stays_down_does_not_fill_an_archives_log_with_lists` and `a_liar_that_gives_one_receipt_a_checkpoint_does_not_fill_an_archives_log_with_lists` weigh the log, then restart the archive and bring the holder back. All failed before.
 Once by hand with real processes, an archive was killed after three such checkpoints, and got every receipt when the holder was back. It did so beside three validators of `8fbde3f` too.
 
 ## The independent attack

@@ -20,7 +20,7 @@ A peer that is in reach and never answers holds up each round by 16 s at most. T
 
 ## Tests
 
-`and_for_one_whose_answers_are_lost_three_times`, in `sim/tests/installing.rs`, failed before.
+`an_archive_gets_its_receipts_from_a_peer_whose_answers_are_lost_three_times`, in `sim/tests/installing.rs`, failed before.
 
 ## The independent attack
 

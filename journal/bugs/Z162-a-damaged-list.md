@@ -31,7 +31,7 @@ Two other ways were tried first. Reading the log backwards for an earlier copy h
 
 ## Tests
 
-Both are in `sim/tests/installing.rs`. `an_archive_gets_each_receipt_though_its_list_is_damaged` was expected to fail, and passes with the same body. `and_though_every_copy_of_it_is` fails without the last resort.
+Both are in `sim/tests/installing.rs`. `an_archive_gets_each_receipt_though_its_list_is_damaged` was expected to fail, and passes with the same body. `an_archive_gets_each_receipt_though_every_copy_of_its_list_is_damaged` fails without the last resort.
 
 The first case was run again by hand, with four real validators on a busy machine. Two pruned, and the holder was an archive. A new indexer that reached only the damaged archive counted its receipts.
 

@@ -16,7 +16,7 @@ Such a request to resolve gets `catching_up` (`books/payouts.rs`). The look read
 One more query for each look at a payout.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `resolving_does_not_revive_a_cancelled_payout` and `nor_does_a_look_that_began_before_the_loss_was_noted` failed before the fix, on both databases.
+In `crates/merchant/tests/service/machines.rs`, `resolving_does_not_revive_a_cancelled_payout` and `a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled_payout` failed before the fix, on both databases.
 
 ## The independent attack
 It was found by the attack on [Z106](Z106-a-repeat-revives-a-payout.md). An independent reviewer then lost the cancellations of a withdrawal and a refund, with real processes on both databases.

@@ -15,7 +15,7 @@ The log notes that sum whenever it changes, with the opening balance that it bel
 The log's entries have a new optional field, `opening`. It is written a few times in a shop's life.
 
 ## Tests
-In `crates/merchant/tests/service/missing.rs`, `nor_does_a_backup_from_before_the_feed_showed_the_opening_balance` failed before the fix, on both databases.
+In `crates/merchant/tests/service/missing.rs`, `a_backup_from_before_the_feed_showed_the_opening_balance_expires_no_paid_invoice` failed before the fix, on both databases.
 
 ## The independent attack
 It was found by the attack on Z145. An independent reviewer then gave two instances on PostgreSQL different opening balances, and restored the database four times, with them stopped and with them running.

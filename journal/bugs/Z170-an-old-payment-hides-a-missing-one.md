@@ -39,7 +39,7 @@ To suspect every payment that names no invoice would hold unpaid invoices in any
 Two more look-ups in the database at each comparison. And an `opened_at` that is too late can hold unpaid invoices until they are cancelled, which is [Z244](Z244-a-wrong-opening-time-holds-invoices.md).
 
 ## Tests
-In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in_for_a_missing_one` and `nor_for_one_of_the_same_amount_after_a_restore` fail without the fix.
+In `crates/merchant/tests/service/missing.rs`, `an_old_payment_does_not_stand_in_for_a_missing_one` and `an_old_payment_does_not_stand_in_for_a_missing_one_of_the_same_amount_after_a_restore` fail without the fix.
 `an_old_payment_and_a_new_one_that_name_no_invoice_let_an_unpaid_one_expire` and `a_wrong_opening_time_calls_nothing_missing_and_leaves_no_doubt` show honest cases.
 `a_payment_from_just_before_the_opening_does_not_stand_in_for_a_missing_one` is expected to fail.
 

@@ -16,7 +16,7 @@ A write-off notes a possible loss if the account has sent more than any log reme
 From such a write-off until the resumption, unknown ids get `may_be_forgotten`, and older payouts `catching_up`, even if the transfers were made by hand. So do open invoices, until the books are proved to hold every payment. The list of pending payouts still works, and so does cancelling.
 
 ## Tests
-In `crates/merchant/tests/service/machines.rs`, `so_does_such_a_transfer_that_is_written_off` failed before the fix, on SQLite. It passes on both databases.
+In `crates/merchant/tests/service/machines.rs`, `a_written_off_transfer_that_no_log_remembers_puts_the_rest_in_doubt` failed before the fix, on SQLite. It passes on both databases.
 
 ## The independent attack
 It was found by the attack on Z165. An independent reviewer then ran these in the tests' harness, on both databases, and got no wrong answer. They are not in CI.

@@ -23,7 +23,7 @@ When validators reboot together, each polls each doubter again for every page of
 
 ## Tests
 
-`nor_in_a_report_between_two_that_doubt`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the payment settled.
+`a_copys_feed_does_not_stand_for_the_whole_disks_in_a_report_between_two_that_doubt`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the payment settled.
 
 A throwaway test swapped one to three copies and the whole disk at random, with kills, cuts, checkpoints and operators' words, beside another voter that was wiped, rolled back or cut off. Before the fix, 25 of 300 runs spent twice, each with two old disks.
 After it, 36 of 1,600 still broke a promise. In every one of those, two old disks were running over 9 s after the first had booted.

@@ -23,7 +23,7 @@ A reboot of all waits for its slowest validator, by at most 3 s. A liar, or one 
 
 ## Tests
 
-`nor_when_all_reboot_and_the_other_voter_is_merely_the_last_to_report`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled. The next one holds the cost to 3 s. With this fix, 2,000 seeds with reboots, silent rollbacks and clock steps broke no promise.
+`old_disks_give_no_second_receipt_when_all_reboot_and_the_other_voter_reports_last`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled. The next one holds the cost to 3 s. With this fix, 2,000 seeds with reboots, silent rollbacks and clock steps broke no promise.
 
 ## The independent attack
 

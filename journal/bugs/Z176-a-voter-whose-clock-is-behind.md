@@ -21,7 +21,7 @@ A peer that is in reach and cannot report, as while it recovers, now also holds 
 
 ## Tests
 
-`nor_when_the_other_voter_never_stopped_and_its_clock_is_a_little_behind`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled.
+`old_disks_give_no_second_receipt_when_the_other_voter_runs_on_with_a_slow_clock`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled.
 
 ## The independent attack
 

@@ -21,7 +21,7 @@ Nothing while 16 MiB of the budget are left, but for two lookups for each certif
 
 ## Tests
 
-`a_certificate_is_weighed_with_a_batch…` and `and_so_is_a_receipt`, in `traps/parts.rs`. Each fails without the fix, and shows that the payment settles once there is room.
+`a_certificate_is_weighed_with_a_batch…` and `a_receipt_is_weighed_with_a_batch_that_its_vote_did_not_log`, in `traps/parts.rs`. Each fails without the fix, and shows that the payment settles once there is room.
 
 ## The independent attack
 

@@ -33,7 +33,7 @@ Nothing was changed.
 
 ## Tests
 
-`even_if_its_trickling_links_are_open`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. The one before it passes, with the same links not counted as open.
+`a_laggard_turns_to_a_gateway_even_if_its_trickling_links_are_open`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. The one before it passes, with the same links not counted as open.
 
 ## The independent attack
 

@@ -22,7 +22,7 @@ Nothing. A cursor goes back no further than what its subscriber has yet to be sh
 
 ## Tests
 
-`nor_does_a_loss_that_was_found_from_a_strangers_place`, in `gateway-rules/tests/gateway/feed.rs`, failed before the fix. The payment is now shown, with no gap, whichever validator keeps it.
+`a_loss_that_was_found_from_a_strangers_place_hides_no_payment`, in `gateway-rules/tests/gateway/feed.rs`, failed before the fix. The payment is now shown, with no gap, whichever validator keeps it.
 
 ## The independent attack
 

@@ -54,12 +54,12 @@ Behind one, it paid with a timeout of 4 s, and with 2 s it ended `unanswered`, w
 
 ## Tests
 
-Most are in `gateway-rules/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `and_so_it_does_in_a_larger_committee` each failed before its part of the fix.
-Three more have 100 validators: with a third silent, with long answers, and under a flood. `nor_do_three` failed while three long answers of five stopped the gateway. `nor_do_a_third_of_the_committee_unless_the_nearest_seven_all_lie` has up to `f` liars, among 10, 21 and 100.
+Most are in `gateway-rules/tests/gateway/asking.rs`. `a_look_shows_a_lock_that_only_the_farthest_validator_holds` and `a_look_shows_the_farthest_validators_lock_in_a_larger_committee` each failed before its part of the fix.
+Three more have 100 validators: with a third silent, with long answers, and under a flood. `three_near_liars_with_many_locks_hide_no_far_one` failed while three long answers of five stopped the gateway. `a_third_that_lie_hide_no_far_lock_unless_the_nearest_seven_all_lie` has up to `f` liars, among 10, 21 and 100.
 
 `a_restored_wallet_waits_for_the_only_gateway_that_shows_a_lock` and `a_short_timeout_does_not_cut_that_wait_short`, in `client/tests/sdk/wallet.rs`, each signed a rival before the wallet's part. So did the latter's twin in TypeScript's `timeouts.test.ts`.
 
-Six are expected to fail. In `asking.rs` they are `a_look_shows_a_lock_whose_only_holder_is_paused`, `nor_do_the_nearest_seven`, `nor_does_one_honest_long_answer_beside_the_liars` and `a_look_that_waited_for_a_turn_shows_a_far_lock`.
+Six are expected to fail. In `asking.rs` they are `a_look_shows_a_lock_whose_only_holder_is_paused`, `the_nearest_seven_hide_no_far_lock_though_they_all_lie`, `one_honest_long_answer_beside_the_liars_hides_no_far_lock` and `a_look_that_waited_for_a_turn_shows_a_far_lock`.
 In `wallet.rs` they are `a_restored_wallet_signs_no_rival_of_a_lock_that_only_a_paused_gateway_would_show`, and its twin for a busy gateway.
 
 ## The independent attack

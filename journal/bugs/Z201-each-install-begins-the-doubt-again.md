@@ -34,8 +34,8 @@ Nothing.
 
 ## Tests
 
-In `crates/sim/tests/traps/reboots.rs`, `a_reboot_ends_though_checkpoints_come_every_few_seconds` and `and_though_it_seems_far_behind_each` are expected to fail. Before it does, the first checks that the validator votes once the payments stop.
-`and_the_log_of_a_long_doubt_stays_bounded` passes, and any fix must keep it so.
+In `crates/sim/tests/traps/reboots.rs`, `a_reboot_ends_though_checkpoints_come_every_few_seconds` and `a_reboot_ends_though_the_validator_seems_far_behind_each_checkpoint` are expected to fail. Before it does, the first checks that the validator votes once the payments stop.
+`the_log_of_a_long_doubt_stays_bounded` passes, and any fix must keep it so.
 
 ## The independent attack
 

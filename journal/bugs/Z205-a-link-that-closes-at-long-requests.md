@@ -47,8 +47,8 @@ After a fetch is lost, as in a peer's crash, the next one to that peer may be re
 
 ## Tests
 
-In [`starved.rs`](../../crates/sim/tests/starved.rs), `even_if_only_its_longer_requests_are` and `it_catches_up_through_that_gateway_and_then_lets_it_go` fail without the fix.
-`but_no_fetch_is_relayed_to_a_peer_that_answers_them_late` guards Z14's. `and_even_if_its_shortest_fetches_arrive` shows what is left, and is expected to fail.
+In [`starved.rs`](../../crates/sim/tests/starved.rs), `a_laggard_turns_to_a_gateway_even_if_only_its_longer_requests_are_lost` and `it_catches_up_through_that_gateway_and_then_lets_it_go` fail without the fix.
+`no_fetch_is_relayed_to_a_peer_that_answers_fetches_late` guards Z14's. `a_laggard_turns_to_a_gateway_even_if_its_shortest_fetches_arrive` shows what is left, and is expected to fail.
 
 ## The independent attack
 

@@ -26,7 +26,7 @@ By reading, a validator of `8fbde3f` that has installed a checkpoint names it in
 ## Tests
 
 `an_archive_lists_its_late_receipts_to_an_indexer` is in `sim/tests/installing.rs`. `an_archive_fetches_its_receipts_after_it_has_installed…`, in `validator/indexing.rs`, has the first case. Both failed without the fix.
-For the second, `and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart` has the validator's part. It was expected to fail, and [now also exports](../replaced-tests.md#a-stand-in-for-an-indexer-that-never-exported).
+For the second, `an_indexer_gets_late_receipts_after_a_checkpoint_of_the_same_size_and_a_restart` has the validator's part. It was expected to fail, and [now also exports](../replaced-tests.md#a-stand-in-for-an-indexer-that-never-exported).
 `late_receipts_that_an_archive_no_longer_lists_are_exported`, in the indexer's `sources.rs`, has the indexer's part. Both failed before.
 
 The second case also ran once by hand, with real validators and a real indexer. Beside validators of `bbf38ff` it was still incomplete after 90 s. With the fix it became complete.

@@ -25,7 +25,7 @@ The fix of Z170 stays, because the old bug was worse: it told a customer who had
 Nothing, since no fix was kept.
 
 ## Tests
-In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` and `nor_does_one_that_has_passed_meanwhile` are expected to fail.
+In `crates/merchant/tests/service/missing.rs`, `an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice` and `an_opening_time_that_has_passed_while_the_service_was_down_holds_no_unpaid_invoice` are expected to fail.
 `cancelling_an_invoice_that_a_wrong_opening_time_holds_ends_the_doubt` shows the way out.
 
 ## The independent attack

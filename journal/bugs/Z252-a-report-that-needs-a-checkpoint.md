@@ -28,7 +28,7 @@ In twelve simulated reboots beside such a liar, a first form of this fix changed
 
 ## Tests
 
-`nor_when_they_need_a_checkpoint_to_follow_the_other_voter`, in `traps/reboots.rs`, gave a second receipt before the fix. With the download and not the longer wait, it gave one on a slow disk. It ends with the first payment settled.
+`old_disks_give_no_second_receipt_when_they_need_a_checkpoint_to_follow_the_other_voter`, in `traps/reboots.rs`, gave a second receipt before the fix. With the download and not the longer wait, it gave one on a slow disk. It ends with the first payment settled.
 The case was not run on real processes. With the fix, 1,500 seeds with reboots, and 300 with the worst liars and full and sluggish disks too, broke no promise.
 
 ## The independent attack

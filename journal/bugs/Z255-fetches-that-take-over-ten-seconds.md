@@ -25,7 +25,7 @@ Nothing was changed.
 
 ## Tests
 
-`or_even_fifteen`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. The one before it passes, with fetches that take 9 s.
+`a_laggard_catches_up_though_every_fetch_takes_fifteen_seconds`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. The one before it passes, with fetches that take 9 s.
 
 ## The independent attack
 

@@ -21,7 +21,7 @@ Z201 is open again. With a small log this schedule spends twice as it always did
 
 ## Tests
 
-`nor_when_liars_hide_that_checkpoint_and_the_log_is_large`, in `traps/reboots.rs`, gave a second receipt with the fix of Z201 in. It ends with the first payment settled. The case was not run on real processes.
+`old_disks_give_no_second_receipt_when_liars_hide_a_checkpoint_and_the_log_is_large`, in `traps/reboots.rs`, gave a second receipt with the fix of Z201 in. It ends with the first payment settled. The case was not run on real processes.
 
 ## The independent attack
 

@@ -36,10 +36,10 @@ If more than `f` are in that state, or down, there is none, and **payments stop 
 
 ## Tests
 
-All are in `traps/reboots.rs`. `nor_when_the_old_disks_are_full` gives a second receipt without the fix. With it, the two join once they have room, and the first payment settles.
+All are in `traps/reboots.rs`. `old_disks_give_no_second_receipt_when_they_are_full` gives a second receipt without the fix. With it, the two join once they have room, and the first payment settles.
 `full_disks_that_lack_nothing_come_back_from_a_reboot_of_all` shows that a full disk alone, or a silent peer, holds nobody up. `full_disks_that_lack_an_entry_come_back_once_they_are_restarted_with_room` shows the cost, and its end. The case was not run on real processes.
 
-Expected to fail: `nor_when_liars_hide_it_and_the_log_is_small`. It first checks that there is no second receipt with a quick download. So is `nor_when_that_voter_has_gone_before_there_is_room`, which first checks disks that have room.
+Expected to fail: `old_disks_give_no_second_receipt_when_liars_hide_a_checkpoint_and_the_log_is_small`. It first checks that there is no second receipt with a quick download. So is `full_old_disks_give_no_second_receipt_when_the_other_voter_goes_before_there_is_room`, which first checks disks that have room.
 
 ## The independent attack
 

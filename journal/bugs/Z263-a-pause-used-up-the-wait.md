@@ -23,7 +23,7 @@ One that is paused again and again then waits for up to six gaps: with gaps of 1
 
 ## Tests
 
-`nor_when_the_old_disks_are_paused_while_they_wait`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled. The case was not run on real processes.
+`old_disks_give_no_second_receipt_when_paused_while_they_wait`, in `traps/reboots.rs`, gave a second receipt before the fix. It ends with the first payment settled. The case was not run on real processes.
 
 ## The independent attack
 

@@ -25,7 +25,7 @@ One that stalls again and again needs up to six more ticks.
 
 ## Tests
 
-`nor_when_they_are_paused_before_they_have_heard_from_it`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
+`old_disks_give_no_second_receipt_when_paused_before_they_hear_from_the_other_voter`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
 
 ## The independent attack
 

@@ -26,7 +26,7 @@ If clocks keep falling back to before the fence, at intervals of under 3 s, a re
 
 ## Tests
 
-`nor_when_they_are_paused_on_fast_clocks`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
+`old_disks_give_no_second_receipt_when_paused_on_fast_clocks`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
 
 ## The independent attack
 

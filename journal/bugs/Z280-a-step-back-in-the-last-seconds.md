@@ -23,7 +23,7 @@ By reading, nothing on right clocks. After such a step, a validator that lacks a
 
 ## Tests
 
-`nor_when_their_clocks_are_set_back_in_the_last_three_seconds`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
+`old_disks_give_no_second_receipt_when_their_clocks_are_set_back_in_the_last_three_seconds`, in `traps/reboots.rs`, was expected to fail, and now passes unchanged. The two old disks do join in it. The case was not run on real processes.
 
 ## The independent attack
 

@@ -21,7 +21,7 @@ Two lookups for each new sender that has a home elsewhere. The memory, about 15 
 
 ## Tests
 
-`nor_do_wallets_that_rest_between_their_tries`, in `gateway-rules/tests/gateway/starving.rs`, paid 38 of 50 before the fix. `nor_do_wallets_that_rest_for_long` has a rest of 20 s.
+`wallets_that_rest_between_tries_do_not_stay_at_a_sibling_that_confirms_nothing`, in `gateway-rules/tests/gateway/starving.rs`, paid 38 of 50 before the fix. `wallets_that_rest_for_long_do_not_stay_at_a_sibling_that_confirms_nothing` has a rest of 20 s.
 
 ## The independent attack
 

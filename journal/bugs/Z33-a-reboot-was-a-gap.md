@@ -28,10 +28,10 @@ So may be a cursor that is older than a restart which the validator no longer fi
 
 ## Tests
 
-In `gateway-rules/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `nor_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
-`and_so_it_is_while_validators_reboot_and_the_subscriber_pauses` looks at random for a silent miss.
-In `sim/tests/traps/reboots.rs`: `a_place_in_a_feed_outlives_reboots_and_restarts`, and `but_not_the_part_that_an_old_disk_has_written_anew`.
-Each failed with the fix taken out. Three more failed on the first fix: `nor_if_hundreds_of_invented_cursors_came_first`, `invented_incarnations_delay_a_backlog_and_cause_no_gap` and `an_older_cursor_does_not_set_another_back_after_a_reboot`.
+In `gateway-rules/tests/gateway/feed.rs`: `a_reboot_of_every_validator_is_no_gap`, `a_reboot_is_no_gap_for_a_subscriber_that_was_away_unless_it_has_missed_something` and `what_a_subscriber_had_yet_to_read_before_a_reboot_is_read_after_it`.
+`a_moving_subscriber_that_pauses_amid_reboots_is_shown_each_payment_or_a_gap` looks at random for a silent miss.
+In `sim/tests/traps/reboots.rs`: `a_place_in_a_feed_outlives_reboots_and_restarts`, and `a_place_in_a_feed_does_not_skip_the_part_that_an_old_disk_has_written_anew`.
+Each failed with the fix taken out. Three more failed on the first fix: `a_reboot_is_no_gap_for_a_returning_subscriber_after_hundreds_of_invented_cursors`, `invented_incarnations_delay_a_backlog_and_cause_no_gap` and `an_older_cursor_does_not_set_another_back_after_a_reboot`.
 On real processes, the subscriber was now shown only the two payments that came after its cursor.
 
 ## The independent attack
@@ -45,6 +45,6 @@ By reading: no client's cursor can make a validator suspect its disk ([V1](V1-ol
 3,000 honest subscribers came back at once, from 190 places, to 31 scripted validators that had all rebooted. None was told of a gap. The nine whose account had been paid had their backlogs within 3 s, as with no reboot.
 Every cursor was level after 61 s, against 45 s. By reading, a cursor costs one hole at each validator, and only while its subscriber is connected.
 
-With the turns, `and_so_it_is_while_validators_reboot_and_the_subscriber_pauses` passed 400 more seeds.
+With the turns, `a_moving_subscriber_that_pauses_amid_reboots_is_shown_each_payment_or_a_gap` passed 400 more seeds.
 
 The body of `between_gateways_that_fall_behind_a_payment_is_shown_or_followed_by_a_gap` moved into a shared function. Its seeds, steps and assertions are the same.

@@ -27,10 +27,10 @@ That includes cursors stored before the upgrade. A few seconds at a new gateway,
 
 ## Tests
 
-In `gateway-rules/tests/gateway/feed.rs`, `a_cursor_from_just_after_a_reboot_skips_none_of_the_backlog` and `nor_does_a_subscriber_that_pauses_then` both failed before the new merge.
+In `gateway-rules/tests/gateway/feed.rs`, `a_cursor_from_just_after_a_reboot_skips_none_of_the_backlog` and `a_subscriber_that_pauses_just_after_a_reboot_skips_none_of_the_backlog` both failed before the new merge.
 `no_payment_is_missed_through_restores_reboots_and_lost_pages` looks at random for others. It passed 400 seeds before cursors were marked, and runs 12.
 
-`nor_does_a_cursor_that_an_older_gateway_wrote_then` failed before the mark. It, `nor_at_a_gateway_that_is_behind_nor_by_way_of_one` and `an_older_gateways_cursor_holds_until_a_reboot` all fail if every cursor is taken as marked. The last shows the good path and the price.
+`an_older_gateways_cursor_from_just_after_a_reboot_skips_no_backlog_in_silence` failed before the mark. It, `a_cursor_skips_no_backlog_at_or_by_way_of_a_gateway_that_has_not_heard_of_a_reboot` and `an_older_gateways_cursor_holds_until_a_reboot` all fail if every cursor is taken as marked. The last shows the good path and the price.
 Their older cursors are written by hand. A real gateway of `41281c3` was given a cursor with marks, and resumed from the same places.
 
 ## The independent attack

@@ -25,6 +25,6 @@ Nothing that we know of.
 
 ## The independent attack
 
-It held. `nor_does_any_other_cursor_after_a_reboot_or_a_restore` sends 768 cursors, each from its own client: of former, current and later incarnations, marked and not, from the feed's start to beyond its end.
+It held. `no_invented_cursor_delays_others_new_payments_after_a_reboot_or_a_restore` sends 768 cursors, each from its own client: of former, current and later incarnations, marked and not, from the feed's start to beyond its end.
 They come while the gateway has yet to hear of a reboot or a restore of every validator, and while it finds out. Each new payment was shown within 400 ms.
 The same reviewer found [Z185](Z185-a-loss-from-a-strangers-place.md) nearby, which this fix did not cause.

@@ -23,7 +23,7 @@ One position for each subscriber at each validator. A cursor from just after a r
 
 ## Tests
 
-`nor_does_a_second_restore_that_brings_the_newer_disk_back`, in `gateway-rules/tests/gateway/feed.rs`, failed before the fix. `nor_does_it_for_a_subscriber_that_stays_connected` misses a payment in silence if unread places are not taken back.
+`a_second_restore_that_brings_the_newer_disk_back_hides_no_payment`, in `gateway-rules/tests/gateway/feed.rs`, failed before the fix. `a_second_restore_hides_no_payment_from_a_subscriber_that_stays_connected` misses a payment in silence if unread places are not taken back.
 
 ## The independent attack
 

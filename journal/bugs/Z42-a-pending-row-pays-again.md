@@ -38,7 +38,7 @@ This binds only copies that have the fix. What `8fbde3f` has already sent stays 
 - The outbox's format is 6. One test now sends 4,096 rows one at a time, which took over a minute on a loaded machine.
 
 ## Tests
-All but three, in `cli/tests`, are in `client/tests/sdk/copies.rs`. `wherever_an_old_folder_is_paused_its_pending_rows_repeat_nothing`, `nor_do_they_in_the_process_that_signed_them` and `nor_do_they_in_a_long_run` pause the sender at each of its waits. The last was expected to fail, and has the same body.
+All but three, in `cli/tests`, are in `client/tests/sdk/copies.rs`. `wherever_an_old_folder_is_paused_its_pending_rows_repeat_nothing`, `pending_rows_repeat_nothing_wherever_the_process_that_signed_them_is_paused` and `pending_rows_of_a_long_run_repeat_nothing_wherever_an_old_folder_is_paused` pause the sender at each of its waits. The last was expected to fail, and has the same body.
 `two_copies_payouts_in_flight_at_once_repeat_no_row` has a gateway sit on both copies' runs, and checks that no choice among them pays a row twice. Two more cover rows that would lie before their homes.
 `a_payouts_rows_go_together_after_the_first_even_in_a_restored_copy` shows the good path.
 
@@ -52,9 +52,9 @@ A second reviewer attacked the homes, and found four ways to pay a row twice. Ea
 | What happened | Its test |
 |---|---|
 | A beaten first row was paid after the second. The copy that paid it had the rest in slots before their homes, and a third copy used those homes. | `a_first_row_that_was_paid_late_gives_no_homes` |
-| The same, in a folder that had signed its run behind pending payments, and so had not seen the second row paid. | `nor_does_one_that_was_signed_before_that_could_be_seen` |
+| The same, in a folder that had signed its run behind pending payments, and so had not seen the second row paid. | `a_first_row_that_was_signed_before_it_could_be_seen_to_be_late_gives_no_homes` |
 | An upgraded outbox had no record of its runs, and sent rows before their homes. | `an_upgraded_outbox_sends_no_row_before_its_home` |
-| A Rust list began with a row that had no key. Each copy paid that anew, and so had homes of its own. | `nor_does_a_first_row_with_no_key` |
+| A Rust list began with a row that had no key. Each copy paid that anew, and so had homes of its own. | `a_first_row_with_no_key_gives_no_homes` |
 
 A payout that had grown also bought a stake, which is gone for good, and which itself made the added rows go one at a time. `a_payout_buys_no_stake_that_would_move_its_rows_from_their_homes`, in `cli/tests/stakes.rs`, failed before that was mended.
 

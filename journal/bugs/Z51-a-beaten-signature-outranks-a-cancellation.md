@@ -22,4 +22,4 @@ Two routes were missed. One is [Z55](Z55-a-cancellation-after-receipts-out-of-or
 
 The random stories in `crates/merchant/tests/service/stories.rs` found nothing more, in over a hundred runs on the two databases. Each has two instances, and backups, restores and beaten slots anywhere. With this fix taken out, 3 stories of 48 failed.
 
-A second attack found that this note was too low if the payout lost its slot, and was displaced by a later one, in a single write. It now notes the slot after the one that it lost, or after the last that is confirmed. `so_does_one_that_is_beaten_and_displaced_in_one_write` failed before that. The same attack found [Z57](Z57-paid-in-another-slot.md).
+A second attack found that this note was too low if the payout lost its slot, and was displaced by a later one, in a single write. It now notes the slot after the one that it lost, or after the last that is confirmed. `a_payout_that_is_beaten_and_displaced_in_one_write_stays_cancelled` failed before that. The same attack found [Z57](Z57-paid-in-another-slot.md).

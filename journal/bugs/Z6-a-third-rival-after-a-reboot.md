@@ -71,7 +71,7 @@ So can an upgrade, if an older build had set such a lock's time to zero. Gateway
 
 ## Tests
 
-`an_old_disk_that_is_told_of_three_rivals_gives_no_stale_read`, in `traps/reboots.rs`, failed before the fix. `nor_do_repeated_reboots_or_an_older_batch_make_its_own_lock_flag_every_read` shows that an ordinary reboot flags nothing.
+`an_old_disk_that_is_told_of_three_rivals_gives_no_stale_read`, in `traps/reboots.rs`, failed before the fix. `repeated_reboots_or_an_older_batch_do_not_make_a_validators_own_lock_flag_every_read` shows that an ordinary reboot flags nothing.
 Expected to fail: `a_disk_from_before_an_earlier_loss_gives_no_stale_read`.
 
 ## The independent attack

@@ -23,7 +23,7 @@ Nothing.
 
 ## Tests
 
-In `crates/gateway-rules/tests/gateway/draining.rs`, `nor_does_one_from_an_address_for_each_transfer` is expected to fail. The same flood from ten addresses passes.
+In `crates/gateway-rules/tests/gateway/draining.rs`, `a_flood_from_an_address_for_each_transfer_starves_no_honest_payment` is expected to fail. The same flood from ten addresses passes.
 
 ## The independent attack
 

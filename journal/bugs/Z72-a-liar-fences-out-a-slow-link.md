@@ -26,7 +26,7 @@ Nothing now. Reboots and recoveries take as long as they did before the attempt.
 
 ## Tests
 
-`nor_does_it_stop_one_that_took_six_seconds_to_arrive`, in `crates/sim/tests/traps/standstills.rs`, is expected to fail. It shows one refusal. That a liar can keep this up is by reading.
+`a_liars_fence_stops_no_batch_that_took_six_seconds_to_arrive`, in `crates/sim/tests/traps/standstills.rs`, is expected to fail. It shows one refusal. That a liar can keep this up is by reading.
 
 Four tests served only the attempt, and went with it: `but_it_stops_no_second_try…`, `nor_one_that_takes_twenty`, `one_that_doubts_its_disk_waits_for_voters…` and `a_liar_that_keeps_fencing…`.
 The one that required old batches to add 9 to 10.6 s to a recovery is now `slow_batches_put_off_no_recovery`, which allows 0.6 s. `slow_batches_keep_no_payment_waiting_thirty_seconds…` is unchanged.

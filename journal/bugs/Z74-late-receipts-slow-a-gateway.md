@@ -22,7 +22,7 @@ The same attack can still add one usual interval, which is 80 ms among 100, as i
 
 ## Tests
 
-`nor_for_a_liar_whose_accomplice_gets_late_receipts`, in [`busy_committee.rs`](../../crates/gateway-rules/tests/gateway/busy_committee.rs), failed before the fix. `batches_grow_fewer_until_busy_validators_keep_up` shows that true queues still count.
+`batches_are_not_held_back_for_a_liar_whose_accomplice_gets_late_receipts`, in [`busy_committee.rs`](../../crates/gateway-rules/tests/gateway/busy_committee.rs), failed before the fix. `batches_grow_fewer_until_busy_validators_keep_up` shows that true queues still count.
 
 ## The independent attack
 

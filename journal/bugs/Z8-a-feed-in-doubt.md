@@ -25,7 +25,7 @@ In the first case above, two of four have lost their disks, so both now wait, as
 
 ## Tests
 
-`a_feed_in_doubt_does_not_stand_for_the_one_that_a_report_named` and `nor_for_the_one_that_a_barrier_named`, in `traps/reboots.rs`, failed before the fix. The second also shows that the read ends, with the payment, after a plain restart.
+`a_feed_in_doubt_does_not_stand_for_the_one_that_a_report_named` and `a_feed_in_doubt_does_not_stand_for_the_one_that_a_barrier_named`, in `traps/reboots.rs`, failed before the fix. The second also shows that the read ends, with the payment, after a plain restart.
 
 ## The independent attack
 

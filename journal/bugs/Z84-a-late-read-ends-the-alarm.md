@@ -15,7 +15,7 @@ A search lasts until that instance's own comparison. A comparison cannot lower t
 Such a comparison is not recorded. The next follows in two seconds.
 
 ## Tests
-`another_instances_late_read_does_not_end_a_search` and `nor_does_it_call_a_missing_payment_found`, in `merchant/tests/service/missing.rs`. Both fail without the fix.
+`another_instances_late_read_does_not_end_a_search` and `another_instances_late_read_does_not_call_a_missing_payment_found`, in `merchant/tests/service/missing.rs`. Both fail without the fix.
 
 ## The independent attack
 Three instances shared their books, and two had their reads held up: one from before a first loss, and one from between that and a second. Both were let go after the first payment had been found.

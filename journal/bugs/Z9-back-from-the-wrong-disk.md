@@ -27,7 +27,7 @@ After a peer's restart, each follower polls it once more, and is told again of w
 
 ## Tests
 
-`a_copys_feed_does_not_stand_for_the_whole_disks_in_a_read` and `nor_in_a_recovery`, in `traps/reboots.rs`, failed before the fix. Each ends with the payment in hand.
+`a_copys_feed_does_not_stand_for_the_whole_disks_in_a_read` and `a_copys_feed_does_not_stand_for_the_whole_disks_in_a_recovery`, in `traps/reboots.rs`, failed before the fix. Each ends with the payment in hand.
 `peers_that_followed_a_copy_still_fetch_what_only_the_whole_disk_has`, in `cli/tests/validator/reboots.rs`, does the same with real processes. With the binary of `8379158`, the peers never settled what the whole disk had.
 `rolling_restarts_and_reboots_hold_up_no_read` shows that a payment and a read still take under 2 s, straight after a validator has joined.
 

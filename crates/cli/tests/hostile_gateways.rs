@@ -256,7 +256,7 @@ fn a_gateway_cannot_get_a_restored_wallets_first_transfer_by_failing_a_read() {
 }
 
 #[tokio::test]
-async fn nor_is_it_given_a_first_transfer_that_stayed_pending() {
+async fn a_gateway_is_not_given_a_restored_wallets_first_transfer_that_stayed_pending() {
     let net = Net::start("");
     let was_sent = Arc::new(AtomicBool::new(false));
     let seen = was_sent.clone();
@@ -327,7 +327,7 @@ async fn a_finish_that_learns_late_that_a_payment_was_beaten_says_so() {
 }
 
 #[tokio::test]
-async fn so_does_one_that_then_fails() {
+async fn a_finish_that_learns_that_a_payment_was_beaten_and_then_fails_says_so() {
     let net = Net::start("");
     sign_and_lose_the_first(&net, 2).await;
     let refuser = hostile(&net, r#""sequence":1,"#, refuse);
@@ -339,7 +339,7 @@ async fn so_does_one_that_then_fails() {
 }
 
 #[tokio::test]
-async fn and_a_later_payment_that_learns_it_warns() {
+async fn a_later_payment_that_learns_that_an_earlier_one_was_beaten_warns_once() {
     let net = Net::start("");
     sign_and_lose_the_first(&net, 1).await;
     let pay = format!("pay {} 1 --timeout 120", net.address("bob"));

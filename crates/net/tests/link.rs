@@ -264,7 +264,7 @@ async fn a_link_is_not_up_while_a_frame_only_drips_in() {
 
 /// It then reads nothing, and that is no fault of the path's.
 #[tokio::test]
-async fn but_it_is_while_its_own_messages_are_held() {
+async fn a_link_is_up_while_its_own_messages_are_held() {
     let (listener, dialer) = pair(1).await;
     let (sender, mut events) = mpsc::unbounded_channel();
     let limits = LinkLimits {

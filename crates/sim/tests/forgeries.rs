@@ -99,7 +99,7 @@ fn forged_endorsements_stop_no_checkpoint() {
 /// Those are dated at the end of time, which alone has them dropped. These claim the start of a turn just before it comes, and would
 /// mask all that their supposed signers sign in it.
 #[test]
-fn nor_do_forged_endorsements_that_are_dated_now() {
+fn forged_endorsements_that_are_dated_now_stop_no_checkpoint() {
     let mut cluster = cluster();
     cluster.run(A_WHILE);
     let made = |cluster: &Cluster| cluster.count(0, Event::Checkpointed);

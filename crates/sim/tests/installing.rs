@@ -471,7 +471,7 @@ fn an_archive_lists_its_late_receipts_to_an_indexer() {
 
 /// The network is idle, so its next checkpoint is no larger. They are no longer listed, so the indexer is told to export.
 #[test]
-fn and_does_so_after_a_checkpoint_of_the_same_size_and_a_restart() {
+fn an_indexer_gets_late_receipts_after_a_checkpoint_of_the_same_size_and_a_restart() {
     follow_late_receipts(true);
 }
 
@@ -545,7 +545,7 @@ fn an_archive_that_is_cut_off_paused_or_full_as_it_searches_goes_on_afterwards()
 
 /// A peer that is down looks just like a liar that will never answer.
 #[test]
-fn and_waits_for_the_one_peer_that_has_its_receipts() {
+fn an_archive_waits_for_the_one_peer_that_has_its_receipts() {
     let mut cluster = an_archive_returns_without_its_holder();
     assert!(cluster.run_until(30_000, is_level));
     cluster.run(LONG_AWAY);
@@ -583,7 +583,7 @@ impl Machine for LosesExports {
 
 /// Bug Z161.
 #[test]
-fn and_for_one_whose_answers_are_lost_three_times() {
+fn an_archive_gets_its_receipts_from_a_peer_whose_answers_are_lost_three_times() {
     let mut cluster = an_archive_returns_without_its_holder();
     assert!(cluster.run_until(30_000, is_level));
     cluster.start(2);
@@ -675,7 +675,7 @@ impl Machine for Teases {
 }
 
 #[test]
-fn nor_does_a_liar_that_gives_it_one_receipt_for_each_checkpoint() {
+fn a_liar_that_gives_one_receipt_a_checkpoint_does_not_fill_an_archives_log_with_lists() {
     let mut cluster = an_archive_returns_lacking(MANY_SENDERS);
     assert!(cluster.run_until(30_000, is_level));
     let receipt = |sequence| {
@@ -734,7 +734,7 @@ fn an_archive_gets_each_receipt_though_its_list_is_damaged() {
 
 /// It then fetches all that its peers have, and goes on with that after checkpoints and a restart.
 #[test]
-fn and_though_every_copy_of_it_is() {
+fn an_archive_gets_each_receipt_though_every_copy_of_its_list_is_damaged() {
     use lantern_validator_rules::Record;
     for checkpoints in [0, 4] {
         let mut cluster = an_archive_returns_lacking(30);

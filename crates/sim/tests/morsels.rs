@@ -178,7 +178,7 @@ fn copies_of_one_entry_do_not_pass_for_a_whole_answer() {
 
 /// A fetch claims its entries' batches too. Each morsel is a whole answer here, and certifies one transfer more of a batch.
 #[test]
-fn nor_can_they_keep_a_batch_back_by_certifying_it_bit_by_bit() {
+fn liars_cannot_keep_a_batch_back_by_certifying_it_bit_by_bit() {
     let mut cluster = cluster();
     let founding = cluster.founding.clone();
     let network = &founding.network;
@@ -216,7 +216,7 @@ fn nor_can_they_keep_a_batch_back_by_certifying_it_bit_by_bit() {
 
 /// Every liar lists all that the follower needs, and sends nothing. Whenever one's claim ends, another is ready.
 #[test]
-fn nor_can_they_keep_entries_back_by_claiming_them_in_turn() {
+fn liars_cannot_keep_entries_back_by_claiming_them_in_turn() {
     [24, 40, 60, 100].into_iter().for_each(claim_in_turn);
 }
 

@@ -158,7 +158,7 @@ fn a_state_that_is_ready_just_before_the_next_turn_still_becomes_a_checkpoint() 
 }
 
 #[test]
-fn so_does_one_that_was_begun_late_and_took_under_nine_tenths_of_a_turn() {
+fn a_state_begun_late_that_takes_under_nine_tenths_of_a_turn_becomes_a_checkpoint() {
     let mut cluster = cluster(1_000);
     approach_turn(&mut cluster, &ALL, 100);
     // Only the last understudy is heard, 2.5 s into the turn. The state is ready at 29.4 s.

@@ -80,7 +80,7 @@ fn liars_spoil_no_honest_turn() {
 }
 
 #[test]
-fn nor_when_a_state_takes_most_of_a_turn() {
+fn liars_spoil_no_honest_turn_when_a_state_takes_most_of_a_turn() {
     let mut cluster = cluster();
     // A hundred slices, which come to about 24 s.
     cluster.conditions.job = 235;
@@ -88,7 +88,7 @@ fn nor_when_a_state_takes_most_of_a_turn() {
 }
 
 #[test]
-fn nor_when_a_signer_hears_a_lying_understudy_first() {
+fn liars_spoil_no_honest_turn_when_a_signer_hears_a_lying_understudy_first() {
     let mut cluster = cluster();
     cluster.skew(HONEST[0], 1_500);
     cluster.conditions.job = 50;
@@ -96,7 +96,7 @@ fn nor_when_a_signer_hears_a_lying_understudy_first() {
 }
 
 #[test]
-fn nor_when_one_signer_is_handed_a_receipt_that_liars_list_and_never_send() {
+fn liars_spoil_no_honest_turn_when_one_signer_has_a_receipt_that_they_list_and_never_send() {
     let hand_over = |cluster: &mut Cluster, turn: usize| {
         // The slot is contested, so that nobody can finish it, and only the feeds can spread it.
         let [paid, rival] = [1, 2]

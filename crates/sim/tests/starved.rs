@@ -94,7 +94,7 @@ fn it_asks_for_no_more_than_it_can_read_in_time() {
 
 /// Its lists fill, and it can fetch nothing.
 #[test]
-fn nor_is_a_peer_whose_list_is_full_and_it_is_not_sent_pages_that_it_must_drop() {
+fn a_laggard_whose_lists_are_full_hears_every_peer_and_is_sent_no_pages_that_it_must_drop() {
     let mut cluster = far_behind(u64::MAX);
     cluster.starve(LAGGARD, 1);
     cluster.cramp(LAGGARD, DiskPressure::Full);
@@ -175,7 +175,7 @@ impl Machine for SlowToRead {
 }
 
 #[test]
-fn nor_ask_again_for_a_report_that_waits_for_it() {
+fn a_slow_reader_does_not_ask_again_for_a_report_that_waits_for_it() {
     let mut cluster = Cluster::new(Founding::new(4, &[100], Parameters::default()));
     cluster.wipe(LAGGARD);
     cluster.start(LAGGARD);
@@ -262,7 +262,7 @@ fn nothing_is_relayed_to_a_busy_peer_whose_link_is_open() {
 }
 
 #[test]
-fn unless_the_link_carries_nothing() {
+fn requests_are_relayed_to_a_peer_whose_open_link_carries_nothing() {
     let (mut cluster, _) = linked(0);
     cluster.cut(LAGGARD, 1);
     offer_relays_for(&mut cluster, 12_000);
@@ -271,7 +271,7 @@ fn unless_the_link_carries_nothing() {
 
 /// Z14. It would answer each copy with a whole page.
 #[test]
-fn nor_is_a_busy_peer_sent_each_poll_several_times() {
+fn a_busy_peer_is_not_sent_each_poll_several_times() {
     let (mut cluster, polls) = linked(3_000);
     cluster.run(6_000);
     polls.store(0, Relaxed);
@@ -354,7 +354,7 @@ fn a_laggard_whose_requests_trickle_out_turns_to_a_gateway() {
 /// Bug Z183, which is open. Heartbeats still come, so the links count as open.
 #[test]
 #[should_panic(expected = "it asked no gateway")]
-fn even_if_its_trickling_links_are_open() {
+fn a_laggard_turns_to_a_gateway_even_if_its_trickling_links_are_open() {
     turns_to_a_gateway(true);
 }
 
@@ -410,14 +410,14 @@ fn a_laggard_whose_requests_are_all_lost_turns_to_a_gateway() {
 
 /// Z205. Its polls are answered, so its peers seem to be in reach.
 #[test]
-fn even_if_only_its_longer_requests_are() {
+fn a_laggard_turns_to_a_gateway_even_if_only_its_longer_requests_are_lost() {
     catches_up_through_a_sieve(90);
 }
 
 /// What is left of Z205. Its shortest fetches arrive, and each of those is followed by a longer one that does not.
 #[test]
 #[should_panic(expected = "it asked no gateway")]
-fn and_even_if_its_shortest_fetches_arrive() {
+fn a_laggard_turns_to_a_gateway_even_if_its_shortest_fetches_arrive() {
     let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
     cluster.list(cluster.client());
     cluster.isolate(LAGGARD);
@@ -485,7 +485,7 @@ fn it_catches_up_through_that_gateway_and_then_lets_it_go() {
 
 /// Z14. Every fetch times out, and many are answered only after the next has left.
 #[test]
-fn but_no_fetch_is_relayed_to_a_peer_that_answers_them_late() {
+fn no_fetch_is_relayed_to_a_peer_that_answers_fetches_late() {
     let (mut cluster, _) = linked(5_000);
     for sequence in 0..30 {
         cluster.pay(cluster.founding.transfer(0, sequence, 0, 1), &[1, 2, 3]);
@@ -548,6 +548,6 @@ fn a_laggard_catches_up_though_every_fetch_takes_nine_seconds() {
 /// Bug Z255, which is open. Each answer comes after the next fetch has left, and is dropped.
 #[test]
 #[should_panic(expected = "it is still behind")]
-fn or_even_fifteen() {
+fn a_laggard_catches_up_though_every_fetch_takes_fifteen_seconds() {
     catches_up_from_fetches_that_take(15_000);
 }

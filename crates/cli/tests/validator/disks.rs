@@ -246,7 +246,7 @@ async fn a_damaged_base_does_not_cost_a_validator_its_votes() {
 
 /// The spare must be of the latest checkpoint, and there must be one again after each use.
 #[tokio::test]
-async fn nor_does_a_lost_label_or_base_after_a_checkpoint() {
+async fn a_lost_label_or_base_after_a_checkpoint_does_not_cost_a_validator_its_votes() {
     let mut cluster = Cluster::with(200_000, |_| {}).await;
     let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
     cluster.kill(&ALL[1..]);

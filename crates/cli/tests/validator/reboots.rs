@@ -269,7 +269,7 @@ async fn a_witness_that_comes_back_from_a_backup_says_nothing() {
 
 /// Such a backup is as often copied over what is there, which leaves the same file. Only its time shows that.
 #[tokio::test]
-async fn nor_does_one_that_is_copied_over_the_witness() {
+async fn a_backup_that_is_copied_over_the_witness_leaves_the_validator_doubting() {
     let mut cluster = Cluster::new().await;
     let [witness, copy] = ["witness", "copy"].map(|name| cluster.path(0, name));
     cluster.kill(&[0]);

@@ -57,12 +57,12 @@ async fn wherever_an_old_folder_is_paused_its_pending_rows_repeat_nothing() {
 }
 
 #[tokio::test]
-async fn nor_do_they_in_the_process_that_signed_them() {
+async fn pending_rows_repeat_nothing_wherever_the_process_that_signed_them_is_paused() {
     pause_pending_rows(1, false).await;
 }
 
 #[tokio::test]
-async fn nor_do_they_in_a_long_run() {
+async fn pending_rows_of_a_long_run_repeat_nothing_wherever_an_old_folder_is_paused() {
     pause_pending_rows(16, true).await;
 }
 
@@ -159,7 +159,7 @@ async fn a_payout_that_another_copy_began_a_slot_later_sends_no_row_early() {
 }
 
 #[tokio::test]
-async fn nor_does_one_that_has_grown_since_it_was_beaten() {
+async fn a_payout_that_has_grown_since_it_was_beaten_sends_no_row_early() {
     let scene = Scene::new();
     let rows = wages(&scene, 6);
     let old = scene.open(&[Honest]).await;
@@ -196,7 +196,7 @@ async fn a_first_row_that_was_paid_late_gives_no_homes() {
 }
 
 #[tokio::test]
-async fn nor_does_one_that_was_signed_before_that_could_be_seen() {
+async fn a_first_row_that_was_signed_before_it_could_be_seen_to_be_late_gives_no_homes() {
     let scene = Scene::new();
     let rows = wages(&scene, 6);
     let old = scene.open(&[Honest]).await;
@@ -218,7 +218,7 @@ async fn nor_does_one_that_was_signed_before_that_could_be_seen() {
 }
 
 #[tokio::test]
-async fn nor_does_a_first_row_with_no_key() {
+async fn a_first_row_with_no_key_gives_no_homes() {
     let scene = Scene::new();
     let mut rows = wages(&scene, 6);
     rows[0].key = None;

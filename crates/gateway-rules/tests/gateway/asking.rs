@@ -92,7 +92,7 @@ fn a_look_shows_a_lock_that_only_the_farthest_validator_holds() {
 }
 
 #[test]
-fn and_so_it_does_in_a_larger_committee() {
+fn a_look_shows_the_farthest_validators_lock_in_a_larger_committee() {
     let (is_shown, _) = look_for_a_far_lock(10, Role::Honest);
     assert!(is_shown, "the lock was not shown");
 }
@@ -208,7 +208,7 @@ fn two_near_liars_with_many_locks_hide_no_far_one() {
 }
 
 #[test]
-fn nor_do_three() {
+fn three_near_liars_with_many_locks_hide_no_far_one() {
     assert!(is_shown_beside_many_locks(3), "the lock was not shown");
 }
 
@@ -234,7 +234,7 @@ fn is_shown_beside_liars(size: u16, lie: impl Iterator<Item = usize>) -> bool {
 }
 
 #[test]
-fn nor_do_a_third_of_the_committee_unless_the_nearest_seven_all_lie() {
+fn a_third_that_lie_hide_no_far_lock_unless_the_nearest_seven_all_lie() {
     assert!(is_shown_beside_liars(10, 0..3));
     assert!(is_shown_beside_liars(21, 0..6));
     assert!(is_shown_beside_liars(100, 7..40));
@@ -244,7 +244,7 @@ fn nor_do_a_third_of_the_committee_unless_the_nearest_seven_all_lie() {
 /// Also left of Z186. Their answers are those of seven honest validators, after which the rest are not asked.
 #[test]
 #[should_panic(expected = "the lock was not shown")]
-fn nor_do_the_nearest_seven() {
+fn the_nearest_seven_hide_no_far_lock_though_they_all_lie() {
     let is_shown = is_shown_beside_liars(100, 0..7);
     assert!(is_shown, "the lock was not shown");
 }
@@ -252,7 +252,7 @@ fn nor_do_the_nearest_seven() {
 /// Also left of Z186. One honest validator of ten has 17 locks, and three liars say the same. The farthest has one more.
 #[test]
 #[should_panic(expected = "the lock was not shown")]
-fn nor_does_one_honest_long_answer_beside_the_liars() {
+fn one_honest_long_answer_beside_the_liars_hides_no_far_lock() {
     let mut world = World::new(10, 40);
     world.round_trips[9] = 300;
     world.run(5_000);

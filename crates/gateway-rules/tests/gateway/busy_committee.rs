@@ -30,7 +30,7 @@ fn batches_grow_fewer_until_busy_validators_keep_up() {
 }
 
 #[test]
-fn but_not_for_idle_ones() {
+fn batches_are_not_held_back_for_idle_validators() {
     let slowest = slowest_at(0);
     assert!(slowest < 50, "a payment took {slowest} ms");
 }
@@ -38,7 +38,7 @@ fn but_not_for_idle_ones() {
 /// Z74. Nobody is busy. One honest validator has locked a rival of each of an accomplice's payments, so those need a liar's
 /// vote, which comes two seconds late.
 #[test]
-fn nor_for_a_liar_whose_accomplice_gets_late_receipts() {
+fn batches_are_not_held_back_for_a_liar_whose_accomplice_gets_late_receipts() {
     const LIAR: usize = 39;
     let mut world = World::new(40, 10);
     world.cast(27..LIAR, Role::Dark);
@@ -128,7 +128,7 @@ fn forwardings_in_a_slow_read(is_link_reopened: bool) -> usize {
 }
 
 #[test]
-fn nor_are_all_barriers_repeated_with_every_question() {
+fn a_slow_read_does_not_repeat_all_barriers_with_every_question() {
     assert_eq!(forwardings_in_a_slow_read(false), 0);
     assert_eq!(forwardings_in_a_slow_read(true), 1);
 }

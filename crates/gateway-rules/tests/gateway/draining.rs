@@ -51,7 +51,7 @@ fn a_long_backlog_drains_at_nine_tenths_of_capacity() {
 /// J19 is open. The first second after an outage loses a round trip or more, and a short backlog has no time to make that up.
 #[test]
 #[should_panic(expected = "a short backlog drained at")]
-fn so_does_a_short_one() {
+fn a_short_backlog_drains_at_nine_tenths_of_capacity() {
     let drained = drained_of_capacity(10_000, 15);
     assert!(drained >= 90, "a short backlog drained at {drained}%");
 }
@@ -87,7 +87,7 @@ fn a_flood_from_a_few_addresses_starves_no_honest_payment() {
 /// Z71 has no fix: these addresses do just what as many honest wallets would.
 #[test]
 #[should_panic(expected = "the honest payment starved")]
-fn nor_does_one_from_an_address_for_each_transfer() {
+fn a_flood_from_an_address_for_each_transfer_starves_no_honest_payment() {
     let is_confirmed = is_confirmed_in_30_s_behind_a_flood(20_000);
     assert!(is_confirmed, "the honest payment starved");
 }

@@ -509,7 +509,7 @@ fn whatever_happens_a_payment_is_shown_or_followed_by_a_gap() {
 }
 
 #[test]
-fn and_many_see_no_gap_if_feeds_are_lost_one_at_a_time() {
+fn many_subscribers_see_no_gap_if_feeds_are_lost_one_at_a_time() {
     assert!(pay_through_random_faults(1) > 50);
 }
 
@@ -649,7 +649,7 @@ fn between_gateways_that_fall_behind_a_payment_is_shown_or_followed_by_a_gap() {
 }
 
 #[test]
-fn and_so_it_is_while_validators_reboot_and_the_subscriber_pauses() {
+fn a_moving_subscriber_that_pauses_amid_reboots_is_shown_each_payment_or_a_gap() {
     move_between_gateways(true);
 }
 
@@ -738,12 +738,12 @@ fn a_reboot_of_every_validator_is_no_gap() {
 
 /// Others have invented cursors of former incarnations, a few or a great many.
 #[test]
-fn nor_for_a_subscriber_that_was_away_unless_it_has_missed_something() {
+fn a_reboot_is_no_gap_for_a_subscriber_that_was_away_unless_it_has_missed_something() {
     return_after_reboots(&[(false, 0), (false, 5), (true, 0), (true, 500)]);
 }
 
 #[test]
-fn nor_if_hundreds_of_invented_cursors_came_first() {
+fn a_reboot_is_no_gap_for_a_returning_subscriber_after_hundreds_of_invented_cursors() {
     return_after_reboots(&[(false, 500)]);
 }
 
@@ -818,9 +818,9 @@ fn a_cursor_of_a_later_incarnation_does_not_delay_others_new_payments() {
     assert_none_missed(&world, &[2]);
 }
 
-/// Nor does any other invented cursor, marked or not, whatever has just become of the validators' disks.
+/// The cursor may be marked or not, whatever has just become of the validators' disks.
 #[test]
-fn nor_does_any_other_cursor_after_a_reboot_or_a_restore() {
+fn no_invented_cursor_delays_others_new_payments_after_a_reboot_or_a_restore() {
     let faults: [fn(&mut Scripted); 3] = [|_| {}, Scripted::reboot, |it| it.restore(5)];
     for (kind, fault) in faults.into_iter().enumerate() {
         let mut world = World::new(4, 20);
@@ -961,7 +961,7 @@ fn a_cursor_from_just_after_a_reboot_skips_none_of_the_backlog() {
 }
 
 #[test]
-fn nor_does_a_subscriber_that_pauses_then() {
+fn a_subscriber_that_pauses_just_after_a_reboot_skips_none_of_the_backlog() {
     let mut world = with_places_on_both_sides_of_a_reboot();
     let ticket = 1;
     for is_paused in [true, false] {
@@ -973,7 +973,7 @@ fn nor_does_a_subscriber_that_pauses_then() {
 
 /// At that moment an older gateway writes the late page's place, which it takes to mean "from the start".
 #[test]
-fn nor_does_a_cursor_that_an_older_gateway_wrote_then() {
+fn an_older_gateways_cursor_from_just_after_a_reboot_skips_no_backlog_in_silence() {
     let mut world = with_places_on_both_sides_of_a_reboot();
     world.input(1, Input::Unsubscribe(1));
     subscribe(&mut world, 0, 2, Some("0.0.300-1.0.300-2.0.300-3.0.300"));
@@ -991,7 +991,7 @@ fn nor_does_a_cursor_that_an_older_gateway_wrote_then() {
 
 /// The new gateway has yet to hear of the reboot, so the cursor looks current. The subscriber may move on at any moment.
 #[test]
-fn nor_at_a_gateway_that_is_behind_nor_by_way_of_one() {
+fn a_cursor_skips_no_backlog_at_or_by_way_of_a_gateway_that_has_not_heard_of_a_reboot() {
     for index in [250, 300, 302] {
         for stay in [0, 20, 40, 60, 100, 150, 250, 500, 1_000, 20_000] {
             let mut world = World::new(4, 20);
@@ -1047,7 +1047,7 @@ fn an_older_gateways_cursor_holds_until_a_reboot() {
 /// A validator is restored, and a backlog is read on, past where its two disks part. A late page keeps another place on the
 /// first disk. Then it gets that disk back, where a payment lies in the stretch that was read on the second.
 #[test]
-fn nor_does_a_second_restore_that_brings_the_newer_disk_back() {
+fn a_second_restore_that_brings_the_newer_disk_back_hides_no_payment() {
     let mut world = World::new(4, 20);
     invent(&mut world, 9, 9, "0.00");
     for _ in 0..2 {
@@ -1111,7 +1111,7 @@ fn with_one_keeper(keeper: usize) -> World {
 /// The two places are merged when the late page finds the subscriber paused. No notice comes from the second disk, or the
 /// watch would go over the first again from its start.
 #[test]
-fn nor_does_it_for_a_subscriber_that_stays_connected() {
+fn a_second_restore_hides_no_payment_from_a_subscriber_that_stays_connected() {
     let pay_others = |world: &mut World, payments| {
         for _ in 0..payments {
             world.submit(0, 1, vec![world.transfer(world.now, 0, 5, 1)]);
@@ -1156,7 +1156,7 @@ fn nor_does_it_for_a_subscriber_that_stays_connected() {
 /// Z185. A page that was asked for from a stranger's place tells of a loss, and serves a hole that begins before that place.
 /// The validator then gets back the disk that has what was lost, and the subscriber moves to another gateway.
 #[test]
-fn nor_does_a_loss_that_was_found_from_a_strangers_place() {
+fn a_loss_that_was_found_from_a_strangers_place_hides_no_payment() {
     let pay_others = |world: &mut World, payments| {
         for _ in 0..payments {
             world.submit(0, 1, vec![world.transfer(world.now, 0, 5, 1)]);

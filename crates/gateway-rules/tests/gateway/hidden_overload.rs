@@ -95,7 +95,7 @@ fn a_short_queue_hinders_nobody_though_another_client_has_shrunk_the_second_wind
 }
 
 #[test]
-fn nor_does_a_validator_that_is_only_far() {
+fn a_validator_that_is_only_far_gets_nobody_turned_away() {
     let mut world = World::new(4, 220);
     world.cast(0..1, Role::Nibbler);
     (world.round_trips[1], world.standing) = (900, (1, 200));

@@ -309,7 +309,7 @@ fn one_slow_link_to_a_needed_validator_is_not_overload_even_from_a_cold_start() 
 }
 
 #[test]
-fn nor_is_it_when_a_liar_claims_a_queue_and_a_client_makes_everyone_refuse() {
+fn a_slow_link_is_not_overload_when_a_liar_claims_a_queue_and_a_client_makes_all_refuse() {
     let [alone, attacked] = [false, true].map(|is_attacked| {
         let mut world = World::new(7, 220);
         world.cast(0..1, Role::Dark);
@@ -352,12 +352,12 @@ fn the_window_is_not_shrunk(calm: Millis, spoils: impl Fn(&mut Scripted, SignedT
 }
 
 #[test]
-fn nor_when_the_client_equivocates_so_that_its_runs_need_that_liar() {
+fn a_client_that_equivocates_so_that_its_runs_need_a_boasting_liar_shrinks_no_window() {
     the_window_is_not_shrunk(0, |validator, rival| validator.lock(rival));
 }
 
 #[test]
-fn nor_when_it_keeps_its_credits_from_an_honest_validator() {
+fn a_client_that_keeps_its_credits_from_an_honest_validator_shrinks_no_window() {
     for calm in [0, 4_000] {
         the_window_is_not_shrunk(calm, |validator, signed| {
             validator.account(signed.transfer.sender).balance = 0

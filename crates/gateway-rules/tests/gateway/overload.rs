@@ -140,7 +140,7 @@ fn liars_that_say_settled_in_a_backlog_do_not_get_everyone_asked_for_receipts() 
 }
 
 #[test]
-fn nor_does_an_accomplice_that_was_not_asked() {
+fn an_accomplice_that_was_not_asked_does_not_get_everyone_asked_for_receipts() {
     let mut world = World::new(10, 220);
     world.cast(0..2, Role::Settler);
     world.cast(2..3, Role::Dark);

@@ -300,7 +300,7 @@ fn wallets_that_hang_up_and_try_again_do_not_stay_at_a_sibling_that_confirms_not
 
 /// In a backlog the pool is looked over every 5 s. A wallet that tries for 3 s and rests for 2 may be away each time.
 #[test]
-fn nor_do_wallets_that_rest_between_their_tries() {
+fn wallets_that_rest_between_tries_do_not_stay_at_a_sibling_that_confirms_nothing() {
     let mut world = with_a_sibling();
     world.cast(0..1, Role::Dark);
     set_links(&mut world, 1..2, 3..4, false);
@@ -331,7 +331,7 @@ fn nor_do_wallets_that_rest_between_their_tries() {
 
 /// Each tries for 3 s, rests for 20, and tries once more. Both tries meet the same flood.
 #[test]
-fn nor_do_wallets_that_rest_for_long() {
+fn wallets_that_rest_for_long_do_not_stay_at_a_sibling_that_confirms_nothing() {
     let mut world = with_a_sibling();
     world.cast(0..1, Role::Dark);
     set_links(&mut world, 1..2, 3..4, false);
@@ -494,14 +494,14 @@ fn failed_in_a_crowd(fresh: bool) -> usize {
 }
 
 #[test]
-fn nor_if_every_query_has_a_client_of_its_own() {
+fn liars_fail_no_quick_read_though_every_query_has_a_client_of_its_own() {
     assert_eq!(failed_in_a_crowd(false), 0);
 }
 
 /// What is left of J9. Culprits are found only after they have held up a read.
 #[test]
 #[should_panic(expected = "quick reads failed")]
-fn nor_if_every_slow_query_has_a_new_address_and_a_new_account() {
+fn liars_fail_no_quick_read_though_every_slow_query_has_a_new_address_and_account() {
     assert_eq!(failed_in_a_crowd(true), 0, "quick reads failed");
 }
 
@@ -585,7 +585,7 @@ fn others_cannot_use_up_the_turns_of_a_wallets_account() {
 }
 
 #[test]
-fn nor_can_a_crowd_of_others() {
+fn a_crowd_of_others_cannot_use_up_the_turns_of_a_wallets_account() {
     for meddlers in [1, 30, 200] {
         assert_eq!(
             looks_beside_long_answers(meddlers),

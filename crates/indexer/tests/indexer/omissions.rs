@@ -150,7 +150,7 @@ async fn each_route_notices_a_loss_by_itself() {
 }
 
 #[tokio::test]
-async fn nor_does_damage_to_sqlites_eras_or_tallies_mislead_it_even_after_an_upgrade() {
+async fn damage_to_sqlites_eras_or_tallies_does_not_mislead_an_indexer_even_after_an_upgrade() {
     let try_out = async |sql: &str| {
         let world = World::new().await;
         let database = Database::Sqlite(world.root.path().join("data"));
@@ -191,7 +191,7 @@ async fn nor_does_damage_to_sqlites_eras_or_tallies_mislead_it_even_after_an_upg
 
 /// The label holds the secret of the keys, and another note says which rows have been stored again.
 #[tokio::test]
-async fn nor_does_a_note_that_is_lost_or_altered() {
+async fn a_note_that_is_lost_or_altered_does_not_mislead_an_indexer() {
     let try_out = async |is_label: bool| {
         let world = World::new().await;
         let sqlite = Database::Sqlite(world.root.path().join("data"));

@@ -219,7 +219,7 @@ async fn a_reboot_needs_nobody_if_the_database_ran_on_elsewhere() {
 
 /// The first to come back awaits the other. If the database was restarted too, that still proves nothing.
 #[tokio::test]
-async fn nor_does_a_reboot_of_both_machines() {
+async fn a_reboot_of_both_machines_needs_nobody_unless_the_database_restarted_too() {
     let mut shop = Shop::funded(1_000).await;
     if !shop.is_on_postgres() {
         return;
@@ -481,7 +481,7 @@ async fn link_to(server: String, is_up: watch::Receiver<bool>) -> String {
 
 /// As that, but the second instance runs throughout, and is cut off from the database.
 #[tokio::test]
-async fn so_does_an_instance_that_was_cut_off() {
+async fn an_instance_that_was_cut_off_waits_for_what_a_revert_may_have_lost() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     if !shop.is_on_postgres() {
         return;
@@ -581,7 +581,7 @@ async fn a_treasury_that_is_learning_is_never_said_to_be_signing() {
 
 /// A backup that has the witness too is written back into the same files, as `cp -r` does.
 #[tokio::test]
-async fn nor_is_a_witness_that_is_restored_in_place() {
+async fn a_treasury_whose_witness_is_restored_in_place_halts() {
     let (mut shop, path) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     shop.stop().await;
@@ -764,7 +764,7 @@ async fn an_absent_instance_that_returns_is_waited_for_again() {
 }
 
 #[tokio::test]
-async fn so_is_one_that_was_retired_meanwhile() {
+async fn a_retired_instance_that_returns_is_waited_for_again() {
     let Some((mut shop, path)) = Shop::with_a_survivor().await else {
         return;
     };
@@ -979,7 +979,7 @@ async fn a_repeated_request_does_not_revive_a_cancelled_payout() {
 
 /// The halt's last reason is not the loss, and then the database alone goes back to before the loss was noted.
 #[tokio::test]
-async fn nor_does_it_after_a_second_restore() {
+async fn a_repeated_request_does_not_revive_a_cancelled_payout_after_a_second_restore() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let backups = [shop.back_up().await, shop.back_up().await];
     let snapshot = shop.snapshot().await;
@@ -1022,7 +1022,7 @@ async fn a_clock_that_went_back_with_the_disk_hides_no_loss() {
 }
 
 #[tokio::test]
-async fn neither_a_repeated_refund_nor_an_approval_revives_a_cancelled_one() {
+async fn a_cancelled_refund_is_not_revived_by_a_repeat_or_an_approval() {
     let mut shop = Shop::funded(1_000).await;
     shop.config.limits.per_payout = Some(Amount(100));
     let finance = shop.add_key("finance", &[Scope::Approve]).await;
@@ -1680,7 +1680,7 @@ async fn a_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
 
 /// As that, but the receipt has been pruned, so the operator writes the transfer off.
 #[tokio::test]
-async fn so_does_such_a_transfer_that_is_written_off() {
+async fn a_written_off_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let snapshot = shop.last_snapshot().await;
     let (_memory, first) = shop.start_elsewhere().await;
@@ -1883,7 +1883,7 @@ async fn resolving_does_not_revive_a_cancelled_payout() {
 
 /// The request waits for the lost instance, and its retirement ends that wait.
 #[tokio::test]
-async fn nor_does_a_look_that_began_before_the_loss_was_noted() {
+async fn a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled_payout() {
     let (mut shop, payout) = Shop::with_a_waiting_payout().await;
     let backup = shop.back_up().await;
     shop.cancel(&payout).await;

@@ -134,7 +134,7 @@ async fn another_instances_late_read_does_not_end_a_search() {
 }
 
 #[tokio::test]
-async fn nor_does_it_call_a_missing_payment_found() {
+async fn another_instances_late_read_does_not_call_a_missing_payment_found() {
     a_late_read_leaves_the_alarm_on("missing").await;
 }
 
@@ -434,7 +434,7 @@ async fn an_old_payment_is_never_counted_twice_and_a_new_one_counts_at_once() {
 }
 
 #[tokio::test]
-async fn nor_is_it_counted_twice_while_no_quorum_answers() {
+async fn an_old_payment_is_not_counted_twice_while_no_quorum_answers() {
     let (mut shop, old) = Shop::with_an_opening_balance().await;
     shop.pay(NO_REFERENCE, 300);
     shop.linger().await;
@@ -466,7 +466,7 @@ async fn a_new_opening_balance_does_not_expire_an_invoice_that_was_paid() {
 
 /// As that, but the books have forgotten that sum. The send log brings back the old payment.
 #[tokio::test]
-async fn nor_does_a_backup_from_before_the_feed_showed_the_opening_balance() {
+async fn a_backup_from_before_the_feed_showed_the_opening_balance_expires_no_paid_invoice() {
     let (mut shop, old) = Shop::with_an_opening_balance().await;
     let backup = shop.back_up().await;
     shop.show(&old);
@@ -562,7 +562,7 @@ impl Shop {
 
 /// The two payments are equal, so no sum shows anything. The old one comes back from the send log, after a restore.
 #[tokio::test]
-async fn nor_for_one_of_the_same_amount_after_a_restore() {
+async fn an_old_payment_does_not_stand_in_for_a_missing_one_of_the_same_amount_after_a_restore() {
     let (mut shop, old) = Shop::opened_after_a_payment(1).await;
     let backup = shop.back_up().await;
     let (id, receipt) = paid_unseen(&mut shop).await;
@@ -637,7 +637,7 @@ async fn an_opening_time_that_is_yet_to_come_holds_no_unpaid_invoice() {
 
 /// Z244: as that, but the service returns only when `opened_at` has passed.
 #[tokio::test]
-async fn nor_does_one_that_has_passed_meanwhile() {
+async fn an_opening_time_that_has_passed_while_the_service_was_down_holds_no_unpaid_invoice() {
     let (mut shop, _) = Shop::opened_after_a_payment(1).await;
     let date = shop.config.opened_at.unwrap() - 1;
     let id = shop.unpaid_beside_a_top_up(date).await;

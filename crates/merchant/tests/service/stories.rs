@@ -211,6 +211,6 @@ async fn what_was_acknowledged_holds_at_the_end_of_any_story() {
 }
 
 #[tokio::test]
-async fn and_of_any_story_of_two_machines() {
+async fn what_was_acknowledged_holds_at_the_end_of_any_story_of_two_machines() {
     futures_util::future::join_all((APART..APART + 3).map(tell)).await;
 }

@@ -177,7 +177,7 @@ async fn a_payout_whose_key_was_paid_on_other_terms_stays_cancelled() {
 
 /// As that, but the key is paid in the next slot, and one page of an indexer shows both.
 #[tokio::test]
-async fn so_does_one_that_is_beaten_and_displaced_in_one_write() {
+async fn a_payout_that_is_beaten_and_displaced_in_one_write_stays_cancelled() {
     let mut shop = Shop::funded(2_000).await;
     let path = shop.pocket("displaced", 1_500).await;
     let backup = shop.back_up().await;

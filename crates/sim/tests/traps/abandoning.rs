@@ -122,7 +122,7 @@ fn a_stranger_that_abandons_faster_than_validators_finish_delays_no_read_for_lon
 
 /// Its batches look like a collector's.
 #[test]
-fn nor_does_a_liar() {
+fn a_liar_that_abandons_faster_than_validators_finish_delays_no_read_for_long() {
     let took = read_after_a_flood(true);
     assert!(took < LIMIT, "the read took {took} ms");
 }
@@ -130,7 +130,7 @@ fn nor_does_a_liar() {
 /// What is left of J3. Each address has a limit of its own.
 #[test]
 #[should_panic(expected = "the read took")]
-fn nor_do_many_addresses() {
+fn many_addresses_that_abandon_faster_than_validators_finish_delay_no_read_for_long() {
     let took = read_after_a_flood_from(|cluster| (0..8).map(|_| cluster.add_client()).collect());
     assert!(took < LIMIT, "the read took {took} ms");
 }

@@ -76,7 +76,7 @@ fn a_stranger_cannot_fill_the_room_for_parked_batches() {
 }
 
 #[test]
-fn nor_can_a_byzantine_validators_feed() {
+fn a_byzantine_validators_feed_cannot_fill_the_room_for_parked_batches() {
     let (mut cluster, entries) = a_victim_and_entries_that_it_must_park();
     // The liar lists them all, but not the first transfer.
     entries

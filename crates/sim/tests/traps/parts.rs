@@ -305,7 +305,7 @@ fn a_certificate_is_weighed_with_a_batch_that_its_vote_did_not_log() {
 }
 
 #[test]
-fn and_so_is_a_receipt() {
+fn a_receipt_is_weighed_with_a_batch_that_its_vote_did_not_log() {
     let mut cluster = founded(1 << 30);
     let (signed, certificate) = voted_but_not_logged(&mut cluster);
     let bobs = cluster.founding.transfer(BOB, 0, BOB, 1).transfer;

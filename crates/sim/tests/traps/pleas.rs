@@ -177,7 +177,7 @@ fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
 
 /// No checkpoint comes at all, as when liars waste turn after turn.
 #[test]
-fn nor_do_they_wait_for_that_checkpoint_while_the_leeway_lasts() {
+fn payments_do_not_wait_for_a_cramped_validators_checkpoint_while_the_leeway_lasts() {
     for pressure in [DiskPressure::High, DiskPressure::Overdrawn] {
         let parameters = Parameters {
             checkpoint_turn_ms: 3_600_000,
@@ -277,7 +277,7 @@ fn they_gain_nothing_by_repeating_an_honest_validators_old_plea() {
 }
 
 #[test]
-fn nor_by_freezing_an_account() {
+fn liars_gain_no_extra_checkpoints_by_freezing_an_account() {
     let mut cluster = just_after_a_checkpoint(0);
     for (amount, voters) in [(1, 0..5), (2, 5..10)] {
         let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, ALICE, amount)]);
@@ -290,7 +290,7 @@ fn nor_by_freezing_an_account() {
 /// Each honest validator has a sender of its own, and an outage makes a few tries fail. After it every try succeeds. But a
 /// newer lock is overdue before the next, so the account stays overdue.
 #[test]
-fn nor_by_abandoning_one_transfer_after_another() {
+fn liars_gain_no_extra_checkpoints_by_abandoning_one_transfer_after_another() {
     const TURN: Millis = 30_000;
     const TURNS: u64 = 12;
     const STEP: Millis = 2_000;
@@ -341,7 +341,7 @@ fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_plea_wait() {
 
 /// Liars choose the transfer on which the roll is called. Whatever it is, every honest validator must answer.
 #[test]
-fn nor_by_spoiling_the_roll_call() {
+fn liars_gain_no_extra_checkpoints_by_spoiling_the_roll_call() {
     for (sender, sequence, is_split) in [(ALICE, 0, true), (ALICE, 1 << 40, false), (2, 0, false)] {
         let mut cluster = just_after_a_checkpoint_of(&[100, 10_000, 0], 0, TURN);
         let founding = cluster.founding.clone();

@@ -59,7 +59,7 @@ fn one_batch_that_is_repeated_does_not_stop_finishing() {
 }
 
 #[test]
-fn nor_do_the_same_transfers_in_ever_new_batches() {
+fn the_same_transfers_in_ever_new_batches_do_not_stop_finishing() {
     bob_is_finished(80, true);
 }
 

@@ -106,7 +106,7 @@ fn waste_from_byzantine_feeds_does_not_slow_an_honest_feed_that_is_made_to_waste
 }
 
 #[test]
-fn nor_do_thousands_of_parts_of_a_batch_that_the_follower_has_settled() {
+fn thousands_of_parts_of_a_batch_that_a_follower_has_settled_do_not_slow_an_honest_feed() {
     let mut cluster = Cluster::new(Founding::new(
         100,
         &[0, 100, 0, 0, 1 << 20, 1 << 20],
