@@ -16,6 +16,8 @@ pub struct Postgres {
     folder: TempDir,
     port: TcpSocket,
     server: Option<Child>,
+    /// What ends it at once.
+    crash: Signal,
 }
 
 /// PostgreSQL refuses to run as root.
@@ -48,6 +50,7 @@ impl Postgres {
             folder,
             port: reserve_port(),
             server: None,
+            crash: Signal::QUIT,
         }
     }
 
@@ -65,6 +68,8 @@ impl Postgres {
     /// A pooler that gives each transaction whichever of its two connections is free.
     pub fn pooler(&self) -> Self {
         let mut pooler = Self::empty();
+        // A shell's background jobs ignore SIGQUIT, and PgBouncer 1.18 does not undo that.
+        pooler.crash = Signal::KILL;
         let settings = format!(
             "[databases]\npostgres = host=127.0.0.1 port={} user=lantern\n\
              [pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {}\nunix_socket_dir =\nauth_type = any\n\
@@ -127,7 +132,7 @@ impl Postgres {
     /// Ends it with no checkpoint, as a crash does.
     pub fn kill(&mut self) {
         if let Some(mut server) = self.server.take() {
-            kill_process(Pid::from_child(&server), Signal::QUIT).unwrap();
+            kill_process(Pid::from_child(&server), self.crash).unwrap();
             server.wait().unwrap();
         }
     }
