@@ -165,6 +165,7 @@ These are in order of time.
 | [Attacking the budgets](incidents/attacking-the-budgets.md) | Memory held, but questions and empty frames stopped a gateway's payments. | Holds |
 | [Attacking the treasury and the history](incidents/attacking-the-treasury.md) | Five holes, of which one paid twice. | Holds |
 | [Attacking the wallets' thaw](incidents/attacking-the-wallets-thaw.md) | Seven holes in thawing and calling off, of which three paid twice. | One is open |
+| [Reviewing the merchant](incidents/reviewing-the-merchant.md) | A payout was called paid without a receipt, and late money could go back twice. | Holds |
 | [Attacking the last changes](incidents/attacking-the-last-changes.md) | Eleven holes, of which three stopped reads. Why a gateway hung up on browsers. | Holds |
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |

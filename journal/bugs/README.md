@@ -301,3 +301,5 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z324](Z324-a-stranded-opening-stops-every-recovery.md) |  | One stranded opening stopped every recovery and reboot | Fixed |
 | [Z360](Z360-an-id-paid-in-two-lanes.md) |  | An id can be paid in a closed lane and in the new one | Open |
 | [Z380](Z380-clocks-set-as-validators-lose-each-other.md) |  | Slow clocks that were set as validators lost each other stopped payments | Fixed |
+| [Z340](Z340-paid-without-a-receipt.md) |  | A payout whose slot a rival had taken was called paid, once the receipt was pruned | Fixed |
+| [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Open |

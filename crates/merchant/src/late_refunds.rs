@@ -8,6 +8,7 @@ use crate::{
     books::Filter,
     records::{Event, Payment, Webhook},
 };
+use lantern_protocol::Millis;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
@@ -30,7 +31,7 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
         return books.forget_late_refunds().await;
     }
     loop {
-        let after = books.late_refunds_reached().await?;
+        let (since, after) = books.late_refunds_reached().await?;
         let stride: Vec<Event> = books.select(STRIDE, &[after.into()]).await?;
         let Some(last) = stride.last().filter(|_| *merchant.is_leader.borrow()) else {
             sleep(INTERVAL).await;
@@ -41,10 +42,10 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
             .await?
         {
             if let Ok(Webhook::<Invoice> { data, .. }) = serde_json::from_str(&event.body) {
-                refund(&merchant, &data.id.to_string()).await?;
+                refund(&merchant, &data.id.to_string(), since).await?;
             }
         }
-        books.note_late_refunds(last.number).await?;
+        books.note_late_refunds(since, last.number).await?;
     }
 }
 
@@ -58,7 +59,8 @@ fn still_held(invoice: &Invoice) -> u128 {
     late.min(invoice.surplus())
 }
 
-async fn refund(merchant: &Merchant, id: &str) -> Result<(), Error> {
+/// Leaves alone what was recorded before `since`, which may have been settled in some other way.
+async fn refund(merchant: &Merchant, id: &str, since: Millis) -> Result<(), Error> {
     let invoice = merchant.invoice(id).await?;
     let mut held = still_held(&invoice);
     let mut filter = Filter {
@@ -73,7 +75,7 @@ async fn refund(merchant: &Merchant, id: &str) -> Result<(), Error> {
 
         for payment in payments
             .iter()
-            .filter(|it| invoice.is_after_closing(it.made_at))
+            .filter(|it| it.created_at >= since && invoice.is_after_closing(it.made_at))
         {
             let amount = held.min(payment.refundable().into()) as u64;
             if amount == 0 || payment.amount < merchant.books.dust_below() {

@@ -150,18 +150,7 @@ impl Books {
             return Ok(());
         }
         write.known(shown).await?;
-        for lane in lane_of(next)..above.number {
-            write
-                .floors
-                .insert(lane, next.max(above.owner.lane(lane).first()));
-        }
-        store(&mut write.inner.db, FLOORS, &write.floors).await?;
-        for payout in write.by_slot(next..above.first()).await?.into_values() {
-            if payout.status == PayoutStatus::Signed {
-                write.save(Some(&payout), payout.held_in(payout.status, HELD));
-            }
-        }
-        write.log_outbox().await?;
+        write.hold_below(above).await?;
 
         tracing::warn!(
             "lane {} has closed, and payouts go on in lane {}",
@@ -256,6 +245,22 @@ impl PayoutWrite<'_> {
                 .floors
                 .get(&lane_of(slot))
                 .is_none_or(|&floor| slot < floor)
+    }
+
+    /// Stores the floors, with one for each lane up to `above`, and notes that what is still signed in those is held.
+    pub(super) async fn hold_below(&mut self, above: Lane) -> Result<(), Error> {
+        let next = self.treasury.next_sequence;
+        for lane in lane_of(next)..above.number {
+            let floor = next.max(above.owner.lane(lane).first());
+            self.floors.entry(lane).or_insert(floor);
+        }
+        store(&mut self.inner.db, FLOORS, &self.floors).await?;
+        for payout in self.by_slot(next..above.first()).await?.into_values() {
+            if payout.status == PayoutStatus::Signed && self.latest(payout.id).is_none() {
+                self.save(Some(&payout), payout.held_in(payout.status, HELD));
+            }
+        }
+        self.log_outbox().await
     }
 
     async fn commit_if(self, has_news: bool) -> Result<(), Error> {

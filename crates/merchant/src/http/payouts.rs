@@ -467,13 +467,14 @@ pub async fn retire(
 
 /// Write off transfers that cannot be found
 ///
-/// It ends the learning, records their sum as one payout, and halts. Scope: `operate`.
+/// It ends the learning, records their sum as one payout, and halts. If signed payouts that lack only their receipts explain
+/// that sum, it confirms those instead. Scope: `operate`.
 #[utoipa::path(
     post, path = "/treasury/write-off", tag = "Treasury",
     responses((status = 200, description = "How it now stands", body = TreasuryView)),
 )]
 pub async fn write_off(State(merchant): Service, caller: Key) -> Answer<TreasuryView> {
     caller.needs(&[Scope::Operate])?;
-    merchant.books.write_off(merchant.counters().await?).await?;
+    merchant.write_off().await?;
     TreasuryView::of(&merchant).await.map(Json)
 }

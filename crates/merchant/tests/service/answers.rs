@@ -341,6 +341,30 @@ async fn late_money_goes_back_by_itself_once_the_shop_asks_for_that() {
     }
 }
 
+/// The shop may have settled the first payment in cash.
+#[tokio::test]
+async fn a_new_late_payment_does_not_bring_back_one_from_before_refund_late_was_set() {
+    let mut shop = Shop::open().await;
+    let invoice = shop.invoice(1).await;
+    shop.invoice_once(&invoice, "status", "expired").await;
+    shop.linger().await;
+    shop.pay(&invoice, 450);
+    shop.invoice_once(&invoice, "received", "450").await;
+    shop.config.refund_late = true;
+    shop.restart().await;
+
+    // Invoices are seen to in order, so the refund of a second one shows that the first is done.
+    let other = shop.invoice(1).await;
+    shop.invoice_once(&other, "status", "expired").await;
+    shop.linger().await;
+    shop.pay(&invoice, 200);
+    shop.invoice_once(&invoice, "received", "650").await;
+    shop.pay(&other, 300);
+    shop.invoice_once(&other, "refunded", "300").await;
+    let invoice = shop.invoice_once(&invoice, "refunding", "0").await;
+    assert_eq!(invoice["refunded"], "200");
+}
+
 #[tokio::test]
 async fn a_till_with_no_network_takes_a_receipt_and_delivers_it_later() {
     let mut shop = Shop::open().await;

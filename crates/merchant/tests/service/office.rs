@@ -177,6 +177,27 @@ async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
 }
 
 #[tokio::test]
+async fn the_dashboard_does_not_count_payments_to_oneself_as_received() {
+    let shop = Shop::funded(1_000).await;
+    let own = lantern_protocol::Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        ..shop.transfer(crate::shop::NO_REFERENCE, 700)
+    };
+    shop.show(&shop.committee.certify(own, crate::gateway::now()));
+    shop.once("/v1/account", "received", "1700").await;
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    visitor.log_in(&shop.config.api_key).await.unwrap();
+    let page = visitor.send("", None).await.text().await.unwrap();
+    let (_, rest) = page.split_once("Received in all").unwrap();
+    let (tile, _) = rest.split_once("Towards").unwrap();
+    assert!(tile.contains("10.00"), "{tile}");
+}
+
+#[tokio::test]
 async fn the_dashboard_offers_only_the_excess_of_an_overpaid_invoice_and_keeps_to_a_period() {
     let shop = Shop::open().await;
     let invoice = shop.invoice(900).await;

@@ -65,7 +65,10 @@ impl Facts {
 pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Error> {
     let books = &merchant.books;
     let treasury = TreasuryView::of(merchant).await?;
-    let totals = books.totals().await?;
+    let account = merchant.config.account.to_string();
+    let own: Vec<Payment> = books.select("WHERE sender = $1", &[account.into()]).await?;
+    let own: u128 = own.iter().map(|it| u128::from(it.amount)).sum();
+    let received = books.totals().await?.received.saturating_sub(own);
 
     let troubles = troubles(merchant).await?.into_iter();
     let mut notices: Vec<_> = troubles
@@ -106,7 +109,7 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
     );
     let tiles = vec![
         ("Balance", Cell::money(merchant, treasury.balance)),
-        ("Received in all", Cell::money(merchant, totals.received)),
+        ("Received in all", Cell::money(merchant, received)),
         (
             "Towards today's limit",
             Cell::money(merchant, treasury.spent_today),

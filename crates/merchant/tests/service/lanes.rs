@@ -1,0 +1,84 @@
+//! What a gateway says of an account's lanes, worked out from the committee's ledger. It shows no lock.
+
+use crate::gateway::{Committee, key};
+use axum::{
+    Json, Router,
+    extract::{Path, State},
+    routing::{get, post},
+};
+use lantern_protocol::*;
+use std::sync::Arc;
+
+pub fn routes<S>(committee: Arc<Committee>) -> Router<S> {
+    let look = async |Path(address): Path<Address>| {
+        Json(api::LanesView {
+            verified: false,
+            address,
+            contested: false,
+            lanes: vec![],
+            locks: vec![],
+        })
+    };
+    Router::new()
+        .route("/v1/reads/lane", post(read))
+        .route("/v1/accounts/{address}/lanes", get(look))
+        .with_state(committee)
+}
+
+fn counters(ledger: &[Transfer], query: LaneQuery) -> LaneCounters {
+    let sent = || ledger.iter().filter(|it| it.sender == query.account);
+    let within = |lane| sent().filter(move |it| it.lane().number == lane);
+    let units = |it: &Transfer| u128::from(it.amount);
+    let next = |lane| query.account.lane(lane).first() + within(lane).count() as u64;
+    let debited = |lane| {
+        within(lane)
+            .flat_map(Transfer::base)
+            .chain(within(lane).map(units))
+            .sum::<u128>()
+    };
+
+    let top = sent().map(|it| it.lane().number).max().unwrap_or(0);
+    let credited = ledger
+        .iter()
+        .filter(|it| it.recipient == query.account)
+        .map(units)
+        .sum();
+    let above = sent()
+        .filter(|it| it.lane().number > query.lane)
+        .flat_map(Transfer::base)
+        .min();
+    LaneCounters {
+        lane_next: next(query.lane),
+        lane_balance: (above.unwrap_or(credited) - debited(query.lane)) as u64,
+        lane_debited: debited(query.lane),
+        next: next(top),
+        credited,
+        debited: debited(top),
+        paid: sent().map(units).sum(),
+        held: 0,
+        undecided: false,
+    }
+}
+
+async fn read(
+    State(committee): State<Arc<Committee>>,
+    Json(query): Json<LaneQuery>,
+) -> Json<LaneProof> {
+    let ledger: Vec<_> = committee.ledger.borrow().values().copied().collect();
+    let counters = counters(&ledger, query);
+    let result = LaneResult {
+        leaves: 1,
+        root: merkle::leaf(&encode(&(query, counters))),
+    };
+    let witness = |signer| LaneWitness {
+        signer,
+        counters,
+        path: vec![],
+        signature: Signed::new(&committee.network, signer, &key(signer as u8), result).signature,
+    };
+    Json(LaneProof {
+        leaf: 0,
+        leaves: 1,
+        witnesses: committee.quorum().map(witness).collect(),
+    })
+}
