@@ -25,4 +25,4 @@ The staked owner's storm in [`storm.rs`](../../crates/sim/tests/traps/lanes/stor
 
 ## The independent attack
 
-Whoever found it wrote the fix. Nobody else has attacked that.
+Whoever found it wrote the fix. [A second reader](../incidents/attacking-lanes.md#a-second-reading) found no fault in it, by reading only.

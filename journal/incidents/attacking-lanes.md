@@ -40,3 +40,22 @@ The holder still knew after 644 ms. It has another way to learn: collectors also
 
 - If an owner once signed an opening that its row has since passed, a liar can use that to have its stuck payments flagged as blocked. They still settle. A holder cannot ignore such a hint, since a peer that has dropped a rival opening really does refuse for it.
 - The medians of `lane_next` and `lane_balance` can come from different moments, so together they do not prove a transfer dead. Both SDKs take a row that `f + 1` witnesses give alike.
+
+## A second reading
+
+Another reader went through the fixes above at `10b4bf1b`, and looked for more old rules that lanes had made false. It found one: "a frozen account loses no lock" ([Z325](../bugs/Z325-a-blocked-payment-missing-from-the-list.md), fixed). All the rest is by reading only.
+
+| Part | The attack | Why it fails |
+|---|---|---|
+| Z324's fix | Make a depth or a window fall | Rows and stakes never go. No opening can be certified in a spent row, so the oldest lane only rises. |
+| Z324's fix | Pile up stranded openings with one inherited stake | A lane inherits only once the rows below are spent, and that drops their openings. |
+| Z322's fix | Keep a deep row from winning | Each batch draws afresh, and a row that does not fit takes no room. Many staked accounts still make the wait longer. |
+| Z320's fix | Have a gateway resend at once for ever | That needs `f + 1` refusals, and a transfer covered each time. |
+| A relay after `Early` | Say `Early` to get a pipe | Offers and each writer's bytes keep their limits. |
+| `Lock::keep` | Have a doubt's `others` hide the lightest or heaviest opening | It drops only the middle of three, and never one of `others`. Reach and ceiling walk every candidate. |
+| Reads | Cut a row, so that a certified lock looks dormant | A certified cut leaves room for every certified payment. The bound on dropped rivals is worked out again for the cut row. |
+| The list | Move a lane between blocked, frozen and thawed during round one | Each of the three is listed or added up. The greatest `unlisted` is enough, since it bounds each transfer and not their sum. |
+| Pruning | Replay a vote on an opening that `keep` has since dropped | The vote's record comes before the merged lock's, which replaces it. |
+| Checkpoints, backfill | Undo a middle opening, or lack a whole lane | Frontiers, comparisons and missing stretches go by lane. Undone rows merge from the top down. |
+
+It did not read the gateway's feed or the indexer.

@@ -47,8 +47,8 @@ pub(crate) struct Thaw {
 struct Account {
     /// It is overdue until this sequence has settled.
     through: u64,
-    /// How many locks it had when they were indexed.
-    locks: usize,
+    /// The [`extent`] of its locks when they were indexed.
+    locks: (u64, usize),
     recipients: Vec<Address>,
     contest: Contest,
     thaw: Option<Box<Thaw>>,
@@ -83,7 +83,7 @@ impl Overdue {
     pub(super) fn insert(&mut self, sender: Lane, locked: &Locked, contest: Contest, now: Instant) {
         let mut account = self.remove(&sender).unwrap_or(Account {
             through: 0,
-            locks: 0,
+            locks: (0, 0),
             recipients: Vec::new(),
             contest: Contest::None,
             thaw: None,
@@ -95,7 +95,7 @@ impl Overdue {
         });
 
         account.through = locked.last();
-        account.locks = locked.count();
+        account.locks = extent(locked);
         // A read finds an account's own openings among its own locks.
         account.recipients = candidates(locked)
             .filter(|signed| !signed.transfer.slot().opens())
@@ -113,14 +113,10 @@ impl Overdue {
         self.put(sender, account);
     }
 
-    /// Whether the account is indexed with that `contest`, and with all of `locked`. A frozen account loses no lock, so it
-    /// has the same locks if it has as many.
+    /// Whether the account is indexed with that `contest`, and with all of `locked`.
     pub(super) fn has_as(&self, contest: Contest, sender: &Lane, locked: &Locked) -> bool {
         let account = self.accounts.get(sender);
-        account.is_some_and(|account| {
-            (account.contest, account.through, account.locks)
-                == (contest, locked.last(), locked.count())
-        })
+        account.is_some_and(|account| (account.contest, account.locks) == (contest, extent(locked)))
     }
 
     /// The contest with which the account is indexed.
@@ -284,6 +280,13 @@ impl Overdue {
         }
         Some(account)
     }
+}
+
+/// The first sequence of `locked`, and how many locks it has. Locks go in order and for good, so while this stays the same,
+/// so do they. The last sequence would not do: recovery can leave a gap below it, which later votes fill.
+fn extent(locked: &Locked) -> (u64, usize) {
+    let first = locked.iter().next().map_or(0, |lock| lock.sequence());
+    (first, locked.count())
 }
 
 const LAST_LANE: Lane = Lane {
