@@ -58,4 +58,4 @@ Another reader went through the fixes above at `10b4bf1b`, and looked for more o
 | Pruning | Replay a vote on an opening that `keep` has since dropped | The vote's record comes before the merged lock's, which replaces it. |
 | Checkpoints, backfill | Undo a middle opening, or lack a whole lane | Frontiers, comparisons and missing stretches go by lane. Undone rows merge from the top down. |
 
-It did not read the gateway's feed or the indexer.
+The indexer's set of slots and its holes go by lane too. The rest of the indexer, the gateway's feed and the validator's following of feeds were not read.
