@@ -11,6 +11,8 @@ apt_install() {
   local as_root=()
   [ "$(id -u)" = 0 ] || as_root=(sudo)
   echo "Installing $*" >&2
+  # Suites run side by side, and apt fails where it could wait.
+  as_root+=(flock /etc/apt)
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "$@" >/dev/null
 }
