@@ -1230,7 +1230,7 @@ The price was decided beforehand: with no anchors, a mass reboot beside dark val
 | Bug | What became of its test | Verdict |
 |---|---|---|
 | V1, Z262, Z272, Z201 in `traps/reboots.rs`; Z170, Z244 in `merchant/tests/service/missing.rs`; Z159 in `indexer/tests/indexer/clickhouse.rs`; Z248 in `client/tests/sdk/wallet.rs`; Z267 in `earlier-locks.test.ts` | Plain | Stricter. None needs an anchor, and none has an easier workload. Z267's repeat has 120 s, since its 1.5 s only ended a stall that was expected. |
-| V1's snapshot of memory, in `traps/amnesia.rs` | Plain with anchors, and still expected to fail without | Stricter. It need no longer join while the other voter is cut off, which K10 rules out, and the second spend is tried before and after. The argument for the rest holds: such a machine is bit for bit one that never voted. So does the one for `n − 2f − m` old disks, which the model finds exact. |
+| V1's snapshot of memory, in `traps/amnesia.rs` | Plain with anchors, and still expected to fail without | Stricter. It need no longer join while the other voter is cut off, which K10 rules out, and the second spend is tried before and after. The argument for the rest holds: such a machine is bit for bit one that never voted. So does the one for `n − 2f − m` old disks at once. It does not cover disks that fail in turn, which is the open bug [Z301](bugs/Z301-disks-that-fail-in-turn.md). |
 | K10's lost disk, in `traps/amnesia.rs` | It now asserts the wait, and its end | Decided. The argument holds at `n = 3f + 1` alone, and `doubts.rs` shows that five and eight recover. |
 | J22, in `traps/amnesia.rs` | It asserts that the first vote can never count, and that the rival settles | Decided. This argument and K10's assume that a vote is stored only on the disk that is lost. An anchor that held the votes, and not only the log's head, would escape both. So they are limits of this protocol, and not of every one. |
 | J21, in `traps/reading.rs`; G2, in `gateway-rules/tests/gateway/asking.rs` | Unchanged, and still expected to fail | Both arguments hold: each gives two runs that look the same, and need different answers. Both are stated limits. |
@@ -1250,7 +1250,7 @@ Every other test that is expected to fail has a row or a stated limit.
 | Change | Verdict |
 |---|---|
 | `traps/reading.rs`: `frozen_dust_is_paged` failed under the new id, and was put back on its old network | As strict, since that is its old run. But it left paging untested where accounts can thaw. A second test now covers that, and asks 500 ms later. |
-| `traps/reboots.rs`: `nor_when_all_reboot_and_the_other_voter_is_merely_the_last_to_report` was not changed, but its pause at 9.9 s now comes after the reports | **Was weaker, and is restored:** it also pauses at 6.9 s. `nor_when_their_clocks_are_set_back_…` still strikes during the doubt, which cannot end before 11.5 s. |
+| `traps/reboots.rs`: `old_disks_give_no_second_receipt_when_all_reboot_and_the_other_voter_reports_last` was not changed, but its pause at 9.9 s now comes after the reports | **Was weaker, and is restored:** it also pauses at 6.9 s. `…_when_their_clocks_are_set_back_…` still strikes during the doubt, which cannot end before 11.5 s. |
 | `traps/review.rs`: `rivals_never_hide_a_pocketed_payment_…` pays 1, and not 100. `cli/tests/validator/pockets.rs`: the decoys are over 100 | As strict, for Z6's reason. Each still makes a recovery drop the payment, and asserts all that it did. |
 | `07d4cb5a`'s third edit, in `protocol/tests/protocol/checkpoints.rs`, counts a row's slots within its lane | As strict. In lane 0 it is the same sum. |
 | `traps/review.rs`, `sim/tests/lasting.rs` and `protocol/tests/protocol/{forgeries,wire}.rs` know of `RelayPayload::Joining` | As strict. |
@@ -1260,6 +1260,10 @@ Every other test that is expected to fail has a row or a stated limit.
 | `checker/tests/promises/main.rs`: unfinished abandoned transfers break P6, and not P2 | As strict. The run still fails, and nothing in it had been confirmed. |
 | `check/{checks,judge,indexer,main,network,wallet}.go` ask whether a slot has settled in its own lane, and add an account's lanes up. `faults.go` draws five more acts after the old ones | As strict for an account with one lane. |
 | `check/main.go` asks a validator for its last ledger again for up to 30 s. One answer had passed the check's own 2 s on a loaded machine, and was judged as an empty ledger | The old rule was wrong: no promise gives that list 2 s. It is as strict about what the ledger holds, and a validator that never answers still fails. |
+| `sim/src/world/calm.rs` set every clock right while anchored validators started, which made seed 140 pass | **Was weaker,** and this audit's first reading missed it. `584068ae` undid it, and mended the gateway. Stricter now. |
+| `702b60ad` renames the tests whose names did not read alone | As strict. Only names, one comment and the planted bugs' lists of tests changed. |
+| `safety/src/lanes/tests.rs`: a spent lane keeps its depth, and the opening that is left out is drawn by lot | Decided. The first now also asserts that the spent lane gets no vote. |
+| `scripts/test` runs the suites with databases beside the others. `cli/tests/anchor/postgres.rs` ends its pooler with another signal | As strict. Every suite still runs, and any failure fails the whole. |
 | `planted-bugs.toml`: three bugs went with their code, and 38 came | As strict. Each of the three has a successor. `the-quickest-doubters-are-enough` names a new test, and the other edits follow code that moved. |
 | `cli/tests/hostile_gateways.rs`: two frozen accounts now thaw, where `pay` failed. Its mock gateways answer in the shape of `/lanes` | Decided. The tests assert the new lane and the exact sum held, and that false proofs leave Alice in lane 0. |
 | `cli/tests/treasury.rs` expects slots 1, 2, 3 and 5 | Decided: each start proves its slot with a transfer. It still shows that nothing is paid twice. |
