@@ -35,7 +35,15 @@ pub(super) enum Hold {
     Running {
         holder: Holder,
         is_asking: bool,
+        /// Whether it is a snapshot of memory that the anchor has yet to confirm. It may think that it votes, but it cannot.
+        is_imagined: bool,
     },
+}
+
+impl Hold {
+    pub fn is_imagined(&self) -> bool {
+        matches!(self, Self::Running { is_imagined, .. } if *is_imagined)
+    }
 }
 
 pub(super) enum AnchorTask {
@@ -143,7 +151,9 @@ impl Cluster {
     }
 
     fn swap_if_idle(&mut self, validator: Party) {
-        if let Hold::Running { holder, is_asking } = &mut self.host_mut(validator).hold
+        if let Hold::Running {
+            holder, is_asking, ..
+        } = &mut self.host_mut(validator).hold
             && !*is_asking
             && let Some(swap) = holder.swap()
         {
@@ -166,12 +176,16 @@ impl Cluster {
                 let (loaded, anchoring) = &mut **starting;
                 match anchoring.on_row(&mut loaded.restore, row) {
                     Step::Ask(..) if is_imagined => {}
-                    step => self.take_step(validator, step),
+                    step => self.take_step(validator, step, is_imagined),
                 }
             }
-            Hold::Running { holder, is_asking } => match holder.on_answer(row) {
+            Hold::Running {
+                holder,
+                is_asking,
+                is_imagined,
+            } => match holder.on_answer(row) {
                 Ok(confirmed) => {
-                    *is_asking = false;
+                    (*is_asking, *is_imagined) = (false, false);
                     self.swap_if_idle(validator);
                     self.handle(validator, Input::Anchored(confirmed));
                 }
@@ -186,7 +200,7 @@ impl Cluster {
         }
     }
 
-    fn take_step(&mut self, validator: Party, step: Step) {
+    fn take_step(&mut self, validator: Party, step: Step, is_imagined: bool) {
         let host = self.host_mut(validator);
         match step {
             Step::Ask(wait, swap) => self.after(validator, wait, AnchorTask::Ask(swap)),
@@ -206,6 +220,7 @@ impl Cluster {
                 let running = Hold::Running {
                     holder: held.holder,
                     is_asking: false,
+                    is_imagined,
                 };
                 let Hold::Starting(starting) = std::mem::replace(&mut host.hold, running) else {
                     unreachable!("only a start takes steps");
