@@ -302,5 +302,6 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z325](Z325-a-blocked-payment-missing-from-the-list.md) |  | A blocked payment could be missing from the undecided list and its bound | Fixed |
 | [Z360](Z360-an-id-paid-in-two-lanes.md) |  | An id can be paid in a closed lane and in the new one | Open |
 | [Z380](Z380-clocks-set-as-validators-lose-each-other.md) |  | Slow clocks that were set as validators lost each other stopped payments | Fixed |
+| [Z381](Z381-the-simulator-misjudged-snapshots-and-twins.md) |  | The simulator misjudged a resumed snapshot, and a twin | Fixed |
 | [Z340](Z340-paid-without-a-receipt.md) |  | A payout whose slot a rival had taken was called paid, once the receipt was pruned | Fixed |
 | [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Open |

@@ -1,0 +1,49 @@
+# Seeds with anchors, reboots and lanes together
+
+> 2027-01-08. Each range names its commit.
+
+62,000 fresh seeds ran, 54,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `355d385c`, had 26,000, and 26,000 with anchors.
+With `ANCHORS`, a seed gives each honest validator an anchor with a chance of 40, 70 or 100%, so some seeds have none that is unanchored.
+
+Seeds 1057275 and 1060163 failed, both through [faults of the simulator](../bugs/Z381-the-simulator-misjudged-snapshots-and-twins.md), and pass since those were mended.
+Every range has the fix of [Z380](../bugs/Z380-clocks-set-as-validators-lose-each-other.md), and the calm that exposed it. Before that fix, a trial of seeds 1000000 to 1000400 in all three modes broke no promise, but never reached `yielded_to_a_twin`.
+
+To repeat a range, set its modes in the environment:
+
+```shell
+ANCHORS=1 REBOOTS=1 LANES=1 cargo run --release -p lantern-sim --example sweep -- 1002000 1004000 8
+```
+
+| Commit | Modes | From | Up to | Longest calm, s | Result |
+|---|---|---|---|---|---|
+| `a8141050` with the fix of Z380 | ANCHORS REBOOTS LANES | 1002000 | 1004000 | 15.8 | Clean |
+| `a8141050` with the fix of Z380 | ANCHORS REBOOTS LANES WORST | 1004000 | 1006000 | 14.9 | Clean |
+| `a8141050` with the fix of Z380 | ANCHORS REBOOTS LANES | 1006000 | 1008000 | 15.3 | Clean |
+| `a8141050` with the fix of Z380 | LANES | 1008000 | 1010000 | 10.6 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1010000 | 1012000 | 15.5 | Clean |
+| `d3a599eb` | ANCHORS | 1012000 | 1014000 | 11.0 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1014000 | 1016000 | 15.1 | Clean |
+| `d3a599eb` | REBOOTS | 1016000 | 1018000 | 15.8 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1018000 | 1020000 | 15.3 | Clean |
+| `d3a599eb` | none | 1020000 | 1022000 | 11.1 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1022000 | 1024000 | 15.5 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1024000 | 1026000 | 15.5 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES WORST | 1026000 | 1028000 | 15.3 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1028000 | 1030000 | 15.0 | Clean |
+| `d3a599eb` | LANES | 1030000 | 1032000 | 11.8 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1032000 | 1034000 | 15.6 | Clean |
+| `d3a599eb` | ANCHORS | 1034000 | 1036000 | 11.6 | Clean |
+| `d3a599eb` | ANCHORS REBOOTS LANES | 1036000 | 1038000 | 15.3 | Clean |
+| `355d385c` | ANCHORS | 1038000 | 1040000 | 14.4 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1040000 | 1042000 | 15.1 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES WORST | 1042000 | 1044000 | 15.8 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1044000 | 1046000 | 17.1 | Clean |
+| `355d385c` | ANCHORS LANES | 1046000 | 1048000 | 12.5 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1048000 | 1050000 | 15.5 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1050000 | 1052000 | 15.3 | Clean |
+| `355d385c` | ANCHORS | 1052000 | 1054000 | 11.1 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1054000 | 1056000 | 15.5 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES WORST | 1056000 | 1058000 | 30.0 | **Seed 1057275 failed** |
+| `355d385c` | ANCHORS REBOOTS LANES | 1058000 | 1060000 | 15.6 | Clean |
+| `355d385c` | ANCHORS LANES | 1060000 | 1062000 | 11.4 | **Seed 1060163 failed** |
+| `355d385c` | ANCHORS REBOOTS LANES | 1062000 | 1064000 | 15.7 | Clean |
