@@ -1,8 +1,8 @@
 # Seeds with anchors, reboots and lanes together
 
-> 2027-01-08. Each range names its commit.
+> 2027-01-08, `355d385c`. **A record.**
 
-62,000 fresh seeds ran, 54,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `355d385c`, had 26,000, and 26,000 with anchors.
+66,000 fresh seeds ran, 58,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `355d385c`, had 30,000, and 30,000 with anchors.
 With `ANCHORS`, a seed gives each honest validator an anchor with a chance of 40, 70 or 100%, so some seeds have none that is unanchored.
 
 Seeds 1057275 and 1060163 failed, both through [faults of the simulator](../bugs/Z381-the-simulator-misjudged-snapshots-and-twins.md), and pass since those were mended.
@@ -47,3 +47,5 @@ ANCHORS=1 REBOOTS=1 LANES=1 cargo run --release -p lantern-sim --example sweep -
 | `355d385c` | ANCHORS REBOOTS LANES | 1058000 | 1060000 | 15.6 | Clean |
 | `355d385c` | ANCHORS LANES | 1060000 | 1062000 | 11.4 | **Seed 1060163 failed** |
 | `355d385c` | ANCHORS REBOOTS LANES | 1062000 | 1064000 | 15.7 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1064000 | 1066000 | 17.0 | Clean |
+| `355d385c` | ANCHORS | 1066000 | 1068000 | 11.0 | Clean |
