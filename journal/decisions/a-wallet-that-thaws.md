@@ -37,7 +37,7 @@ In every run the checker found nothing, no owner stayed frozen, and none left mo
 | 7, two worst | 100 | 20 | 92 of 200 | 7,337 | 69.7 | |
 | 31, ten dark | 20 | 4 | 23 of 40 | 12,069 | 1,393 | |
 
-The last misses the goal of 10 s. Its four cores were overloaded, and it was not run on more. Others' p99 was a fifth higher in both pairs.
+The last misses the goal of 10 s. Its four cores were overloaded, and [a release build on 32 cores](../runs/what-thawing-cost.md#thawing) met it. Others' p99 was a fifth higher in both pairs.
 
 A restored wallet with 80,000 transfers in two lanes paid a new id in 8 s, and found both of its payouts paid.
 

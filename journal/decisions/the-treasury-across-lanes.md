@@ -33,4 +33,4 @@ Each withdrawal now waits for one quorum read of its recipient. `lantern-lab tre
 | With the read, the cap and the proof | 68 and 201 ms | 188 and 549 ms |
 
 Two more pairs ran later, on cores that compilers were also using. `8cf3c353` confirmed at a p50 of 199 and 229 ms, and the test build at 1,426 and 721 ms. So a machine that is short of CPU pays for the reads.
-How much of that is the kind of build was not measured. One read of many accounts, made just before a run is signed, would remove most of them.
+[Release builds on idle machines](../runs/what-thawing-cost.md#withdrawals) later took 2.5 times the CPU. One read of many accounts, made just before a run is signed, would remove most of them.
