@@ -1261,6 +1261,8 @@ Every other test that is expected to fail has a row or a stated limit.
 | `check/{checks,judge,indexer,main,network,wallet}.go` ask whether a slot has settled in its own lane, and add an account's lanes up. `faults.go` draws five more acts after the old ones | As strict for an account with one lane. |
 | `check/main.go` asks a validator for its last ledger again for up to 30 s. One answer had passed the check's own 2 s on a loaded machine, and was judged as an empty ledger | The old rule was wrong: no promise gives that list 2 s. It is as strict about what the ledger holds, and a validator that never answers still fails. |
 | `sim/src/world/calm.rs` set every clock right while anchored validators started, which made seed 140 pass | **Was weaker,** and this audit's first reading missed it. `584068ae` undid it, and mended the gateway. Stricter now. |
+| After seed 1057275 failed, `sim/src/cluster/{host,anchor}.rs` count a resumed snapshot as away until its anchor has confirmed a round ([Z381](bugs/Z381-the-simulator-misjudged-snapshots-and-twins.md)) | The oracle was wrong, and the new one is as strict. It had demanded payments beside one liar and one recovery among four, which is over `f`. The flag decides only the truce and whether a clock may step back, and no check of safety reads it. |
+| After seed 1060163 failed, `sim/src/cluster/watch.rs` puts a vote in a certificate down to a machine only if no other gave it (Z381) | The oracle was wrong, and the new one is as strict. With no twin it is the same rule. The vote is still held against the machine that gave it, and any that a twin sends against the twin. |
 | `702b60ad` renames the tests whose names did not read alone | As strict. Only names, one comment and the planted bugs' lists of tests changed. |
 | `safety/src/lanes/tests.rs`: a spent lane keeps its depth, and the opening that is left out is drawn by lot | Decided. The first now also asserts that the spent lane gets no vote. |
 | `scripts/test` runs the suites with databases beside the others. `cli/tests/anchor/postgres.rs` ends its pooler with another signal | As strict. Every suite still runs, and any failure fails the whole. |
