@@ -100,7 +100,7 @@ pub enum Error {
     Ambiguous { first: u64, last: u64 },
     #[error(
         "another device with this key may have signed this payment, with sequence {0}. That slot is held in a \
-         closed lane, and may still be paid. Nothing new was signed"
+         closed lane, and may still go through. Nothing new was signed"
     )]
     MayBeHeld(u64),
     #[error(
