@@ -129,6 +129,9 @@ async fn a_withheld_receipt_settles_after_the_thaw_and_the_difference_is_taken_b
         net.run("thaw").ok()["held"] == "0"
     });
     assert_eq!(net.balance(alice), FUNDS - 1_000 - RESERVE);
+    let [received, sent] = own_payments(&net);
+    assert_eq!(received, sent);
+    assert_eq!(sent, ["1", "2000"], "the opening, and the refund");
 
     // Each device learns what became of its own.
     net.run(&format!("pay {shop} 10 --id phone")).ok();
@@ -168,4 +171,47 @@ async fn a_hidden_payout_that_is_released_after_an_opening_pays_nobody_and_leave
     );
     net.run(&format!("pay {shop} 1 --id first --wallet restored"))
         .ok();
+}
+
+/// The amounts of Alice's payments to herself that her folder lists, in and out. It asks no server.
+fn own_payments(net: &Net) -> [Vec<String>; 2] {
+    let rows = net.run("history --collect 0").lines;
+    ["in", "out"].map(|direction| {
+        let rows = rows.iter().filter(|row| row["direction"] == direction);
+        let mut amounts: Vec<_> = rows
+            .map(|row| &row["transfer"])
+            .filter(|transfer| transfer["sender"] == transfer["recipient"])
+            .map(|transfer| transfer["amount"].as_str().unwrap().to_owned())
+            .collect();
+        amounts.sort();
+        amounts
+    })
+}
+
+#[tokio::test]
+async fn a_payment_that_is_cancelled_by_its_id_moves_nothing_and_the_history_adds_up() {
+    let net = Net::start("");
+    let [alice, shop] = ["alice", "shop"].map(|name| net.address(name));
+    let payment = Payment {
+        recipient: shop,
+        amount: 1_000,
+        key: Some("rent".into()),
+        ..Payment::default()
+    };
+    open(&net, PHONE)
+        .sign(&[payment.stamped(alice)])
+        .await
+        .unwrap();
+
+    net.run("cancel --id other")
+        .fails("no payment with that id");
+    assert_eq!(net.run("cancel --id rent").ok()["cancelled"], true);
+    assert_eq!([alice, shop].map(|it| net.balance(it)), [FUNDS, FUNDS]);
+    assert_eq!(own_payments(&net), [["1"], ["1"]]);
+    assert_eq!(net.run("history").ok()["complete"], true);
+
+    // The id is free again.
+    net.run(&format!("pay {shop} 10 --id rent")).ok();
+    net.run("cancel --id rent").fails("PAID");
+    assert_eq!(net.balance(shop), FUNDS + 1_000);
 }
