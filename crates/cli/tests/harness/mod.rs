@@ -196,6 +196,20 @@ impl Net {
         net
     }
 
+    /// Founds a prepared network again, as it was done before accounts could thaw.
+    pub fn refound_without_lanes(&mut self) {
+        let mut genesis = self.network().genesis().clone();
+        genesis.epoch = 0;
+        self.folder.network = Network::new(genesis).unwrap();
+        self.folder.save(&self.path("localnet/network")).unwrap();
+        for id in self.network().validators() {
+            let home = format!("localnet/validators/{id}");
+            std::fs::remove_dir_all(self.path(&home).join("store")).unwrap();
+            self.run(&format!("init --config {home}/validator.toml"))
+                .ok();
+        }
+    }
+
     pub fn launch(&mut self, server: Server) {
         let command = match server {
             Server::Validator(id) => {
