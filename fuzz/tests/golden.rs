@@ -258,9 +258,10 @@ fn records_keep_their_bytes() {
         Record::Late(lantern_protocol::Entry::from(receipt).into()),
         Record::StillMissing(LogIndex(7), LogIndex(9)),
         Record::Anchor(Mark::enrolling([7; 32])),
+        Record::Unanchored,
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored);
     pin_kinds(
         STORE,
         "records",

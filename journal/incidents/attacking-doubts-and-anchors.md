@@ -38,5 +38,5 @@ A model that had written neither reviewed [recovery without timers](../decisions
 
 ## What is left
 
-- A key file from before enrolment, with settings that name no anchor, runs with only a warning, even on a store whose log has an anchor's marks. The guide says so. The store could refuse that.
+- A key file from before enrolment, with settings that name no anchor, ran with only a warning, even on a store whose log has an anchor's marks. Such a store now refuses, until `lantern anchor leave` has logged that it left. A lost or wiped store, or one from before enrolment, has no marks and still runs. The guide says so.
 - `trust_disk` also ends the doubt of an emptied anchor, though a standby may have run meanwhile.

@@ -64,8 +64,10 @@ pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
         }
         Args::Leave { args, lost } => {
             let anchor = enrolment::leave(&args.load()?, lost).await?;
+            let which =
+                (anchor.as_ref()).map_or("its anchor".into(), |name| format!("the anchor {name}"));
             let prose = format!(
-                "The key has left the anchor {anchor}, and the validator will recover at its next start.\n\
+                "The key has left {which}, and the validator will recover at its next start.\n\
                  First set anchor = \"none\", or else name another and run `lantern anchor enrol`."
             );
             out.print(&json!({ "anchor": anchor }), prose);

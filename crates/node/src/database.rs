@@ -41,6 +41,11 @@ pub enum Problem {
     )]
     Elsewhere(String),
     #[error(
+        "this store is enrolled in an anchor, but the key file is from before that; name the anchor in `anchor`, and run \
+         `lantern anchor enrol`. To do without it, name it and run `lantern anchor leave`, or add --lost if it is gone for good"
+    )]
+    OldKeyFile,
+    #[error(
         "this key is not enrolled in the anchor {0}; stop the validator, and run `lantern anchor enrol`"
     )]
     Unenrolled(String),

@@ -7,7 +7,7 @@ use crate::{
     Config, Error,
     database::{Database, Problem},
     disk::mend,
-    files::{Files, declare_old, record},
+    files::{Files, declare_old, declare_unanchored, record},
 };
 use lantern_net::KeyFile;
 use lantern_protocol::{Position, decode};
@@ -165,23 +165,23 @@ fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
 }
 
 /// Frees a stopped validator's key from its anchor. A copy may have run until now, so the next start recovers.
-/// If the anchor `is_lost`, it gets no tombstone. Returns its name.
-pub async fn leave(config: &Config, is_lost: bool) -> Result<String, Error> {
+/// If the anchor `is_lost`, it gets no tombstone. Returns its name, unless the key file is from before enrolment too.
+pub async fn leave(config: &Config, is_lost: bool) -> Result<Option<String>, Error> {
     let files = Files::load(config)?;
     let store = Store::lock_existing(files.setup.clone())?;
     let mut witness = files.witness(config)?;
-    let name = match (&files.enrolled_in, is_lost) {
-        (Some(name), true) => name.clone(),
-        _ => {
+    let name = match is_lost {
+        true => files.enrolled_in.clone(),
+        false => {
             files.check_not_enrolled_elsewhere()?;
             let mut database = named(&files)?;
             database.overwrite(Row::Left).await?;
-            database.name()
+            Some(database.name())
         }
     };
 
     // With no witness, the recovery also waits out its whole quarantine.
-    declare_old(config, &store)?;
+    declare_unanchored(config, &store)?;
     witness.keep(Testimony::Nothing);
     KeyFile::set_anchor(&config.key, None)?;
     Ok(name)

@@ -104,11 +104,20 @@ impl Files {
 
 /// Makes the next start recover.
 pub(crate) fn declare_old(config: &Config, store: &Store) -> Result<(), Error> {
-    match record(store, &Record::Suspect) {
+    declare(config, store, &[Record::Suspect])
+}
+
+/// Makes the next start recover, and lets it do so with no anchor.
+pub(crate) fn declare_unanchored(config: &Config, store: &Store) -> Result<(), Error> {
+    declare(config, store, &[Record::Suspect, Record::Unanchored])
+}
+
+fn declare(config: &Config, store: &Store, records: &[Record]) -> Result<(), Error> {
+    match (records.iter()).try_for_each(|one| record(store, one).map(drop)) {
         // We cannot append the record. An operator might later repair the store by hand, and it
         // would then be trusted although it is old. So wipe it, which also leads to recovery.
         Err(lantern_store::Error::Damaged { .. }) => restore::wipe(config, store),
-        outcome => Ok(outcome.map(drop)?),
+        outcome => Ok(outcome?),
     }
 }
 

@@ -19,6 +19,7 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Cursors(cursors) => cursors.len() * 100,
         Record::Recovery(_)
         | Record::Anchor(_)
+        | Record::Unanchored
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)

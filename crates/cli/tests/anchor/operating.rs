@@ -189,3 +189,32 @@ async fn an_enrolled_key_runs_without_its_anchor_only_once_it_has_left() {
     cluster.restart(&[0]).await;
     cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
 }
+
+#[tokio::test]
+async fn a_key_file_from_before_enrolment_runs_an_enrolled_store_only_once_it_has_left() {
+    let (mut cluster, postgres) = anchored().await;
+    for (id, leave) in [(0, "anchor leave"), (1, "anchor leave --lost")] {
+        cluster.kill(&[id]);
+        KeyFile::set_anchor(&cluster.path(id, "validator.key"), None).unwrap();
+        // To declare the store old is not to leave.
+        for (anchor, is_old) in [(None, false), (Some("none"), true)] {
+            cluster.name_anchor(id, anchor);
+            if is_old {
+                cluster.succeeds(id, "recover", "");
+            }
+            cluster.start(id, "");
+            let exit = eventually("an exit", async || cluster.exit(id)).await;
+            assert!(!exit.success());
+            assert!(cluster.log(id).contains("this store is enrolled"));
+            cluster.kill(&[id]);
+        }
+
+        if id == 0 {
+            cluster.name_anchor(id, Some(&postgres.url()));
+        }
+        cluster.succeeds(id, leave, "has left");
+        cluster.name_anchor(id, Some("none"));
+        cluster.restart(&[id]).await;
+    }
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
