@@ -2,7 +2,7 @@
 
 > 2027-01-08, `355d385c`. **Fixed.**
 
-Both faults were in the simulator's own records, and neither in the rules. [A sweep of mixed modes](../runs/seeds-with-anchors.md) found them.
+All three faults were in the simulator's own records, and none in the rules. [A sweep of mixed modes](../runs/seeds-with-anchors.md) found them.
 
 ## A snapshot that thought that it voted
 
@@ -20,6 +20,14 @@ The watch takes a validator's vote in a certificate that it logs for one that it
 
 A vote in a certificate is now put down to a machine only if no other was seen to give it. A vote in a reply is put down to its sender, as before. The seed's run is the same, event for event.
 
+## A disk that a twin had made old
+
+Seed 1109504, with anchors alone, reported that a recovery never ended. Among four validators, two doubted their disks, since their anchors had been emptied. A third had been displaced by its twin, and its anchor was emptied too.
+A peer exposed its disk as old, so it recovered. The doubters then had two reports each, of the three that they need. That waits for an operator by design, and the calm gives the operator's word in such a case.
+But it knew of a twin's work only from the row, so it took the third disk for whole, and gave no word.
+
+The simulator now remembers which machine last ran on each anchor. Another that claims the row counts as away until it votes again.
+
 ## Tests
 
-`every_seed_that_ever_failed_with_anchors_passes`, in `seeds.rs`, has both seeds. Neither has a scripted test, so a change of timing can take them off these paths.
+`every_seed_that_ever_failed_with_anchors_passes`, in `seeds.rs`, has the three seeds. None has a scripted test, so a change of timing can take them off these paths.

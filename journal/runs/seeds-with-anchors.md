@@ -1,12 +1,14 @@
 # Seeds with anchors, reboots and lanes together
 
-> 2027-01-08, `355d385c`. **A record.**
+> 2027-01-08, `3bcf016e`. **A record.**
 
-66,000 fresh seeds ran, 58,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `355d385c`, had 30,000, and 30,000 with anchors.
+110,000 fresh seeds ran, 102,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `3bcf016e`, had 26,000, and 26,000 with anchors.
 With `ANCHORS`, a seed gives each honest validator an anchor with a chance of 40, 70 or 100%, so some seeds have none that is unanchored.
 
-Seeds 1057275 and 1060163 failed, both through [faults of the simulator](../bugs/Z381-the-simulator-misjudged-snapshots-and-twins.md), and pass since those were mended.
+Seeds 1057275, 1060163 and 1109504 failed, all through [faults of the simulator](../bugs/Z381-the-simulator-misjudged-snapshots-and-twins.md), and pass since those were mended.
 Every range has the fix of [Z380](../bugs/Z380-clocks-set-as-validators-lose-each-other.md), and the calm that exposed it. Before that fix, a trial of seeds 1000000 to 1000400 in all three modes broke no promise, but never reached `yielded_to_a_twin`.
+
+The first run of 1064000 to 1066000 was ended from outside before it had printed anything, and was started again.
 
 To repeat a range, set its modes in the environment:
 
@@ -49,3 +51,25 @@ ANCHORS=1 REBOOTS=1 LANES=1 cargo run --release -p lantern-sim --example sweep -
 | `355d385c` | ANCHORS REBOOTS LANES | 1062000 | 1064000 | 15.7 | Clean |
 | `355d385c` | ANCHORS REBOOTS LANES | 1064000 | 1066000 | 17.0 | Clean |
 | `355d385c` | ANCHORS | 1066000 | 1068000 | 11.0 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES | 1068000 | 1070000 | 15.3 | Clean |
+| `355d385c` | ANCHORS REBOOTS LANES WORST | 1070000 | 1072000 | 15.3 | Clean |
+| `865b593f` | ANCHORS REBOOTS LANES | 1072000 | 1074000 | 16.8 | Clean |
+| `865b593f` | ANCHORS LANES | 1074000 | 1076000 | 11.6 | Clean |
+| `865b593f` | ANCHORS REBOOTS LANES | 1076000 | 1078000 | 15.4 | Clean |
+| `865b593f` | ANCHORS REBOOTS LANES | 1078000 | 1080000 | 15.1 | Clean |
+| `865b593f` | ANCHORS | 1080000 | 1082000 | 12.8 | Clean |
+| `865b593f` | ANCHORS REBOOTS LANES | 1082000 | 1084000 | 14.2 | Clean |
+| `865b593f` | ANCHORS REBOOTS LANES WORST | 1084000 | 1086000 | 15.4 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1086000 | 1088000 | 15.9 | Clean |
+| `3bcf016e` | ANCHORS LANES | 1088000 | 1090000 | 11.7 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1090000 | 1092000 | 16.5 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1092000 | 1094000 | 17.2 | Clean |
+| `3bcf016e` | ANCHORS | 1094000 | 1096000 | 13.2 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1096000 | 1098000 | 15.5 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES WORST | 1098000 | 1100000 | 15.4 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1100000 | 1102000 | 15.0 | Clean |
+| `3bcf016e` | ANCHORS LANES | 1102000 | 1104000 | 11.6 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1104000 | 1106000 | 15.7 | Clean |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1106000 | 1108000 | 15.4 | Clean |
+| `3bcf016e` | ANCHORS | 1108000 | 1110000 | 30.0 | **Seed 1109504 failed** |
+| `3bcf016e` | ANCHORS REBOOTS LANES | 1110000 | 1112000 | 15.2 | Clean |

@@ -23,6 +23,8 @@ pub(super) struct Server {
     latency: Millis,
     /// The latest time of day that any of those processes has read.
     pub latest_wall: Millis,
+    /// The machine that last ran on it, whatever has become of the row since.
+    last_holder: Party,
 }
 
 /// How far a process has got with its anchor.
@@ -79,6 +81,7 @@ impl Cluster {
             is_down: false,
             latency: 1,
             latest_wall: 0,
+            last_holder: validator,
         };
         self.anchors.insert(validator, server);
         if was_running {
@@ -201,13 +204,16 @@ impl Cluster {
     }
 
     fn take_step(&mut self, validator: Party, step: Step, is_imagined: bool) {
+        let id = self.host(validator).id;
+        let follows_twin = self.server(id).last_holder != validator;
         let host = self.host_mut(validator);
         match step {
             Step::Ask(wait, swap) => self.after(validator, wait, AnchorTask::Ask(swap)),
             Step::Claim(record, swap) => {
                 host.disk.append(&record);
                 host.disk.sync(host.disk.end());
-                // Its twin may have voted.
+                // Its twin may have voted, even if an emptied row no longer shows that.
+                host.is_amnesiac |= follows_twin;
                 if matches!(&host.hold, Hold::Starting(it) if it.1.standing() == Standing::Old) {
                     host.is_amnesiac = true;
                     self.watch.forget(validator);
@@ -225,6 +231,9 @@ impl Cluster {
                 let Hold::Starting(starting) = std::mem::replace(&mut host.hold, running) else {
                     unreachable!("only a start takes steps");
                 };
+                if !is_imagined {
+                    self.server(id).last_holder = validator;
+                }
                 self.run_loaded(validator, starting.0, held.witness, held.start);
             }
             Step::Yield | Step::Left => {
