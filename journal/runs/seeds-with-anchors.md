@@ -1,8 +1,8 @@
 # Seeds with anchors, reboots and lanes together
 
-> 2027-01-08, `3bcf016e`. **A record.**
+> 2027-01-08, `7a3cf88a`. **A record.**
 
-110,000 fresh seeds ran, 102,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `3bcf016e`, had 26,000, and 26,000 with anchors.
+132,000 fresh seeds ran, 118,000 of them with anchors. The rules were still being mended, so they are spread over several commits. The last, `7a3cf88a`, had 20,000, and 14,000 with anchors.
 With `ANCHORS`, a seed gives each honest validator an anchor with a chance of 40, 70 or 100%, so some seeds have none that is unanchored.
 
 Seeds 1057275, 1060163 and 1109504 failed, all through [faults of the simulator](../bugs/Z381-the-simulator-misjudged-snapshots-and-twins.md), and pass since those were mended.
@@ -73,3 +73,14 @@ ANCHORS=1 REBOOTS=1 LANES=1 cargo run --release -p lantern-sim --example sweep -
 | `3bcf016e` | ANCHORS REBOOTS LANES | 1106000 | 1108000 | 15.4 | Clean |
 | `3bcf016e` | ANCHORS | 1108000 | 1110000 | 30.0 | **Seed 1109504 failed** |
 | `3bcf016e` | ANCHORS REBOOTS LANES | 1110000 | 1112000 | 15.2 | Clean |
+| `12856f94` | ANCHORS REBOOTS LANES WORST | 1112000 | 1114000 | 15.4 | Clean |
+| `7a3cf88a` | ANCHORS REBOOTS LANES | 1114000 | 1116000 | 15.6 | Clean |
+| `7a3cf88a` | none | 1116000 | 1118000 | 10.6 | Clean |
+| `7a3cf88a` | ANCHORS REBOOTS LANES | 1118000 | 1120000 | 15.3 | Clean |
+| `7a3cf88a` | REBOOTS | 1120000 | 1122000 | 16.1 | Clean |
+| `7a3cf88a` | ANCHORS REBOOTS LANES WORST | 1122000 | 1124000 | 15.2 | Clean |
+| `7a3cf88a` | LANES | 1124000 | 1126000 | 10.4 | Clean |
+| `7a3cf88a` | ANCHORS | 1126000 | 1128000 | 11.1 | Clean |
+| `7a3cf88a` | ANCHORS REBOOTS LANES | 1128000 | 1130000 | 15.0 | Clean |
+| `7a3cf88a` | ANCHORS REBOOTS LANES | 1130000 | 1132000 | 15.2 | Clean |
+| `7a3cf88a` | ANCHORS REBOOTS LANES | 1132000 | 1134000 | 15.6 | Clean |
