@@ -1,12 +1,12 @@
 # The outside check, with anchors and thawing
 
-> 2027-01-08, `10b4bf1b`. **A record.**
+> 2027-01-08, `f3792ddb`. **A record.**
 
 A model that wrote none of the product extended [the outside check](../../check/README.md) to [the new promises](../../docs/promise-list.md#added-with-anchors-and-thawing), and ran it.
 It worked from the documents, and from the authors' notes on the read of a lane, which the protocol's page did not have yet. It read none of the Rust.
 
 These are debug builds, up to three runs at a time on seven cores, of a 32-core machine that was compiling throughout. "Load" is the machine's load average as the run began, and "Stalls" is the check's own count.
-Every run is here, and none was repeated to get a pass. **Of 18, 11 passed. Only the two controls, which have no anchors on purpose, spent money twice or reversed a payment.** They certified 1.0 million transfers.
+Every run is here, and none was repeated to get a pass. **Of 28, 20 passed. Only the two controls, which have no anchors on purpose, spent money twice or reversed a payment.** They certified 1.5 million transfers.
 No check was found unable to fail. All excused `P8/undecided` ([J21](../bugs/J21-split-vote-read.md)), and all but `scripts/test-promises` also `P3/signed-twice-after-loss` ([J22](../bugs/J22-second-signature.md)). "Excused" counts those two.
 
 | Run | Commit | Flags | Load | Stalls | Seconds | Certified | Excused | Broken, and how often |
@@ -29,6 +29,16 @@ No check was found unable to fail. All excused `P8/undecided` ([J21](../bugs/J21
 | 16 | `10b4bf1b` | `-seed 115 -anchor` | 78 | 0 | 297 | 44,631 | 304 and 6 | Passed |
 | 17 | `10b4bf1b` | `scripts/test-promises` | 74 | 0 | 107 | 11,454 | 90 and 0 | Passed |
 | 18 | `10b4bf1b` | `-seed 116 -acts reboot-old-disk,reboot,reboot-all-trusted,wallet-lost,merchant-snapshot,indexers-away-vault` | 142 | 0 | 161 | 43,293 | 182 and 1 | Passed |
+| 19 | `ae08fbcd` | `-seed 117 -faulty worst` | 54 | 0 | 374 | 151,220 | 542 and 0 | `D6/exit` 1 |
+| 20 | `ae08fbcd` | `-seed 118 -anchor -faulty fickle` | 54 | 0 | 193 | 25,864 | 157 and 0 | Passed |
+| 21 | `ae08fbcd` | `-seed 119 -acts thaw,anchored-old-memory,thaw,anchored-old-machine,call-off,anchored-old-disk-emptied` | 54 | 0 | 201 | 20,900 | 288 and 2 | Passed |
+| 22 | `3bcf016e` | `-seed 120` | 72 | 0 | 378 | 120,057 | 428 and 9 | Passed |
+| 23 | `3bcf016e` | `-seed 121 -anchor` | 72 | 0 | 319 | 54,346 | 338 and 7 | Passed |
+| 24 | `12856f94` | `-seed 122 -acts anchored-old-memory,anchored-old-machine,anchored-old-disk-emptied,anchor-restored,anchor-emptied,anchored-reboot-all,thaw,call-off` | 76 | 0 | 169 | 29,611 | 193 and 2 | Passed |
+| 25 | `12856f94` | `scripts/test-promises` | 76 | 0 | 71 | 12,210 | 72 and 0 | Passed |
+| 26 | `12856f94` | `-seed 123 -faulty worst -acts pause,kill,thaw,treasury-lane,merchant-snapshot` | 60 | 0 | 84 | 11,755 | 114 and 0 | Passed |
+| 27 | `f3792ddb` | `-seed 124 -acts anchored-old-memory,anchored-old-machine,old-disk,anchored-reboot,call-off` | 63 | 0 | 99 | 13,890 | 142 and 2 | Passed |
+| 28 | `f3792ddb` | `scripts/test-promises` | 63 | 0 | 74 | 11,894 | 76 and 0 | Passed |
 
 Run 1 is the check as it was, which needed no change to pass. The check was still being written during runs 2 to 8: until run 7 it had no `call-off`, and did not require a thawed history to add up.
 
@@ -39,6 +49,11 @@ Run 1 is the check as it was, which needed no change to pass. The check was stil
 | 4 | A payout took 34.7 s, against a limit of 30. | Every validator had rebooted, with no anchors. A quorum voted 17.5 s after their start, where the documents say about 13 s, and the check counts a doubt as time with a quorum. The payout then met a lying gateway and a paused one. |
 | 9 | A store was up to 39 KB over its budget of 4 MiB, for 4 s. | [Z12](../bugs/Z12-leeway-beyond-the-budget.md), a known issue. Its log says that it settled beyond the budget, to help make a checkpoint. |
 | 12 | A restored wallet said `unsure`, and signed nothing, for 39.5 s. | Both indexers had been away. The vault filled their holes, but one was complete only 56 s after its start. It was not shown whether the load alone explains that. |
+
+## A signal from outside
+
+In run 19 a gateway was ended by `SIGHUP` while the check had it paused, which counts as `D6/exit`. The check never sends that signal. The shell that had started the run ended in the same second,
+and Linux hangs up on stopped processes that are orphaned so. That is the likely cause, and was not proved. Nothing else broke in that run.
 
 ## What the check got wrong
 
