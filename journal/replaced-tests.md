@@ -1304,4 +1304,4 @@ So a run in which that machine only doubts, and all should resume by themselves,
 Both last only until the machine votes again, and only follow an anchored twin. To set the flag only once the machine really recovers would be as strict. That has not been done.
 
 **Two user documents understate this halt.** For an empty anchor, [the guide](../docs/anchors.md#when-it-does-not-vote) says that there is "Nothing" to do, though it links to the runbook.
-[The stated limit](../docs/security.md#old-and-lost-disks) begins "With no anchors", and offers anchors as the remedy. Neither says that anchored validators whose rows are emptied can stop payments until an operator vouches. Both should.
+[The stated limit](../docs/security.md#old-and-lost-disks) begins "With no anchors", and offers anchors as the remedy. Neither says that anchored validators whose rows are emptied can stop payments until an operator vouches. Both now say so.
