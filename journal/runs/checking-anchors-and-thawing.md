@@ -63,6 +63,15 @@ and Linux hangs up on stopped processes that are orphaned so. That is the likely
 | 6 | One answer from `/accounts` was missing in the last round, most likely for the check's own timeout of 2 s. It was judged as an empty ledger. [That rule was replaced](../replaced-tests.md). |
 | 7 | It counted a payment to oneself twice in a history, which lists it both ways. |
 
+## Two more runs, on the final code
+
+Both were of a debug build of `f3792ddb`, beside the test suite and a sweep of seeds, with the usual two checks excused. **Both failed.** Neither spent money twice.
+
+| Flags | What broke |
+|---|---|
+| `-seed 201` | `D40/false-gap`, once: a gateway reported a gap to a subscriber that had missed nothing. It looks like [K11](../bugs/K11-a-false-gap.md), but was not traced. That fix is in the SDKs, and the check follows gateways directly, as any other client would. |
+| `-seed 202 -anchor` | `D27/over-budget`, once: a store was 1.5% over its 4 MiB while its anchor was down. It looks like [Z12](../bugs/Z12-leeway-beyond-the-budget.md), but was not traced. |
+
 ## The traps work
 
 With anchors, no old machine, old memory or emptied anchor gave a second receipt. With none, the same acts did: old memory in run 6, and an old machine in run 11. Those are [stated limits](../../docs/security.md#old-and-lost-disks).

@@ -84,3 +84,5 @@ ANCHORS=1 REBOOTS=1 LANES=1 cargo run --release -p lantern-sim --example sweep -
 | `7a3cf88a` | ANCHORS REBOOTS LANES | 1128000 | 1130000 | 15.0 | Clean |
 | `7a3cf88a` | ANCHORS REBOOTS LANES | 1130000 | 1132000 | 15.2 | Clean |
 | `7a3cf88a` | ANCHORS REBOOTS LANES | 1132000 | 1134000 | 15.6 | Clean |
+
+After those, seeds 2,000,000 to 2,100,000 ran on `7a3cf88a` with `ANCHORS`, `REBOOTS` and `LANES` together. All 100,000 were clean.
