@@ -369,6 +369,7 @@ pub fn answers() -> Vec<Vec<u8>> {
         ),
         Reply::Undecided(undecided()),
         Reply::Credits(credits()),
+        Reply::Spell(Spell(7)),
         Reply::Payments(Payments {
             bundles: vec![bundle()],
             until: START,

@@ -180,7 +180,7 @@ fn replies_keep_their_bytes() {
 
     let name = names!(Reply: Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
-        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes);
+        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell);
     pin_kinds(
         WIRE,
         "replies",

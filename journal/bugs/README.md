@@ -293,7 +293,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z280](Z280-a-step-back-in-the-last-seconds.md) |  | A step back of the clock used up the last 3 s of a doubt | Fixed |
 | [Z281](Z281-all-reboot-on-a-fast-clock.md) |  | Validators that reboot together on a fast clock do not vote once it is set | Fixed with anchors, and without if clocks are set during the doubt |
 | [Z300](Z300-trust-disk-and-an-accepted-loss.md) |  | With `trust_disk`, an accepted loss did without the locks that survived | Fixed |
-| [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Open |
+| [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Open |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
 | [Z321](Z321-a-false-dropped-rival-blocks-a-thaw.md) |  | A false report of a dropped rival blocks a thaw | Open |

@@ -1,6 +1,6 @@
 # Z301: Disks that fail in turn count against a doubt as if they had failed at once
 
-> 2027-01-08, `bab063bd`. **Open,** for validators with no anchor.
+> 2027-01-08, `bab063bd`. **Fixed.**
 
 ## How it showed
 
@@ -14,14 +14,28 @@ Validator 0 now misses nobody, joins, and votes for a rival. At no time had more
 
 ## The cause
 
-An excuse, or a report in doubt, stands until its peer answers again, and a doubt has no time limit. So the bound is on the disks that fail in the course of one doubt. That is also what the model checks: its budget is a total.
+An excuse, or a report in doubt, stood until its peer answered again, and a doubt has no time limit. So the bound was on the disks that fail in the course of one doubt. That is also what the model checked: its budget was a total.
 By the same steps, 18 of 100 could fail two at a time. That was not run.
 
-## Why it is open
+## The fix
 
-A doubter would have to show that all those answers were true at one moment, by asking everyone a second time. The second answer must prove that the peer has not joined in between.
-A position does not, since the same backup can be restored twice. So it needs a number that is new for each start, on the wire, and a change to the model. That was not built. The documents now give the true bound.
+A double collect, in [`words.rs`](../../crates/safety/src/recovery/words.rs). A validator that does not vote has a *spell*: a random number, which is new at each start and whenever it stops voting. A position would not do, since one backup can be restored twice.
+A doubter learns a peer's spell before it asks, and asks for it again with each poll of the clocks. So each excuse or report in doubt has a span in which its peer surely did not vote, measured by counting answers. Only answers whose spans share a point count together.
+There is no new timer or constant. A report from a voter needs no spell, so one reboot among voters sends nothing new. A reboot of all waits for one more poll, and polls are 500 ms apart.
+
+The bound is now on disks that have failed at once, where each counts until its validator votes again.
+
+| Choice | Why |
+|---|---|
+| Spans, and not a second round that begins again at any change | A liar that changes its spell would then void everyone's answers. Now it voids only its own. |
+| Such a liar is *missing* | It can be that by silence already. Two peers whose spells keep changing look just like two honest ones that pass a lock to and fro, so no safe rule counts both. |
+| The question is a `Blob` with a reserved name | A validator does not know which version a peer speaks, least of all through a relay, and `8cf3c353` cannot decode a new kind. It refuses the blob, and is missing until it votes, which it does by its own rule. |
+| A spell outlasts a new fence, and the loading of a checkpoint | Otherwise frequent checkpoints could keep voiding a doubter's reports, as in [Z201](Z201-each-install-begins-the-doubt-again.md). |
+
+A resumed snapshot of memory brings a spell back. Without an anchor, such a machine already counts among the `f`.
 
 ## Tests
 
-`a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from`, in `traps/doubts.rs`, is expected to fail. The test before it takes the same steps without the excuse, and validator 0 waits.
+[The model](../../crates/model/src/doubt.rs) now lets disks fail without end, and bounds those that have failed at once. With the old rule it finds this bug. It also breaks if spells repeat, if a spell is learnt only after the answer, or if answers are confirmed for different moments.
+
+In `traps/doubts.rs`, `a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from` is now a plain test. The two after it lose the same disk again, and hide a spell. The planted bugs are `words-hold-for-good` and `spells-repeat`.

@@ -1,4 +1,4 @@
-//! A doubt survives exactly `n - 2f - 1 - m` forgetful disks, and each rule of the count is needed.
+//! A doubt survives exactly `n - 2f - 1 - m` forgetful disks at once, and each rule of the count is needed.
 
 mod common;
 
@@ -45,4 +45,16 @@ fn a_peer_that_recovers_on_a_whole_store_must_not_be_excused() {
         ..at_the_bound(7, 0)
     };
     breaks("any recovery excuses", scenario, LOCK_KEPT);
+}
+
+/// The first is bug Z301.
+#[test]
+fn disks_that_fail_in_turn_need_every_part_of_the_roll_call() {
+    for flaw in [NoRollCall, NoCommonMoment, SpellsRepeat, SpellAfterWord] {
+        let scenario = Scenario {
+            flaw: Some(flaw),
+            ..at_the_bound(7, 0)
+        };
+        breaks(&format!("{flaw:?}"), scenario, LOCK_KEPT);
+    }
 }

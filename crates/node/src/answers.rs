@@ -34,7 +34,9 @@ impl Priority {
             | Reply::ReadBarrier(_)
             | Reply::LaneResult(..)
             | Reply::ReadResult(..) => Self::Urgent,
-            Reply::Status(_) | Reply::Rejected(_) | Reply::ReadWaiting(_) => Self::Urgent,
+            Reply::Status(_) | Reply::Spell(_) | Reply::Rejected(_) | Reply::ReadWaiting(_) => {
+                Self::Urgent
+            }
             _ => Self::Bulk,
         }
     }

@@ -218,6 +218,7 @@ impl Validator {
             }
             Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
             Reply::Status(status) => self.rejoin.on_status(replica, net, peer, id, &status),
+            Reply::Spell(spell) => self.rejoin.on_spell(replica, net, peer, id, spell),
             Reply::Blob(bytes) => {
                 checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
             }
@@ -268,7 +269,7 @@ impl Validator {
 
     /// What [`Self::resume`] needs of the validator before.
     pub fn handover(&self) -> Handover {
-        Handover::of(&self.replica)
+        Handover::of(&self.replica, &self.rejoin)
     }
 
     /// Why it would turn down any batch just now. A driver may say so itself, and not check the signatures.

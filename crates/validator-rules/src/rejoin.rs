@@ -7,6 +7,7 @@
 //! - A page is adopted once we hold its peer's feed up to that page's position. If the peer reported as a voter, only pages
 //!   that it signed count, and it signs none between a restart and joining. If we take its word while it doubts, unsigned
 //!   pages count too, but only those that we ask for after its report. Earlier ones may be of another disk.
+//! - We never name a spell again once we have voted. A peer's spell counts only for a roll call that began before we asked for it.
 //! - Our own fence is taken from our own clock, and counts only once an honest peer has shown that the clock was not slow.
 //! - We join only once enough peers have told the time that the rules' own cannot run ahead (`replica/clocks.rs`).
 
@@ -27,10 +28,10 @@ use crate::{
 };
 use lantern_protocol::{
     Position, ValidatorId,
-    wire::{Phase, Report, Request, RequestError, Status},
+    wire::{ASK_SPELL, Phase, Report, Request, RequestError, Spell, Status},
 };
 use lantern_safety::{
-    DoubtFence, Duration, Fence, ImpossibleLock, Instant, Now, Question, WallTime,
+    DoubtFence, Duration, Fence, ImpossibleLock, Instant, Moment, Now, Question, WallTime,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -50,17 +51,15 @@ enum Progress {
         is_afresh: bool,
     },
     Complete {
-        /// Whether it reported only as a doubter. Its report as a voter would be worth more.
-        was_in_doubt: bool,
+        /// The question, if it reported only as a doubter. Its report as a voter would be worth more.
+        in_doubt: Option<Question>,
     },
     /// We vote, and it has followed our log from beyond the end. So it may hold a position that shows our disk to be old.
     Suspecting { id: u64, ask_at: Instant },
 }
 
 impl Progress {
-    const DONE: Self = Self::Complete {
-        was_in_doubt: false,
-    };
+    const DONE: Self = Self::Complete { in_doubt: None };
 
     fn asking(net: &mut Net, question: Question, ask_at: Instant) -> Self {
         let id = net.new_id();
@@ -72,6 +71,14 @@ impl Progress {
     }
 }
 
+/// One round of questions about the time. In a doubt it is also a roll call.
+#[derive(Clone, Copy, Debug)]
+struct Poll {
+    id: u64,
+    asked_at: Instant,
+    roll_call: Option<Moment>,
+}
+
 /// What a validator knows and its disk does not, for the one that takes its place when a checkpoint is loaded.
 #[derive(Clone, Debug)]
 pub struct Handover {
@@ -79,14 +86,16 @@ pub struct Handover {
     peer_clocks: PeerClocks,
     was_voting: bool,
     fence_in_doubt: Option<DoubtFence>,
+    spell: Spell,
 }
 
 impl Handover {
-    pub(super) fn of(replica: &Replica) -> Self {
+    pub(super) fn of(replica: &Replica, rejoin: &Rejoin) -> Self {
         Self {
             peer_clocks: replica.peer_clocks().clone(),
             was_voting: replica.is_voting(),
             fence_in_doubt: replica.safety().doubt_fence(),
+            spell: rejoin.spell,
         }
     }
 }
@@ -98,8 +107,10 @@ pub(super) struct Rejoin {
     /// Since when `f` peers have reported. Any quorum that we can follow has so many honest ones, besides us.
     some_reported_at: Option<Instant>,
     started_at: Instant,
-    /// The ids of our latest questions about the time, and when each was asked.
-    clock_polls: VecDeque<(u64, Instant)>,
+    /// Our latest questions about the time.
+    clock_polls: VecDeque<Poll>,
+    /// It is drawn like an id, so no copy of a disk can bring it back.
+    spell: Spell,
     is_fence_confirmed: bool,
     /// Whether the operator has been told that our doubt may last.
     has_warned: bool,
@@ -119,9 +130,23 @@ impl Rejoin {
             some_reported_at: None,
             started_at: now,
             clock_polls: VecDeque::new(),
+            spell: Spell(net.new_id()),
             is_fence_confirmed: false,
             has_warned: false,
         }
+    }
+
+    /// Asks everyone afresh, for another fence. We have not voted meanwhile, so what we have told peers still holds.
+    fn begin_again(&mut self, replica: &Replica, net: &mut Net, spell: Spell) {
+        *self = Self {
+            spell,
+            ..Self::new(replica, net)
+        };
+    }
+
+    /// Our own spell, unless we vote.
+    pub fn spell(&self, replica: &Replica) -> Option<Spell> {
+        (!replica.is_voting()).then_some(self.spell)
     }
 
     pub fn resume(&mut self, replica: &mut Replica, net: &mut Net, handover: Handover) {
@@ -130,7 +155,10 @@ impl Rejoin {
             replica.resume();
         } else if let Some(fence) = handover.fence_in_doubt {
             replica.resume_doubt(fence);
-            *self = Self::new(replica, net);
+            // If the fence was not kept, the store was damaged or another process has held the anchor.
+            let is_kept = replica.safety().doubt_fence().is_some();
+            let spell = if is_kept { handover.spell } else { self.spell };
+            self.begin_again(replica, net, spell);
         }
     }
 
@@ -227,10 +255,13 @@ impl Rejoin {
         id: u64,
         status: &Status,
     ) {
-        let Some(&(_, asked_at)) = self.clock_polls.iter().find(|(asked, _)| *asked == id) else {
+        let Some(poll) = self.poll(id) else {
             return;
         };
-        replica.on_peer_clock(peer, WallTime(status.clock), asked_at);
+        replica.on_peer_clock(peer, WallTime(status.clock), poll.asked_at);
+        if poll.roll_call.is_some() && matches!(status.phase, Phase::Doubting | Phase::Recovering) {
+            net.ask_at_once(replica, peer, id, Request::Blob(ASK_SPELL));
+        }
 
         // Each peer is asked for the best report that it says it can give.
         let better = match (self.peers.get(&peer), status.phase) {
@@ -239,15 +270,56 @@ impl Rejoin {
             {
                 replica.safety().question_for_doubter(peer)
             }
-            (Some(Progress::Complete { was_in_doubt: true }), Phase::Voting | Phase::Full) => {
+            (Some(Progress::Complete { in_doubt: Some(_) }), Phase::Voting | Phase::Full) => {
                 (!replica.is_voting()).then(|| replica.safety().question(peer))
             }
             _ => None,
         };
-        if let Some(question) = better {
+        self.ask_again(replica, net, peer, better);
+    }
+
+    pub fn on_spell(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        id: u64,
+        spell: Spell,
+    ) {
+        let Some(called) = self.poll(id).and_then(|poll| poll.roll_call) else {
+            return;
+        };
+        replica.note_spell(peer, spell, called);
+
+        // No roll call can confirm the answer to a question from before this spell.
+        let asked = match self.peers.get(&peer) {
+            Some(Progress::Asking { question, .. }) => Some(*question),
+            Some(Progress::Complete { in_doubt }) => *in_doubt,
+            _ => None,
+        };
+        let stale = asked.filter(|asked| asked.spell() != Some(spell) && !replica.is_voting());
+        let fresh = stale.and_then(|stale| match is_in_doubt(&stale) {
+            true => replica.safety().question_for_doubter(peer),
+            false => Some(replica.safety().question(peer)),
+        });
+        self.ask_again(replica, net, peer, fresh);
+    }
+
+    fn ask_again(
+        &mut self,
+        replica: &Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        question: Option<Question>,
+    ) {
+        if let Some(question) = question {
             let ask_at = replica.now().steady + REPORT_INTERVAL;
             (self.peers).insert(peer, Progress::asking(net, question, ask_at));
         }
+    }
+
+    fn poll(&self, id: u64) -> Option<Poll> {
+        self.clock_polls.iter().find(|poll| poll.id == id).copied()
     }
 
     /// Whether a recovery's fence was taken from a clock that our peers confirm. Once they have, it stays so.
@@ -278,12 +350,16 @@ impl Rejoin {
         } else {
             CLOCK_INTERVAL
         };
-        if (self.clock_polls.front()).is_some_and(|(_, asked_at)| now < *asked_at + interval) {
+        if (self.clock_polls.front()).is_some_and(|poll| now < poll.asked_at + interval) {
             return;
         }
         let id = net.new_id();
         self.clock_polls.truncate(CLOCK_POLLS_KEPT);
-        self.clock_polls.push_front((id, now));
+        self.clock_polls.push_front(Poll {
+            id,
+            asked_at: now,
+            roll_call: replica.safety().roll_call(),
+        });
         for peer in replica.others() {
             net.ask_at_once(replica, peer, id, Request::Status);
         }
@@ -304,7 +380,7 @@ impl Rejoin {
             || replica.safety().may_fence_in_doubt();
         if wants_fence && is_clock_fit_to_fence(replica) {
             replica.take_fence();
-            *self = Self::new(replica, net);
+            self.begin_again(replica, net, self.spell);
             return;
         }
 
@@ -397,7 +473,9 @@ impl Progress {
                 let afresh = question.first_page();
                 if has_followed {
                     *self = match replica.adopt_report(*question, report, follower.cursor(peer)) {
-                        Ok(None) => Self::Complete { was_in_doubt },
+                        Ok(None) => Self::Complete {
+                            in_doubt: was_in_doubt.then_some(*question),
+                        },
                         Ok(Some(next)) => Self::asking(net, next, now + REPORT_INTERVAL),
                         Err(ImpossibleLock) => Self::asking(net, afresh, now + REPORT_TIMEOUT),
                     };

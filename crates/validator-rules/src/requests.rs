@@ -6,7 +6,7 @@ use crate::{
 };
 use lantern_protocol::{
     Read, Slot, ValidatorId,
-    wire::{Phase, Purpose, Reply, Request, RequestError},
+    wire::{ASK_SPELL, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
 
@@ -139,6 +139,10 @@ impl Validator {
                     .snapshot()
                     .map(|snapshot| snapshot.checkpoint.clone());
                 net.reply_at_once(replica, to, Reply::Checkpoint(checkpoint));
+            }
+            Request::Blob(ASK_SPELL) if peer.is_some() => {
+                let spell = self.rejoin.spell(replica).ok_or(RequestError::NotKept)?;
+                net.reply(replica, to, Reply::Spell(spell));
             }
             Request::Blob(name) => {
                 net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))

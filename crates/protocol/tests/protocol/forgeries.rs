@@ -331,6 +331,7 @@ const REPLIES: &[Sample<Reply>] = &[
         })
     },
     |_| Reply::Status(status()),
+    |_| Reply::Spell(lantern_protocol::wire::Spell(7)),
     |_| Reply::Timing(Default::default()),
     |_| Reply::ReadWaiting(vec![1]),
     |forger| Reply::Checkpoint(Some(forger.checkpoint())),
@@ -448,7 +449,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Lanes(info) => info.locks.len(),
         Reply::Credits(_) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
-        Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) => 0,
+        Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) | Reply::Spell(_) => 0,
         Reply::Payments(page) => page
             .bundles
             .iter()

@@ -3,11 +3,11 @@
 //! A report says nothing of what it answers. So each is adopted with its [`Question`], which names the peer, the fence and the
 //! page. Only adopting one page gives the question for the next.
 
-use super::{Fence, Stage};
+use super::{Fence, Stage, words::Kind};
 use crate::{Lock, Record, Row, Safety};
 use lantern_protocol::{
     BASE_DEPTH, Position, Slot, ValidatorId,
-    wire::{Report, ReportedLock, Request, RequestError},
+    wire::{Report, ReportedLock, Request, RequestError, Spell},
 };
 
 /// What one peer is asked for. It is good until [`Safety::fence_to_request`] changes.
@@ -17,12 +17,19 @@ pub struct Question {
     fence: Option<Fence>,
     /// The last slot of the page before.
     after: Option<Slot>,
+    /// The spell that the peer had named before the first page was asked for.
+    spell: Option<Spell>,
 }
 
 impl Question {
     /// The fence that it asks for, if any.
     pub fn fence(&self) -> Option<Fence> {
         self.fence
+    }
+
+    /// The peer's spell. Unless the peer answers as a voter, its answer holds only while that lasts.
+    pub fn spell(&self) -> Option<Spell> {
+        self.spell
     }
 
     /// The same question, from the start.
@@ -65,7 +72,13 @@ impl Safety {
     pub fn question(&self, peer: ValidatorId) -> Question {
         assert!(peer != self.me, "a report comes from another validator");
         let (fence, after) = (self.fence_to_request().map(Fence::OfVoters), None);
-        Question { peer, fence, after }
+        let spell = (self.recovery.stage.roll()).and_then(|roll| roll.words.spell(peer));
+        Question {
+            peer,
+            fence,
+            after,
+            spell,
+        }
     }
 
     /// The same, for a `peer` that doubts its disk. There is none unless we have fenced in a doubt of our own.
@@ -83,7 +96,12 @@ impl Safety {
     /// Notes a peer's latest answer to `question`: a report, or a `refusal` that may say that it has forgotten its votes.
     pub fn note_answer(&mut self, question: Question, refusal: Option<RequestError>) {
         if let Some(roll) = self.recovery.stage.roll_mut() {
-            roll.set_lost(question.peer, refusal == Some(RequestError::NotKept));
+            let Question { peer, spell, .. } = question;
+            match refusal {
+                Some(RequestError::NotKept) => roll.words.take(peer, spell, Kind::Excuse),
+                None | Some(RequestError::NotReady) => roll.words.withdraw_excuse(peer),
+                Some(_) => {}
+            }
         }
     }
 
@@ -131,6 +149,9 @@ impl Safety {
         {
             let is_voter = matches!(question.fence, Some(Fence::OfVoters(_)));
             roll.add(question.peer, is_voter);
+            if !is_voter {
+                roll.words.take(question.peer, question.spell, Kind::Report);
+            }
         }
         Ok(adopted)
     }

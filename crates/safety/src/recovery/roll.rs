@@ -6,18 +6,20 @@
 //! | recovers | fenced reports from `2f + 1` voters |
 //! | doubts its disk | the same, or fenced reports from `2f + 1` voters and doubters if at most `m` others are *missing* |
 //!
-//! A peer is missing unless it has reported, or its latest answer says that its store was empty or proved old.
+//! A peer that does not vote can only give its *word*: a report in doubt, or the excuse that its store was empty or proved old.
+//! A peer is missing unless it has reported as a voter, or its word held at one moment, which is the same for all (`words.rs`).
 //!
 //! # What a doubt survives
 //!
-//! A certificate has at least `n - 2f` honest voters. For one of them to vote again without its lock, each of the others
-//! must have forgotten too, or be missing. So nothing is spent twice with up to `n - 2f - 1 - m` old or lost disks in the
-//! course of one doubt. An answer stands even if its peer has recovered since, so they need not fail together (bug Z301). If they do,
-//! no rule that lets `m` be missing does better: with one more, all who answer are as they would be had nobody paid.
+//! A certificate has at least `n - 2f` honest voters. Take the first of them to vote again without its lock. None of the others
+//! reported to it as a voter. So each was missing, or had forgotten too and at that moment had not voted since. So nothing is
+//! spent twice with up to `n - 2f - 1 - m` old or lost disks at once, where a disk counts until its validator votes again.
+//! No rule that lets `m` be missing does better: with one more, all who answer are as they would be had nobody paid.
 //!
 //! `m` is `⌊(f - 1) / 2⌋`. With none, one dark validator would stop every reboot of a third of the network. With `f - 1`, two old
 //! disks would spend twice at any size. `crates/model/src/doubt.rs` checks both sides of the bound.
 
+use super::words::Words;
 use lantern_protocol::{Network, ValidatorId};
 use std::collections::BTreeSet;
 
@@ -28,8 +30,8 @@ pub(super) struct Roll {
     reported: BTreeSet<ValidatorId>,
     /// Those of them that were voting when they reported.
     voters: BTreeSet<ValidatorId>,
-    /// Those whose latest answer says that they have forgotten their votes.
-    lost: BTreeSet<ValidatorId>,
+    /// What the others have said.
+    pub words: Words,
 }
 
 /// Shows that a validator may join. Only this module makes one.
@@ -64,13 +66,6 @@ impl Roll {
         self.voters.extend(is_voter.then_some(peer));
     }
 
-    pub fn set_lost(&mut self, peer: ValidatorId, is_lost: bool) {
-        match is_lost {
-            true => self.lost.insert(peer),
-            false => self.lost.remove(&peer),
-        };
-    }
-
     pub fn reported(&self) -> usize {
         self.reported.len()
     }
@@ -84,7 +79,8 @@ impl Roll {
     }
 
     pub fn clear_doubt(&self, network: &Network) -> Option<Clearance> {
-        let missing = network.size() - 1 - self.reported.union(&self.lost).count();
+        let present = self.voters.len() + self.words.most_at_once(&self.voters);
+        let missing = network.size() - 1 - present;
         let may_be_missing = network.faults().saturating_sub(1) / 2;
         let is_enough = self.reported.len() > 2 * network.faults() && missing <= may_be_missing;
         (self.clear_recovery(network)).or(is_enough.then_some(Clearance::BY_PEERS))

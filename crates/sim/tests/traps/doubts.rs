@@ -4,7 +4,8 @@ use super::{
     reboots::{DAY, reboot, spends_again},
     *,
 };
-use lantern_protocol::wire::{Request, RequestError};
+use lantern_protocol::wire::{Reply, Request, RequestError, Spell};
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 use std::ops::Range;
 
 fn of_size(size: ValidatorId) -> Cluster {
@@ -383,8 +384,7 @@ fn an_old_disk_that_holds_an_accepted_loss_still_asks_its_peers() {
 }
 
 /// Three of seven forget a payment, and never more than two at a time. Validator 0 doubts an old disk all the while.
-/// Returns whether the money is then spent again.
-fn forget_in_turn(hears_of_the_loss: bool) -> bool {
+fn forgotten_in_turn(hears_of_the_loss: bool) -> Cluster {
     let mut cluster = of_size(7);
     cluster.run(30_000);
     let [first, second] = [0, 1].map(|id| cluster.disk(id).clone());
@@ -416,6 +416,12 @@ fn forget_in_turn(hears_of_the_loss: bool) -> bool {
         cluster.mend(1, peer);
     }
     cluster.run(60_000);
+    cluster
+}
+
+/// Whether the money is then spent again.
+fn forget_in_turn(hears_of_the_loss: bool) -> bool {
+    let mut cluster = forgotten_in_turn(hears_of_the_loss);
     spends_again(&mut cluster, &[0, 3, 4], &[5, 6])
 }
 
@@ -426,7 +432,66 @@ fn a_doubter_waits_for_a_peer_that_is_cut_off_after_recovering() {
 
 /// Bug Z301.
 #[test]
-#[should_panic(expected = "money was spent twice")]
 fn a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from() {
     assert!(!forget_in_turn(true), "money was spent twice");
+}
+
+/// Validator 1 then gets the lock back from validator 2, which loses its disk again, and gives the same excuse as at first.
+#[test]
+fn a_second_loss_does_not_confirm_the_excuse_for_the_first() {
+    let mut cluster = forgotten_in_turn(true);
+    cluster.cut(0, 1);
+    cluster.mend(1, 2);
+    joins(&mut cluster, 1);
+    cluster.isolate(1);
+
+    cluster.wipe(2);
+    cluster.start(2);
+    cluster.mend(0, 2);
+    cluster.run(60_000);
+    let is_spent_twice = spends_again(&mut cluster, &[0, 3, 4], &[5, 6]);
+    assert!(!is_spent_twice, "money was spent twice");
+    cluster.heal();
+    all_join(&mut cluster, 0..3);
+}
+
+/// Makes up an answer from the request's id, whenever it is asked for its spell.
+struct HidesSpell(Box<dyn Machine>, fn(u64) -> Reply);
+
+impl Machine for HidesSpell {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.0.poll()?;
+        if let Effect::Reply(_, answer) = &mut effect
+            && matches!(answer.reply, Reply::Spell(_))
+        {
+            answer.reply = self.1(answer.id);
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+/// Validator 0 names a new spell each time, or none, as an older build does. It lacks two peers, so its own doubt lasts.
+#[test]
+fn a_peer_with_no_steady_spell_is_only_one_that_is_missing() {
+    let answers: [fn(u64) -> Reply; 2] = [
+        |id| Reply::Spell(Spell(id)),
+        |_| Reply::Rejected(RequestError::NotKept),
+    ];
+    for answer in answers {
+        let mut cluster = of_size(13);
+        (1..3).for_each(|peer| cluster.cut(0, peer));
+        (0..13).for_each(|id| reboot(&mut cluster, id));
+        assert!(cluster.run_until(60_000, |cluster| cluster.is_doubting(0)));
+        cluster.wrap(0, |inner| Box::new(HidesSpell(inner, answer)));
+        all_join(&mut cluster, 1..13);
+        bob_pays(&mut cluster, 1..13);
+    }
 }

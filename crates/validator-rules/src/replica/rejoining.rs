@@ -3,10 +3,12 @@
 use super::Replica;
 use crate::event::Event;
 use lantern_protocol::{
-    Position, Signed, Slot,
-    wire::{Report, RequestError},
+    Position, Signed, Slot, ValidatorId,
+    wire::{Report, RequestError, Spell},
 };
-use lantern_safety::{Cursors, DoubtFence, Fence, ImpossibleLock, Pending, Question, Record};
+use lantern_safety::{
+    Cursors, DoubtFence, Fence, ImpossibleLock, Moment, Pending, Question, Record,
+};
 
 impl Replica {
     pub fn report_locks(
@@ -71,6 +73,10 @@ impl Replica {
 
     pub fn note_answer(&mut self, question: Question, refusal: Option<RequestError>) {
         self.safety.note_answer(question, refusal);
+    }
+
+    pub fn note_spell(&mut self, peer: ValidatorId, spell: Spell, called: Moment) {
+        self.safety.note_spell(peer, spell, called);
     }
 
     pub fn take_fence(&mut self) {
