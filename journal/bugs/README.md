@@ -296,7 +296,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Open |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
-| [Z321](Z321-a-false-dropped-rival-blocks-a-thaw.md) |  | A false report of a dropped rival blocks a thaw | Open |
+| [Z321](Z321-a-false-dropped-rival-blocks-a-thaw.md) |  | A false report of a dropped rival blocks a thaw | Fixed as found; open for an owner who signs more that it cannot afford |
 | [Z322](Z322-failing-openings-crowd-out-a-deep-one.md) |  | Two staked accounts could keep a deep row's opening out of every batch | Fixed |
 | [Z324](Z324-a-stranded-opening-stops-every-recovery.md) |  | One stranded opening stopped every recovery and reboot | Fixed |
 | [Z325](Z325-a-blocked-payment-missing-from-the-list.md) |  | A blocked payment could be missing from the undecided list and its bound | Fixed |

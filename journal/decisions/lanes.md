@@ -35,7 +35,7 @@ A second reader found no double spend, and these faults.
 
 **"A merge keeps the heaviest rival that can be funded" overdraws.** Slot 0 has rivals of 1 and 3, and slot 1 has 2, 4 and 6. The run 3, 2 is certified. A wiped voter keeps the 4, which is funded after the 1, and drops the 2.
 The 3 then settles, the 4 is unfunded and is passed over, and nothing counts the 2. So a merge keeps the heaviest, and a lock that has dropped a rival counts as much of that as the row could pay.
-The price is a limit: a liar's claim to have dropped one, beside an unaffordable rival, makes a thaw wait for a credit that funds that rival, or for a silent validator ([Z321](../bugs/Z321-a-false-dropped-rival-blocks-a-thaw.md)).
+The price is a limit: a liar's claim to have dropped one, beside unaffordable rivals, makes a thaw wait for a credit that funds them, or for a silent validator. A merge now keeps the two heaviest, so that one such rival is not enough ([Z321](../bugs/Z321-a-false-dropped-rival-blocks-a-thaw.md)).
 
 **"A dropped opening is a ceiling of zero" could hang a payee's reads,** by argument. The refusal would name an opening that leaves room, so no holder could believe the hint. A merge therefore keeps the lightest opening too, and that is the ceiling even once the row has passed it.
 

@@ -72,6 +72,8 @@ pub enum Flaw {
     ReachCountsUnfundedLocks,
     ReachFundsAfterTheHeaviest,
     ReachOmitsDroppedRivals,
+    /// This was bug Z321.
+    DroppedRivalMayBeTheHeaviest,
     NoCeilingForPayments,
     NoCeilingForOpenings,
     BaseMayPassTheCredits,
@@ -83,6 +85,7 @@ pub enum Flaw {
     OpeningPaysNothing,
     ReadShowsTheHighestLane,
     MergeKeepsTheFirstTwo,
+    MergeKeepsOnlyTheHeaviest,
     MergeDropsTheLightestOpening,
     /// It keeps the heaviest rival that the row can fund just then, and a reach counts only what was kept.
     MergeKeepsTheHeaviestFunded,

@@ -125,7 +125,17 @@ fn each_rule_of_recovery_is_needed() {
     check(
         ReachOmitsDroppedRivals,
         OVERDRAWN,
+        &[pay(0, 0, 2), pay(0, 0, 6), pay(0, 0, 7), open(1, 2)],
+    );
+    check(
+        MergeKeepsOnlyTheHeaviest,
+        OVERDRAWN,
         &[pay(0, 0, 1), pay(0, 0, 2), pay(0, 0, 6), open(1, 2)],
+    );
+    check(
+        DroppedRivalMayBeTheHeaviest,
+        STAYS_FROZEN,
+        &[pay(0, 0, 1), pay(0, 0, 6)],
     );
     check(
         MergeKeepsTheFirstTwo,

@@ -36,7 +36,7 @@ impl Reach {
     }
 
     /// Counts the `amounts` of the rivals for the row's next slot. If it `has_more`, those may be for anything up to the
-    /// heaviest. Returns whether any could be certified. If not, no later one could be either.
+    /// second heaviest. Returns whether any could be certified. If not, no later one could be either.
     pub fn add_slot(
         &mut self,
         sequence: u64,
@@ -44,9 +44,17 @@ impl Reach {
         has_more: bool,
     ) -> bool {
         let (mut lightest, mut heaviest) = (u64::MAX, 0);
-        for amount in amounts.filter(|amount| has_more || *amount <= self.free) {
-            lightest = lightest.min(if has_more { 0 } else { amount });
-            heaviest = heaviest.max(amount.min(self.free));
+        let mut top = [0; 2];
+        for amount in amounts {
+            top = [top[0].max(amount), top[1].max(amount.min(top[0]))];
+            if amount <= self.free {
+                lightest = lightest.min(amount);
+                heaviest = heaviest.max(amount);
+            }
+        }
+        if has_more {
+            lightest = 0;
+            heaviest = heaviest.max(top[1].min(self.free));
         }
 
         let goes_on = self.next == Some(sequence) && heaviest > 0;

@@ -2,7 +2,8 @@
 
 use super::{
     CREDIT, FALSELY_SETTLED, FUNDS, LANES, NO_REFUND, OVERDRAWN, RESERVE, SIGNED_TWICE, SLOTS,
-    STAYS_FROZEN, Scenario, Set, Transfer, Verdict, WRONG_SUMS, open, pay, rules::Validator,
+    STAYS_FROZEN, Scenario, Set, Transfer, Verdict, WRONG_SUMS, open, pay,
+    rules::{Lock, Validator},
 };
 
 impl Scenario {
@@ -107,11 +108,19 @@ impl Scenario {
     }
 
     /// If the account can afford the wallet's opening, that gets a vote. Then all the rest can be spent, and the withheld
-    /// certificates are still paid. Only a lock that has dropped a rival can make it wait for a credit.
+    /// certificates are still paid. Only a lock that has dropped a rival can make it wait for a credit, and not
+    /// one in the row's only open slot, if it has kept a funded payment.
     fn check_thaw(&self, mut v: Validator, certified: Set) -> Verdict {
         let opening = open(LANES - 1, self.wallets_base(&v));
         let row = v.rows[v.highest()];
-        let may_wait = v.locks.as_flattened().iter().any(|lock| lock.has_more)
+        let (lane, next) = (v.highest(), usize::from(row.next));
+        let is_exact = |at: usize, lock: &Lock| {
+            at == lane * SLOTS + next
+                && self.in_slot((lane, next + 1)) == 0
+                && lock.weights().any(|amount| amount <= row.balance - RESERVE)
+        };
+        let mut locks = v.locks.as_flattened().iter().enumerate();
+        let may_wait = locks.any(|(at, lock)| lock.has_more && !is_exact(at, lock))
             && row.balance <= FUNDS + CREDIT;
         if opening.weight > row.greatest_base() || may_wait {
             return Ok(());

@@ -111,8 +111,12 @@ impl Scenario {
             row.balance - RESERVE
         };
         for &lock in v.locks[below].iter().skip(row.next.into()).take(slots) {
-            let counted =
-                (lock.weights().take(rivals)).filter(|&amount| hides(lock) || amount <= free);
+            let bound = match self.has(DroppedRivalMayBeTheHeaviest) {
+                true => lock.weights().max(),
+                false => lock.weights().min(),
+            };
+            let counts = |&amount: &i8| amount <= free || (hides(lock) && Some(amount) == bound);
+            let counted = lock.weights().take(rivals).filter(counts);
             let Some((lightest, heaviest)) = counted.clone().min().zip(counted.max()) else {
                 break;
             };
@@ -316,8 +320,12 @@ impl Scenario {
         } else if self.has(MergeKeepsTheHeaviestFunded) {
             let funded = |amount: &i8| if *amount <= free { *amount } else { 0 };
             [first, std::cmp::max_by_key(second, third, funded)]
-        } else {
+        } else if self.has(MergeKeepsOnlyTheHeaviest) {
             [first, if third == heaviest { third } else { second }]
+        } else if third == lightest {
+            [first, second]
+        } else {
+            [first + second + third - lightest - heaviest, heaviest]
         }
     }
 }

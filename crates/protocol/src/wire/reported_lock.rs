@@ -17,7 +17,8 @@ pub struct ReportedLock {
     pub conflicting: Option<SignedTransfer>,
     /// Further transfers in the slot, which it kept. Before version 5 there are none.
     pub others: Vec<SignedTransfer>,
-    /// Whether its peers reported still more transfers in this slot, which it did not keep.
+    /// Whether its peers reported still more transfers in this slot, which it did not keep. On a network that thaws,
+    /// no payment among those is larger than the second largest that it kept.
     pub has_more: bool,
 }
 

@@ -325,11 +325,51 @@ fn least_base_beside_an_unfunded_rival(has_more: bool) -> Option<u64> {
 
 /// Bug Z321. Alice signed only those two, and a liar says that it has dropped a third.
 #[test]
-#[should_panic(expected = "no base gets a vote")]
 fn a_false_report_of_a_dropped_rival_does_not_block_a_thaw() {
     let least = least_base_beside_an_unfunded_rival;
     assert_eq!(least(false), Some(30 + RESERVE));
-    assert!(least(true).is_some(), "no base gets a vote");
+    assert_eq!(least(true), Some(30 + RESERVE));
+}
+
+/// What a validator reports of Alice's first slot, once it has been told of payments of these `amounts` there.
+fn passed_on(amounts: &[u64]) -> ReportedLock {
+    let node = told_of(&Vec::from_iter(
+        amounts.iter().map(|&amount| alice(0, amount)),
+    ));
+    let locked = node.safety.locks().of(&ALICE.lane(0)).unwrap();
+    locked.get(0).unwrap().held()
+}
+
+fn least_base_after(lock: ReportedLock) -> Option<u64> {
+    let mut node = Node::wiped();
+    node.adopt(1, &report([lock])).unwrap();
+    least_base(&mut node.joined(), 1)
+}
+
+#[test]
+fn beside_one_unfunded_rival_the_base_is_exact_in_any_order_and_at_second_hand() {
+    for mut number in 0..24 {
+        let mut left = vec![30, 60, 90, u64::MAX];
+        let order = [4, 3, 2, 1].map(|count| {
+            let amount = left.remove(number % count);
+            number /= count;
+            amount
+        });
+        let base = least_base_after(passed_on(&order));
+        assert_eq!(base, Some(90 + RESERVE), "{order:?}");
+    }
+}
+
+/// What is left of bug Z321. The lie is just what an honest peer says when it has dropped a payment of the whole balance.
+#[test]
+#[should_panic(expected = "no base gets a vote")]
+fn a_false_report_beside_two_unfunded_rivals_does_not_block_a_thaw() {
+    let lie = ReportedLock {
+        has_more: true,
+        ..passed_on(&[2 * FUNDS, 3 * FUNDS])
+    };
+    assert_eq!(lie, passed_on(&[FUNDS - RESERVE, 2 * FUNDS, 3 * FUNDS]));
+    assert!(least_base_after(lie).is_some(), "no base gets a vote");
 }
 
 /// Bug Z324. Lane 1 has lane 0's stake and its own, and so a window of 24. Lane 2 then has 16.
