@@ -2,7 +2,11 @@
 
 > 2027-01-02, `f595b9b`. **Fixed with anchors; a stated limit without.**
 
-**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator votes again as after a kill, and the open test passes so. So does the scenario, [with `--anchors`](../decisions/anchors.md#the-cost). Without an anchor each reboot still begins the wait again, which is now 13 s. The rest of this page is from before.
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator votes again as after a kill, and the open test passes so. So does the scenario, [with `--anchors`](../decisions/anchors.md#the-cost). Without an anchor each reboot still begins the wait again, which is now 13 s.
+
+**Without an anchor it is a wait, and no wrong answer.** `/ready` says `doubting`, batches and reads are refused, and it ends with no operator once the machines stay up. Some wait is beyond any design: a rebooted machine with its whole disk is, bit for bit,
+one that voted again and was then put back. So it must hear from its peers after each boot, and nothing on its disk can show that it already has. The *length* is not shown to be needed. It comes from fencing by time.
+Votes that named every voter's incarnation might need only round trips, but would change what a receipt is. That was not tried. The rest of this page is from before.
 
 ## How it showed
 

@@ -2,7 +2,13 @@
 
 > 2027-01-03, `0e1e95c`. **Fixed with anchors, and without if clocks are set during the doubt.**
 
-**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator takes no fence at a reboot. Without an anchor, a doubt's own fence is no longer logged until it joins, and is taken again once it proves to be far ahead. But if the clocks stay fast until the validators have reported to each other, about 13 s after their starts, that fence is a promise. We chose not to let a voter take one back by its clock, since an attacker who can set two clocks back could then undo any earlier recovery. `lantern recover` on each in turn ends that, and `doubts.rs` tests both cases. The rest of this page is from before.
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator takes no fence at a reboot. Without an anchor, a doubt's own fence is no longer logged until it joins, and is taken again once it proves to be far ahead. But if the clocks stay fast until the validators have reported to each other, about 13 s after their starts, that fence is a promise. We chose not to let a voter take one back by its clock, since an attacker who can set two clocks back could then undo any earlier recovery. `lantern recover` on each in turn ends that, and `doubts.rs` tests both cases.
+
+**What is left is a wait for an operator, and it hid one wrong answer.** Such a validator refused every batch, while `/ready` said 200 and `lantern_validator_voting` was 1. They now say `fenced` and 0, which a test in `admin.rs` checks.
+Its phase on the wire, and so in `lantern status`, is still `voting`: it answers reads, and its reports count. No payer gets a wrong answer.
+
+The wait is beyond any design that fences by time and has no anchor. "All clocks were a day fast, and have been set" gives every validator the same inputs as "all clocks were right, and have been put back a day".
+In the second, an old disk may have forgotten votes on batches of that day, and only the fence stops them from gaining more. So only someone who knows the true time can lower it. The rest of this page is from before.
 
 ## How it showed
 

@@ -2,7 +2,10 @@
 
 > 2027-01-02, `6984430`. **Fixed with anchors; a stated limit without.**
 
-**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator needs no clock after a reboot, and the open test passes so. Without an anchor, or after a lost disk, nothing has changed: the design now states the true bound, which is Δ less a message's delay. The rest of this page is from before.
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator needs no clock after a reboot, and the open test passes so. Without an anchor, or after a lost disk, nothing has changed: the design now states the true bound, which is Δ less a message's delay.
+
+**It is a wait, and no wrong answer.** The validator says that it doubts or recovers, and votes by itself once the clocks are closer. No rule can tell the two sides of the bound apart: a peer just under Δ ahead on a slow way out gives the same readings
+as one just over Δ ahead on a slow way back. So a rule that refuses all beyond Δ refuses some within it. A wider margin, with a longer quarantine, is the same as a larger Δ. The rest of this page is from before.
 
 ## How it showed
 
