@@ -36,7 +36,7 @@ So a design can only raise `k`. That leaves out succinct proofs of having seen a
 
 ## What it cost
 
-A validator that doubts or recovers on a whole disk may now drop the payment that it voted for itself, for two heavier rivals, as it already could an opening. It votes for nothing in that slot, and flags reads, as before.
+A validator that recovers on a whole disk, or doubts with no room for a third rival, may now drop the payment that it voted for itself, for two heavier rivals, as it already could an opening. It votes for nothing in that slot, and flags reads, as before.
 
 ## Tests
 

@@ -360,6 +360,26 @@ fn beside_one_unfunded_rival_the_base_is_exact_in_any_order_and_at_second_hand()
     }
 }
 
+#[test]
+fn a_doubt_keeps_its_own_vote_as_well_as_the_two_heaviest_rivals() {
+    let mut node = Node::voting();
+    node.vote(&[alice(0, 1)]);
+    node.sync();
+    let mut node = node.crash();
+    node.safety.doubt_disk(false);
+    node.safety.take_fence(node.now.wall);
+    for rival in many(|amount| alice(0, amount))
+        .into_iter()
+        .chain([alice(0, u64::MAX)])
+    {
+        node.adopt(1, &report([rival])).unwrap();
+    }
+    let locked = node.safety.locks().of(&ALICE.lane(0)).unwrap();
+    let held = locked.get(0).unwrap().held();
+    assert_eq!((held.signed, held.has_more), (alice(0, 1), true));
+    assert_eq!(least_base_after(held), Some(90 + RESERVE));
+}
+
 /// What is left of bug Z321. The lie is just what an honest peer says when it has dropped a payment of the whole balance.
 #[test]
 #[should_panic(expected = "no base gets a vote")]
