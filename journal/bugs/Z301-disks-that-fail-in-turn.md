@@ -40,5 +40,5 @@ A resumed snapshot of memory brings a spell back. Without an anchor, such a mach
 
 In `traps/doubts.rs`, `a_doubter_does_not_excuse_a_peer_for_a_loss_that_it_has_since_recovered_from` is now a plain test. The two after it lose the same disk again, and hide a spell. The planted bugs are `words-hold-for-good` and `spells-repeat`.
 
-With reboots and lanes, 1,500 seeds passed with anchors and 1,500 without. Four real processes were rebooted together, twice for each mix of builds, on a busy machine.
+With reboots and lanes, 2,700 seeds passed with anchors and 2,700 without. Four real processes were rebooted together, twice for each mix of builds, on a busy machine.
 The first payment took 14.1 s with none on `8cf3c353`, 17.1 s with one, 18.6 s with two and 17.2 s with three.
