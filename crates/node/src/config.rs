@@ -137,7 +137,11 @@ fn at_the_full_load_the_default_budget_outlasts_liars_turns_for_years() {
     let bytes_per_second = 150_000.0 * 160.0;
     let turn = parameters.checkpoint_turn_ms as f64 / 1_000.0;
     let budget =
-        lantern_validator_rules::Leeway::ordinary_part(Config::default().budget().unwrap());
+        lantern_validator_rules::DiskBudget::ordinary_part(Config::default().budget().unwrap());
+    assert!(
+        budget < Config::default().budget().unwrap(),
+        "it holds its own voting reserve"
+    );
     let room = budget as f64 * 15.0 / 16.0 - 2.0 * 44.0 * 40e6;
 
     // A checkpoint falls due, waits for a turn to begin, and is made within that one.

@@ -35,18 +35,18 @@ pub enum DiskPressure {
     /// It does everything.
     #[default]
     Normal,
-    /// It votes only from its [`Leeway`]. It still settles what the others certify, so it can sign their next cut.
+    /// It votes only from its [`VotingReserve`]. It still settles what the others certify, so it can sign their next cut.
     High,
     /// It is beyond its budget, since the next checkpoint may need it. That room is for catching up, so it refuses what
     /// anyone may deliver.
-    Overdrawn,
+    OverBudget,
     /// It takes in no entry either, and waits to install their next checkpoint.
     Full,
 }
 
 /// Who may still get votes from a validator that is short of room, once payments fail without them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Leeway {
+pub enum VotingReserve {
     /// Anyone, at a slow pace.
     #[default]
     ForAll,
@@ -54,38 +54,6 @@ pub enum Leeway {
     ForCollectors,
     /// Nobody. What is left of the file system is for catching up.
     Spent,
-}
-
-impl Leeway {
-    /// A budget that is so large can spare its own leeway. A smaller one's would be too small to finish what is open.
-    const LARGE_BUDGET: u64 = 16 << 30;
-
-    /// What an operator's `budget` leaves for ordinary use. A large one keeps a sixteenth back, as leeway.
-    pub fn ordinary_part(budget: u64) -> u64 {
-        match budget {
-            Self::LARGE_BUDGET.. => budget - budget / 16,
-            _ => budget,
-        }
-    }
-
-    /// Ends the leeway short of a `budget` that holds it. The margin is for what is written between two checks.
-    pub fn within(self, needed: u64, budget: u64) -> Self {
-        match budget {
-            Self::LARGE_BUDGET.. if needed > budget - budget / 128 => Self::Spent,
-            _ => self,
-        }
-    }
-
-    /// What is left when `needed` bytes are taken, of a `budget` for ordinary use, on a file system that has `available`.
-    /// Three quarters of the room beyond that are never voted away.
-    pub fn left(needed: u64, budget: u64, available: u64) -> Self {
-        let beyond = available.saturating_sub(budget);
-        match needed.saturating_sub(budget) {
-            over if over <= (beyond / 8).min(budget / 32) => Self::ForAll,
-            over if over <= (beyond / 4).min(budget) => Self::ForCollectors,
-            _ => Self::Spent,
-        }
-    }
 }
 
 /// The snapshot that the log is replayed on: a checkpoint, and where in the log it lies.
@@ -212,18 +180,4 @@ pub(super) fn read_batch(disk: &dyn Disk, index: LogIndex) -> Result<Arc<Batch>,
     let bytes = disk.record(index.0).ok_or(Gone)?;
     let record: Record = decode(&bytes).map_err(|_| Gone)?;
     record.batch().cloned().ok_or(Gone)
-}
-
-#[test]
-fn most_of_the_room_beyond_the_budget_is_never_voted_away() {
-    let left = |needed, available| Leeway::left(needed, 7_000, available);
-    let levels = [Leeway::ForAll, Leeway::ForCollectors, Leeway::Spent];
-    assert_eq!(
-        [7_125, 7_250, 7_251].map(|needed| left(needed, 8_000)),
-        levels
-    );
-    assert_eq!(
-        [7_218, 14_000, 14_001].map(|needed| left(needed, u64::MAX)),
-        levels
-    );
 }

@@ -8,7 +8,7 @@
 
 use super::{
     caller::{Caller, Connection},
-    disk::{DiskPressure, Leeway},
+    disk::{DiskPressure, VotingReserve},
     event::Event,
     jobs::{Done, Job},
     replica::Located,
@@ -38,10 +38,8 @@ pub enum Input {
     Anchored(Confirmed),
     /// The records before this index are gone. A driver may prune up to the `keep_from` of [`base`](super::Validator::base).
     Pruned(u64),
-    /// What cannot be pruned now leaves this much of the disk.
-    DiskPressure(DiskPressure),
-    /// And this much for votes that payments wait for.
-    Leeway(Leeway),
+    /// What cannot be pruned now leaves this much of the disk, and this much for votes that payments wait for.
+    DiskPressure(DiskPressure, VotingReserve),
     /// The log may grow by no more than this for the next input. What does not fit is refused, and
     /// [named](super::Validator::wanted_room). A driver whose budget is far from spent need never send this.
     Room(u64),

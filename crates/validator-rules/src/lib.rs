@@ -14,11 +14,12 @@
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
-//! | `jobs` | Work for other threads. |
+//! | `jobs`, `room`, `budget` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. |
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
 //! | `caller`, `disk`, `event`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
 
 mod anchoring;
+mod budget;
 mod caller;
 mod checkpoint;
 mod disk;
@@ -40,8 +41,9 @@ mod weight;
 mod witness;
 
 pub use anchoring::{Anchoring, Held, Step};
+pub use budget::{DiskBudget, DiskDemand, DiskUsage, DiskVerdict};
 pub use caller::{Caller, Connection, Source};
-pub use disk::{Disk, DiskPressure, Leeway, Snapshot, read_entry};
+pub use disk::{Disk, DiskPressure, Snapshot, VotingReserve, read_entry};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
@@ -120,8 +122,10 @@ impl Machine for Validator {
                 self.net.on_synced(&self.replica);
             }
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
-            Input::DiskPressure(disk_pressure) => self.replica.set_disk_pressure(disk_pressure),
-            Input::Leeway(leeway) => self.replica.set_leeway(leeway),
+            Input::DiskPressure(pressure, reserve) => {
+                self.replica.set_disk_pressure(pressure);
+                self.replica.set_voting_reserve(reserve);
+            }
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
             Input::Unread(answers) => self.net.set_unread(answers),
             Input::Linked(peers) => self.net.set_linked(peers),
@@ -277,15 +281,15 @@ impl Validator {
         self.replica.rejects_batches()
     }
 
-    /// Whether it may vote on anyone's batch all the same, from its [`Leeway`].
-    pub fn is_leeway_open(&self) -> bool {
-        self.replica.is_leeway_open()
+    /// Whether it may vote on anyone's batch all the same, from its [`VotingReserve`].
+    pub fn is_voting_reserve_open(&self) -> bool {
+        self.replica.is_voting_reserve_open()
     }
 
     /// Whether it seems that no checkpoint, or no payment, can be made without it. A driver should then let it settle, even beyond its budget.
     pub fn is_indispensable(&self) -> bool {
         self.checkpoints.is_indispensable(&self.replica, &self.net)
-            || self.replica.is_leeway_wanted()
+            || self.replica.is_voting_reserve_wanted()
     }
 
     /// How many bytes it has refused an entry for lack of, since the last [`Input::Room`]. A driver must count them as spent.

@@ -26,6 +26,21 @@ pub mod anchor {
 /// this much, or a flood could stop us catching up.
 pub const MAX_QUEUE_DELAY: Duration = Duration(3_000);
 
+/// The disk budget.
+pub mod budget {
+    /// What an account takes in a state, once its counters have grown.
+    pub const ACCOUNT_BYTES: u64 = 44;
+
+    /// A budget that is so large can spare its own voting reserve. A smaller one's would be too small to finish what is open.
+    pub const LARGE_BUDGET: u64 = 16 << 30;
+
+    /// What is left to others on a file system that is smaller than the budget.
+    pub const SPARE_BYTES: u64 = 256 << 20;
+
+    /// For how many turns a full validator hopes that its download will free the disk. A liar may be offering it.
+    pub const TURNS_FOR_A_DOWNLOAD: u64 = 4;
+}
+
 /// Starting from the disk.
 pub mod restore {
     /// How many batches are kept at hand for the certificates that follow them in the log. Others are read again.
@@ -368,19 +383,19 @@ pub mod intake {
     /// A peer's batch of no more transfers than this may go a little beyond that.
     pub const FEW: usize = 16;
 
-    /// For how long a validator must have been short of room before it votes from its leeway. With the longest wait between
+    /// For how long a validator must have been short of room before it votes from its voting reserve. With the longest wait between
     /// tries, a payment still takes under 30 s.
-    pub const SHORT_BEFORE_LEEWAY: Duration = Duration(15_000);
+    pub const SHORT_BEFORE_RESERVE: Duration = Duration(15_000);
 
     /// For how long after a collector's batch we take it that payments are failing. It is longer than tries are apart.
     pub const NEEDED_FOR: Duration = Duration(10_000);
 
-    /// The transfers a millisecond that listed gateways get votes on from the leeway, and again all strangers. With the
+    /// The transfers a millisecond that listed gateways get votes on from the voting reserve, and again all strangers. With the
     /// default budget, that makes it last for over ten turns.
-    pub const LEEWAY_PER_MILLI: u64 = 5;
+    pub const RESERVE_PER_MILLI: u64 = 5;
 
     /// How far ahead of that pace they may get.
-    pub const LEEWAY_BURST: Duration = Duration(1_000);
+    pub const RESERVE_BURST: Duration = Duration(1_000);
 }
 
 /// Quorum reads.

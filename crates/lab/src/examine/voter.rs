@@ -142,7 +142,7 @@ async fn phase(exam: &Exam, id: ValidatorId) -> Option<Phase> {
     Some(exam.lines[usize::from(id)].status().await?.phase)
 }
 
-/// A validator is shown as full only once it has caught up. It then answers, and may vote from its leeway.
+/// A validator is shown as full only once it has caught up. It then answers, and may vote from its voting reserve.
 fn is_catching_up(phase: Phase) -> bool {
     !matches!(phase, Phase::Voting | Phase::Full)
 }

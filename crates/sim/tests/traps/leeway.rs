@@ -2,7 +2,7 @@
 
 use super::*;
 use lantern_protocol::wire::Request;
-use lantern_validator_rules::Leeway;
+use lantern_validator_rules::DiskBudget;
 
 const BUDGET: u64 = 100_000;
 
@@ -23,7 +23,7 @@ fn short_of_room(budget: u64, scale: u64) -> Cluster {
         .map(|sequence| cluster.founding.transfer(BOB, 1_000 + sequence, BOB, 1))
         .collect();
     let mut paid = 0;
-    let ordinary = Leeway::ordinary_part(budget);
+    let ordinary = DiskBudget::ordinary_part(budget);
     while cluster.needed_bytes(0) * scale < ordinary - ordinary / 16 {
         let payment = cluster.founding.transfer(ALICE, paid, ALICE, 1);
         let padded = cluster.batch(&[&padding[..], &[payment]].concat());

@@ -178,7 +178,7 @@ fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
 /// No checkpoint comes at all, as when liars waste turn after turn.
 #[test]
 fn payments_do_not_wait_for_a_cramped_validators_checkpoint_while_the_leeway_lasts() {
-    for pressure in [DiskPressure::High, DiskPressure::Overdrawn] {
+    for pressure in [DiskPressure::High, DiskPressure::OverBudget] {
         let parameters = Parameters {
             checkpoint_turn_ms: 3_600_000,
             ..Default::default()

@@ -8,17 +8,17 @@
 //! in a backlog honest holders reach their limit. If their own batches then got no votes, nothing would be finished any more.
 //!
 //! **Short of room,** a validator stops voting, and waits for a checkpoint. But Byzantine validators can withhold their votes
-//! and waste their turns, and no checkpoint frees a lock. So it has some [`Leeway`]. After a while, collectors' batches may draw on
+//! and waste their turns, and no checkpoint frees a lock. So it has a [`VotingReserve`]. After a while, collectors' batches may draw on
 //! that. They show that payments are failing, and then others' may too, at a pace that makes it last for many turns.
 
 use super::Replica;
 use crate::{
     Source,
-    disk::{DiskPressure, Leeway},
+    disk::{DiskPressure, VotingReserve},
     tuning::{
         finish::MAX_COLLECTED,
         intake::{
-            FEW, LEAST_OPEN, LEEWAY_BURST, LEEWAY_PER_MILLI, NEEDED_FOR, SHORT_BEFORE_LEEWAY,
+            FEW, LEAST_OPEN, NEEDED_FOR, RESERVE_BURST, RESERVE_PER_MILLI, SHORT_BEFORE_RESERVE,
         },
         leftovers::{COUNT_FOR, COUNT_INTERVAL, MOST_IN_CALM},
     },
@@ -53,13 +53,13 @@ struct Brought {
     runs: Vec<(Instant, Slot, usize)>,
     locks: usize,
     count_at: Instant,
-    pace: RateLimit<LEEWAY_PER_MILLI>,
+    pace: RateLimit<RESERVE_PER_MILLI>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Intake {
     brought: BTreeMap<Bringer, Brought>,
-    leeway: Leeway,
+    voting_reserve: VotingReserve,
     /// When we last became short of room.
     pub short_since: Instant,
     /// When a collector last asked for a vote on a transfer that had not settled, and that transfer.
@@ -67,8 +67,8 @@ pub(super) struct Intake {
 }
 
 impl Replica {
-    pub fn set_leeway(&mut self, leeway: Leeway) {
-        self.intake.leeway = leeway;
+    pub fn set_voting_reserve(&mut self, voting_reserve: VotingReserve) {
+        self.intake.voting_reserve = voting_reserve;
     }
 
     /// A transfer that a collector has just tried to finish. No quorum voted on it when its gateway asked.
@@ -77,28 +77,28 @@ impl Replica {
         (self.now.steady < at + NEEDED_FOR).then_some(transfer)
     }
 
-    /// Whether payments may be waiting for votes that we have the leeway for.
-    pub fn is_leeway_wanted(&self) -> bool {
+    /// Whether payments may be waiting for votes that we have the voting reserve for.
+    pub fn is_voting_reserve_wanted(&self) -> bool {
         self.has_long_been_short()
-            && self.intake.leeway != Leeway::Spent
+            && self.intake.voting_reserve != VotingReserve::Spent
             && self.lately_collected().is_some()
     }
 
-    /// Whether gateways and strangers may draw on the leeway just now.
-    pub fn is_leeway_open(&self) -> bool {
-        self.is_leeway_wanted() && self.has_leeway(Leeway::ForAll)
+    /// Whether gateways and strangers may draw on the voting reserve just now.
+    pub fn is_voting_reserve_open(&self) -> bool {
+        self.is_voting_reserve_wanted() && self.has_voting_reserve(VotingReserve::ForAll)
     }
 
     /// A checkpoint usually comes sooner, and then the budget is kept.
     fn has_long_been_short(&self) -> bool {
         self.disk_pressure >= DiskPressure::High
-            && self.now.steady >= self.intake.short_since + SHORT_BEFORE_LEEWAY
+            && self.now.steady >= self.intake.short_since + SHORT_BEFORE_RESERVE
     }
 
-    pub(super) fn has_leeway(&self, least: Leeway) -> bool {
+    pub(super) fn has_voting_reserve(&self, least: VotingReserve) -> bool {
         self.has_long_been_short()
             && self.disk_pressure != DiskPressure::Full
-            && self.intake.leeway <= least
+            && self.intake.voting_reserve <= least
             && !self.is_swamped()
     }
 
@@ -110,7 +110,7 @@ impl Replica {
     ) -> Result<Scope, RequestError> {
         let is_short = self.disk_pressure >= DiskPressure::High;
         let Source::Validator(peer) = from else {
-            if !(self.is_leeway_open() && self.may_draw(from.into())) {
+            if !(self.is_voting_reserve_open() && self.may_draw(from.into())) {
                 self.check_capacity(signed)?;
             }
             return Ok(Scope::Any);
@@ -132,7 +132,7 @@ impl Replica {
         if is_short && transfers.len() > MAX_COLLECTED {
             return Err(RequestError::Busy);
         }
-        let has_room = !is_short || self.has_leeway(Leeway::ForCollectors);
+        let has_room = !is_short || self.has_voting_reserve(VotingReserve::ForCollectors);
         if has_room && self.may_bring(Bringer::Collector(peer), signed) {
             Ok(Scope::Any)
         } else if (signed.batch.runs()).any(|run| self.safety.holds(&transfers[run.start], issued))
@@ -161,7 +161,7 @@ impl Replica {
         self.has_fewer_open(bringer, MOST_IN_CALM / 2)
             && self.intake.brought[&bringer]
                 .pace
-                .allows(self.now.steady, LEEWAY_BURST)
+                .allows(self.now.steady, RESERVE_BURST)
     }
 
     /// No read waits for a frozen account, so its locks do not count.

@@ -48,7 +48,7 @@ pub(super) use undo::Step;
 
 use super::{
     Source,
-    disk::{DiskPressure, Leeway, Snapshot},
+    disk::{DiskPressure, Snapshot, VotingReserve},
     event::Event,
     tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
     weight::record_weight,
@@ -350,7 +350,7 @@ impl Replica {
         signed: &SignedBatch,
         holder: ValidatorId,
     ) -> Result<Vec<Finding>, RequestError> {
-        if !self.has_leeway(Leeway::ForCollectors) {
+        if !self.has_voting_reserve(VotingReserve::ForCollectors) {
             self.check_capacity(signed)?;
         }
         if !self.may_bring(Bringer::Holder(holder), signed) {

@@ -56,7 +56,7 @@ impl Replica {
         // A gateway passes on anyone's receipts, but the batches that it delivers are its own.
         let is_gateways_own = matches!((from, &entry), (Source::Gateway(_), Entry::Batch(..)));
         let is_half_full = self.indexes.parked_bytes.unasked() > self.parked_limit / 2;
-        let is_room_kept = is_half_full || self.disk_pressure == DiskPressure::Overdrawn;
+        let is_room_kept = is_half_full || self.disk_pressure == DiskPressure::OverBudget;
         if self.has_no_room() || (is_room_kept && !is_gateways_own) {
             return Err(RequestError::Busy);
         }

@@ -1,0 +1,270 @@
+//! The disk budget: measurements go in, and what may be written and kept comes out. The node and the simulator both drive this.
+//!
+//! Old records of the log serve receipts and lagging peers, so as many are kept as fit beside two states: the snapshot's and the
+//! next checkpoint's. Nothing is pruned that the rules still need. If what they need nears the budget, the validator stops voting,
+//! but for a [`VotingReserve`] that payments may need. Nearer still, it stops settling too, and waits for a checkpoint.
+//!
+//! But that checkpoint may need this validator's signature, which it cannot give until it has caught up. So it settles again, *over
+//! budget*: at once if the others are too few to go on without it, and otherwise if no checkpoint comes in a turn. On a file system
+//! that is no larger than the budget, it stops early enough to leave room for that. No budget ever ends the process.
+//!
+//! A burst can come between two looks at the disk. So each look also limits what may be appended. The rules refuse an entry that
+//! would pass that limit, and it then counts as if it had been logged.
+
+use crate::{
+    disk::{DiskPressure, VotingReserve},
+    tuning::budget::{ACCOUNT_BYTES, LARGE_BUDGET, SPARE_BYTES, TURNS_FOR_A_DOWNLOAD},
+};
+use lantern_protocol::{Millis, Parameters};
+
+/// What a driver has measured of its store, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUsage {
+    /// The blobs of states.
+    pub blobs: u64,
+    /// How many accounts the next state will have.
+    pub accounts: u64,
+    /// The open locks. A checkpoint writes them again before their old records can go, so they need their room twice.
+    pub locks: u64,
+    /// The records that wait for a sync, and will be written at once.
+    pub unsynced: u64,
+    /// The log from the snapshot's `keep_from` on.
+    pub needed_log: u64,
+    /// All that the file system could give the store, with what it has.
+    pub available: u64,
+}
+
+impl DiskUsage {
+    /// What is set aside beside the log.
+    pub fn reserved(&self) -> u64 {
+        self.blobs.max(2 * ACCOUNT_BYTES * self.accounts) + self.locks + self.unsynced
+    }
+
+    /// What cannot be pruned.
+    pub fn needed(&self) -> u64 {
+        self.reserved() + self.needed_log
+    }
+}
+
+/// What the validator has said since the last look.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskDemand {
+    /// The snapshot's `keep_from`.
+    pub keep_from: u64,
+    /// The most that it has named as its `wanted_room`, or zero.
+    pub refused: u64,
+    /// Whether the others are too few to go on without it.
+    pub is_indispensable: bool,
+    /// Whether it is downloading a checkpoint.
+    pub is_downloading: bool,
+}
+
+/// What the rules are to be told.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskVerdict {
+    /// The new pressure and reserve, if either has changed.
+    pub change: Option<(DiskPressure, VotingReserve)>,
+    /// How many bytes may be appended until the next look.
+    pub room: u64,
+}
+
+/// An entry that did not fit.
+#[derive(Clone, Copy, Debug)]
+struct Refused {
+    bytes: u64,
+    at: Millis,
+    keep_from: u64,
+}
+
+/// One store's budget, for one load of its ledger.
+#[derive(Debug)]
+pub struct DiskBudget {
+    turn: Millis,
+    levels: (DiskPressure, VotingReserve),
+    /// Since when the budget has been spent.
+    spent_since: Option<Millis>,
+    refused: Option<Refused>,
+}
+
+impl DiskBudget {
+    /// A budget of which nothing is known to be spent.
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            turn: parameters.checkpoint_turn_ms,
+            levels: Default::default(),
+            spent_since: None,
+            refused: None,
+        }
+    }
+
+    /// What an operator's `budget` leaves for ordinary use. A large one keeps a sixteenth back, as its voting reserve.
+    pub fn ordinary_part(budget: u64) -> u64 {
+        match budget {
+            LARGE_BUDGET.. => budget - budget / 16,
+            _ => budget,
+        }
+    }
+
+    /// What a store is pruned to. The margins are for what is written between two looks. A vault that is a little behind
+    /// may use half of them. One that is further behind loses its turn.
+    pub fn pruned_size(budget: u64, available: u64, is_vault_behind: bool) -> u64 {
+        let size = (budget - budget / 8).min(available.saturating_sub(SPARE_BYTES));
+        size + u64::from(is_vault_behind) * (size / 14).min(SPARE_BYTES / 2)
+    }
+
+    /// Judges one look at the disk, taken at `now` by the steady clock.
+    pub fn judge(
+        &mut self,
+        now: Millis,
+        budget: u64,
+        usage: &DiskUsage,
+        demand: &DiskDemand,
+    ) -> DiskVerdict {
+        let available = usage.available;
+        let needed = usage.needed() + self.refused_bytes(now, demand);
+        let mut pressure = pressure_within(ordinary_limit(budget, available), needed);
+
+        self.spent_since =
+            (pressure == DiskPressure::Full).then(|| self.spent_since.unwrap_or(now));
+        let patience = self.turn * turns_before_going_over(demand);
+        if self.spent_since.is_some_and(|since| now > since + patience) {
+            pressure = pressure_within(available, needed).max(DiskPressure::OverBudget);
+        }
+
+        let limit = match pressure {
+            DiskPressure::OverBudget => available,
+            _ => budget.min(available),
+        };
+        let levels = (pressure, voting_reserve(needed, budget, available));
+        DiskVerdict {
+            change: (std::mem::replace(&mut self.levels, levels) != levels).then_some(levels),
+            room: limit.saturating_sub(usage.needed()),
+        }
+    }
+
+    /// The room that an entry is waiting for. It counts until a checkpoint has come, since otherwise none might be asked for,
+    /// or for longer than any wait to go over budget.
+    fn refused_bytes(&mut self, now: Millis, demand: &DiskDemand) -> u64 {
+        let lasts = self.turn * (TURNS_FOR_A_DOWNLOAD + 1);
+        (self.refused).take_if(|old| old.keep_from != demand.keep_from || now > old.at + lasts);
+        let bytes = demand.refused.max(self.refused.map_or(0, |old| old.bytes));
+        if demand.refused > 0 {
+            let (at, keep_from) = (now, demand.keep_from);
+            self.refused = Some(Refused {
+                bytes,
+                at,
+                keep_from,
+            });
+        }
+        bytes
+    }
+}
+
+/// For how many turns a full validator waits, before it concludes that the next checkpoint needs its signature. Its peers may
+/// seem able, but Byzantine ones can answer and never sign.
+fn turns_before_going_over(demand: &DiskDemand) -> u64 {
+    match (demand.is_indispensable, demand.is_downloading) {
+        (true, _) => 0,
+        (false, false) => 1,
+        (false, true) => TURNS_FOR_A_DOWNLOAD,
+    }
+}
+
+/// What is for ordinary use. It leaves out the voting reserve, and an eighth of the file system for going over budget.
+fn ordinary_limit(budget: u64, available: u64) -> u64 {
+    DiskBudget::ordinary_part(budget).min(available - available / 8)
+}
+
+/// The pressure when `needed` of `limit` bytes are taken. The margins are for what is written between two looks, and by a checkpoint.
+fn pressure_within(limit: u64, needed: u64) -> DiskPressure {
+    match limit.saturating_sub(needed) {
+        left if left < limit / 32 => DiskPressure::Full,
+        left if left < limit / 16 => DiskPressure::High,
+        _ => DiskPressure::Normal,
+    }
+}
+
+/// Three quarters of the room beyond the ordinary limit are never voted away. A large budget is never voted past at all.
+fn voting_reserve(needed: u64, budget: u64, available: u64) -> VotingReserve {
+    let ordinary = ordinary_limit(budget, available);
+    let beyond = available - ordinary;
+    match needed.saturating_sub(ordinary) {
+        _ if budget >= LARGE_BUDGET && needed > budget - budget / 128 => VotingReserve::Spent,
+        over if over <= (beyond / 8).min(ordinary / 32) => VotingReserve::ForAll,
+        over if over <= (beyond / 4).min(ordinary) => VotingReserve::ForCollectors,
+        _ => VotingReserve::Spent,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The least use, in whole MiB, at which a store that has been so for a moment has reached some levels.
+    fn first(
+        budget: u64,
+        available: u64,
+        is_indispensable: bool,
+        is_reached: impl Fn(DiskPressure, VotingReserve) -> bool,
+    ) -> u64 {
+        let demand = DiskDemand {
+            is_indispensable,
+            ..DiskDemand::default()
+        };
+        let has_reached = |&needed_log: &u64| {
+            let usage = DiskUsage {
+                needed_log,
+                available,
+                ..DiskUsage::default()
+            };
+            let mut rule = DiskBudget::new(&Parameters::default());
+            rule.judge(0, budget, &usage, &demand);
+            rule.judge(1, budget, &usage, &demand);
+            is_reached(rule.levels.0, rule.levels.1)
+        };
+        (0..=available).step_by(1 << 20).find(has_reached).unwrap()
+    }
+
+    fn is_full(pressure: DiskPressure, _: VotingReserve) -> bool {
+        pressure == DiskPressure::Full
+    }
+
+    #[test]
+    fn a_file_system_no_larger_than_the_budget_keeps_room_to_help_make_a_checkpoint() {
+        const BUDGET: u64 = 1 << 30;
+        let stops = first(BUDGET, BUDGET, false, is_full);
+        let must_stop = first(BUDGET, BUDGET, true, is_full);
+        assert!(must_stop - stops > BUDGET / 10 && must_stop < BUDGET);
+
+        // With room to spare, the whole budget is used.
+        let is_high = |pressure, _| pressure >= DiskPressure::High;
+        assert!(first(BUDGET, 2 * BUDGET, false, is_high) > BUDGET / 16 * 15);
+    }
+
+    #[test]
+    fn the_default_budget_holds_its_own_voting_reserve_on_any_file_system() {
+        let budget = 17 << 30;
+        for available in [budget, budget + budget / 7, 100 * budget] {
+            let full = first(budget, available, false, is_full);
+            let spent = first(budget, available, false, |_, left| {
+                left == VotingReserve::Spent
+            });
+            assert!(spent < budget - (100 << 20) && spent > full + (900 << 20));
+        }
+    }
+
+    #[test]
+    fn most_of_the_room_beyond_the_budget_is_never_voted_away() {
+        use VotingReserve::{ForAll, ForCollectors, Spent};
+        let left = |needed, available| voting_reserve(needed, 7_000, available);
+        let levels = [ForAll, ForCollectors, Spent];
+        assert_eq!(
+            [7_125, 7_250, 7_251].map(|needed| left(needed, 8_000)),
+            levels
+        );
+        assert_eq!(
+            [7_218, 14_000, 14_001].map(|needed| left(needed, u64::MAX)),
+            levels
+        );
+    }
+}
