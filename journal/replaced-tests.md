@@ -1301,7 +1301,7 @@ A second model, which wrote none of these, read each change to a test from `3bcf
 
 **The change is wider than that seed needs.** The flag is set at the claim, whether or not the twin voted, and whether or not the machine ever recovers. Among four, that alone makes the calm vouch for every other doubter.
 So a run in which that machine only doubts, and all should resume by themselves, now gets an operator's word too, and a stall there would be missed. The flag also keeps a pinned clock from stepping back.
-Both last only until the machine votes again, and only follow an anchored twin. To set the flag only once the machine really recovers would be as strict. That has not been done.
+Both last only until the machine votes again, and only follow an anchored twin. To set the flag only once the machine really recovers would be as strict. That was done later, with [Z302](bugs/Z302-a-restored-row-and-a-displaced-process.md).
 
 **Two user documents understate this halt.** For an empty anchor, [the guide](../docs/anchors.md#when-it-does-not-vote) says that there is "Nothing" to do, though it links to the runbook.
 [The stated limit](../docs/security.md#old-and-lost-disks) begins "With no anchors", and offers anchors as the remedy. Neither says that anchored validators whose rows are emptied can stop payments until an operator vouches. Both now say so.

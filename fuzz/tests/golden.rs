@@ -259,9 +259,10 @@ fn records_keep_their_bytes() {
         Record::StillMissing(LogIndex(7), LogIndex(9)),
         Record::Anchor(Mark::enrolling([7; 32])),
         Record::Unanchored,
+        Record::Asked(vec![(2, lantern_protocol::time::WallTime(7))]),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked);
     pin_kinds(
         STORE,
         "records",

@@ -10,7 +10,7 @@ A model that had written neither reviewed [recovery without timers](../decisions
 |---|---|---|
 | Accept a loss on a validator that has `trust_disk` | A payment that a surviving disk had locked was spent again | [Fixed](../bugs/Z300-trust-disk-and-an-accepted-loss.md) |
 | Let an excuse go stale, and then take another disk back | Money was spent twice among seven, with never more than two disks forgetful | [Open](../bugs/Z301-disks-that-fail-in-turn.md) |
-| Restore only the row, and wake a displaced process | It voted twice | [Open](../bugs/Z302-a-restored-row-and-a-displaced-process.md) |
+| Restore only the row, and wake a displaced process | It voted twice | [Fixed](../bugs/Z302-a-restored-row-and-a-displaced-process.md) |
 | Reboot all beside `f` lost disks, with nobody dark | All wait for operators. That is needed, but no document listed it | Listed, and tested |
 
 ## What held in the simulator
@@ -38,5 +38,5 @@ A model that had written neither reviewed [recovery without timers](../decisions
 
 ## What is left
 
-- A key file from before enrolment, with settings that name no anchor, ran with only a warning, even on a store whose log has an anchor's marks. Such a store now refuses, until `lantern anchor leave` has logged that it left. A lost or wiped store, or one from before enrolment, has no marks and still runs. The guide says so.
+- A key file from before enrolment, with settings that name no anchor, ran with only a warning, even on a store whose log has an anchor's marks. Such a store now refuses, until `lantern anchor leave` has logged that it left. A lost or wiped store, or one from before enrolment, has no marks and still runs: [Z402](../bugs/Z402-a-key-file-from-before-enrolment.md).
 - `trust_disk` also ends the doubt of an emptied anchor, though a standby may have run meanwhile.

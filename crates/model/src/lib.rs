@@ -9,6 +9,7 @@
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
+//! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
@@ -25,6 +26,7 @@ pub mod doubt;
 pub mod lanes;
 pub mod payments;
 pub mod send_log;
+pub mod takeover;
 
 use stateright::{Checker as _, HasDiscoveries, Model};
 use std::{fmt::Debug, hash::Hash};
@@ -73,6 +75,7 @@ impl Searchable for checkpoints::Scenario {}
 impl Searchable for doubt::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for credits::Scenario {}
+impl Searchable for takeover::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
 pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {

@@ -13,7 +13,7 @@ use crate::{
 };
 use lantern_store::Log;
 use lantern_validator_rules::{
-    Anchoring, Held, Input, Restore, Step,
+    Anchoring, Continuity, Held, Input, Restore, RowVersions, Step,
     anchor::{Displaced, Holder, Round, Row, Standing, Swap},
 };
 use std::{
@@ -33,6 +33,8 @@ pub(crate) struct Line {
     hub: Arc<Hub>,
     database: Database,
     runtime: Runtime,
+    /// Its own copy, since the last load's thread may yet get an answer, and must not hide a break from this one.
+    continuity: Continuity,
 }
 
 impl Line {
@@ -44,13 +46,14 @@ impl Line {
             hub: hub.clone(),
             database,
             runtime,
+            continuity: *hub.continuity.lock(),
         })
     }
 
     /// Asks once. After a failure, it waits until the next try is due.
-    fn ask(&mut self, swap: Option<Swap>) -> Option<Row> {
+    fn ask(&mut self, swap: Option<Swap>) -> Option<(Row, RowVersions)> {
         let (started, hub) = (Instant::now(), &self.hub);
-        let answer = self.runtime.block_on(self.database.ask(swap));
+        let answer = self.runtime.block_on(self.database.ask_with_versions(swap));
         let trouble = (answer.as_ref().err()).map(|why| Trouble::Unanswered(why.to_string()));
         let before = std::mem::replace(&mut *hub.anchor_trouble.lock(), trouble.clone());
         match (&trouble, &before) {
@@ -78,9 +81,12 @@ impl Line {
             Anchoring::new(testimony, hub.config.trust_disk, is_reload, rand::random());
         let mut swap = None;
         loop {
-            let Some(row) = self.ask(swap) else { continue };
+            let Some((row, versions)) = self.ask(swap) else {
+                continue;
+            };
+            anchoring.on_versions(restore, &mut self.continuity, hub.now(), versions);
             let before = anchoring.standing();
-            let step = anchoring.on_row(restore, row);
+            let step = anchoring.on_row(restore, &mut self.continuity, row);
             match anchoring.standing() {
                 standing if standing == before || row == Row::Left => {}
                 Standing::Old => tracing::error!(
@@ -133,7 +139,10 @@ impl Line {
                 Err(TryRecvError::Disconnected) => return,
                 Err(TryRecvError::Empty) => match holder.swap() {
                     None => rounds.iter().take(1).for_each(|it| holder.on_durable(it)),
-                    swap => match self.ask(swap).map(|row| holder.on_answer(row)) {
+                    swap => match self
+                        .ask_as_holder(swap, load)
+                        .map(|row| holder.on_answer(row))
+                    {
                         None => {}
                         Some(Ok(confirmed)) => {
                             self.tell(Work::Disk(load, Input::Anchored(confirmed)))
@@ -143,6 +152,20 @@ impl Line {
                 },
             }
         }
+    }
+
+    /// Asks once, and tells the rules of any break.
+    fn ask_as_holder(&mut self, swap: Option<Swap>, load: u64) -> Option<Row> {
+        let (row, versions) = self.ask(swap)?;
+        let is_break = (self.continuity).is_break(&self.hub.network, self.hub.now(), versions);
+        *self.hub.continuity.lock() = self.continuity;
+        if is_break {
+            tracing::warn!(
+                "the anchor may have been restored, so peers are asked whether another process has taken over"
+            );
+            self.tell(Work::Disk(load, Input::AnchorBreak));
+        }
+        Some(row)
     }
 
     fn tell(&self, work: Work) {

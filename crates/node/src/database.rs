@@ -5,8 +5,11 @@
 //! The answer counts only once the commit has been confirmed. Only numbers and hexadecimal digits are put into a statement.
 
 use crate::Config;
-use lantern_protocol::{Address, Network, decode, encode};
-use lantern_validator_rules::anchor::{Head, Row, Swap};
+use lantern_protocol::{Address, Digest, Network, decode, encode};
+use lantern_validator_rules::{
+    RowVersions,
+    anchor::{Head, Row, Swap},
+};
 use sqlx::{
     AssertSqlSafe, ConnectOptions as _, PgConnection, Row as _,
     postgres::{PgConnectOptions, PgRow, PgSslMode},
@@ -152,18 +155,31 @@ impl Database {
     /// Makes the table, unless it is there.
     pub async fn set_up(&mut self) -> Result<Row, Problem> {
         // Of two that made it at once, one would fail.
-        (self.run(&format!("SELECT pg_advisory_xact_lock(7400); {CREATE};"))).await
+        (self.run(&format!("SELECT pg_advisory_xact_lock(7400); {CREATE};")))
+            .await
+            .map(|(row, _)| row)
     }
 
     /// Carries out `swap` as [`Swap::apply`] says, if there is one. Returns the row.
     pub async fn ask(&mut self, swap: Option<Swap>) -> Result<Row, Problem> {
+        Ok(self.ask_with_versions(swap).await?.0)
+    }
+
+    /// The same, with the row's versions. A version is the transaction that wrote the row, and the time at which the server started.
+    /// A restored dump changes the first. A failover or a restored disk changes the second.
+    pub async fn ask_with_versions(
+        &mut self,
+        swap: Option<Swap>,
+    ) -> Result<(Row, RowVersions), Problem> {
         let Some(Swap { expects, new }) = swap else {
             return self.run("").await;
         };
         let (key, new) = (&self.key, quoted(new));
         let change = match expects.map(quoted) {
+            // Only an expression in SET sees the very version that is replaced. The setting ends with the transaction.
             Some(expects) => format!(
-                "UPDATE lantern_anchors SET head = {new}, swaps = swaps + 1
+                "UPDATE lantern_anchors SET head = {new},
+                     swaps = swaps + (set_config('lantern.replaced', xmin::text, true) IS NOT NULL)::int
                  WHERE (network, validator) = ({key}) AND head IN ({expects}, {new});"
             ),
             None => format!(
@@ -187,10 +203,12 @@ impl Database {
     }
 
     /// Commits `change`, and returns the row as that left it.
-    async fn run(&mut self, change: &str) -> Result<Row, Problem> {
+    async fn run(&mut self, change: &str) -> Result<(Row, RowVersions), Problem> {
         let statements = format!(
             "SET LOCAL statement_timeout = {}; {change}
              SELECT head, swaps, pg_is_in_recovery() AS is_standby,
+                 lantern_anchors.xmin::text AS writer, nullif(current_setting('lantern.replaced', true), '') AS replaced,
+                 extract(epoch FROM pg_postmaster_start_time())::text AS started,
                  current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
                  (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'lantern_anchors'::regclass) AS is_logged
              FROM (SELECT) AS one LEFT JOIN lantern_anchors ON (network, validator) = ({})",
@@ -205,9 +223,10 @@ impl Database {
             };
             let query = sqlx::raw_sql(AssertSqlSafe(statements));
             let answers = query.fetch_all(&mut connection).await?;
-            let row = read(answers.last().ok_or(sqlx::Error::RowNotFound)?)?;
+            let answer = answers.last().ok_or(sqlx::Error::RowNotFound)?;
+            let answer = (read(answer)?, versions(answer)?);
             self.connection = Some(connection);
-            Ok(row)
+            Ok(answer)
         };
         (tokio::time::timeout(TIMEOUT, exchange).await).map_err(|_| Problem::Silent)?
     }
@@ -227,6 +246,15 @@ impl Database {
 
 fn quoted(head: Head) -> String {
     format!("'{}'", hex::encode(encode(&head)))
+}
+
+fn versions(answer: &PgRow) -> Result<RowVersions, Problem> {
+    let started: &str = answer.try_get("started")?;
+    let writer: Option<&str> = answer.try_get("writer")?;
+    let replaced: Option<&str> = answer.try_get("replaced")?;
+    let [found, left] = [replaced.or(writer), writer]
+        .map(|writer| Digest::of(&[started.as_bytes(), b" ", writer.unwrap_or("").as_bytes()]));
+    Ok(RowVersions { found, left })
 }
 
 /// The row in an answer, if the server that gave it is fit.

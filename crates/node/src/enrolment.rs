@@ -130,17 +130,21 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     };
 
     // This key file is an older copy. It may have run without the row, which then proves nothing.
-    if row.head().is_some() && end.is_some() {
+    // Or the witness exposes the log, and the mark below could hide that.
+    if end.is_some_and(|end| row.head().is_some() || witness.testimony().exposes(end)) {
         declare_old(config, &store)?;
     }
     KeyFile::set_anchor(&config.key, Some(&name))?;
-    if row.head().is_some() {
-        return Ok((name, Enrolled::Unproved));
-    }
 
-    if end.is_some_and(|end| witness.testimony().vouches_for(end)) {
+    if row.head().is_none() && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
         witness.keep(Testimony::Word(found(&store, &mut database).await?));
         return Ok((name, Enrolled::Whole));
+    }
+    if end.is_some() {
+        record(
+            &store,
+            &Record::Anchor(Mark::enrolling_in_doubt(rand::random())),
+        )?;
     }
     if row == Row::Left {
         database.overwrite(Row::Empty).await?;

@@ -23,7 +23,7 @@
 //! with the very same log can have put that there, and so with the same locks. But that process may have had them sooner.
 //! So a read waits for a round *before* it looks at the locks.
 //!
-//! If the row goes back to a head that an old disk or a displaced process has, nothing here notices.
+//! If the row goes back to a head that an old disk or a displaced process has, nothing here notices. `takeover.rs` has peers do so.
 
 use crate::{LogIndex, Record, Replay, Safety};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -74,6 +74,11 @@ impl Mark {
     /// The first mark of a log that is known to be whole, from random bytes. Only an operator's command writes it.
     pub fn enrolling(entropy: [u8; 32]) -> Self {
         Self::claiming(Digest(entropy), Standing::Whole)
+    }
+
+    /// The first mark of a log that nothing shows to be whole. It only says that the store must not run without an anchor.
+    pub fn enrolling_in_doubt(entropy: [u8; 32]) -> Self {
+        Self::claiming(Digest(entropy), Standing::Doubted)
     }
 
     fn claiming(hash: Digest, standing: Standing) -> Self {
@@ -239,7 +244,15 @@ impl Replay {
             (self.heads.first())
                 .is_some_and(|first| head.claim == first.claim && head.index < first.index)
         };
+        // The row never confirmed that it joined, so another process may have voted since its fence (`takeover.rs`).
+        let is_before_joining = |head: &Head| {
+            (self.last_unjoined)
+                .is_some_and(|last| head.index <= last.index && Some(last) != self.head())
+        };
         match anchored {
+            Some(head) if is_before_joining(&head) && self.heads.contains(&head) => {
+                Standing::Doubted
+            }
             Some(head) if self.heads.contains(&head) => Standing::Whole,
             // Records are pruned only once the row has passed them. So it is the row that has gone back.
             Some(head) if is_pruned(&head) => Standing::Doubted,

@@ -218,8 +218,11 @@ impl Safety {
         }
     }
 
-    /// The anchor has confirmed a round, whose records are durable.
+    /// The anchor has confirmed a round, whose records are durable. During a roll call, its word is not enough.
     pub fn on_anchored(&mut self, Confirmed(round): Confirmed) {
+        if self.is_calling_roll() {
+            return;
+        }
         let rounds = self.wal.rounds.as_mut().expect("it has an anchor");
         rounds.confirmed = rounds.confirmed.max(round.number);
         self.raise_synced(LogIndex(round.end()));

@@ -1,6 +1,7 @@
 //! `lantern-lab sim` without the rest of the lab, so that it rebuilds in seconds: `sweep FROM TO [THREADS]`.
 //! A single seed is narrated. Set `HOARDERS` in the environment for worlds with hoarders, `WORST` for the worst liars,
 //! `ANCHORS` for anchors and their faults, and `REBOOTS` for reboots, silent rollbacks and clock steps.
+//! With anchors, `TAKEOVERS` gives standbys whose claims are undone.
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
 
 use lantern_sim::{Options, sweep};
@@ -23,6 +24,7 @@ fn main() -> ExitCode {
         cramped: std::env::var_os("CRAMPED").is_some(),
         sluggish: std::env::var_os("SLUGGISH").is_some(),
         anchors: std::env::var_os("ANCHORS").is_some(),
+        takeovers: std::env::var_os("TAKEOVERS").is_some(),
         reboots: std::env::var_os("REBOOTS").is_some(),
         lanes: std::env::var_os("LANES").is_some(),
         ..Options::default()

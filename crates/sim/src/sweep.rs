@@ -119,6 +119,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             .map(|event| event.name())
             .chain(PATHS)
             .chain(ANCHOR_PATHS.into_iter().filter(|_| options.anchors))
+            .chain(options.takeovers.then_some("takeover_undone"))
             .chain(REBOOT_PATHS.into_iter().filter(|_| options.reboots));
         sweep.missed = rare
             .filter(|path| !sweep.paths.contains_key(path))

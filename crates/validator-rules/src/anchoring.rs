@@ -1,19 +1,22 @@
 //! Taking hold of the anchor's row, between a replay and the validator's first input. `anchor.rs` in `lantern-safety` has the
-//! rules, and why they are safe. This orders the steps, and adds three things:
+//! rules, and why they are safe. This orders the steps, and adds four things:
 //!
 //! - The witness is heard too, and the harsher verdict wins. So an anchor that went back with the disk hides nothing.
 //! - The quarantine runs from the claim, since the displaced process can have voted until then.
+//! - No fence outlives a break in the hold on the row, and the quarantine begins again at each.
 //! - A row is claimed only once it has stood still. A process that sees a live holder never claims it, or two would take turns
 //!   at recovering for ever.
 
 use super::{
+    continuity::{Continuity, RowVersions},
     restore::Restore,
     tuning::anchor::{LIVE_LOOKS, STILL_LOOKS, TOUCH_INTERVAL},
     witness::{Start, Testimony, Witness},
 };
+use lantern_core::Time;
 use lantern_protocol::{Digest, Millis};
 use lantern_safety::{
-    Record,
+    Record, WallTime,
     anchor::{Holder, Row, Standing, Swap},
 };
 
@@ -90,12 +93,32 @@ impl Anchoring {
         self.standing
     }
 
+    /// Takes the versions in the anchor's answer, before its row.
+    pub fn on_versions(
+        &mut self,
+        restore: &Restore,
+        continuity: &mut Continuity,
+        now: Time,
+        versions: RowVersions,
+    ) {
+        if continuity.is_break(&restore.network, now, versions) {
+            self.quarantine.take();
+        }
+    }
+
     /// Takes the anchor's answer. Every record of `restore` has been replayed.
-    pub fn on_row(&mut self, restore: &mut Restore, row: Row) -> Step {
+    pub fn on_row(&mut self, restore: &mut Restore, continuity: &mut Continuity, row: Row) -> Step {
         if std::mem::take(&mut self.is_swapping)
             && let Some(holder) = restore.replay.hold(row)
         {
-            return self.on_held(restore, row, holder);
+            if !continuity.is_unbroken() {
+                self.forget_fences(restore);
+            }
+            let step = self.on_held(restore, row, holder);
+            if matches!(step, Step::Hold(_)) {
+                continuity.on_held();
+            }
+            return step;
         }
         self.quarantine = None;
         self.standing = self.standing.max(restore.replay.judge(row.head()));
@@ -110,6 +133,14 @@ impl Anchoring {
             Step::Yield
         } else {
             Step::Ask(TOUCH_INTERVAL.0, None)
+        }
+    }
+
+    /// Another process may have voted since this log took its fence.
+    fn forget_fences(&mut self, restore: &mut Restore) {
+        (self.is_reload, restore.follows_break) = (false, true);
+        if restore.replay.is_recovering() {
+            restore.replay.distrust(WallTime::default());
         }
     }
 

@@ -36,6 +36,8 @@ pub enum Input {
     Synced(u64),
     /// The anchor has confirmed a round.
     Anchored(Confirmed),
+    /// The anchor's latest answer follows a [break](super::Continuity::is_break). This comes before the round that it confirms.
+    AnchorBreak,
     /// The records before this index are gone. A driver may prune up to the `keep_from` of [`base`](super::Validator::base).
     Pruned(u64),
     /// What cannot be pruned now leaves this much of the disk, and this much for votes that payments wait for.

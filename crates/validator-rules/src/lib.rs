@@ -7,6 +7,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `anchoring` | Takes hold of the anchor's row, at a start. |
+//! | `continuity` | Notices each break in the hold on that row. |
 //! | `restore` | Builds a [`Validator`] from the disk. |
 //! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
@@ -22,6 +23,7 @@ mod anchoring;
 mod budget;
 mod caller;
 mod checkpoint;
+mod continuity;
 mod disk;
 mod event;
 mod finish;
@@ -43,6 +45,7 @@ mod witness;
 pub use anchoring::{Anchoring, Held, Step};
 pub use budget::{DiskBudget, DiskDemand, DiskUsage, DiskVerdict};
 pub use caller::{Caller, Connection, Source};
+pub use continuity::{Continuity, RowVersions};
 pub use disk::{Disk, DiskPressure, Snapshot, VotingReserve, read_entry};
 pub use event::Event;
 pub use interface::{Audience, Effect, Input, TICK};
@@ -68,7 +71,7 @@ use lantern_protocol::{
 use lantern_safety::{Cursors, Duration, SHARDS};
 use net::Net;
 use reads::Reads;
-use rejoin::{Rejoin, Reporter};
+use rejoin::{Rejoin, Reporter, RollCall};
 use replica::Replica;
 
 /// What a driver drives: a [`Validator`], or a test's wrapper round one.
@@ -93,6 +96,9 @@ pub struct Validator {
     reads: Reads,
     rejoin: Rejoin,
     reporter: Reporter,
+    roll_call: RollCall,
+    /// Whether its load followed a break in the hold on the anchor, so that another process may have run before it.
+    follows_break: bool,
     checkpoints: Checkpoints,
     room: room::Room,
 }
@@ -121,6 +127,7 @@ impl Machine for Validator {
                 self.replica.on_anchored(confirmed);
                 self.net.on_synced(&self.replica);
             }
+            Input::AnchorBreak => self.roll_call.begin(&mut self.replica, &mut self.net),
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
             Input::DiskPressure(pressure, reserve) => {
                 self.replica.set_disk_pressure(pressure);
@@ -146,7 +153,7 @@ impl Machine for Validator {
 
 /// Routing.
 impl Validator {
-    fn new(replica: Replica, cursors: Cursors, first_id: u64) -> Self {
+    fn new(replica: Replica, cursors: Cursors, first_id: u64, follows_break: bool) -> Self {
         let validators = replica.network().size();
         let mut net = Net::new(&replica, first_id);
         Self {
@@ -155,6 +162,8 @@ impl Validator {
             reads: Reads::new(first_id),
             rejoin: Rejoin::new(&replica, &mut net),
             reporter: Reporter::new(validators),
+            roll_call: RollCall::default(),
+            follows_break,
             checkpoints: Checkpoints::default(),
             room: room::Room::default(),
             net,
@@ -171,6 +180,7 @@ impl Validator {
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
         self.rejoin.tick(replica, net, follower);
+        self.roll_call.tick(replica, net);
 
         if replica.is_voting() {
             if let Some(period) = self.finisher.begin_period(replica) {
@@ -220,6 +230,12 @@ impl Validator {
             Reply::Export(page) => {
                 checkpoints.on_export(replica, net, &mut self.room, peer, id, page)
             }
+            Reply::Report(report) if self.roll_call.awaits(id) => {
+                self.roll_call.on_report(replica, peer, &report)
+            }
+            Reply::Rejected(reason) if self.roll_call.awaits(id) => {
+                self.roll_call.on_refusal(replica, peer, reason)
+            }
             Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
             Reply::Status(status) => self.rejoin.on_status(replica, net, peer, id, &status),
             Reply::Spell(spell) => self.rejoin.on_spell(replica, net, peer, id, spell),
@@ -227,7 +243,7 @@ impl Validator {
                 checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
             }
             Reply::Rejected(reason) => {
-                self.rejoin.on_refusal(replica, peer, id, reason);
+                self.rejoin.on_refusal(replica, net, peer, id, reason);
                 checkpoints.on_blob(replica, net, follower, peer, id, None)
             }
             // A validator asks for nothing else.
@@ -260,8 +276,11 @@ impl Validator {
 /// What a driver may ask of it.
 impl Validator {
     /// Goes on where the validator before left off, after an [`Effect::Reload`] that says so. The disk has been in this process's
-    /// hands meanwhile. So unless it was damaged, a voter votes at once, and a doubter keeps its fence.
+    /// hands meanwhile. So unless it was damaged, a voter votes at once, and a doubter keeps its fence. After a break, neither does.
     pub fn resume(&mut self, handover: Handover) {
+        if self.follows_break {
+            return;
+        }
         self.rejoin
             .resume(&mut self.replica, &mut self.net, handover);
     }
@@ -343,7 +362,10 @@ impl Validator {
     /// not said while a crash could still undo it, and leave both recovering.
     pub fn durable_status(&self) -> Status {
         let mut status = self.status();
-        if status.phase == Phase::Voting && !self.replica.safety().has_joined_durably() {
+        let safety = self.replica.safety();
+        if status.phase == Phase::Voting
+            && (!safety.has_joined_durably() || safety.is_calling_roll())
+        {
             status.phase = Phase::Joining;
         }
         status

@@ -12,8 +12,10 @@
 //! - We join only once enough peers have told the time that the rules' own cannot run ahead (`replica/clocks.rs`).
 
 mod reporter;
+mod roll_call;
 
 pub(super) use reporter::{ReportRequest, Reporter};
+pub(super) use roll_call::RollCall;
 
 use crate::{
     event::Event,
@@ -184,13 +186,7 @@ impl Rejoin {
         if let Some(ours) = &report.yours
             && replica.check_for_old_disk(ours)
         {
-            // A new recovery has begun, so the reports so far are of no use.
-            *self = Self::new(replica, net);
-
-            // Reads and checkpoints may be under way, on a state that we now know to be incomplete.
-            if has_joined {
-                net.reload(replica);
-            }
+            self.on_exposed(replica, net, has_joined);
         } else if let Some(question) = question.filter(|_| !has_joined) {
             replica.note_answer(question, None);
             let following = Progress::Following {
@@ -205,9 +201,20 @@ impl Rejoin {
         }
     }
 
+    /// A new recovery has begun, so the reports so far are of no use.
+    fn on_exposed(&mut self, replica: &Replica, net: &mut Net, has_joined: bool) {
+        *self = Self::new(replica, net);
+
+        // Reads and checkpoints may be under way, on a state that we now know to be incomplete.
+        if has_joined {
+            net.reload(replica);
+        }
+    }
+
     pub fn on_refusal(
-        &self,
+        &mut self,
         replica: &mut Replica,
+        net: &mut Net,
         peer: ValidatorId,
         id: u64,
         reason: RequestError,
@@ -220,6 +227,11 @@ impl Rejoin {
             && *asked == id
         {
             replica.note_answer(*question, Some(reason));
+            let knows_successor = reason == RequestError::Fenced && question.fence().is_none();
+            let has_joined = replica.is_voting();
+            if knows_successor && replica.note_successor(peer) {
+                self.on_exposed(replica, net, has_joined);
+            }
         }
     }
 
@@ -385,7 +397,12 @@ impl Rejoin {
         }
 
         if is_fence_confirmed && replica.is_clock_limited() {
+            let has_fenced = replica.safety().fence_to_request().is_some();
             replica.try_join();
+            if has_fenced && replica.is_voting() {
+                // We may have forgotten the fences of our peers' successors. The positions that those have signed make up for that.
+                replica.log_cursors(follower.cursors());
+            }
             if has_asked_for(replica, TRUSTED_DISK_WAIT) {
                 replica.count_itself();
             }
@@ -405,7 +422,7 @@ impl Rejoin {
                         replica,
                         peer,
                         *id,
-                        replica.safety().question(peer).request(),
+                        replica.safety().question(peer).for_proof().request(),
                     );
                 }
                 _ => {}
@@ -453,6 +470,7 @@ impl Progress {
                 let is_time = question.fence().is_none() || has_asked_for(replica, Duration::ZERO);
                 if now >= *ask_at && is_time && !net.is_unread(peer, *id) {
                     *ask_at = now + REPORT_TIMEOUT;
+                    replica.log_own_fence();
                     net.ask(replica, Audience::One(peer), *id, question.request());
                 }
             }

@@ -161,12 +161,13 @@ impl Validator {
                 fence,
                 after,
             } => {
+                let successors_from = (!fence && through > 0).then_some(WallTime(through));
                 let fence = fence.then_some(Fence::OfVoters(WallTime(through)));
-                self.on_report_request(to, peer, fence, after)?;
+                self.on_report_request(to, peer, fence, after, successors_from)?;
             }
             Request::ReportInDoubt { through, after } => {
                 let fence = Some(Fence::InDoubt(WallTime(through)));
-                self.on_report_request(to, peer, fence, after)?;
+                self.on_report_request(to, peer, fence, after, None)?;
             }
             Request::Finish(signed) => {
                 let holder = peer.ok_or(RequestError::Forbidden)?;
@@ -209,12 +210,14 @@ impl Validator {
         peer: Option<ValidatorId>,
         fence: Option<Fence>,
         after: Option<Slot>,
+        successors_from: Option<WallTime>,
     ) -> Result<(), RequestError> {
         let request = ReportRequest {
             to,
             asker: peer.ok_or(RequestError::Forbidden)?,
             fence,
             after,
+            successors_from,
         };
         let awaited_cut = self.checkpoints.awaited_cut();
         let (replica, net) = (&mut self.replica, &mut self.net);

@@ -54,6 +54,8 @@ pub struct Restore {
     me: ValidatorId,
     hasher: Hasher,
     first_id: u64,
+    /// Whether it has an anchor, which this process has not held without a break since its last load.
+    pub(super) follows_break: bool,
     parked_bytes: usize,
     snapshot: Option<Snapshot>,
 
@@ -112,6 +114,7 @@ impl Restore {
             recallable: RECALLED_SPARE,
             jump: None,
             doubt: None,
+            follows_break: false,
             list: List::Unread,
             first_id: decode(&secret(b"asks")[..8]).expect("eight bytes are a number"),
             network: identity.network,
@@ -356,7 +359,7 @@ impl Restore {
         if begins_recovery {
             replica.count(Event::Recovering);
         }
-        Validator::new(replica, self.cursors, self.first_id)
+        Validator::new(replica, self.cursors, self.first_id, self.follows_break)
     }
 }
 

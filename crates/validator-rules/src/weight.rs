@@ -20,6 +20,7 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Recovery(_)
         | Record::Anchor(_)
         | Record::Unanchored
+        | Record::Asked(_)
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)

@@ -42,7 +42,7 @@ impl Testimony {
     }
 
     /// Whether a log that ends here has lost records.
-    pub(super) fn exposes(self, end: Position) -> bool {
+    pub fn exposes(self, end: Position) -> bool {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, .. } => end < synced,

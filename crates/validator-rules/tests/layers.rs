@@ -13,6 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["finish", "reads", "rejoin", "checkpoint", "serve"],
     &["Validator"],
     &["requests", "restore"],
+    &["continuity"],
     &["anchoring"],
 ];
 

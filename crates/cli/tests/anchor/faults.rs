@@ -292,3 +292,80 @@ async fn a_network_outlives_its_anchor_being_restored_and_then_emptied() {
     cluster.pay(&ALL, &cluster.run(1, 2..3, 1)).await;
     cluster.assert_settled(&ALL, 3).await;
 }
+
+/// No peer ever dials the standby, so none holds a position that it signed.
+#[tokio::test]
+async fn a_row_that_is_restored_after_a_takeover_gives_no_second_receipt() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.signal(0, Signal::STOP);
+    let _ports = cluster.copy_to_twin();
+    std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
+    let key = Digest(key_file(0).key().address().0);
+    postgres.sql(&format!(
+        "CREATE TABLE backup AS SELECT * FROM lantern_anchors WHERE validator = '{key}'"
+    ));
+    cluster.restart(&[TWIN]).await;
+    cluster.dial(TWIN);
+    let first = cluster.pocket().await;
+    cluster.kill(&[TWIN]);
+
+    postgres.sql(&format!(
+        "DELETE FROM lantern_anchors WHERE validator = '{key}'; INSERT INTO lantern_anchors TABLE backup"
+    ));
+    cluster.dial(0);
+    cluster.signal(0, Signal::CONT);
+    cluster.gives_no_second_receipt(Phase::Recovering).await;
+    cluster.mends(&first).await;
+}
+
+#[tokio::test]
+async fn a_rewritten_row_and_a_new_server_each_have_peers_asked() {
+    let (mut cluster, mut postgres) = anchored().await;
+    cluster.kill(&[3]);
+    let breaks = || cluster.log(0).matches("so peers are asked").count();
+    for nth in 0..2 {
+        let before = breaks();
+        match nth {
+            0 => drop(postgres.sql("UPDATE lantern_anchors SET head = head")),
+            _ => postgres.start(""),
+        }
+        eventually("a break", async || (breaks() > before).then_some(())).await;
+        cluster
+            .pay(&[0, 1, 2], &cluster.run(1, nth..nth + 1, 1))
+            .await;
+    }
+
+    let before = breaks();
+    for nth in 2..12 {
+        cluster
+            .pay(&[0, 1, 2], &cluster.run(1, nth..nth + 1, 1))
+            .await;
+    }
+    assert!(breaks() < before + 10, "an ordinary round is no break");
+}
+
+/// Bug Z402.
+#[tokio::test]
+#[should_panic(expected = "a second receipt")]
+async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() {
+    let (mut cluster, _postgres) = anchored().await;
+    cluster.kill(&[0]);
+    let _ports = cluster.copy_to_twin();
+    cluster.restart(&[0]).await;
+    std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
+    lantern_net::KeyFile::set_anchor(&cluster.path(TWIN, "validator.key"), None).unwrap();
+    cluster.name_anchor(TWIN, None);
+    cluster.restart(&[TWIN]).await;
+
+    let [run, rival] = [5, 6].map(|amount| cluster.run(2, 0..1, amount));
+    cluster.kill(&[LIAR]);
+    cluster.signal(2, Signal::STOP);
+    eventually("a receipt", async || cluster.receipt([0, 1], &run).await).await;
+    cluster.kill(&[0, 1]);
+    cluster.dial(TWIN);
+    assert_ne!(
+        cluster.refusals(0, &rival).await,
+        [],
+        "a vote for a second receipt"
+    );
+}

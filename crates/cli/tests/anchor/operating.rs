@@ -154,6 +154,25 @@ async fn a_store_that_no_witness_vouches_for_is_enrolled_in_doubt() {
 }
 
 #[tokio::test]
+async fn a_store_that_was_enrolled_in_doubt_refuses_an_older_key_file_before_its_first_start() {
+    let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
+    cluster.reboot(&[0]);
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.succeeds(0, "anchor enrol", "waits for its peers");
+
+    KeyFile::set_anchor(&cluster.path(0, "validator.key"), None).unwrap();
+    cluster.name_anchor(0, None);
+    cluster.start(0, "");
+    assert!(
+        !eventually("an exit", async || cluster.exit(0))
+            .await
+            .success()
+    );
+    assert!(cluster.log(0).contains("this store is enrolled"));
+}
+
+#[tokio::test]
 async fn an_enrolled_key_runs_without_its_anchor_only_once_it_has_left() {
     let (mut cluster, postgres) = anchored().await;
     cluster.kill(&[0]);

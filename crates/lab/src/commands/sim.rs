@@ -27,6 +27,9 @@ pub struct Args {
     /// Anchor some honest validators. The anchors fail, and those validators get snapshots of memory and twins.
     #[arg(long)]
     anchors: bool,
+    /// Have standbys take over, and then restore each row to before that.
+    #[arg(long, requires = "anchors")]
+    takeovers: bool,
     /// Give validators disk budgets that fill, and make one slow to read the answers of its peers.
     #[arg(long)]
     cramped: bool,
@@ -50,6 +53,7 @@ pub fn run(
         hoarders,
         reboots,
         anchors,
+        takeovers,
         cramped,
         sluggish,
         lanes,
@@ -67,6 +71,7 @@ pub fn run(
             hoarders,
             reboots,
             anchors,
+            takeovers,
             cramped,
             sluggish,
             lanes,

@@ -4,7 +4,7 @@
 //! page. Only adopting one page gives the question for the next.
 
 use super::{Fence, Stage, words::Kind};
-use crate::{Lock, Record, Row, Safety};
+use crate::{Lock, Record, Row, Safety, WallTime};
 use lantern_protocol::{
     BASE_DEPTH, Position, Slot, ValidatorId,
     wire::{Report, ReportedLock, Request, RequestError, Spell},
@@ -19,6 +19,8 @@ pub struct Question {
     after: Option<Slot>,
     /// The spell that the peer had named before the first page was asked for.
     spell: Option<Spell>,
+    /// With no fence: the peer must refuse if our key has asked it for one of this time or later.
+    successors_from: Option<WallTime>,
 }
 
 impl Question {
@@ -40,9 +42,18 @@ impl Question {
         }
     }
 
+    /// The same, but a peer that knows of a successor reports all the same, and so shows what we have signed.
+    pub fn for_proof(self) -> Self {
+        Self {
+            successors_from: None,
+            ..self
+        }
+    }
+
     /// The message that asks it.
     pub fn request(&self) -> Request {
-        let (through, after) = (self.fence.map_or(0, |fence| fence.time().0), self.after);
+        let through = self.fence.map(Fence::time).or(self.successors_from);
+        let (through, after) = (through.map_or(0, |time| time.0), self.after);
         match self.fence {
             Some(Fence::InDoubt(_)) => Request::ReportInDoubt { through, after },
             fence => Request::Report {
@@ -78,6 +89,7 @@ impl Safety {
             fence,
             after,
             spell,
+            successors_from: self.successors_from(),
         }
     }
 

@@ -5,9 +5,9 @@ use super::{
     Action, Cluster, Party,
     host::{Load, Loaded, Task},
 };
-use lantern_protocol::{Millis, ValidatorId};
+use lantern_protocol::{Digest, Millis, ValidatorId};
 use lantern_validator_rules::{
-    Anchoring, Input, LogIndex, Record, Step, Testimony,
+    Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
 };
 
@@ -18,6 +18,8 @@ const RETRY: Millis = 100;
 /// One validator's anchor. Its twins share it.
 pub(super) struct Server {
     row: Row,
+    /// Changes with each write of the row, and each start of the server.
+    version: Digest,
     is_down: bool,
     /// How long a request may take, and as long its answer.
     latency: Millis,
@@ -25,6 +27,13 @@ pub(super) struct Server {
     pub latest_wall: Millis,
     /// The machine that last ran on it, whatever has become of the row since.
     last_holder: Party,
+}
+
+impl Server {
+    fn write(&mut self, row: Row) {
+        self.row = row;
+        self.version = Digest::of(&[&self.version.0]);
+    }
 }
 
 /// How far a process has got with its anchor.
@@ -50,7 +59,7 @@ impl Hold {
 
 pub(super) enum AnchorTask {
     Ask(Option<Swap>),
-    Answer(Row),
+    Answer(Row, RowVersions),
     Restart,
 }
 
@@ -78,6 +87,7 @@ impl Cluster {
 
         let server = Server {
             row: Row::Held(mark.head_at(LogIndex(end)), 0),
+            version: Digest::default(),
             is_down: false,
             latency: 1,
             latest_wall: 0,
@@ -108,12 +118,12 @@ impl Cluster {
         self.anchors[&validator].row
     }
 
-    /// Restores an anchor from a backup, or empties it.
+    /// Restores an anchor from a backup, or empties it. With the row that it has, this is a restart of its server.
     pub fn set_anchor_row(&mut self, validator: ValidatorId, row: Row) {
-        self.server(validator).row = row;
+        self.server(validator).write(row);
     }
 
-    /// Kills an anchor, or starts it again with all that it had confirmed.
+    /// Puts an anchor out of reach, or brings it back with all that it had confirmed.
     pub fn set_anchor_down(&mut self, validator: ValidatorId, is_down: bool) {
         self.server(validator).is_down = is_down;
     }
@@ -121,6 +131,12 @@ impl Cluster {
     /// Sets how long a request to an anchor may take, and as long its answer.
     pub fn set_anchor_latency(&mut self, validator: ValidatorId, latency: Millis) {
         self.server(validator).latency = latency;
+    }
+
+    /// Ends the pause of a process whose twin has run meanwhile.
+    pub(crate) fn wake_after_twin(&mut self, validator: Party) {
+        self.pause(validator, 0);
+        self.host_mut(validator).follows_twin = true;
     }
 
     fn server(&mut self, id: ValidatorId) -> &mut Server {
@@ -138,6 +154,15 @@ impl Cluster {
 
         // A snapshot of memory believes that it still holds the row.
         let believed = (loaded.restore.head()).filter(|_| matches!(loaded.load, Load::Memory(_)));
+        match loaded.load {
+            Load::Start => host.continuity = Continuity::default(),
+            // It has seen no break, but its first answer will show one.
+            Load::Memory(_) if !host.continuity.is_unbroken() => {
+                host.continuity = Continuity::default();
+                host.continuity.on_held();
+            }
+            Load::Memory(_) | Load::Reload(_) => {}
+        }
         host.hold = Hold::Starting(Box::new((loaded, anchoring)));
         match believed {
             Some(head) => (0..2).for_each(|_| self.on_row(validator, Row::Held(head, 0), true)),
@@ -168,16 +193,33 @@ impl Cluster {
     pub(super) fn do_anchor_task(&mut self, validator: Party, task: AnchorTask) {
         match task {
             AnchorTask::Ask(swap) => self.ask_anchor(validator, swap),
-            AnchorTask::Answer(row) => self.on_row(validator, row, false),
+            AnchorTask::Answer(row, versions) => self.on_anchors_answer(validator, row, versions),
             AnchorTask::Restart => self.start(validator),
         }
     }
 
+    fn on_anchors_answer(&mut self, validator: Party, row: Row, versions: RowVersions) {
+        let (network, now) = (self.founding.network.clone(), self.time(validator));
+        let life = self.party_state(validator).life;
+        let host = self.host_mut(validator);
+        if let Hold::Starting(starting) = &mut host.hold {
+            let (loaded, anchoring) = &mut **starting;
+            anchoring.on_versions(&loaded.restore, &mut host.continuity, now, versions);
+        } else if host.continuity.is_break(&network, now, versions) {
+            self.narrate(format_args!("validator {validator}: a break"));
+            self.handle(validator, Input::AnchorBreak);
+        }
+        if self.party_state(validator).life == life {
+            self.on_row(validator, row, false);
+        }
+    }
+
     fn on_row(&mut self, validator: Party, row: Row, is_imagined: bool) {
-        match &mut self.host_mut(validator).hold {
+        let host = self.host_mut(validator);
+        match &mut host.hold {
             Hold::Starting(starting) => {
                 let (loaded, anchoring) = &mut **starting;
-                match anchoring.on_row(&mut loaded.restore, row) {
+                match anchoring.on_row(&mut loaded.restore, &mut host.continuity, row) {
                     Step::Ask(..) if is_imagined => {}
                     step => self.take_step(validator, step, is_imagined),
                 }
@@ -207,13 +249,14 @@ impl Cluster {
         let id = self.host(validator).id;
         let follows_twin = self.server(id).last_holder != validator;
         let host = self.host_mut(validator);
+        // Its twin may have voted, even if the row no longer shows that.
+        host.follows_twin |= follows_twin;
         match step {
             Step::Ask(wait, swap) => self.after(validator, wait, AnchorTask::Ask(swap)),
             Step::Claim(record, swap) => {
                 host.disk.append(&record);
                 host.disk.sync(host.disk.end());
-                // Its twin may have voted, even if an emptied row no longer shows that.
-                host.is_amnesiac |= follows_twin;
+
                 if matches!(&host.hold, Hold::Starting(it) if it.1.standing() == Standing::Old) {
                     host.is_amnesiac = true;
                     self.watch.forget(validator);
@@ -263,8 +306,13 @@ impl Cluster {
         let (delay, outcome) = if server.is_down {
             (RETRY, AnchorTask::Ask(swap))
         } else {
-            server.row = swap.map_or(server.row, |swap| swap.apply(server.row));
-            (0, AnchorTask::Answer(server.row))
+            let found = server.version;
+            let row = swap.map_or(server.row, |swap| swap.apply(server.row));
+            if row != server.row {
+                server.write(row);
+            }
+            let left = server.version;
+            (0, AnchorTask::Answer(row, RowVersions { found, left }))
         };
         if let Some((validator, life, back)) = asker
             && self.party_state(validator).life == life

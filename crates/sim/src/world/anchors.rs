@@ -2,7 +2,8 @@
 //!
 //! Any anchor may be slow, dead or emptied. An anchored validator that may lose its disk also gets old disks whose witness
 //! agrees, snapshots of its memory, and a twin. It stays honest through all that, and is not among the `f`. Nothing is owed if
-//! an anchor and its disk both go back, so only the others' anchors are restored.
+//! an anchor and its disk both go back, so only the others' anchors are restored at any time. The rest are restored to
+//! just before a standby took over, while the process that it replaced sleeps.
 
 use super::Scene;
 use crate::{MemoryDisk, Party};
@@ -12,6 +13,9 @@ use lantern_validator_rules::anchor::Row;
 use std::collections::BTreeMap;
 
 const LATENCIES: [Millis; 5] = [1, 1, 10, 100, 1_500];
+
+/// A pause cannot be cut short, so a long one is renewed at each beat.
+const NAP: Millis = 5 * super::STEP;
 
 pub struct Anchors {
     /// The mean time between strikes of each kind.
@@ -23,10 +27,21 @@ pub struct Anchors {
     twins: BTreeMap<ValidatorId, Party>,
     /// Those whose twins have been started.
     twinned: Vec<ValidatorId>,
+    has_takeovers: bool,
+    /// For each that sleeps while a standby takes over: its row, from before the claim.
+    taken_over: BTreeMap<ValidatorId, Row>,
+}
+
+fn claim(row: Row) -> Option<u64> {
+    row.head().map(|head| head.claim())
+}
+
+fn divert_all(scene: &mut Scene, host: Party) {
+    (0..scene.cluster.parties() as Party).for_each(|caller| scene.cluster.divert(caller, host));
 }
 
 impl Anchors {
-    pub fn new(scene: &mut Scene) -> Self {
+    pub fn new(scene: &mut Scene, has_takeovers: bool) -> Self {
         let Scene {
             dice,
             plan,
@@ -46,6 +61,8 @@ impl Anchors {
             rows: BTreeMap::new(),
             disks: BTreeMap::new(),
             twinned: Vec::new(),
+            has_takeovers,
+            taken_over: BTreeMap::new(),
         }
     }
 
@@ -55,7 +72,15 @@ impl Anchors {
             self.strike_anchor(scene, id);
         }
         for (id, twin) in self.twins.clone() {
-            if scene.happens(self.gap / 2) {
+            if self.taken_over.contains_key(&id) {
+                self.go_on_with_takeover(scene, id, twin);
+            } else if self.has_takeovers
+                && !self.twinned.contains(&id)
+                && scene.cluster.is_voting(id)
+                && scene.happens(1_500)
+            {
+                self.begin_takeover(scene, id, twin);
+            } else if scene.happens(self.gap / 2) {
                 self.strike_machine(scene, id, twin);
             }
         }
@@ -85,7 +110,6 @@ impl Anchors {
             _ if plan.forgetful.contains(&id) => {}
             // A row from before a claim would make it recover, and too many may be doing that.
             _ => {
-                let claim = |row: Row| row.head().map(|head| head.claim());
                 if let Some(backup) = self.rows.insert(id, row)
                     && claim(backup) == claim(row)
                 {
@@ -140,16 +164,60 @@ impl Anchors {
         }
     }
 
+    fn begin_takeover(&mut self, scene: &mut Scene, id: ValidatorId, twin: Party) {
+        (scene.cluster).narrate(format_args!(
+            "validator {id}: sleeps, and its standby {twin} starts"
+        ));
+        scene.record(&Event::Fault(id, Fault::Amnesia));
+        scene.cluster.pause(id, NAP);
+        scene.cluster.wipe(twin);
+        scene.cluster.start(twin);
+        divert_all(scene, twin);
+        self.twinned.push(id);
+        self.taken_over.insert(id, scene.cluster.anchor_row(id));
+    }
+
+    fn go_on_with_takeover(&mut self, scene: &mut Scene, id: ValidatorId, twin: Party) {
+        let row = scene.cluster.anchor_row(id);
+        scene.cluster.pause(id, NAP);
+        if claim(row) == claim(self.taken_over[&id]) {
+            self.taken_over.insert(id, row);
+        } else if scene.happens(if scene.cluster.is_voting(twin) {
+            1_000
+        } else {
+            30_000
+        }) {
+            self.undo_takeover(scene, id, twin);
+        }
+    }
+
+    fn undo_takeover(&mut self, scene: &mut Scene, id: ValidatorId, twin: Party) {
+        let Some(row) = self.taken_over.remove(&id) else {
+            return;
+        };
+        (scene.cluster).narrate(format_args!("anchor {id}: restored to before the takeover"));
+        if scene.cluster.is_voting(twin) {
+            scene.cluster.reach("takeover_undone");
+        }
+        scene.record(&Event::Fault(id, Fault::Amnesia));
+        scene.cluster.crash(twin);
+        scene.cluster.set_anchor_row(id, row);
+        scene.cluster.wake_after_twin(id);
+        divert_all(scene, id);
+    }
+
     /// The anchors come back, and each operator stops the twin and restarts the first machine.
-    pub fn mend(self, scene: &mut Scene) {
+    pub fn mend(mut self, scene: &mut Scene) {
         for &id in &self.anchored {
             scene.cluster.set_anchor_latency(id, 2);
             scene.cluster.set_anchor_down(id, false);
         }
-        for (id, twin) in self.twins {
-            if self.twinned.contains(&id) {
+        for (id, twin) in self.twins.clone() {
+            if self.taken_over.contains_key(&id) {
+                self.undo_takeover(scene, id, twin);
+            } else if self.twinned.contains(&id) {
                 scene.cluster.crash(twin);
-                (0..scene.cluster.parties() as Party).for_each(|it| scene.cluster.divert(it, id));
+                divert_all(scene, id);
                 scene.cluster.crash(id);
                 scene.cluster.start(id);
             }

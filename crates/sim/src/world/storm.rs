@@ -61,7 +61,9 @@ impl Storm {
             backups: BTreeMap::new(),
             twins,
             machines: options.reboots.then(|| Machines::new(scene)),
-            anchors: options.anchors.then(|| Anchors::new(scene)),
+            anchors: options
+                .anchors
+                .then(|| Anchors::new(scene, options.takeovers)),
             stalls_jobs: options.sluggish,
         };
         storm.divide_twins(scene);

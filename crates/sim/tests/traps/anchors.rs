@@ -9,7 +9,7 @@ use lantern_sim::Party;
 use lantern_validator_rules::{Restore, anchor::Row};
 
 /// Four anchored validators, which have run for long enough that no fence is near.
-fn anchored() -> Cluster {
+pub(super) fn anchored() -> Cluster {
     let parameters = Parameters {
         checkpoint_turn_ms: 3_000,
         checkpoint_bytes: 6_000,
@@ -21,21 +21,21 @@ fn anchored() -> Cluster {
     cluster
 }
 
-fn reboot(cluster: &mut Cluster, validator: Party) {
+pub(super) fn reboot(cluster: &mut Cluster, validator: Party) {
     cluster.crash(validator);
     cluster.reboot(validator);
     cluster.start(validator);
 }
 
 /// Whether `voter` covers a payment of all of Alice's money to `payee`, in a new batch.
-fn votes_for(cluster: &mut Cluster, voter: ValidatorId, payee: usize) -> bool {
+pub(super) fn votes_for(cluster: &mut Cluster, voter: ValidatorId, payee: usize) -> bool {
     let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, payee, 100)]);
     let reply = cluster.ask(voter, Request::Vote(batch));
     matches!(reply, Some(Reply::Vote { vote, .. }) if vote.shortfalls.is_empty())
 }
 
 /// Has validators 0, 1 and the liar certify Alice's payment to the shop, and tell nobody.
-fn pocket_alices(cluster: &mut Cluster) -> Receipt {
+pub(super) fn pocket_alices(cluster: &mut Cluster) -> Receipt {
     scatter(cluster);
     let transfer = cluster.founding.transfer(ALICE, 0, SHOP, 100);
     pocket(cluster, &[transfer], &[0, 1])
@@ -43,7 +43,7 @@ fn pocket_alices(cluster: &mut Cluster) -> Receipt {
 
 /// Asks validator 0 for the rival's vote for `span`, whatever state it is in.
 #[track_caller]
-fn refuses_the_rival(cluster: &mut Cluster, span: u64) {
+pub(super) fn refuses_the_rival(cluster: &mut Cluster, span: u64) {
     let end = cluster.now() + span;
     while cluster.now() < end {
         assert!(!votes_for(cluster, 0, RIVAL), "a second vote");
@@ -51,7 +51,7 @@ fn refuses_the_rival(cluster: &mut Cluster, span: u64) {
     }
 }
 
-fn read_of_the_shop(cluster: &Cluster) -> Request {
+pub(super) fn read_of_the_shop(cluster: &Cluster) -> Request {
     let query = Query {
         nonce: Nonce([1; 16]),
         account: cluster.founding.address(SHOP),
@@ -60,7 +60,7 @@ fn read_of_the_shop(cluster: &Cluster) -> Request {
     Request::Read(Read { queries })
 }
 
-fn bob_pays(cluster: &mut Cluster, voters: &[ValidatorId]) {
+pub(super) fn bob_pays(cluster: &mut Cluster, voters: &[ValidatorId]) {
     let next = cluster.account(voters[0], BOB).next;
     cluster.pay(cluster.founding.transfer(BOB, next, BOB, 1), voters);
 }
@@ -389,7 +389,6 @@ fn a_process_that_wakes_after_its_standby_has_died_gives_no_vote() {
 
 /// Bug Z302. No disk goes back, and only the row does.
 #[test]
-#[should_panic(expected = "a second vote")]
 fn a_restored_row_does_not_let_a_displaced_process_vote_again() {
     assert!(!wakes_after_a_takeover(true), "a second vote");
 }

@@ -103,6 +103,11 @@ impl Net {
         }
     }
 
+    /// Asks for a round of the anchor, if there is one.
+    pub fn request_round(&mut self, replica: &Replica) {
+        self.queue.request_round(replica)
+    }
+
     /// If there is an anchor: something that opens once that has confirmed, after now, that no other process has taken over.
     pub fn await_round(&mut self, replica: &Replica) -> Option<Pending<()>> {
         self.queue.request_round(replica);
@@ -404,6 +409,11 @@ impl Net {
             replica.safety().wal().hold(Effect::Reload { resumes }),
             0,
         );
+    }
+
+    /// Has the driver start it again from its disk. Nothing that is held ever leaves.
+    pub fn reload_at_once(&mut self, replica: &Replica) {
+        self.queue.push(replica, Effect::Reload { resumes: false });
     }
 
     fn hold_effect(&mut self, replica: &Replica, effect: Pending<Effect>, bytes: usize) {

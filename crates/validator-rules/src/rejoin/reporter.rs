@@ -15,6 +15,8 @@ pub(crate) struct ReportRequest {
     pub asker: ValidatorId,
     pub fence: Option<Fence>,
     pub after: Option<Slot>,
+    /// It is refused if its key has asked for a fence of this time or later.
+    pub successors_from: Option<WallTime>,
 }
 
 /// Our part in others' rejoining.
@@ -46,6 +48,7 @@ impl Reporter {
             asker,
             fence,
             after,
+            successors_from,
         } = request;
         let now = replica.now().steady;
 
@@ -65,7 +68,21 @@ impl Reporter {
             return Err(RequestError::Early);
         }
 
-        let report = replica.report_locks(fence, after, follower.signed_end(asker))?;
+        if let Some(from) = successors_from {
+            replica.safety().check_no_successor(asker, from)?;
+        }
+        if fence.is_none()
+            && let Some(mut report) = replica.safety().report_at_once()
+        {
+            report.yours = follower.signed_end(asker);
+            net.reply_at_once(replica, to, Reply::Report(Box::new(report)));
+            return Ok(());
+        }
+
+        let mut report = replica.report_locks(fence, after, follower.signed_end(asker))?;
+        if let Some(fence) = fence {
+            report = replica.log_asked(asker, fence, report);
+        }
         net.reply_pending(
             replica,
             to,

@@ -33,6 +33,7 @@ mod pruning;
 mod query;
 mod rejoining;
 mod settling;
+mod takeover;
 mod undo;
 
 pub(super) use certified_sets::Unfetched;

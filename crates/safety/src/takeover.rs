@@ -1,0 +1,125 @@
+//! Takeovers: what peers remember, so that a restored row cannot vouch for a process that was replaced (invariant 10, P10).
+//!
+//! The row speaks for a process only while that has held it without a *break*: each request found the very version of the row
+//! that the last one left. The caller watches for that. A start is a break too.
+//!
+//! 1. A validator logs each fence that it asks for, before it asks. A peer logs who asked for it, before it reports.
+//! 2. After a break, nothing leaves until `n - f - 1` peers have answered, since the break, that this key has asked them for no
+//!    later fence. A restart asks so many anyway. A running process holds a *roll call*.
+//! 3. A fence counts only if no break comes between taking it and the row's confirming that the validator has joined.
+//!
+//! # Why that is safe
+//!
+//! Suppose that a successor has recovered and voted. By 3, it held the row from its fence until `2f + 1` peers had logged that.
+//! So any fence of the replaced process that counts is earlier, and it gets the row back only afterwards, by a break. It then hears
+//! from all but `f` of its peers, and so from `f + 1` of those reporters. One is honest, and refuses. A reporter that has forgotten
+//! its disk counts among the `f`, until it has followed the successor's feed. Then it holds a signed position: see `old_disk.rs`.
+//!
+//! A refusal proves nothing, so a liar's counts only as silence. Those of `f + 1` peers include an honest one, and begin a recovery.
+//! A peer need not vote in order to answer, and a payment needs as many peers. So a roll call holds up no payment for long.
+//!
+//! A successor on a whole copy of the store takes no fence, and so leaves no such trace. It cannot be told from a reboot.
+
+use crate::{Record, Safety, WallTime};
+use lantern_protocol::{
+    ValidatorId,
+    wire::{Report, RequestError},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Default)]
+pub(crate) struct Takeovers {
+    /// The latest fence that each validator is known to have asked for, ourselves included.
+    pub asked: BTreeMap<ValidatorId, WallTime>,
+    /// During a roll call: the peers that know of no successor.
+    pub roll_call: Option<BTreeSet<ValidatorId>>,
+    /// The peers that say that they do know of one.
+    objectors: BTreeSet<ValidatorId>,
+}
+
+impl Safety {
+    /// Logs that `asker` wants this `fence`, unless a later one is known.
+    pub fn log_asked(&mut self, asker: ValidatorId, fence: WallTime) {
+        if self.takeovers.asked.get(&asker) < Some(&fence) {
+            self.takeovers.asked.insert(asker, fence);
+            self.wal.append(Record::Asked(vec![(asker, fence)]));
+        }
+    }
+
+    /// It is about to ask for its [fence](Self::fence_to_request), if it has one. Its time has passed that.
+    pub fn log_own_fence(&mut self) {
+        if let Some(fence) = self.fence_to_request() {
+            self.log_asked(self.me, fence);
+        }
+    }
+
+    /// An older build did not log the fences that it asked for. Its own fence is past each that it joined with.
+    pub(crate) fn bound_unlogged_fences(&mut self) {
+        if self.wal.is_anchored() && !self.takeovers.asked.contains_key(&self.me) {
+            self.log_asked(self.me, self.fence());
+        }
+    }
+
+    /// A fence of this time or later, in our name, is a successor's. There is none unless it is to vote on its anchor's word.
+    pub(crate) fn successors_from(&self) -> Option<WallTime> {
+        let own = self.takeovers.asked.get(&self.me)?;
+        (self.wal.is_anchored() && !self.is_doubting()).then_some(WallTime(own.0 + 1))
+    }
+
+    /// As the peer that is asked: refuses if `asker` has asked for a fence `from` that time on.
+    pub fn check_no_successor(
+        &self,
+        asker: ValidatorId,
+        from: WallTime,
+    ) -> Result<(), RequestError> {
+        match self.takeovers.asked.get(&asker) >= Some(&from) {
+            true => Err(RequestError::Fenced),
+            false => Ok(()),
+        }
+    }
+
+    /// There has been a break. No round counts until enough peers have answered questions that are asked after this.
+    pub fn begin_roll_call(&mut self) {
+        self.takeovers.roll_call = Some(BTreeSet::new());
+    }
+
+    /// Whether it waits for those answers.
+    pub fn is_calling_roll(&self) -> bool {
+        self.takeovers.roll_call.is_some()
+    }
+
+    /// `peer` knows of no successor.
+    pub fn note_no_successor(&mut self, peer: ValidatorId) {
+        if let Some(answered) = &mut self.takeovers.roll_call {
+            answered.insert(peer);
+        }
+    }
+
+    /// Ends the roll call if it can, and returns whether it did. By rule 3, only a validator that had joined before the break can.
+    pub fn try_end_roll_call(&mut self) -> bool {
+        let (has_joined, quorum) = (self.has_joined_durably(), self.network.quorum());
+        let is_over = |answered: &mut BTreeSet<_>| has_joined && answered.len() + 1 >= quorum;
+        self.takeovers.roll_call.take_if(is_over).is_some()
+    }
+
+    /// `peer` says that it knows of a successor. Returns whether that began a recovery, as [`Self::check_for_old_disk`] does.
+    pub fn note_successor(&mut self, now: WallTime, peer: ValidatorId) -> bool {
+        self.takeovers.objectors.insert(peer);
+        let is_replaced = self.takeovers.objectors.len() > self.network.faults();
+        if is_replaced {
+            self.takeovers.objectors.clear();
+            self.begin_recovery(now, crate::recovery::Loss::Possible);
+        }
+        is_replaced
+    }
+
+    /// During a roll call, a report with no fence that need not wait. Otherwise validators that all had a break would wait for each other.
+    pub fn report_at_once(&self) -> Option<Report> {
+        self.is_calling_roll().then(|| Report {
+            position: self.synced_position(),
+            held: Vec::new(),
+            more: false,
+            yours: None,
+        })
+    }
+}

@@ -1,0 +1,288 @@
+//! Validator 0 sleeps while another process takes over. Its row is then restored, and only its peers know better.
+
+use super::{
+    anchors::{
+        anchored, bob_pays, pocket_alices, read_of_the_shop, reboot, refuses_the_rival, votes_for,
+    },
+    *,
+};
+use lantern_protocol::{
+    Network, Verify,
+    wire::{Reply, Request, RequestFrame},
+};
+use lantern_sim::Party;
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator, anchor::Row};
+use std::sync::Arc;
+
+/// A process that sleeps, and the row as it left that.
+struct Sleeper {
+    row: Row,
+    wakes_at: u64,
+}
+
+impl Sleeper {
+    fn new(cluster: &mut Cluster) -> Self {
+        cluster.isolate(0);
+        cluster.run(100);
+        cluster.pause(0, 120_000);
+        let wakes_at = cluster.now() + 120_000;
+        cluster.run(100);
+        let row = cluster.anchor_row(0);
+        Self { row, wakes_at }
+    }
+
+    /// Ends the `successor`, and restores the row. The sleeper wakes, and reaches only these `peers`.
+    fn wakes(self, cluster: &mut Cluster, successor: Party, peers: &[ValidatorId]) {
+        cluster.crash(successor);
+        cluster.set_anchor_row(0, self.row);
+        cluster.divert(cluster.client(), 0);
+        peers.iter().for_each(|&peer| cluster.mend(0, peer));
+        cluster.run(self.wakes_at - cluster.now() - 1);
+    }
+}
+
+/// A standby that has recovered. No peer follows it, so none holds a position that it signed.
+fn unseen_standby(cluster: &mut Cluster) -> Party {
+    let standby = cluster.add_twin(0);
+    cluster.wipe(standby);
+    cluster.start(standby);
+    joins(cluster, standby);
+    cluster.run(100);
+    cluster.divert(cluster.client(), standby);
+    standby
+}
+
+/// A standby helps to certify Alice's payment. Something happens `meanwhile`, and then the sleeper wakes beside `peers`.
+fn after_a_takeover(peers: &[ValidatorId], meanwhile: impl FnOnce(&mut Cluster, Party)) -> Cluster {
+    let mut cluster = anchored();
+    let sleeper = Sleeper::new(&mut cluster);
+    let standby = unseen_standby(&mut cluster);
+    meanwhile(&mut cluster, standby);
+    cluster.isolate(standby);
+    pocket_alices(&mut cluster);
+    hide_successors(&mut cluster, LIAR);
+    sleeper.wakes(&mut cluster, standby, peers);
+    cluster
+}
+
+/// Has `liar` deny that any process has a successor.
+fn hide_successors(cluster: &mut Cluster, liar: ValidatorId) {
+    Hider::wrap(cluster, liar, 0);
+}
+
+/// Answers as if it had been asked about another time, and shows no position.
+struct Hider {
+    honest: Box<dyn Machine>,
+    successors_from: u64,
+    network: Arc<Network>,
+}
+
+impl Hider {
+    fn wrap(cluster: &mut Cluster, liar: ValidatorId, successors_from: u64) {
+        let network = cluster.founding.network.clone();
+        cluster.wrap(liar, |honest| {
+            Box::new(Self {
+                honest,
+                successors_from,
+                network,
+            })
+        });
+    }
+}
+
+impl Machine for Hider {
+    fn handle(&mut self, now: Time, mut input: Input) {
+        if let Input::Request(_, frame) = &mut input
+            && let Request::Report { fence: false, .. } = frame.request
+        {
+            let request = Request::Report {
+                through: self.successors_from,
+                fence: false,
+                after: None,
+            };
+            let network = &self.network;
+            *frame = RequestFrame {
+                id: frame.id,
+                request,
+            }
+            .verified(network)
+            .unwrap();
+        }
+        self.honest.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        let mut effect = self.honest.poll()?;
+        if let Effect::Reply(_, frame) = &mut effect
+            && let Reply::Report(report) = &mut frame.reply
+        {
+            report.yours = None;
+        }
+        Some(effect)
+    }
+
+    fn validator(&self) -> &Validator {
+        self.honest.validator()
+    }
+}
+
+#[test]
+fn one_honest_reporter_stops_a_replaced_process_even_after_its_reboot() {
+    let mut cluster = after_a_takeover(&[2, LIAR], |_, _| {});
+    let read = read_of_the_shop(&cluster);
+    assert!(cluster.ask(0, read).is_none());
+    refuses_the_rival(&mut cluster, 10_000);
+    reboot(&mut cluster, 0);
+    refuses_the_rival(&mut cluster, 10_000);
+
+    cluster.heal();
+    assert!(cluster.run_until(5_000, |it| it.count(0, Event::Recovering) == 1));
+    joins(&mut cluster, 0);
+    settles(&mut cluster, HONEST, SHOP, 100);
+    bob_pays(&mut cluster, HONEST);
+}
+
+#[test]
+fn a_replaced_process_that_hears_from_all_recovers_by_itself() {
+    let mut cluster = after_a_takeover(&[1, 2, LIAR], |_, _| {});
+    refuses_the_rival(&mut cluster, 30_000);
+    assert!(cluster.count(0, Event::Recovering) > 0);
+    bob_pays(&mut cluster, HONEST);
+}
+
+#[test]
+fn a_reporter_remembers_a_successor_through_pruning_and_a_reboot() {
+    let mut cluster = after_a_takeover(&[2, LIAR], |cluster, _| {
+        prune(cluster, &[1, 2, LIAR], 2);
+        reboot(cluster, 2);
+        joins(cluster, 2);
+    });
+    refuses_the_rival(&mut cluster, 10_000);
+}
+
+#[test]
+fn a_reporter_that_loses_its_disk_learns_of_the_successor_again() {
+    let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
+        cluster.divert(2, standby);
+        cluster.wipe(2);
+        cluster.start(2);
+        joins(cluster, 2);
+        cluster.isolate(standby);
+        cluster.run(1_000);
+        reboot(cluster, 2);
+        joins(cluster, 2);
+    });
+    refuses_the_rival(&mut cluster, 10_000);
+}
+
+/// Its clock shows no long silence, so only the row's version gives the restore away.
+#[test]
+fn a_row_that_is_written_again_is_a_break() {
+    let mut cluster = anchored();
+    cluster.isolate(0);
+    cluster.set_anchor_row(0, cluster.anchor_row(0));
+    assert!(!votes_for(&mut cluster, 0, SHOP));
+    cluster.heal();
+    cluster.run(600);
+    bob_pays(&mut cluster, HONEST);
+}
+
+#[test]
+fn a_break_at_every_anchor_beside_a_dark_validator_holds_up_no_payment() {
+    let mut cluster = anchored();
+    cluster.crash(LIAR);
+    for &id in HONEST {
+        cluster.set_anchor_row(id, cluster.anchor_row(id));
+    }
+    let broke_at = cluster.now();
+    bob_pays(&mut cluster, HONEST);
+    assert!(cluster.now() < broke_at + 2_000);
+    assert_eq!(cluster.count(0, Event::Joined), 1);
+}
+
+#[test]
+fn a_liar_that_invents_a_successor_stops_nobody() {
+    let mut cluster = anchored();
+    cluster.wipe(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    Hider::wrap(&mut cluster, LIAR, 1);
+    cluster.set_anchor_row(0, cluster.anchor_row(0));
+    bob_pays(&mut cluster, HONEST);
+    reboot(&mut cluster, 0);
+    assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
+    bob_pays(&mut cluster, HONEST);
+    assert_eq!(cluster.count(0, Event::Recovering), 1);
+}
+
+/// The sleeper's fence is later than the standby's, and earlier than the standby's vote.
+#[test]
+fn a_fence_that_was_taken_without_the_row_is_taken_again() {
+    let mut cluster = anchored();
+    let Sleeper { row, wakes_at } = Sleeper::new(&mut cluster);
+    let standby = unseen_standby(&mut cluster);
+    cluster.divert(2, standby);
+    cluster.run(wakes_at - cluster.now() - 1);
+    cluster.set_anchor_down(0, true);
+    cluster.divert(2, 0);
+    cluster.mend(0, 2);
+    assert!(cluster.run_until(3_000, |it| it.count(0, Event::Recovering) == 1));
+    cluster.run(50);
+    cluster.pause(0, 20_000);
+    let wakes_at = cluster.now() + 20_000;
+    cluster.run(50);
+    cluster.set_anchor_down(0, false);
+    cluster.run(10_000);
+
+    cluster.isolate(standby);
+    pocket_alices(&mut cluster);
+    Sleeper { row, wakes_at }.wakes(&mut cluster, standby, &[1, 2, LIAR]);
+    // Validator 1 cannot hand its lock over, but can still be asked for it.
+    cluster.divert(1, standby);
+    refuses_the_rival(&mut cluster, 30_000);
+    assert!(cluster.is_voting(0));
+}
+
+/// Bug Z400. To the others, the copy's start was a reboot, and so is the sleeper's return.
+#[test]
+#[should_panic(expected = "a second vote")]
+fn a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted() {
+    let mut cluster = anchored();
+    let sleeper = Sleeper::new(&mut cluster);
+    let copy = cluster.add_twin(0);
+    cluster.roll_back(copy, cluster.disk(0).clone(), false);
+    cluster.cut(copy, 2);
+    cluster.start(copy);
+    joins(&mut cluster, copy);
+    cluster.divert(cluster.client(), copy);
+    cluster.isolate(copy);
+    pocket_alices(&mut cluster);
+    hide_successors(&mut cluster, LIAR);
+    sleeper.wakes(&mut cluster, copy, &[2, LIAR]);
+    refuses_the_rival(&mut cluster, 10_000);
+}
+
+/// Bug Z401. Of seven, 5 and 6 lie, 4 gave the standby no report, and 3 has forgotten that it did.
+#[test]
+#[should_panic(expected = "a second vote")]
+fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
+    let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
+    let mut cluster = Cluster::anchored(founding);
+    cluster.run(10_000);
+    let sleeper = Sleeper::new(&mut cluster);
+    cluster.crash(4);
+    let standby = unseen_standby(&mut cluster);
+    cluster.isolate(standby);
+    cluster.start(4);
+    cluster.wipe(3);
+    cluster.start(3);
+    joins(&mut cluster, 3);
+    assert!(votes_for(&mut cluster, 0, SHOP));
+
+    [5, 6]
+        .into_iter()
+        .for_each(|liar| hide_successors(&mut cluster, liar));
+    sleeper.wakes(&mut cluster, standby, &[3, 4, 5, 6]);
+    refuses_the_rival(&mut cluster, 10_000);
+}
