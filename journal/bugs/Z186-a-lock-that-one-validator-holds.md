@@ -84,3 +84,29 @@ Each of the following was run once, on a loaded machine, and compared with a bui
 
 2027-01-08. A wallet can still miss a lock in each of those ways, and the gateway's tests of them are still expected to fail. But a miss no longer freezes the account: the wallet [opens a new lane](../decisions/a-wallet-that-thaws.md),
 which holds the larger rival and a reserve. A network that was founded before lanes still freezes. The wallet's two tests are now `a_lock_that_only_a_busy_gateway_would_show_costs…` and `a_lock_that_only_a_paused_gateway_would_show_costs…`.
+
+## What a miss costs, and why some of it must stay
+
+2027-01-08. The goal was that a miss costs at most what the lost wallet had signed. **That holds, but for a reserve, only if the restored wallet's rival is no larger, or if it opens a lane first.** The argument below has had no independent check.
+
+| The lost wallet signed | The restored one | Left behind | Test, in [`wallet.rs`](../../crates/client/tests/sdk/wallet.rs) |
+|---|---|---|---|
+| 100 | Pays 60 | 100 and a reserve | The two above |
+| 20 | Pays 500 | 500 and a reserve | `a_small_hidden_transfer_holds_a_larger_payment_unless…` |
+| 20 | Runs `thaw --lost-device`, misses the lock, and pays 500 | At most 20 and a reserve | The same |
+| 100, on a network that cannot thaw | Pays 60 | All, until one wins | `where_no_account_can_thaw…` |
+
+**No wallet can see every lock.** Take two histories. In the first, the lost wallet signed nothing more, and `f` validators are dead. In the second, it signed `A`, which only those `f` have locked, and they are paused.
+Every message that the restored wallet gets is the same in both. It must pay in the first, so it signs in the second. The holders then wake, and steps 3 to 5 of [K4](K4-a-restore-signs-a-rival.md#why-no-wallet-can-mend-the-rest) give a deadlock.
+The gateway's three other misses could be mended, at the price of longer answers. That would change the odds, and not the worst case.
+
+**No wallet can meet the goal to the letter.** In the first history the goal allows no cost, so the wallet may open no lane. It must then sign its user's payment `B` in some slot of the old lane, perhaps after `k` payments to itself.
+Let the lost wallet have signed `k + 1` small transfers, of which the last is hidden. That one can deadlock with `B`. `B` may be certified in secret, so it must be held, however large it is.
+
+So a wallet must choose, and these were weighed by argument:
+
+| After a restore | Costs when nothing is hidden | Costs at worst |
+|---|---|---|
+| Pay, as today | Nothing | The larger rival and a reserve |
+| First pay oneself one unit | A slot and a round trip | The same. But if the lost wallet had only one transfer out, just that and a reserve. This was not built. |
+| First open a lane, as `thaw --lost-device` does | A reserve, and it can deadlock a payment of a device that was not lost | What the lost wallet had signed, and a reserve for each opening |

@@ -36,7 +36,7 @@ pub fn left_behind(scene: &Scene) -> u64 {
     rows.iter().map(|row| row.balance).sum()
 }
 
-fn settle(scene: &Scene, transfer: Transfer) {
+pub fn settle(scene: &Scene, transfer: Transfer) {
     scene
         .fake
         .ledger()

@@ -1,9 +1,9 @@
 use crate::{
     fake::{Contests, FUNDS, Fake, Manner, Manner::*, RESERVE, key, unopened},
-    thawing::left_behind,
+    thawing::{left_behind, settle},
 };
 use futures_util::future::join_all;
-use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Wallet};
+use lantern_client::{Error, Fate, KeyFile, Payment, Phrase, Thaw, Wallet};
 use lantern_protocol::{SignedTransfer, Transfer, api::Code};
 use std::{collections::BTreeMap, future::poll_fn, pin::Pin, task::Poll, time::Duration};
 use tempfile::TempDir;
@@ -597,6 +597,72 @@ async fn a_transfer_that_a_gateway_sits_on_costs_a_restored_wallet_no_more_than_
     let hidden = lost.pending(1).await.unwrap()[0].signed;
     scene.fake.ledger().locks = vec![hidden];
     assert_loses_at_most_the_hidden_transfer(&scene, &restored).await;
+}
+
+/// K4 and Z186, when the restored wallet's own payment is the larger. Only an opening that comes first keeps that free.
+#[tokio::test]
+async fn a_small_hidden_transfer_holds_a_larger_payment_unless_the_wallet_first_opens_a_lane() {
+    let left_after = async |after_lost_device| {
+        let scene = Scene::thawing();
+        scene.fake.ledger().locks = vec![scene.elsewhere(0, 20)];
+        scene.fake.ledger().contests = Contests::Deadlock;
+        // Its gateway shows no lock, and refuses what it has signed.
+        let blind = scene.open(&[Refuses(Code::Invalid)]).await;
+        if after_lost_device {
+            let asked = Thaw {
+                after_lost_device,
+                ..Thaw::default()
+            };
+            let sent = async {
+                while scene.fake.ledger().seen.is_empty() {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            };
+            tokio::select! {
+                outcome = blind.thaw(asked) => panic!("{outcome:?}"),
+                () = sent => {}
+            }
+        } else {
+            blind.sign(&[payment(500, "b")]).await.unwrap();
+        }
+        let paid = scene.open(&[Honest]).await.pay(payment(500, "b")).await;
+        (paid.is_ok(), left_behind(&scene))
+    };
+    let (unopened, (is_paid, left)) = tokio::join!(left_after(false), left_after(true));
+    assert_eq!(unopened, (false, 500 + RESERVE));
+    assert!(is_paid && left <= 20 + RESERVE, "{is_paid}, {left}");
+}
+
+/// K4, on a network that was founded before lanes. The account freezes, but every answer is true.
+#[tokio::test]
+async fn where_no_account_can_thaw_a_transfer_that_a_gateway_sat_on_freezes_one_until_a_rival_wins()
+{
+    let scene = Scene::new();
+    let lost = scene.open(&[Refuses(Code::Invalid)]).await;
+    let held = lost.pay(payment(100, "a")).await;
+    assert!(matches!(held, Err(Error::Pending(_))));
+
+    let (restored, _folder) = scene.restore().await;
+    let ours = restored.sign(&[payment(60, "b")]).await.unwrap()[0];
+    let hidden = lost.pending(1).await.unwrap()[0].signed;
+    scene.fake.ledger().locks = vec![hidden];
+    scene.fake.ledger().contests = Contests::Deadlock;
+    for tried in [payment(60, "b"), payment(20, "c")] {
+        let met = restored.pay(tried).await;
+        let Err(Error::Contested(proof)) = met else {
+            panic!("{met:?}")
+        };
+        assert!([[ours, hidden], [hidden, ours]].contains(&[proof.first, proof.second]));
+    }
+    assert_eq!(restored.find("c").await.unwrap(), None);
+    let rivals = [ours.transfer, hidden.transfer];
+    assert!((scene.fake.ledger().seen.iter()).all(|it| rivals.contains(it)));
+
+    settle(&scene, hidden.transfer);
+    let beaten = restored.pay(payment(60, "b")).await;
+    assert!(matches!(beaten, Err(Error::Beaten(_))), "{beaten:?}");
+    let rest = payment(FUNDS - 100 - RESERVE, "c");
+    restored.pay(rest).await.unwrap();
 }
 
 /// Z186. One gateway hides a lock, and the other takes over five hedges to show it.
