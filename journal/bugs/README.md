@@ -308,3 +308,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z381](Z381-the-simulator-misjudged-snapshots-and-twins.md) |  | The simulator misjudged a resumed snapshot, and a twin | Fixed |
 | [Z340](Z340-paid-without-a-receipt.md) |  | A payout whose slot a rival had taken was called paid, once the receipt was pruned | Fixed |
 | [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Open |
+| [Z420](Z420-a-gateway-hid-a-frozen-recipient.md) |  | One gateway could hide that a recipient was frozen | Fixed |

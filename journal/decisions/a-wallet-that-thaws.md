@@ -52,6 +52,6 @@ A restored wallet with 80,000 transfers in two lanes paid a new id in 8 s, and f
 ## What it costs
 
 - A read of an account with a deadlocked lane stays undecided, so each of its payments also fetches the undecided list.
-- `lantern pay` asks a gateway about the recipient too. That runs beside the wallet's own read if the payment has an id, and before it otherwise.
-  A first version made a quorum read for this, and failed the test that counts a command's reads.
+- `lantern pay` makes a quorum read of the recipient too. That runs beside the wallet's own read if the payment has an id, and before it otherwise.
+  For a while it took a gateway's word, to pass the test that counts a command's reads, and [a liar could hide a freeze](../bugs/Z420-a-gateway-hid-a-frozen-recipient.md).
 - A row that is held keeps its id. If a deadlock holds much, later rows of a payout that never left the folder stay pending with it, since the closed lane could afford each of them.

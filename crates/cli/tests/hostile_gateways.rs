@@ -2,8 +2,8 @@
 
 mod harness;
 
-use harness::{Net, Outcome, Process, Server::*, eventually};
-use lantern_client::{Payment, Wallet, gateway_rank};
+use harness::{Net, Outcome, Process, Server::*, eventually, votes::votes_for};
+use lantern_client::{Client, Payment, Wallet, gateway_rank};
 use lantern_net::Frame;
 use lantern_protocol::{
     Address, SecretKey, SignedBatch, Transfer,
@@ -355,24 +355,29 @@ async fn a_later_payment_that_learns_that_an_earlier_one_was_beaten_warns_once()
 #[test]
 fn a_command_waits_for_no_read_that_it_can_do_without() {
     let net = Net::start("");
-    // A read that is asked for again keeps its nonce.
-    let reads = Arc::new(Mutex::new(BTreeSet::new()));
-    let seen = reads.clone();
+    let bob = net.address("bob");
+    // A read that is asked for again keeps its nonce. Those of the recipient are counted apart.
+    let reads = Arc::new(Mutex::new([BTreeSet::new(), BTreeSet::new()]));
+    let must_meet = Arc::new(AtomicBool::new(false));
+    let (seen, waits) = (reads.clone(), must_meet.clone());
     let count = move |request: &str| {
-        let nonce = request
-            .split_once(r#""nonce":"#)
-            .map(|(_, rest)| rest.to_owned());
-        seen.lock().unwrap().extend(nonce);
+        if let Some((_, nonce)) = request.split_once(r#""nonce":"#) {
+            let whose = usize::from(request.contains(&bob.to_string()));
+            seen.lock().unwrap()[whose].insert(nonce.to_owned());
+            eventually("the recipient is read beside the payer", || {
+                !waits.load(Relaxed) || !seen.lock().unwrap().iter().any(BTreeSet::is_empty)
+            });
+        }
         false
     };
     let counter = hostile_if(&net, count, hold);
     let reads_for = |command: &str| {
+        must_meet.store(command.starts_with("pay "), Relaxed);
         net.run(&format!("{command} --timeout 600 --gateway {counter}"))
             .ok();
-        std::mem::take(&mut *reads.lock().unwrap()).len()
+        std::mem::take(&mut *reads.lock().unwrap()).map(|it| it.len())
     };
 
-    let bob = net.address("bob");
     fs::write(net.path("wages.csv"), format!("{bob},1\n")).unwrap();
     let commands = [
         format!("pay {bob} 1 --id first"),
@@ -380,8 +385,37 @@ fn a_command_waits_for_no_read_that_it_can_do_without() {
         format!("pay {bob} 1 --id third --not-paid-before"),
         "payout wages.csv --id wages".into(),
     ];
-    assert_eq!(commands.map(|command| reads_for(&command)), [2, 1, 1, 1]);
+    assert_eq!(
+        commands.map(|command| reads_for(&command)),
+        [[2, 1], [1, 1], [1, 1], [1, 0]]
+    );
     assert_eq!(net.balance(bob), 100_400);
+}
+
+#[tokio::test]
+async fn a_gateway_cannot_hide_that_an_account_is_frozen() {
+    let mut net = Net::start("");
+    let alice = net.address("alice");
+    let rivals = ["bob", "shop"].map(|to| net.sign("alice", 0, net.address(to), 100));
+    // With only two running, nobody can finish the first before the second has its lock.
+    net.kill(Validator(2));
+    net.kill(Validator(3));
+    assert!(votes_for(&net, 0, rivals[0]).await && votes_for(&net, 1, rivals[1]).await);
+    net.launch(Validator(2));
+    eventually("the contest is known", || {
+        let lines = net.run("balance").lines;
+        lines.iter().any(|it| it["undecided"][0].is_object())
+    });
+
+    let calm = json!({ "verified": false, "address": alice, "contested": false, "lanes": [], "locks": [] });
+    let is_telling = |request: &str| request.contains("/lanes") || request.contains("/undecided");
+    let liar = hostile_if(&net, is_telling, move |socket| {
+        reply(socket, &calm.to_string())
+    });
+    let gateways = [&liar, &net.folder.peers.gateways[0]];
+    let client = Client::new(net.network().clone(), &gateways).unwrap();
+    let proof = client.freeze(alice).await.unwrap();
+    assert_eq!(proof.map(|it| it.slot()), Some(rivals[0].transfer.slot()));
 }
 
 #[test]

@@ -183,29 +183,18 @@ impl Client {
 
     /// The proof that `account` cannot send: it signed twice for a slot that a quorum read shows open, in its highest lane.
     ///
-    /// It reads only if a gateway says that there is one, so a gateway can hide it.
+    /// Either answer is a quorum's, so no gateway can hide a freeze. It takes one read, and a second only if that is undecided.
     pub async fn freeze(&self, account: Address) -> Result<Option<Equivocation>, Error> {
-        let is_suspect = if self.network.thaws() {
-            let path = &format!("/v1/accounts/{account}/lanes");
-            let ask = |gateway: Gateway| async move { gateway.get::<LanesView>(path).await };
-            (self
-                .race(self.hedge, ask)
-                .await
-                .map_err(Error::Unanswered)?)
-            .contested
-        } else {
-            self.account_info(account).await?.proof.is_some()
-        };
-        if !is_suspect {
-            return Ok(None);
-        }
+        // A payment waits only so long for this, so all the silent gateways together may cost one hedge.
+        let others = (self.gateways.len() as u32 - 1).max(1);
+        let client = self.clone().with_hedge(self.hedge / others);
 
-        let read = self.read_lane(account.lane(0)).await?.counters;
+        let read = client.read_lane(account.lane(0)).await?.counters;
         if !read.undecided {
             return Ok(None);
         }
         let next = account.lane(0).slot(read.next);
-        let list = self.undecided(account, before(next)).await?;
+        let list = client.undecided(account, before(next)).await?;
         let mut proofs = list.transfers.iter().map(|item| item.proof);
         Ok(proofs.find(|proof| proof.slot().sender == account && proof.slot() >= next))
     }

@@ -245,6 +245,13 @@ describe("with a validator dark", { concurrency: true }, () => {
       await look(page, "held-again");
 
       const payee = await frozen();
+      const beside = new Client(network, [sites[0], await serve(t, async () => {})]);
+      await eventually(() =>
+        beside
+          .timed(4000)
+          .isFrozen(payee.address)
+          .catch(() => false),
+      );
       await page.goto(`${url}/#${formatLink(network, { recipient: payee.address, amount: 300n })}`);
       await page.getByText("account is frozen").waitFor();
       await press(page, "Pay 3.00 TEST");
