@@ -17,3 +17,4 @@ pub mod solo;
 pub mod state;
 pub mod treasury;
 pub mod up;
+pub mod wan;

@@ -118,7 +118,7 @@ pub struct Mark {
 #[group(skip)]
 pub struct Options {
     /// Kill, pause, cut off, restart, wipe and roll back nodes, as drawn from this seed.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze", "rolling_restart"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["kill_gateway_at", "hang_gateway_at", "cut_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze", "rolling_restart"])]
     pub chaos: Option<u64>,
     /// Cut one honest validator off for this long, from ten seconds in.
     #[arg(long, value_name = "SECONDS")]
@@ -126,6 +126,12 @@ pub struct Options {
     /// Kill the first gateway, for the rest of the load.
     #[arg(long, value_name = "T")]
     kill_gateway_at: Option<u64>,
+    /// Freeze the first gateway, for the rest of the load. Its connections stay open.
+    #[arg(long, value_name = "T", conflicts_with = "kill_gateway_at")]
+    hang_gateway_at: Option<u64>,
+    /// Cut the first gateway off from the validators and its siblings, for the rest of the load. It keeps its clients.
+    #[arg(long, value_name = "T", conflicts_with_all = ["kill_gateway_at", "hang_gateway_at"])]
+    cut_gateway_at: Option<u64>,
     /// Kill K honest validators at once, for the rest of the load.
     #[arg(long, value_name = "K@T", value_parser = count_at)]
     kill_validators: Option<(usize, u64)>,
@@ -145,7 +151,7 @@ pub struct Options {
     #[arg(long, value_name = "K@T+S", value_parser = count_at_for, conflicts_with = "kill_validators")]
     freeze: Option<(usize, u64, u64)>,
     /// Restart every honest validator and every gateway in turn, evenly over the load.
-    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze"])]
+    #[arg(long, conflicts_with_all = ["outage", "kill_gateway_at", "hang_gateway_at", "cut_gateway_at", "kill_validators", "wipe_at", "restart_at", "reboot_at", "stall_at", "freeze"])]
     rolling_restart: bool,
 }
 
@@ -219,8 +225,14 @@ impl Options {
                 Some(at.saturating_add(2).saturating_mul(SECOND)),
             )?;
         }
-        if let Some(at) = self.kill_gateway_at {
-            add(Node::Gateway(0), Fault::Kill, at, end)?;
+        for (at, fault) in [
+            (self.kill_gateway_at, Fault::Kill),
+            (self.hang_gateway_at, Fault::Pause),
+            (self.cut_gateway_at, Fault::Cut),
+        ] {
+            if let Some(at) = at {
+                add(Node::Gateway(0), fault, at, end)?;
+            }
         }
         if let Some((count, at)) = self.kill_validators {
             ensure!(

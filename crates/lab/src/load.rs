@@ -9,6 +9,7 @@ mod progress;
 mod reads;
 mod record;
 mod retry;
+mod sdk;
 pub mod stream;
 
 pub use record::Record;
@@ -49,6 +50,9 @@ pub struct Options {
     /// How many seconds an honest payment may take before that breaks a promise.
     #[arg(long, default_value_t = 30)]
     patience: u64,
+    /// The SDK wallets of each shard take turns with this many lasting clients [default: each has a new one].
+    #[arg(long, value_name = "N")]
+    sdk_clients: Option<usize>,
     /// Also write the whole record to this file: about 600 bytes a transfer.
     #[arg(long)]
     record: Option<PathBuf>,
@@ -76,6 +80,7 @@ pub struct Load {
 pub struct Armed {
     load: Load,
     schedule: Schedule,
+    sdk: sdk::Plan,
     lines: Vec<Line>,
     count: u64,
     span: Micros,
@@ -113,7 +118,7 @@ struct Run {
 
 impl Load {
     /// Signs ahead, dials and starts the checker, so that none of that is paid for by the first second.
-    pub fn arm(self, rows: Rows) -> Result<Armed> {
+    pub fn arm(self, mut rows: Rows) -> Result<Armed> {
         let gateways = self.folder.peers.gateways.len();
         ensure!(
             !self.near.is_empty() && self.near.iter().all(|&near| near < gateways),
@@ -132,10 +137,17 @@ impl Load {
             rate,
             self.options.record.as_deref(),
         )?;
+        let sdk = sdk::Plan {
+            payers: std::mem::take(&mut rows.sdk_payers),
+            clients: self.options.sdk_clients.unwrap_or(0),
+            near: self.near.clone(),
+            span,
+        };
         let schedule = Schedule::start(Arc::new(self.folder.network.clone()), rows)?;
         Ok(Armed {
             load: self,
             schedule,
+            sdk,
             lines,
             count,
             span,
@@ -192,6 +204,7 @@ impl Armed {
         let Self {
             load,
             schedule,
+            sdk,
             lines,
             count,
             span,
@@ -213,6 +226,7 @@ impl Armed {
                 .build()?,
             tasks: TaskTracker::new(),
         });
+        sdk::start(&run, sdk)?;
         let plan = driver::Plan {
             near: load.near,
             retry: load.options.retry,

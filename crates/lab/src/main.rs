@@ -21,6 +21,7 @@ mod summary;
 mod testnet;
 mod traffic;
 mod wallets;
+mod wan;
 
 use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
@@ -63,6 +64,8 @@ enum Command {
     Requests(commands::requests::Args),
     /// Measure the same bytes with no protocol, on this machine or on many.
     Floor(commands::floor::Args),
+    /// Run any program on the hosts of an emulated wide area.
+    Wan(commands::wan::Args),
     /// Draw runs as an SVG picture: over time, or one figure against another.
     Plot(commands::plot::Args),
     /// Many machines, step 1: make this machine's share of a network.
@@ -91,7 +94,13 @@ fn main() -> Result<ExitCode> {
     Build::declare(lantern_stamp::commit!());
     let Cli { json, command } = Cli::parse();
     match command {
-        Command::Bench(args) => until_stopped(bench::run(*args, json)),
+        Command::Bench(args) => {
+            if args.emulation.wan {
+                wan::isolate()?;
+            }
+            until_stopped(bench::run(*args, json))
+        }
+        Command::Wan(args) => wan::isolate().and_then(|()| until_stopped(commands::wan::run(args))),
         Command::Scenario(args) => until_stopped(commands::scenario::run(*args, json)),
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),

@@ -81,6 +81,11 @@ impl Options {
         self.abuse.is_some_and(Abuse::is_a_validator)
     }
 
+    /// Whether it has an attacker that was written for loopback, where it can dial from any address.
+    pub fn needs_loopback(&self) -> bool {
+        self.abuse.is_some_and(|abuse| !abuse.can_be_shared())
+    }
+
     /// Sets wallets aside, for a load of `rate` a second.
     pub fn plan(self, spec: &Spec, rate: u64) -> Result<Pressure> {
         let funds = spec.funds;

@@ -6,6 +6,7 @@ mod drain;
 mod history;
 mod machines;
 mod output;
+mod sdk;
 
 use crate::{
     faults::{Fault, Mark},
@@ -22,6 +23,7 @@ use lantern_checker::Verdict;
 use lantern_gateway::trace::{Profile, Totals};
 use lantern_protocol::{Millis, ValidatorId, api::Breakdown};
 pub use machines::{MachineFigures, Machines};
+use sdk::SdkFigures;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::BTreeMap;
@@ -37,6 +39,9 @@ pub struct Figures {
     unstick_ms: Spread,
     read_ms: Spread,
     worst_10s_p99_ms: Option<f64>,
+    #[serde(flatten)]
+    sdk: SdkFigures,
+    link_bytes_per_transfer: Option<f64>,
     validator_cpu_us: Option<f64>,
     rules_cpu_us: Option<f64>,
     validator_rss_mib: Option<f64>,
@@ -136,6 +141,8 @@ struct Merged {
     marks: Vec<Mark>,
     /// How many transfers each node put in batches, if it was ever heard from.
     batched: BTreeMap<Node, u64>,
+    /// What the gateways sent each validator during the run, unless some of it could not be counted.
+    link_bytes: Option<BTreeMap<ValidatorId, u64>>,
     /// Where the gateways' payments spent their time: in all, and for those confirmed in each second.
     profile: Profile,
     stages: BTreeMap<u64, Totals>,
@@ -176,14 +183,18 @@ impl Report {
         }
 
         violations.extend(loads.iter().flat_map(|load| load.violations.clone()));
+        let p99 =
+            |load: &LoadSummary| (load.shard.index, load.timeline.total().confirm.spread().p99);
+        let by_shard: BTreeMap<_, _> = loads.iter().map(p99).collect();
+        let by_shard: Vec<_> = by_shard.into_values().collect();
         let mut checked = loads.into_iter().map(|load| load.checked);
         let mut all = checked.next().expect("there is a load");
         checked.for_each(|other| all.merge(other));
-        let compared = json!({ "ledgers_compared": ledgers.len() });
+        let more = json!({ "ledgers_compared": ledgers.len(), "shard_p99_ms": by_shard });
         let verdict = all.judge(&opening_ledger(opening, comparison)?, ledgers);
         violations.extend(verdict.violations());
         let figures = run.figures(Some(verdict), violations);
-        Ok(Self { figures, run }.with(compared))
+        Ok(Self { figures, run }.with(more))
     }
 
     /// The report of a run that made its own checks, and found `violations`.
@@ -268,6 +279,7 @@ impl Merged {
             histories: Histories::default(),
             marks: Vec::new(),
             batched: BTreeMap::new(),
+            link_bytes: Some(BTreeMap::new()),
             profile: Profile::default(),
             stages: BTreeMap::new(),
             machines: Machines::default(),
@@ -287,12 +299,32 @@ impl Merged {
                     self.stages.entry(second).or_default().add(&totals, 1.0);
                 }
                 Note::Machine(host, at_ms, time) => self.machines.add(host, at_ms, time),
+                Note::Sent(during, sent) => self.add_link_bytes(during, sent),
                 Note::Mark(mark) => self.marks.push(mark),
                 Note::Failure(failure) => failures.push(failure),
             }
         }
         self.marks.sort_by_key(|mark| mark.at_ms);
         failures
+    }
+
+    /// Counts what was `sent` between two times of day, if the run overlaps those.
+    fn add_link_bytes(&mut self, (from_ms, to_ms): (Millis, Millis), sent: Option<Vec<u64>>) {
+        let end_ms = self.start_ms + 1_000 * self.timeline.seconds.len() as u64;
+        if to_ms > self.start_ms && from_ms < end_ms {
+            self.link_bytes = self.link_bytes.take().zip(sent).map(|(mut all, sent)| {
+                for (id, bytes) in (0..).zip(sent) {
+                    *all.entry(id).or_default() += bytes;
+                }
+                all
+            });
+        }
+    }
+
+    fn link_bytes_per_transfer(&self, confirmed: u64) -> Option<f64> {
+        let (all, honest) = (self.link_bytes.as_ref()?, self.spec.with(Conduct::Honest));
+        let bytes = median(honest.iter().filter_map(|id| all.get(id)))?;
+        (confirmed > 0).then(|| round(*bytes as f64 / confirmed as f64))
     }
 
     fn of_loads(loads: &[LoadSummary]) -> Result<Self> {
@@ -355,7 +387,10 @@ impl Merged {
             settle_ms: total.settle.spread(),
             unstick_ms: total.unstick.spread(),
             read_ms: total.read.spread(),
-            worst_10s_p99_ms: self.timeline.worst_10s_p99_ms(),
+            worst_10s_p99_ms: self.timeline.worst_10s_p99_ms(|second| &second.confirm),
+            sdk: SdkFigures::new(&self.timeline),
+            link_bytes_per_transfer: self
+                .link_bytes_per_transfer(total.confirm.finished + total.sdk_confirm.finished),
             validator_cpu_us: median(honest.iter().filter_map(cpu_us)).map(round),
             rules_cpu_us: median(honest.iter().filter_map(rules_cpu_us)).map(round),
             validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
@@ -469,7 +504,7 @@ impl Merged {
     /// How many payments and crashed transfers were due but not settled at the end of each second.
     fn backlog(&self) -> Vec<u64> {
         let due = self.timeline.seconds.iter().scan(0, |due, second| {
-            *due += second.confirm.due + second.unstick.due;
+            *due += second.confirm.due + second.sdk_confirm.due + second.unstick.due;
             Some(*due)
         });
         due.zip(self.settled())

@@ -5,9 +5,11 @@
 
 mod cores;
 mod disks;
+mod emulated;
 mod files;
 mod host;
 mod ledgers;
+mod link_bytes;
 mod links;
 mod local;
 mod machine;
@@ -18,6 +20,7 @@ mod relay;
 mod spec;
 
 pub use cores::Cores;
+pub use emulated::{Emulated, Emulation};
 pub use files::Files;
 pub use host::Host;
 pub use ledgers::{add_chunk, final_state, opening_ledger, whole_network_at_rest};

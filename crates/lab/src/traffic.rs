@@ -7,7 +7,7 @@ mod signer;
 mod trace;
 
 pub use generator::Mix;
-pub use signer::{Due, Schedule, due_at};
+pub use signer::{Due, Schedule, due_at, reference};
 
 use crate::{
     grants::Grants,
@@ -103,6 +103,9 @@ pub struct Traffic {
     /// or chaos, else 0].
     #[arg(long)]
     cheats: Option<u64>,
+    /// Payments a second, beyond the rate, through the real Rust SDK. Each has a wallet of its own.
+    #[arg(long, value_name = "R", default_value_t = 0, conflicts_with = "trace")]
+    sdk_wallets: u64,
 }
 
 /// A shard's rows, in order of time.
@@ -115,6 +118,8 @@ pub struct Rows {
     pub span: Micros,
     /// The accounts that every shard pays most.
     pub merchants: Vec<Wallet>,
+    /// Funded wallets that send no row. Each pays once, through the SDK.
+    pub sdk_payers: Vec<Wallet>,
 }
 
 impl Traffic {
@@ -170,6 +175,6 @@ impl Traffic {
             hot_sender_rate: self.hot_sender_rate,
             cheats,
         }
-        .rows(funds, shard, seed)
+        .rows_beside_sdk(funds, shard, seed, self.sdk_wallets)
     }
 }

@@ -236,3 +236,51 @@ fn an_indexer_that_is_killed_beside_a_liar_holds_each_payment_once() {
     assert_eq!([&result["missing"], &result["repeated"]], [0, 0]);
     assert!(result["lag_with_kill_ms"]["max"].is_number(), "{result}");
 }
+
+#[test]
+fn sdk_wallets_and_their_merchants_are_timed_and_checked_beside_a_hung_gateway() {
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    let line = format!("{SMALL} --rate 100 --seconds 2 --sdk-wallets 15 --hang-gateway-at 1");
+    let result = succeed(folder.path(), &line);
+    assert_clean(&result, 200);
+    assert_eq!(result["faults"], 1);
+    assert_eq!(result["sdk_confirmed"], 30);
+    assert!(evidence(&result, "P1 Confirmed") >= 230, "{result}");
+    for key in ["sdk_confirm_ms", "sdk_merchant_ms"] {
+        assert!(result[key]["p9999"].is_number(), "{key}: {result}");
+    }
+}
+
+#[test]
+fn the_emulator_delays_and_loses_packets_or_says_what_it_lacks() {
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    let trial = lab(folder.path(), "wan east -- true").output().unwrap();
+    if !trial.status.success() {
+        let error = String::from_utf8_lossy(&trial.stderr);
+        assert!(
+            error.contains("the emulator is not available here"),
+            "{error}"
+        );
+        return eprintln!("only the refusal was tested: {error}");
+    }
+
+    let line = format!("{SMALL} --wan --loss 2 --rate 200 --seconds 2 --sdk-wallets 5");
+    let result = succeed(folder.path(), &line);
+    assert_clean(&result, 400);
+    assert_eq!(result["sdk_confirmed"], 10);
+    assert!(
+        result["wan"]["lost_percent"].as_f64() > Some(0.0),
+        "{result}"
+    );
+    // No quorum is nearer than 140 ms, and a signature alone has 64 bytes.
+    assert!(
+        result["confirm_ms"]["p50"].as_f64() > Some(138.0),
+        "{result}"
+    );
+    assert!(
+        result["link_bytes_per_transfer"].as_f64() > Some(64.0),
+        "{result}"
+    );
+}

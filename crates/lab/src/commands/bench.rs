@@ -10,7 +10,9 @@ use crate::{
     report::Report,
     scenario::Scenario,
     summary::LoadSummary,
-    testnet::{Cores, Dialer, Host, Links, Scratch, Shape, Spec, final_state},
+    testnet::{
+        Cores, Dialer, Emulated, Emulation, Host, Links, Note, Scratch, Shape, Spec, final_state,
+    },
     traffic::{Rows, Shard, Traffic},
 };
 use anyhow::{Result, ensure};
@@ -42,6 +44,8 @@ pub struct Args {
     faults: faults::Options,
     #[command(flatten)]
     pressure: pressure::Options,
+    #[command(flatten)]
+    pub emulation: Emulation,
     /// Confine each validator to one of this many cores, and the gateways and the lab to the rest.
     #[arg(long)]
     cores: Option<usize>,
@@ -70,7 +74,11 @@ struct Design {
 /// Runs the benchmark, and prints its report.
 pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let out = args.out.clone();
-    play(args, &Scenario::default()).await?.publish(&out, json)
+    let mut scenario = Scenario::default();
+    if args.emulation.wan {
+        scenario.clients.loads = args.gateways;
+    }
+    play(args, &scenario).await?.publish(&out, json)
 }
 
 /// Starts a network, drives it, lets it settle, and checks the record. `scenario` adds what options cannot say.
@@ -114,17 +122,19 @@ pub async fn play_beside(
         .map(|count| Cores::take_first(Some(count)))
         .transpose()?;
     let mut links = Links::new(scenario.wide_area.clone(), &plan, relay_cores)?;
+    links.emulated = args.emulation.start(&spec)?;
     scenario.configure(&files)?;
     files.route(&mut links)?;
 
     let folder = files.folder()?;
-    let mut host = Host::start(files, &args.out.join("logs"))?;
+    let namespaces = links.emulated.as_ref().map(Emulated::namespaces);
+    let logs = args.out.join("logs");
+    let mut host = Host::start_in(files, &logs, namespaces.unwrap_or_default())?;
     host.files.clone().ready(|| host.check()).await?;
     validator_cores
         .iter()
         .try_for_each(|cores| host.deal(cores))?;
 
-    let logs = args.out.join("logs");
     let indexer = history.map(|clickhouse| Indexer::start(&host.files, clickhouse, &logs));
     let indexer = OptionFuture::from(indexer).await.transpose()?;
 
@@ -140,6 +150,7 @@ pub async fn play_beside(
             near: scenario
                 .clients
                 .near(shard.index)
+                .or_else(|| args.emulation.near(shard.index as u16, args.gateways))
                 .unwrap_or_else(|| shard.gateways(args.gateways.into())),
             away: scenario.clients.away(&plan),
             comparison,
@@ -148,7 +159,7 @@ pub async fn play_beside(
     }
     join_all(armed.iter().map(Armed::filled)).await;
 
-    let dial_ms = if scenario.wide_area.is_some() {
+    let dial_ms = if scenario.wide_area.is_some() || spec.is_emulated {
         FAR_DIAL_MS
     } else {
         DIAL_MS
@@ -199,6 +210,11 @@ pub async fn play_beside(
     // The checker excuses what happens during an outage that it is told of. A scenario's are not excused.
     let told = Some(&records[0]).filter(|_| !scenario.has_timetable() && records.len() == 1);
     links.take_lag_ms();
+    if let Some(emulated) = &links.emulated {
+        emulated.wan.take_figures()?;
+        clock.reach(0).await;
+        emulated.take_link_bytes();
+    }
     inject(&mut host, &mut links, &plan, clock, told).await?;
     let ended = try_join_all(loads)
         .await?
@@ -207,6 +223,12 @@ pub async fn play_beside(
     let pressed = pressed.await?;
     let examined = OptionFuture::from(examining).await.transpose()?;
     let relay_lag_ms = links.take_lag_ms();
+    let mut wan = None;
+    if let Some(emulated) = &links.emulated {
+        let (during, sent) = ((clock.start_ms, unix_ms()), emulated.take_link_bytes());
+        host.monitor.note(&Note::Sent(during, Some(sent)));
+        wan = Some(emulated.wan.take_figures()?);
+    }
 
     eprintln!("letting the network settle");
     host.note_deaths();
@@ -228,6 +250,9 @@ pub async fn play_beside(
     }
     if let Some(lag_ms) = relay_lag_ms {
         more["relay_lag_ms"] = json!(lag_ms);
+    }
+    if let Some(wan) = wan {
+        more["wan"] = json!(wan);
     }
 
     let mut history_figures = json!({});
@@ -260,7 +285,15 @@ impl Args {
         if self.pressure.needs_a_dark_validator() {
             shape.darken_one();
         }
-        let spec = shape.here(self.gateways, seed)?;
+        let spec = if self.emulation.wan {
+            ensure!(
+                !self.pressure.needs_loopback(),
+                "with --wan, the only abuse is `direct`"
+            );
+            shape.emulated(self.gateways, seed)?
+        } else {
+            shape.here(self.gateways, seed)?
+        };
 
         let hostile = self.faults.chaos.is_some() || spec.has_liars();
         let pressure = self

@@ -21,7 +21,7 @@ pub async fn show(run: &Run) -> Infallible {
             let past = &seconds[..elapsed.min(seconds.len())];
             let due: u64 = past
                 .iter()
-                .map(|second| second.confirm.due + second.unstick.due)
+                .map(|second| second.confirm.due + second.sdk_confirm.due + second.unstick.due)
                 .sum();
             let waiting: u64 = past
                 .iter()

@@ -26,6 +26,8 @@ pub struct Spread {
     pub p50: Option<f64>,
     /// The 99th percentile.
     pub p99: Option<f64>,
+    /// The 99.99th.
+    pub p9999: Option<f64>,
     /// The worst.
     pub max: Option<f64>,
 }
@@ -62,9 +64,10 @@ impl Latencies {
     /// The quantiles that a run reports.
     pub fn spread(&self) -> Spread {
         Spread {
-            p50: self.percentile(50),
-            p99: self.percentile(99),
-            max: self.percentile(100),
+            p50: self.quantile(5_000),
+            p99: self.quantile(9_900),
+            p9999: self.quantile(9_999),
+            max: self.quantile(10_000),
         }
     }
 
@@ -85,8 +88,8 @@ impl Latencies {
         Some(sum_us / count as f64 / 1e3)
     }
 
-    fn percentile(&self, percent: u64) -> Option<f64> {
-        let rank = (self.due * percent).div_ceil(100);
+    fn quantile(&self, in_ten_thousand: u64) -> Option<f64> {
+        let rank = (self.due * in_ten_thousand).div_ceil(10_000);
         let mut seen = 0;
         let (&bound, _) = self.buckets_us.iter().find(|&(_, count)| {
             seen += count;
@@ -101,9 +104,10 @@ impl std::fmt::Display for Spread {
         let show = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.0}"));
         write!(
             f,
-            "p50 {} p99 {} max {} ms",
+            "p50 {} p99 {} p99.99 {} max {} ms",
             show(self.p50),
             show(self.p99),
+            show(self.p9999),
             show(self.max)
         )
     }
@@ -142,9 +146,12 @@ mod tests {
             Spread {
                 p50: Some(50.2),
                 p99: Some(99.0),
+                p9999: None,
                 max: None
             }
         );
+        assert_eq!(of(10_000, 1..=9_999).spread().p9999, Some(9_999.0));
+        assert_eq!(of(10_000, 1..=9_998).spread().p9999, None);
         assert_eq!(of(100, 1..=98).spread().p99, None);
         assert_eq!(Latencies::default().spread().p50, None);
     }

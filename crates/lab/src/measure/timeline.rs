@@ -16,6 +16,10 @@ pub struct Second {
     pub read: Latencies,
     /// Honest payments, until the load itself first sent them.
     pub lag: Latencies,
+    /// Payments through the SDK, until their payers had verified them.
+    pub sdk_confirm: Latencies,
+    /// The same payments, until their merchants had.
+    pub sdk_merchant: Latencies,
     /// How many receipts were verified during this second, whenever they were due.
     pub receipts: u64,
     /// How many transfers were sent again during this second.
@@ -53,16 +57,16 @@ impl Timeline {
         total
     }
 
-    /// The highest p99 of confirmation in any ten seconds, unless one is infinite.
-    pub fn worst_10s_p99_ms(&self) -> Option<f64> {
+    /// The highest p99 of some `work` in any ten seconds, unless one is infinite.
+    pub fn worst_10s_p99_ms(&self, work: fn(&Second) -> &Latencies) -> Option<f64> {
         let loaded = self
             .seconds
             .iter()
-            .rposition(|second| second.confirm.due > 0)?
+            .rposition(|second| work(second).due > 0)?
             + 1;
         let windows = self.seconds[..loaded].windows(loaded.min(10));
         windows
-            .map(|window| Latencies::sum(window.iter().map(|second| &second.confirm)))
+            .map(|window| Latencies::sum(window.iter().map(work)))
             .filter(|window| window.due > 0)
             .try_fold(0.0, |worst: f64, window| {
                 Some(worst.max(window.spread().p99?))
@@ -77,6 +81,8 @@ impl Second {
         self.unstick.merge(&other.unstick);
         self.read.merge(&other.read);
         self.lag.merge(&other.lag);
+        self.sdk_confirm.merge(&other.sdk_confirm);
+        self.sdk_merchant.merge(&other.sdk_merchant);
         self.receipts += other.receipts;
         self.resent += other.resent;
     }

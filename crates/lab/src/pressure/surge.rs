@@ -115,6 +115,7 @@ impl Surge {
             })
         };
         let rows = Rows {
+            sdk_payers: Vec::new(),
             rows: Box::new((0..count).map(row)),
             count,
             span,

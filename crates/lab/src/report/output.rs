@@ -58,6 +58,8 @@ impl Report {
                 "settled": settled[index].saturating_sub(index.checked_sub(1).map_or(0, |before| settled[before])),
                 "backlog": backlog[index],
                 "confirm_ms": second.confirm.spread(),
+                "sdk_confirm_ms": second.sdk_confirm.spread(),
+                "sdk_merchant_ms": second.sdk_merchant.spread(),
                 "settle_ms": second.settle.spread(),
                 "unstick_ms": second.unstick.spread(),
                 "read_ms": second.read.spread(),
@@ -108,6 +110,7 @@ impl fmt::Display for Figures {
             "confirmed  {confirmed} of {offered}: {}; worst ten seconds' p99 {worst}",
             self.confirm_ms
         )?;
+        write!(f, "{}", self.sdk)?;
         writeln!(f, "settled    {rate} a second: {}", self.settle_ms)?;
         writeln!(
             f,
@@ -120,6 +123,8 @@ impl fmt::Display for Figures {
             f,
             "drained    at {drained} a second; {batched} batched for each confirmed"
         )?;
+        let bytes = show(self.link_bytes_per_transfer);
+        writeln!(f, "link       {bytes} bytes a transfer")?;
         writeln!(f, "load       late by {}", self.load_lag_ms)?;
         writeln!(f, "unstuck    {unstuck} of {crashed}: {}", self.unstick_ms)?;
         writeln!(f, "read       {reads}: {}", self.read_ms)?;

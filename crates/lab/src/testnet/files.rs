@@ -134,7 +134,14 @@ impl Files {
 
     /// The admin port of `node`.
     pub fn admin(&self, node: Node) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.spec.port(node) + 1).into()
+        // On the emulator, a node's loopback is not the lab's.
+        let own = self
+            .spec
+            .host(node)
+            .parse()
+            .ok()
+            .filter(|_| self.spec.is_emulated);
+        (own.unwrap_or(Ipv4Addr::LOCALHOST), self.spec.port(node) + 1).into()
     }
 
     /// Waits until every honest validator here votes, and every gateway here reaches a quorum, for as long
@@ -244,7 +251,7 @@ impl Files {
         let spec = &self.spec;
         spec.key(node).create(&home.join("key"))?;
 
-        let loopback = self.host.parse().ok().filter(IpAddr::is_loopback);
+        let loopback = spec.host(node).parse().ok().filter(IpAddr::is_loopback);
         let listen = SocketAddr::new(
             loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
             spec.port(node),

@@ -6,6 +6,7 @@ use super::{
     disks::Disks,
     process::{self, Process, Usage},
 };
+use crate::wan::Namespace;
 use anyhow::{Context, Result, bail, ensure};
 use lantern_protocol::wire::Phase;
 use std::{
@@ -32,6 +33,8 @@ pub struct Host {
     /// The cores of the nodes that may not use all of the lab's.
     cores: BTreeMap<Node, Cores>,
     starving: BTreeMap<Node, BusyLoops>,
+    /// Where the nodes run, on the emulator.
+    namespaces: BTreeMap<Node, Namespace>,
     logs: PathBuf,
     processes: BTreeMap<Node, Process>,
 }
@@ -39,6 +42,15 @@ pub struct Host {
 impl Host {
     /// Starts every node of the machine, each with its log in the folder `logs`.
     pub fn start(files: Files, logs: &Path) -> Result<Self> {
+        Self::start_in(files, logs, BTreeMap::new())
+    }
+
+    /// The same, with the nodes in these network `namespaces`.
+    pub fn start_in(
+        files: Files,
+        logs: &Path,
+        namespaces: BTreeMap<Node, Namespace>,
+    ) -> Result<Self> {
         fs::create_dir_all(logs)?;
         let monitor = Monitor::start(&files)?;
         let mut host = Self {
@@ -50,6 +62,7 @@ impl Host {
             upgraded: BTreeMap::new(),
             cores: BTreeMap::new(),
             starving: BTreeMap::new(),
+            namespaces,
             logs: logs.to_owned(),
             processes: BTreeMap::new(),
         };
@@ -95,7 +108,9 @@ impl Host {
     /// Starts `node`, unless it runs.
     pub fn revive(&mut self, node: Node) -> Result<()> {
         if !self.processes.contains_key(&node) {
-            let start = || Process::start(&self.command(node)?, &self.log(node));
+            let spawn = || Process::start(&self.command(node)?, &self.log(node));
+            let namespace = self.namespaces.get(&node);
+            let start = || namespace.map_or_else(spawn, |namespace| namespace.run(spawn));
             let process = self
                 .cores
                 .get(&node)

@@ -2,9 +2,10 @@
 //!
 //! A link that is delayed, or that some fault will break, goes through a [relay](super::relay) at its dialer's
 //! end. The others are left alone. Machines need not talk to agree on a partition: each follows the same plan.
+//! On the emulator there are no relays, and a broken link loses its packets.
 
 use super::{
-    Cores, Node,
+    Cores, Emulated, Node,
     relay::{Condition, Path},
 };
 use crate::faults::{Episode, Fault};
@@ -52,6 +53,8 @@ pub enum Dialer {
 /// One machine's relays. They stop when this is dropped.
 pub struct Links {
     wide_area: Option<WideArea>,
+    /// The emulator, if the network is on one.
+    pub emulated: Option<Emulated>,
     /// The nodes whose links some fault will break, and how.
     planned: BTreeSet<(Node, Fault)>,
     /// The faults that break links now.
@@ -161,6 +164,7 @@ impl Links {
         runtime.spawn(measure_lag(lag_ms.clone()));
         Ok(Self {
             wide_area,
+            emulated: None,
             planned: plan
                 .iter()
                 .map(|episode| (episode.node, episode.fault))
@@ -176,10 +180,12 @@ impl Links {
     pub fn set(&mut self, node: Node, fault: Option<Fault>) {
         self.in_force.remove(&node);
         self.in_force.extend(fault.map(|fault| (node, fault)));
+        let has = |node, fault| self.in_force.get(&node) == Some(&fault);
+        if let Some(emulated) = &self.emulated {
+            emulated.sever(|dialer, target| dialer.condition(target, has) != Condition::Up);
+        }
         for (dialer, target, switch) in &self.switches {
-            let condition = dialer.condition(*target, |node, fault| {
-                self.in_force.get(&node) == Some(&fault)
-            });
+            let condition = dialer.condition(*target, has);
             switch.send_if_modified(|old| std::mem::replace(old, condition) != condition);
         }
     }
@@ -209,6 +215,9 @@ impl Links {
 
     /// Where `dialer` must connect, to reach the port of `target` that is at `real`.
     pub fn endpoint(&mut self, dialer: Dialer, target: Node, real: &str) -> Result<String> {
+        if let Some(emulated) = &self.emulated {
+            return Ok(emulated.endpoint(dialer, target, real));
+        }
         let delay = self
             .wide_area
             .as_ref()

@@ -2,7 +2,11 @@
 //!
 //! All of that is appended to one file of JSON lines, so another process can read it, after a crash too.
 
-use super::{Files, MachineTime, Node, Usage, process::Thread};
+use super::{
+    Files, MachineTime, Node, Usage,
+    link_bytes::{self, LinkBytes},
+    process::Thread,
+};
 use crate::{
     line::{Line, lock},
     measure::steady_ms,
@@ -10,6 +14,7 @@ use crate::{
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_gateway::trace::{Profile, Totals, Trace};
+use lantern_net::NetworkFolder;
 use lantern_protocol::{Millis, wire::Status};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -71,6 +76,8 @@ pub enum Note {
     Mark(crate::faults::Mark),
     /// A node broke down by itself.
     Failure(String),
+    /// Gateways sent each validator so many bytes between two times of day, or else bytes that could not be counted.
+    Sent((Millis, Millis), Option<Vec<u64>>),
 }
 
 /// Samples nodes until it is dropped.
@@ -133,6 +140,17 @@ impl Monitor {
                         .clone()
                         .collect_traces(node, http.clone(), files.admin(node)),
                 );
+            }
+
+            if matches!(node, Node::Gateway(_)) && !files.spec.is_emulated {
+                let bytes =
+                    LinkBytes::new(&NetworkFolder::load(&files.home(node).join("network"))?);
+                tasks.spawn(shared.clone().count_sent(
+                    node,
+                    bytes,
+                    http.clone(),
+                    files.admin(node),
+                ));
             }
 
             let line = if let Node::Validator(id) = node {
@@ -204,14 +222,7 @@ impl Shared {
             Node::Gateway(_) => "lantern_gateway_batched_transfers_total ",
         };
         let read = async || {
-            let page = http
-                .get(format!("http://{admin}/metrics"))
-                .send()
-                .await
-                .ok()?
-                .text()
-                .await
-                .ok()?;
+            let page = metrics(&http, admin).await?;
             page.lines()
                 .find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
         };
@@ -229,6 +240,36 @@ impl Shared {
             let more = counter.rise(process, total);
             if std::mem::take(&mut is_first) || more > 0 {
                 self.note(&Note::Batched(node, more));
+            }
+        }
+    }
+
+    async fn count_sent(
+        self: Arc<Self>,
+        node: Node,
+        mut bytes: LinkBytes,
+        http: reqwest::Client,
+        admin: SocketAddr,
+    ) {
+        let mut since_ms = steady_ms();
+        loop {
+            tokio::time::sleep(METRICS_PERIOD).await;
+            let Some(process) = self.process(node) else {
+                continue;
+            };
+            let at_ms = steady_ms();
+            let ports = bytes.ports.clone();
+            let sockets = tokio::task::spawn_blocking(move || link_bytes::sockets(process, &ports));
+            let sockets = sockets.await.ok().flatten();
+
+            let page = match &sockets {
+                Some(sockets) if link_bytes::has_datagrams(sockets) => metrics(&http, admin).await,
+                _ => Some(String::new()),
+            };
+            if let Some(page) = page.filter(|_| self.process(node) == Some(process)) {
+                let sent = sockets.and_then(|sockets| bytes.rise(process, &sockets, &page));
+                self.note(&Note::Sent((since_ms, at_ms), sent));
+                since_ms = at_ms;
             }
         }
     }
@@ -330,6 +371,12 @@ impl Shared {
             }
         }
     }
+}
+
+/// The page of metrics of the node at `admin`.
+async fn metrics(http: &reqwest::Client, admin: SocketAddr) -> Option<String> {
+    let response = http.get(format!("http://{admin}/metrics")).send().await;
+    response.ok()?.text().await.ok()
 }
 
 /// The bytes of disk under `path`. A file that goes while it is being counted takes none.

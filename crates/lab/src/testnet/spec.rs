@@ -159,6 +159,8 @@ pub struct Spec {
     operators: u16,
     /// The first port. Each node has the next two: its own, and its admin port. Then each gateway has one for its siblings.
     pub port: u16,
+    /// Whether the hosts are the emulator's, and so all on one machine.
+    pub is_emulated: bool,
 }
 
 impl Shape {
@@ -233,6 +235,7 @@ impl Shape {
             gateway_hosts,
             operators,
             port,
+            is_emulated: false,
         })
     }
 
@@ -355,7 +358,7 @@ impl Spec {
         let lit = (0..self.validators).filter(|&id| self.conduct(id) != Conduct::Dark);
         lit.map(Node::Validator)
             .chain(self.gateways())
-            .filter(|&node| self.host(node) == host)
+            .filter(|&node| self.is_emulated || self.host(node) == host)
             .collect()
     }
 

@@ -44,6 +44,29 @@ pub struct Mix {
 impl Mix {
     /// The rows of `shard`.
     pub fn rows(self, funds: Funds, shard: Shard, seed: u64) -> Result<Rows> {
+        self.rows_beside_sdk(funds, shard, seed, 0)
+    }
+
+    /// The same, with the last wallets kept for `sdk_rate` payments a second through the SDK.
+    pub fn rows_beside_sdk(
+        self,
+        funds: Funds,
+        shard: Shard,
+        seed: u64,
+        sdk_rate: u64,
+    ) -> Result<Rows> {
+        let needed = sdk_rate
+            .div_ceil(shard.count)
+            .saturating_mul(self.seconds)
+            .saturating_mul(4 * shard.count);
+        ensure!(
+            funds.wallets >= needed,
+            "each SDK payment takes a wallet: give --wallets {needed}"
+        );
+        ensure!(
+            sdk_rate == 0 || funds.spendable() >= funds.reserve(),
+            "an SDK wallet pays one reserve, so its balance must cover two"
+        );
         ensure!(
             (0.0..=1.0).contains(&self.crash_rate),
             "--crash-rate is a share, from 0 to 1"
@@ -58,6 +81,7 @@ impl Mix {
         );
 
         let mut generator = Generator::new(self, funds, shard, seed);
+        let sdk_payers = generator.set_aside(shard.share(sdk_rate) * self.seconds);
         let merchants = generator.merchants.clone();
         let rows = (0..self.seconds).flat_map(move |second| generator.second(second));
         let count = shard.share(self.rate) * self.seconds;
@@ -66,6 +90,7 @@ impl Mix {
             count,
             span: self.seconds * SECOND,
             merchants,
+            sdk_payers,
         })
     }
 }
@@ -119,6 +144,15 @@ impl Generator {
             next_new: owned as u64 * shard.count + shard.index,
             arrivals: BinaryHeap::new(),
         }
+    }
+
+    /// Takes the shard's last `count` wallets, which then send no row.
+    fn set_aside(&mut self, count: u64) -> Vec<Wallet> {
+        let owned = self.spent.len() as u64;
+        self.spent[(owned - count) as usize..].fill(self.funds.spendable());
+        (owned - count..owned)
+            .map(|nth| nth * self.shard.count + self.shard.index)
+            .collect()
     }
 
     fn second(&mut self, second: u64) -> Vec<Result<Row>> {

@@ -165,7 +165,7 @@ impl Numbered {
 
 /// A reference that holds the time at which its transfer is due. Gateways pack their batches, so it is masked to look
 /// as random as a real one.
-fn reference(sender: &Address, sequence: u64, at_us: u64) -> Reference {
+pub fn reference(sender: &Address, sequence: u64, at_us: u64) -> Reference {
     let hash = Digest::of(&[&sender.0, &sequence.to_be_bytes()]);
     let mask = u64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer"));
     Reference((u128::from(mask) << 64 | u128::from(mask.rotate_left(3) ^ at_us)).to_be_bytes())

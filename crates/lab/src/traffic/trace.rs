@@ -18,6 +18,7 @@ pub fn read(path: &Path, shard: Shard) -> Result<Rows> {
     let span = rows.last().map_or(0, |row| row.at_us + 1);
     rows.retain(|row| shard.owns(row.from));
     Ok(Rows {
+        sdk_payers: Vec::new(),
         count: rows.len() as u64,
         span,
         merchants: Vec::new(),
