@@ -118,7 +118,7 @@ struct Run {
 
 impl Load {
     /// Signs ahead, dials and starts the checker, so that none of that is paid for by the first second.
-    pub fn arm(self, mut rows: Rows) -> Result<Armed> {
+    pub fn arm(self, mut rows: Rows, directory: wallets::Directory) -> Result<Armed> {
         let gateways = self.folder.peers.gateways.len();
         ensure!(
             !self.near.is_empty() && self.near.iter().all(|&near| near < gateways),
@@ -143,7 +143,7 @@ impl Load {
             near: self.near.clone(),
             span,
         };
-        let schedule = Schedule::start(Arc::new(self.folder.network.clone()), rows)?;
+        let schedule = Schedule::start(Arc::new(self.folder.network.clone()), directory, rows)?;
         Ok(Armed {
             load: self,
             schedule,

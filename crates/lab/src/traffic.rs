@@ -3,6 +3,7 @@
 //! It is fixed before the network is consulted, so a slow network cannot slow its own load.
 
 mod generator;
+mod quick;
 mod signer;
 mod trace;
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -23,9 +24,39 @@ pub type Wallet = u64;
 /// Are paid by the second transfer of each equivocation. No generated row names them, so they fund nothing by accident.
 pub const ACCOMPLICES: [Wallet; 2] = [u64::MAX, u64::MAX - 1];
 
+/// The name of the list of addresses, in a cache.
+const ADDRESSES: &str = "addresses";
+
 /// The key of `wallet`.
 pub fn key(wallet: Wallet) -> SecretKey {
-    SecretKey::from_public_seed(&Digest::of(&[b"lantern-lab/wallet", &wallet.to_le_bytes()]).0)
+    SecretKey::from_public_seed(&seed(wallet))
+}
+
+/// The seed of that key.
+pub fn seed(wallet: Wallet) -> [u8; 32] {
+    Digest::of(&[b"lantern-lab/wallet", &wallet.to_le_bytes()]).0
+}
+
+/// Finds wallets' addresses in a [list](Funds::list_addresses), and derives those that it lacks.
+#[derive(Default)]
+pub struct Directory(Option<fs::File>);
+
+impl Directory {
+    /// Uses the list at `path`, if there is one.
+    pub fn open(path: &Path) -> Self {
+        Self(fs::File::open(path).ok())
+    }
+
+    /// The address of `wallet`.
+    pub fn address(&self, wallet: Wallet) -> Address {
+        let listed = || {
+            let mut bytes = [0; 32];
+            let offset = wallet.checked_mul(32)?;
+            self.0.as_ref()?.read_exact_at(&mut bytes, offset).ok()?;
+            Some(Address(bytes))
+        };
+        listed().unwrap_or_else(|| key(wallet).address())
+    }
 }
 
 /// The first transfer of `wallet`: one unit, to itself.
@@ -99,12 +130,10 @@ impl Funds {
     ///
     /// Runs that share a cache take turns here, so none writes a blob that another is reading.
     pub fn opening(&self, cache: &Path) -> Result<Opening> {
-        let folder = cache.join(format!("{}-wallets-of-{}", self.wallets, self.balance));
+        let (folder, _turn) = self.take_turn(cache)?;
         let blobs = folder.join("state");
         let index = folder.join("state.json");
         fs::create_dir_all(&blobs).with_context(|| format!("creating {}", blobs.display()))?;
-        let turn = fs::File::open(&folder)?;
-        turn.lock().context("waiting for a turn at the cache")?;
 
         if let Some(state) = fs::read(&index)
             .ok()
@@ -113,21 +142,49 @@ impl Funds {
             return Ok(Opening { state, blobs });
         }
 
-        let state = write_state(&blobs, std::iter::once(Ok(self.accounts())))
+        let state = write_state(&blobs, std::iter::once(Ok(self.accounts(&folder))))
             .context("writing the opening state")?;
         // Written last, so that an interrupted derivation is never taken for a whole one.
         fs::write(index, serde_json::to_vec(&state)?)?;
         Ok(Opening { state, blobs })
     }
 
-    fn accounts(&self) -> impl Iterator<Item = Account> {
-        let numbers = (0..self.wallets as usize).into_par_iter();
-        let mut addresses: Vec<Address> = numbers
-            .map(|wallet| key(wallet as Wallet).address())
-            .collect();
+    /// Lists the funded wallets' addresses in `cache`, by number, unless that has been done. Returns the list's path.
+    pub fn list_addresses(&self, cache: &Path) -> Result<PathBuf> {
+        let (folder, _turn) = self.take_turn(cache)?;
+        let path = folder.join(ADDRESSES);
+        if !path.exists() {
+            let unfinished = path.with_extension("new");
+            fs::write(&unfinished, self.addresses(&folder).as_flattened())?;
+            fs::rename(unfinished, &path)?;
+        }
+        Ok(path)
+    }
+
+    /// These funds' folder in `cache`, and a lock on it.
+    fn take_turn(&self, cache: &Path) -> Result<(PathBuf, fs::File)> {
+        let folder = cache.join(format!("{}-wallets-of-{}", self.wallets, self.balance));
+        fs::create_dir_all(&folder).with_context(|| format!("creating {}", folder.display()))?;
+        let turn = fs::File::open(&folder)?;
+        turn.lock().context("waiting for a turn at the cache")?;
+        Ok((folder, turn))
+    }
+
+    fn addresses(&self, folder: &Path) -> Vec<[u8; 32]> {
+        let open = || Directory::open(&folder.join(ADDRESSES));
+        (0..self.wallets as usize)
+            .into_par_iter()
+            .map_init(open, |directory, wallet| {
+                directory.address(wallet as Wallet).0
+            })
+            .collect()
+    }
+
+    fn accounts(&self, folder: &Path) -> impl Iterator<Item = Account> {
+        let mut addresses = self.addresses(folder);
         addresses.par_sort_unstable();
         addresses.into_iter().map(|address| Account {
-            address,
+            address: Address(address),
             balance: self.balance,
             ..Account::default()
         })

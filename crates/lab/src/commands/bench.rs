@@ -155,7 +155,7 @@ pub async fn play_beside(
             away: scenario.clients.away(&plan),
             comparison,
         };
-        armed.push(load.arm(rows)?);
+        armed.push(load.arm(rows, host.files.directory())?);
     }
     join_all(armed.iter().map(Armed::filled)).await;
 

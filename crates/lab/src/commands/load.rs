@@ -92,7 +92,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<ExitCode> {
         away: args.away,
         comparison,
     };
-    let armed = load.arm(rows)?;
+    let armed = load.arm(rows, files.directory())?;
     let clock = match clock {
         Some(clock) => clock,
         None => armed.soonest().await?,

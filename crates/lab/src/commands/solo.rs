@@ -207,7 +207,11 @@ impl Args {
     ) -> Result<Vec<Gateway>> {
         eprintln!("signing ahead");
         let arm = |index: u16| {
-            let schedule = Schedule::start(Arc::new(network.clone()), self.rows(spec, index)?)?;
+            let schedule = Schedule::start(
+                Arc::new(network.clone()),
+                <_>::default(),
+                self.rows(spec, index)?,
+            )?;
             Ok(Gateway::arm(
                 stage.clone(),
                 index,

@@ -122,7 +122,10 @@ impl Surge {
             merchants: Vec::new(),
         };
         // All of it, since a surge comes faster than the lab can sign.
-        let (mut schedule, mut unsent) = (Schedule::start(network, rows)?, VecDeque::new());
+        let (mut schedule, mut unsent) = (
+            Schedule::start(network, <_>::default(), rows)?,
+            VecDeque::new(),
+        );
         while !schedule.finished() {
             match schedule.take(Micros::MAX)? {
                 Some(due) => unsent.push_back(due),

@@ -4,13 +4,14 @@
 //! lab.json          the spec, and which host this is
 //! network/          the network folder
 //! opening/          the opening state, if it is not the cache's
+//! addresses         a link to the cache's list of wallets, beside a gateway
 //! validator-3/      config.toml, key, store/, and a network folder of its own
 //! ```
 //!
 //! Each node has its own network folder, so that its links can be routed through relays.
 
 use super::{Conduct, Dialer, Links, Node, Spec, process};
-use crate::wallets::Opening;
+use crate::wallets::{Directory, Opening};
 use anyhow::{Context, Result, ensure};
 use lantern_gateway::Sibling;
 use lantern_net::NetworkFolder;
@@ -26,6 +27,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+const ADDRESSES: &str = "addresses";
 const MARKER: &str = "lab.json";
 /// In a gateway's folder: the network folder of the loads beside it, if their links go through relays.
 const CLIENTS: &str = "clients";
@@ -74,6 +76,15 @@ impl Files {
 
     /// Derives the opening state, with the help of `cache`, and sets the host's nodes up on it.
     pub fn found(&self, cache: &Path) -> Result<Opening> {
+        // Loads run beside gateways.
+        if self
+            .nodes()
+            .iter()
+            .any(|node| matches!(node, Node::Gateway(_)))
+        {
+            let list = self.spec.funds.list_addresses(cache)?;
+            symlink(absolute(list)?, self.root.join(ADDRESSES))?;
+        }
         let opening = self.spec.opening(cache, &self.root.join("opening"))?;
         self.set_up(opening.state, Some(&opening.blobs))?;
         Ok(opening)
@@ -110,6 +121,11 @@ impl Files {
     /// The network, at its real addresses.
     pub fn folder(&self) -> Result<NetworkFolder> {
         Ok(NetworkFolder::load(&self.root.join("network"))?)
+    }
+
+    /// Where a load here finds addresses.
+    pub fn directory(&self) -> Directory {
+        Directory::open(&self.root.join(ADDRESSES))
     }
 
     /// The nodes of this machine.

@@ -3,10 +3,10 @@
 //! A sender's rows take its sequence numbers in order. The signer runs a bounded way ahead, so a run of
 //! any length fits in memory.
 
-use super::{Act, Row, Rows};
+use super::{Act, Row, Rows, quick};
 use crate::{
     measure::Micros,
-    wallets::{self, Wallet},
+    wallets::{Directory, Wallet},
 };
 use anyhow::Result;
 use lantern_protocol::{Address, Digest, Network, Reference, SignedTransfer, Transfer};
@@ -44,11 +44,12 @@ pub struct Schedule {
 
 impl Schedule {
     /// Starts signing `rows`, on up to half of the machine's cores.
-    pub fn start(network: Arc<Network>, rows: Rows) -> Result<Self> {
+    pub fn start(network: Arc<Network>, directory: Directory, rows: Rows) -> Result<Self> {
         let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 12);
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(threads)
             .build()?;
+        let directory = Arc::new(directory);
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
             let mut rows = rows.rows.peekable();
@@ -62,10 +63,8 @@ impl Schedule {
                         .take(CHUNK)
                         .map(|row| row.map(|row| senders.number(row)));
                     let chunk = chunk.collect::<Result<Vec<_>>>();
-                    let network = network.clone();
-                    let sign = move |chunk: Vec<Numbered>| {
-                        chunk.into_iter().map(|row| row.sign(&network)).collect()
-                    };
+                    let (network, directory) = (network.clone(), directory.clone());
+                    let sign = move |chunk| sign(&network, &directory, chunk);
                     let (tell, told) = oneshot::channel();
                     pool.spawn(move || _ = tell.send(chunk.map(sign)));
                     signing.push_back(told);
@@ -140,27 +139,25 @@ impl Senders {
     }
 }
 
-impl Numbered {
-    fn sign(self, network: &Network) -> Due {
-        let Self {
-            row,
-            sequence,
-            tainted,
-        } = self;
-        let key = wallets::key(row.from);
+fn sign(network: &Network, directory: &Directory, chunk: Vec<Numbered>) -> Vec<Due> {
+    let unsigned = |&Numbered { row, sequence, .. }: &Numbered| {
+        let sender = directory.address(row.from);
         let transfer = Transfer {
-            sender: key.address(),
+            sender,
             sequence,
-            recipient: wallets::key(row.to).address(),
+            recipient: directory.address(row.to),
             amount: row.amount,
-            reference: reference(&key.address(), sequence, row.at_us),
+            reference: reference(&sender, sequence, row.at_us),
         };
-        Due {
-            row,
-            signed: transfer.sign(network, &key),
-            tainted,
-        }
-    }
+        (row.from, transfer)
+    };
+    let signed = quick::sign_all(network, &Vec::from_iter(chunk.iter().map(unsigned)));
+    let due = |(Numbered { row, tainted, .. }, signed)| Due {
+        row,
+        signed,
+        tainted,
+    };
+    chunk.into_iter().zip(signed).map(due).collect()
 }
 
 /// A reference that holds the time at which its transfer is due. Gateways pack their batches, so it is masked to look
