@@ -1,6 +1,6 @@
 //! Carries packets between the hosts' devices, and times itself.
 //!
-//! The devices are shared out among *lanes*: one for each region, and one for the lab. A lane has a thread for each
+//! The devices are dealt out to *lanes*, and the lab has one to itself. A lane has a thread for each
 //! direction. One reads what its hosts send and decides each packet's fate. The other holds what they are to receive until
 //! it is due. Both work in ticks, since to wake for each packet would cost more than to carry it.
 
@@ -18,6 +18,7 @@ use std::{
     mem::take,
     net::Ipv4Addr,
     os::fd::AsFd,
+    process::Command,
     sync::{
         Arc, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -29,7 +30,6 @@ use std::{
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 const MTU: usize = 1_500;
-const LANES: usize = Region::ALL.len() + 1;
 /// A packet waits half of this at each end, on average, which is taken off its delay.
 const TICK: Duration = Duration::from_micros(500);
 /// A packet that the emulator itself holds up for longer than this counts as late.
@@ -135,7 +135,8 @@ impl Fabric {
 
     /// Starts the threads.
     pub fn start(self: &Arc<Self>, impairments: &Impairments, seed: u64) -> Result<()> {
-        let (lanes, arrivals): (Vec<_>, Vec<_>) = (0..LANES).map(|_| channel()).unzip();
+        let (lanes, arrivals): (Vec<_>, Vec<_>) =
+            (0..=self.host_lanes()).map(|_| channel()).unzip();
         for (lane, arrivals) in arrivals.into_iter().enumerate() {
             let losses = Losses::new(impairments, seed.rotate_left(8) ^ lane as u64);
             let lanes = lanes.clone();
@@ -153,14 +154,26 @@ impl Fabric {
         let fabric = self.clone();
         thread::Builder::new().name(name.into()).spawn(move || {
             // A late emulator looks like a slow network, so it goes before what it serves, if it may.
-            _ = rustix::process::nice(-15);
+            let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
+            _ = Command::new("chrt")
+                .args(["--rr", "--pid", "1", &thread])
+                .output();
             work(&fabric);
         })?;
         Ok(())
     }
 
+    /// A batch reaches all of a region's validators at once. With an odd number of lanes, they are in different ones.
+    fn host_lanes(&self) -> usize {
+        (self.regions.len() / 12).clamp(3, 15) | 1
+    }
+
     fn lane(&self, port: usize) -> usize {
-        (self.regions.get(port)).map_or(LANES - 1, |&region| region as usize)
+        if port < self.regions.len() {
+            port % self.host_lanes()
+        } else {
+            self.host_lanes()
+        }
     }
 
     /// Reads all that the hosts of `lane` send, and hands what survives to the `lanes` of its receivers.
@@ -171,7 +184,7 @@ impl Fabric {
             .map(|device| PollFd::new(device.as_fd(), PollFlags::POLLIN))
             .collect();
         let mut empty_at = vec![Instant::now(); devices.len()];
-        let mut outgoing: [Vec<Packet>; LANES] = Default::default();
+        let mut outgoing: Vec<Vec<Packet>> = lanes.iter().map(|_| Vec::new()).collect();
         let (mut buffer, mut number) = ([0; MTU], 0);
 
         while !self.is_over.load(Relaxed) {
