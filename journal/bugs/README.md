@@ -307,5 +307,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z380](Z380-clocks-set-as-validators-lose-each-other.md) |  | Slow clocks that were set as validators lost each other stopped payments | Fixed |
 | [Z381](Z381-the-simulator-misjudged-snapshots-and-twins.md) |  | The simulator misjudged a resumed snapshot, and a twin | Fixed |
 | [Z340](Z340-paid-without-a-receipt.md) |  | A payout whose slot a rival had taken was called paid, once the receipt was pruned | Fixed |
-| [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Open |
 | [Z420](Z420-a-gateway-hid-a-frozen-recipient.md) |  | One gateway could hide that a recipient was frozen | Fixed |
+| [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Fixed |
+| [Z430](Z430-an-old-read-frees-a-held-payout.md) |  | A read from before a second thaw freed a held payout, which could be paid twice | Fixed |
+| [Z431](Z431-a-slow-opening-is-followed-by-another.md) |  | An opening that settled late was followed by another | Fixed |

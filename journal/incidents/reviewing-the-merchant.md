@@ -28,8 +28,6 @@ A reviewer who had not written them read these changes, and wrote tests for what
 
 ## Suspected, and not tested
 
-- If only a rival wins in a closed lane, in a slot where the books have no payout, and its receipt is gone, then the balance is too high. A write-off does nothing then.
-- A payout that a write-off has sent back for approval ranks below its old signature. If that entry is replayed, as when a table is begun anew, the payout is confirmed. Signing halts then.
 - After a restore that has lost the send log too, a person's refund comes back as `discovered`, and `refund_late` may ask for that money again. Signing is halted then, and the new refund is among the pending payouts that the operator must check.
 
 ## The look at a recipient

@@ -7,7 +7,7 @@ use harness::{Net, Process, Server, eventually, votes::votes_for};
 use lantern_merchant::Config;
 use lantern_protocol::{Address, Lane, Reference, Transfer};
 use serde_json::{Value, json};
-use std::fs;
+use std::{fs, process::Stdio};
 use tokio::runtime::Runtime;
 
 /// Bob's wallet has 1,000.00, and the reserve is 0.10.
@@ -52,7 +52,7 @@ impl Exchange {
         let mut command = self.net.command("merchant");
         self.service = Some(Process::spawn(
             command
-                .stdout(std::process::Stdio::null())
+                .stdout(Stdio::null())
                 .env("RUNTIME_DIRECTORY", ".")
                 .stderr(log.unwrap()),
         ));
@@ -332,6 +332,81 @@ fn an_operator_opens_a_lane_and_what_was_signed_before_pays_nobody() {
         exchange.net.balance(exchange.config.account),
         FUNDS - 300 - RESERVE
     );
+}
+
+/// Whoever contests the slot has also signed two openings of lane 1, which deadlock in their turn.
+#[test]
+fn rival_openings_are_passed_by_a_higher_one_which_holds_the_same_payout() {
+    let mut exchange = Exchange::open();
+    exchange.copy_books("merchant.db", "backup.db");
+    let next = exchange.paid("first", 100)["sequence"].as_u64().unwrap() + 1;
+    let [one, other] =
+        [300, 400].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
+    exchange.plant("bob", &[one, one, other, other]);
+    let [one, other] = [1_000, 2_000].map(|base| Transfer::opening(exchange.lane(1), base));
+    exchange.plant("bob", &[one, one, other, other]);
+
+    let held = exchange.withdraw("held", 500);
+    for key in ["later", "after a restore"] {
+        exchange.once("treasury", "lane", 2.into());
+        exchange.paid(key, 200);
+        eventually("it is held", || {
+            exchange.get("treasury")["held"][0]["payouts"] == json!([held])
+        });
+        exchange.copy_books("backup.db", "merchant.db");
+    }
+    exchange.payout_once(&held, "signed");
+    exchange.assert_paid_and_balanced(500);
+}
+
+#[test]
+fn twins_on_one_table_thaw_at_once_and_pay_each_request_once() {
+    if std::env::var_os("LANTERN_TEST_TABLE").is_none() {
+        return;
+    }
+    let mut exchange = Exchange::open();
+    exchange.copy_books("merchant.db", "twin.db");
+    exchange.copy_books("merchant.db", "backup.db");
+    let next = exchange.paid("first", 100)["sequence"].as_u64().unwrap() + 1;
+    let [one, other] =
+        [300, 400].map(|amount| exchange.by_hand(next, exchange.net.address("shop"), amount));
+    exchange.plant("bob", &[one, one, other, other]);
+    let held = exchange.withdraw("held", 500);
+    exchange.payout_once(&held, "signed");
+
+    let settings = fs::read_to_string(exchange.net.path("merchant.toml")).unwrap();
+    let listen = harness::reserve_address().to_string();
+    let settings = settings.replace(&exchange.config.listen.to_string(), &listen);
+    fs::write(
+        exchange.net.path("twin.toml"),
+        settings.replace("merchant.db", "twin.db"),
+    )
+    .unwrap();
+    let mut command = exchange.net.command("merchant --config twin.toml");
+    let _twin = Process::spawn(
+        command
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .env("RUNTIME_DIRECTORY", "."),
+    );
+
+    eventually("an opening is signed", || {
+        let newest = exchange.get("payouts?kind=upkeep&newest=true");
+        newest[0]["sequence"].as_u64() >= Some(exchange.lane(1).first())
+    });
+    exchange.copy_books("backup.db", "merchant.db");
+    for url in [
+        exchange.config.public_url.clone(),
+        format!("http://{listen}"),
+    ] {
+        exchange.config.public_url = url;
+        exchange.paid("later", 200);
+        eventually("it is held", || {
+            exchange.get("treasury")["held"][0]["payouts"] == json!([held])
+        });
+        exchange.assert_paid_and_balanced(300);
+        exchange.once("treasury", "lane", 1.into());
+    }
 }
 
 #[test]

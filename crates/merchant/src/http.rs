@@ -52,12 +52,11 @@ const SHOP_WEIGHT: u32 = 4;
 
 /// The server for the routes, or for a site that includes them.
 pub fn server(listener: TcpListener, config: &Config) -> Server {
-    let body_bytes = |path: &str| {
-        if path == "/v1/receipts" {
-            RECEIPT_BYTES
-        } else {
-            BODY_BYTES
-        }
+    let body_bytes = |path: &str| match path {
+        "/v1/receipts" => RECEIPT_BYTES,
+        // A page of ids, even if they are indented.
+        "/v1/payouts/resolve" => 2 * BODY_BYTES,
+        _ => BODY_BYTES,
     };
 
     let hashes = config.keys.iter().map(|key| key.sha256);
@@ -100,6 +99,7 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(payouts::payout_receipt))
         .routes(routes!(payouts::approve_payout))
         .routes(routes!(payouts::resolve_payout))
+        .routes(routes!(payouts::resolve_payouts))
         .routes(routes!(payouts::cancel_payout))
         .routes(routes!(payouts::sweep))
         .routes(routes!(payouts::treasury))

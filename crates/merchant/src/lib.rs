@@ -45,7 +45,7 @@ pub use http::openapi_json;
 pub use invoice::{Exception, Hold, Invoice, Status, Terms};
 pub use keeping::Enrolment;
 pub use keys::{ApiKey, Scope};
-pub use payout::{Payout, PayoutKind, PayoutStatus};
+pub use payout::{Payout, PayoutKind, PayoutStatus, Vouched};
 pub use webhooks::Endpoint;
 
 use books::{Books, Order};
@@ -165,6 +165,7 @@ impl Merchant {
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("closed lanes", self.clone(), treasury::tend));
+        tasks.spawn(keep("written off", self.clone(), treasury::search_again));
         tasks.spawn(keep("heartbeat", self.clone(), treasury::heartbeat));
         let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
         tasks.spawn(keep("watch", self.clone(), watch));

@@ -4,9 +4,9 @@
 //! validators refuse would hold its slot, and so every later payout, for ever.
 
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Terms,
+    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Terms, Vouched,
     answers::patiently,
-    books::{Order, lane_of},
+    books::{Order, PAGE, lane_of},
     keys::Caller,
     records::{Payment, check_text},
 };
@@ -139,7 +139,7 @@ impl Merchant {
         self.books.approve_payout(payout.id, caller.name()).await
     }
 
-    /// Says whether a discovered payout that looks like this one has `paid` it.
+    /// Says whether a discovered payout that looks like this one, or a slot that was written off, has `paid` it.
     pub(crate) async fn resolve_payout(
         &self,
         caller: &Caller,
@@ -148,9 +148,28 @@ impl Merchant {
     ) -> Result<Payout, Error> {
         caller.needs(&[Scope::Approve])?;
         let payout: Payout = self.look_up(id).await?;
+        let is_repeat = payout.vouched_as.is_some() && self.books.twin_of(&payout).await?.is_none();
+        if payout.written_off_at.is_some() || is_repeat {
+            return Ok(self.vouch(caller, &[payout.id], paid).await?.remove(0));
+        }
         self.books
             .resolve_payout(payout.id, caller.name(), paid)
             .await
+    }
+
+    /// Says whether payouts whose slots were written off were `paid`.
+    pub(crate) async fn vouch(
+        &self,
+        caller: &Caller,
+        ids: &[Reference],
+        paid: bool,
+    ) -> Result<Vec<Payout>, Error> {
+        caller.needs(&[Scope::Approve])?;
+        if !(1..=PAGE).contains(&ids.len()) {
+            return Err(Error::Invalid(format!("Name 1 to {PAGE} payouts.")));
+        }
+        let word = if paid { Vouched::Paid } else { Vouched::Unpaid };
+        patiently(|| self.books.vouch(ids, caller.name(), word)).await
     }
 
     pub(crate) async fn halt_for(&self, caller: &Caller) -> Result<(), Error> {

@@ -15,7 +15,10 @@
 //! A withdrawal may instead carry a reference that its customer chose, and ids can be guessed or read in the history.
 //! So every id begins with [`ID_PREFIX`], and no chosen reference may. A customer's transfer then names no payout.
 
-use crate::records::{Amount, Metadata};
+use crate::{
+    Error,
+    records::{Amount, Metadata},
+};
 use lantern_protocol::{Address, Digest, Millis, Reference, Transfer, decimal};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
@@ -63,6 +66,16 @@ pub enum PayoutStatus {
     Cancelled,
 }
 
+/// What an operator has said of a payout whose slot was written off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Vouched {
+    /// Its transfer had that slot.
+    Paid,
+    /// Another had, so it could be signed again, or cancelled.
+    Unpaid,
+}
+
 /// Money that leaves the account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payout {
@@ -100,7 +113,7 @@ pub struct Payout {
     pub created_at: u64,
     /// When it was approved.
     pub approved_at: Option<u64>,
-    /// When the books recorded its receipt.
+    /// When the books recorded its receipt, or wrote its slot off.
     pub confirmed_at: Option<u64>,
     /// No transfer below this sequence number paid it: a second key has resolved so, or it was cancelled then.
     pub resolved_below: Option<u64>,
@@ -110,6 +123,12 @@ pub struct Payout {
     pub key_hash: Option<Reference>,
     /// For a refund, what was left of its payment when it was asked for.
     pub refundable: Option<Amount>,
+    /// When its slot was written off. While it is `signed` with this set, nobody knows whether it was paid.
+    pub written_off_at: Option<u64>,
+    /// What an operator then said of it. That is their word, and no proof.
+    pub vouched_as: Option<Vouched>,
+    /// The name of the API key that said so.
+    pub vouched_by: Option<String>,
     /// Its place in lists: a record that is stored later has a higher one. It is 0 for those from before version 6 of the books.
     #[serde(default)]
     pub position: u64,
@@ -146,6 +165,9 @@ impl Payout {
             made_at: None,
             key_hash: None,
             refundable: None,
+            written_off_at: None,
+            vouched_as: None,
+            vouched_by: None,
             // Saving it lowers this to the position of that write.
             position: u64::MAX,
         }
@@ -197,6 +219,27 @@ impl Payout {
         self.is_cancellable() || self.status == PayoutStatus::Signed
     }
 
+    /// Whether a slot that was written off may have paid it, and nobody has said if it did.
+    pub fn is_in_doubt(&self) -> bool {
+        self.status == PayoutStatus::Signed && self.written_off_at.is_some()
+    }
+
+    /// That slot: its own, or else a rival's.
+    pub(crate) fn slot_in_doubt(&self) -> Option<u64> {
+        let slot = self.sequence.or(self.resolved_below);
+        slot.filter(|_| self.is_in_doubt())
+    }
+
+    /// Refuses the API key that asked for it.
+    pub(crate) fn needs_second_key(&self, key: &str) -> Result<(), Error> {
+        if self.requested_by.as_deref() == Some(key) {
+            return Err(Error::Forbidden(
+                "The key that asked for a payout cannot approve it.".into(),
+            ));
+        }
+        Ok(())
+    }
+
     /// Whether `transfer`, which is from the account, moves what this asks for.
     pub(crate) fn is_paid_by(&self, transfer: &Transfer) -> bool {
         self.transfer(transfer.sender, transfer.sequence) == *transfer
@@ -225,7 +268,27 @@ impl Payout {
     pub(crate) fn unsigned(&self) -> Self {
         Self {
             sequence: None,
+            written_off_at: None,
             ..self.moved_to(PayoutStatus::Unsigned)
+        }
+    }
+
+    /// A copy whose transfer can never move money. What the books did not ask for, they do not sign again.
+    pub(crate) fn released(&self) -> Self {
+        match self.kind {
+            PayoutKind::Discovered | PayoutKind::Upkeep => {
+                self.unsigned().moved_to(PayoutStatus::Cancelled)
+            }
+            _ => self.unsigned(),
+        }
+    }
+
+    /// A copy that is in doubt from `now` on.
+    pub(crate) fn written_off(&self, now: Millis) -> Self {
+        let problem = "its slot was written off, and a second key must say whether it was paid";
+        Self {
+            written_off_at: Some(now),
+            ..self.held_in(PayoutStatus::Signed, problem)
         }
     }
 

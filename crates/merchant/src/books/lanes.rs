@@ -165,14 +165,17 @@ impl Books {
 
     /// Frees each payout whose transfer the `closed` rows can never pay, and notes what they hold. Gives what is left
     /// of all that is signed and undecided.
+    ///
+    /// The rows are all those below the lane `top`. They say nothing of it, though the books may have closed it since.
     pub async fn review_holds(
         &self,
         rules: Rules,
         closed: &[Row],
+        top: u16,
         shown: &[SignedTransfer],
     ) -> Result<Known, Error> {
         let mut write = self.write_payouts().await?;
-        let top = lane_of(write.treasury.next_sequence);
+        let top = top.min(lane_of(write.treasury.next_sequence));
         let mut has_news = false;
         // It had closed before the books were opened, or its transfers were written off.
         for row in closed.iter().filter(|row| row.lane() < top) {
@@ -256,7 +259,8 @@ impl PayoutWrite<'_> {
         }
         store(&mut self.inner.db, FLOORS, &self.floors).await?;
         for payout in self.by_slot(next..above.first()).await?.into_values() {
-            if payout.status == PayoutStatus::Signed && self.latest(payout.id).is_none() {
+            let is_under_way = payout.status == PayoutStatus::Signed && !payout.is_in_doubt();
+            if is_under_way && self.latest(payout.id).is_none() {
                 self.save(Some(&payout), payout.held_in(payout.status, HELD));
             }
         }
@@ -273,7 +277,7 @@ impl PayoutWrite<'_> {
 
     /// The payouts that are signed and undecided, by their transfers.
     async fn signed_payouts(&mut self) -> Result<HashMap<Transfer, Payout>, Error> {
-        let clause = "WHERE confirmed_at IS NULL AND status = 'signed'";
+        let clause = "WHERE confirmed_at IS NULL AND status = 'signed' AND written_off_at IS NULL";
         let payouts: Vec<Payout> = sql::select(&mut self.inner.db, clause, &[]).await?;
         let by_transfer = |it: Payout| Some((it.transfer(self.treasury.id, it.sequence?), it));
         Ok(payouts.into_iter().filter_map(by_transfer).collect())
@@ -288,7 +292,7 @@ impl PayoutWrite<'_> {
 
     /// Adds to the rivals, and drops those that are not `alive` or whose slots the books have the winners of. No gateway
     /// can make them forget one. Gives them, and says whether they have changed.
-    async fn update_rivals(
+    pub(super) async fn update_rivals(
         &mut self,
         shown: &[SignedTransfer],
         alive: impl Fn(&Transfer) -> bool,

@@ -53,6 +53,17 @@ pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
             db.execute(statements).await?;
         }
     }
+
+    // Books of version 6 exist both with these columns and without.
+    let has_vouching = if sql::is_sqlite(db) {
+        "SELECT count(*) FROM pragma_table_info('payouts') WHERE name = 'vouched_by'"
+    } else {
+        "SELECT count(*) FROM pg_attribute WHERE attrelid = to_regclass('payouts') AND attname = 'vouched_by'"
+    };
+    if sql::count(db, has_vouching).await? == 0 {
+        db.execute(include_str!("../../migrations/6-vouching.sql"))
+            .await?;
+    }
     Ok(())
 }
 

@@ -569,13 +569,15 @@ impl<'a> Write<'a> {
 
 /// How far a payout has got. No restore takes one back.
 ///
-/// A payout that loses its slot may be signed for a later one, or cancelled. So those two are ordered by slot.
+/// A payout that loses its slot may be signed for a later one, or cancelled. So those are ordered by slot.
 fn progress(payout: &Payout) -> impl Ord + use<> {
     let stage = match payout.status {
-        PayoutStatus::Confirmed => (2, None, false),
-        PayoutStatus::Signed => (1, payout.sequence, true),
-        PayoutStatus::Cancelled => (1, payout.resolved_below, false),
-        _ => (0, None, false),
+        PayoutStatus::Confirmed => (2, None, 0),
+        PayoutStatus::Signed if payout.is_in_doubt() => (1, payout.slot_in_doubt(), 3),
+        PayoutStatus::Signed => (1, payout.sequence, 2),
+        PayoutStatus::Cancelled => (1, payout.resolved_below, 1),
+        _ if payout.vouched_as.is_some() => (1, payout.resolved_below, 0),
+        _ => (0, None, 0),
     };
     let (approved, claimed) = (payout.approved_by.is_some(), payout.requested_by.is_some());
     (stage, payout.resolved_below, approved, claimed)
@@ -627,7 +629,9 @@ impl PayoutWrite<'_> {
 
         // A signature that is not in the run has either been confirmed since, or was not sent from here.
         let without_signature = |payout: Payout| match payout.status {
-            PayoutStatus::Signed if sent_for(&payout).is_none() => payout.unsigned(),
+            PayoutStatus::Signed if sent_for(&payout).is_none() && !payout.is_in_doubt() => {
+                payout.unsigned()
+            }
             _ => payout,
         };
         let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
@@ -647,7 +651,7 @@ impl PayoutWrite<'_> {
         let mut holders = self.by_slot(span).await?;
 
         let mut decided = BTreeSet::new();
-        let mut outbox = Vec::new();
+        let (mut outbox, mut vacated) = (Vec::new(), Vec::new());
         for mut payout in logged {
             let stored = self.latest(payout.id).or(known.get(&payout.id)).cloned();
             let is_unclaimed = |it: &&Payout| it.sequence.is_some() && it.requested_by.is_none();
@@ -679,7 +683,7 @@ impl PayoutWrite<'_> {
                 holders.insert(slot, payout.clone());
                 if payout.status == PayoutStatus::Confirmed {
                     decided.insert(slot);
-                } else {
+                } else if !payout.is_in_doubt() {
                     outbox.extend(sent_for(&payout).map(outbox_row));
                 }
             }
@@ -687,12 +691,25 @@ impl PayoutWrite<'_> {
                 let is_held = |slot: &u64| holders.get(slot).is_some_and(|it| it.id == stored.id);
                 if let Some(slot) = stored.sequence.filter(is_held) {
                     holders.remove(&slot);
+                    vacated.push(slot);
                 }
                 self.vacate(stored).await?;
+            }
+            // Another instance has ended its doubt, and a write-off here has counted its amount.
+            let doubted = stored.as_ref().and_then(Payout::slot_in_doubt);
+            if let Some(slot) = doubted.filter(|&slot| self.accounts_for(slot))
+                && payout.status == PayoutStatus::Confirmed
+                && payout.sequence == stored.as_ref().and_then(|it| it.sequence)
+            {
+                let lines = self.written_off_lines().await?;
+                self.unlist(&lines, slot, payout.amount);
             }
             self.save(stored.as_ref(), payout);
         }
 
+        if !vacated.is_empty() {
+            sql::delete::<OutboxRow>(&mut self.inner.db, &vacated).await?;
+        }
         sql::put(&mut self.inner.db, &outbox).await?;
         if !decided.is_empty() {
             sql::delete::<OutboxRow>(&mut self.inner.db, &decided).await?;
@@ -712,10 +729,12 @@ impl PayoutWrite<'_> {
             // The opening figures or a write-off stand for this slot, and have counted its amount.
             if self.accounts_for(slot) {
                 self.halt("A send log holds transfers from before the books were opened, or that were written off.");
-                payout.status = PayoutStatus::Confirmed;
-                payout.confirmed_at.get_or_insert(self.inner.now);
-                self.treasury.spent = self.treasury.spent.saturating_sub(payout.amount.into());
-                self.unlist(payout.amount).await?;
+                if payout.status == PayoutStatus::Confirmed {
+                    let lines = self.written_off_lines().await?;
+                    self.unlist(&lines, slot, payout.amount);
+                } else {
+                    *payout = payout.written_off(self.inner.now);
+                }
             }
             return Ok(true);
         };
@@ -739,19 +758,6 @@ impl PayoutWrite<'_> {
             self.release(holder);
         }
         Ok(is_beaten)
-    }
-
-    /// Takes `amount` out of the line of the statement that has stood for it.
-    async fn unlist(&mut self, amount: u64) -> Result<(), Error> {
-        let clause = "WHERE kind = 'written_off' AND kind <> 'withdrawal'";
-        let lines: Vec<Payout> = sql::select(&mut self.inner.db, clause, &[]).await?;
-        let Some(mut line) = lines.into_iter().find(|line| line.amount >= amount) else {
-            let opening = &mut self.treasury.opening_spent;
-            *opening = opening.saturating_sub(amount.into());
-            return Ok(());
-        };
-        line.amount -= amount;
-        Ok(sql::put(&mut self.inner.db, &[line]).await?)
     }
 
     /// Takes its slot from the row of `payout` at once, since two rows cannot have one even for a moment.

@@ -3,7 +3,7 @@
 //! A page starts after a record, never at an offset, so it costs the same however deep it is, and records
 //! that arrive meanwhile shift nothing. The order is that of commits, so whoever follows a list misses nothing.
 
-use super::{Books, HELD, PAGE, PENDING, Record, words::Matcher};
+use super::{Books, HELD, IN_DOUBT, PAGE, PENDING, Record, words::Matcher};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     records::{DepositLink, Payment, check_text},
@@ -42,6 +42,9 @@ pub struct Filter {
     /// Payouts that are neither confirmed nor cancelled.
     #[serde(default)]
     pub pending: bool,
+    /// Payouts whose slots were written off, and of which nobody has said whether they were paid.
+    #[serde(default)]
+    pub in_doubt: bool,
     /// Start with the newest, not the oldest.
     #[serde(default)]
     pub newest: bool,
@@ -97,7 +100,7 @@ impl Listed for Payment {
 
 impl Listed for Payout {
     const FILTERS: &[&str] = &[
-        "status", "kind", "customer", "invoice", "payment", "pending",
+        "status", "kind", "customer", "invoice", "payment", "pending", "in_doubt",
     ];
     const BY_ID: &[&str] = &[
         "id IN {}",
@@ -202,6 +205,7 @@ impl Conditions {
         for (name, is_set, term) in [
             ("held", filter.held, HELD),
             ("pending", filter.pending, PENDING),
+            ("in_doubt", filter.in_doubt, IN_DOUBT),
         ] {
             if is_set {
                 check(name)?;

@@ -1,22 +1,24 @@
 //! Slots that have settled, and whose receipts nobody shows.
 //!
-//! Only a receipt says which transfer has a slot. So a payout that was signed for such a slot stays `signed`, until a
-//! receipt turns up or an operator gives up the search.
+//! Only a receipt says which transfer has a slot: a rival of the same amount leaves the same sums. So **a write-off
+//! counts the money, and decides no payout.** One that may have had such a slot stays `signed`, and is neither sent
+//! again nor cancelled, until its receipt turns up or an operator vouches for it (`vouching.rs`).
 
 use super::{
     Books,
-    lanes::{lane_of, rival_payouts},
-    payouts::PayoutWrite,
+    lanes::lane_of,
+    payouts::{PENDING, PayoutWrite},
     sql,
 };
 use crate::{Error, Payout, PayoutKind, PayoutStatus, records::OutboxRow};
-use lantern_protocol::LaneCounters;
+use lantern_protocol::{LaneCounters, Transfer};
 use lantern_wallet_rules::Row;
 use std::{collections::BTreeMap, ops::Range};
 
 const UNPROVED: &str = "its slot has settled, and no gateway or indexer has shown the receipt";
-const WRITTEN_OFF: &str =
-    "its slot was written off, and its transfer may have been the one that went through";
+
+/// The entry of a line's metadata that names its slots.
+const SEQUENCES: &str = "sequences";
 
 impl Books {
     /// Notes that a search has ended for the receipts of `settled`, on each signed payout that still lacks its own.
@@ -30,8 +32,7 @@ impl Books {
     /// Gives up the search for the slots that the books lack, and halts. `network` and `closed` are from quorum reads
     /// between which nothing settled.
     ///
-    /// If the signed payouts explain all that was sent, they are confirmed. Otherwise its sum is recorded as one payout,
-    /// and they wait for a second key.
+    /// What they sent is recorded as one payout, which is a *line* of the statement.
     pub async fn write_off(&self, network: LaneCounters, closed: &[Row]) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
         let standing = write.standing().await?;
@@ -43,14 +44,12 @@ impl Books {
         for slots in &settled {
             holders.extend(write.by_slot(slots.clone()).await?);
         }
-        let is_each_held = settled
-            .iter()
-            .cloned()
-            .flatten()
-            .all(|slot| holders.contains_key(&slot));
+        let mut slots = settled.iter().cloned().flatten();
+        let has_gap = slots.any(|slot| slot < next && !holders.contains_key(&slot));
         let signed: Vec<_> = holders.into_values().filter(Payout::is_pending).collect();
-        let is_unproved = |payout: &Payout| payout.problem.as_deref() == Some(UNPROVED);
-        if standing.is_current() && !signed.iter().any(is_unproved) {
+        let is_unproved =
+            |payout: &Payout| payout.is_in_doubt() || payout.problem.as_deref() == Some(UNPROVED);
+        if standing.is_current() && !has_gap && !signed.iter().any(is_unproved) {
             return Ok(());
         }
 
@@ -70,42 +69,21 @@ impl Books {
             return Err(Error::CatchingUp);
         }
 
-        let lacking = network.paid.saturating_sub(write.treasury.spent);
-        let own: u128 = signed.iter().map(|it| u128::from(it.amount)).sum();
-        let rivals = rival_payouts(&mut write.inner.db).await?;
-        let mut rivalled = rivals.iter().flat_map(|it| it.sequence);
-        let is_rivalled = rivalled.any(|slot| settled.iter().any(|slots| slots.contains(&slot)));
-        let (account, now) = (write.treasury.id, write.inner.now);
-        if is_each_held && own == lacking && !is_rivalled {
-            let transfer = |it: &Payout| Some((it.transfer(account, it.sequence?), now));
-            write
-                .confirm(signed.iter().filter_map(transfer).collect())
-                .await?;
-            write.halt("Payouts were confirmed without receipts. If the key has signed elsewhere, check each with its recipient.");
-        } else {
-            write.take_back(&signed).await?;
-            let name = |slots: &Range<u64>| format!("{} to {}", slots.start, slots.end - 1);
-            let slots = settled.iter().map(name).collect::<Vec<_>>().join(", ");
-            let id = Payout::id_of(PayoutKind::WrittenOff, &slots);
-            let amount = u64::try_from(lacking).unwrap_or(u64::MAX);
-            let mut payout = Payout::new(id, PayoutKind::WrittenOff, account, amount, now);
-            payout.status = PayoutStatus::Confirmed;
-            payout.confirmed_at = Some(now);
-            payout.metadata.0.insert("sequences".into(), slots);
-            write.save(None, payout);
-
-            // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
-            if network.next > write.treasury.remembered_below && !standing.is_keyless() {
-                write.note_possible_loss().await?;
-            }
-            write.halt("Transfers were written off. Any payout that is pending, or asked for again, may be one of them.");
+        write.list(&settled, network.paid.saturating_sub(write.treasury.spent));
+        write.put_in_doubt(&signed, &settled).await?;
+        // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
+        if network.next > write.treasury.remembered_below && !standing.is_keyless() {
+            write.note_possible_loss().await?;
         }
+        write.halt("Transfers were written off. Any payout that is pending, or asked for again, may be one of them.");
 
         if !closed.is_empty() {
             write
                 .floors
                 .extend(closed.iter().map(|row| (row.lane(), row.next)));
-            write.hold_below(account.lane(top.lane())).await?;
+            write
+                .hold_below(self.config.account.lane(top.lane()))
+                .await?;
         }
         write.treasury.next_sequence = network.next;
         write.commit().await
@@ -120,19 +98,68 @@ impl PayoutWrite<'_> {
         floor.unwrap_or(next.max(row.sequences().start))..row.next
     }
 
-    /// Takes their slots from the `signed` payouts. None is signed again without a second key.
-    async fn take_back(&mut self, signed: &[Payout]) -> Result<(), Error> {
+    /// Records `sum` as the line that stands for the slots that have `settled`.
+    fn list(&mut self, settled: &[Range<u64>], sum: u128) {
+        let name = |slots: &Range<u64>| format!("{} to {}", slots.start, slots.end - 1);
+        let slots = settled.iter().map(name).collect::<Vec<_>>().join(", ");
+        let (kind, now) = (PayoutKind::WrittenOff, self.inner.now);
+        let amount = u64::try_from(sum).unwrap_or(u64::MAX);
+        let mut line = Payout::new(
+            Payout::id_of(kind, &slots),
+            kind,
+            self.treasury.id,
+            amount,
+            now,
+        );
+        line.status = PayoutStatus::Confirmed;
+        line.confirmed_at = Some(now);
+        line.metadata.0.insert(SEQUENCES.into(), slots);
+        self.save(None, line);
+    }
+
+    /// Marks the payouts that were `signed` for the slots that have `settled`, and those that a rival there would pay.
+    async fn put_in_doubt(
+        &mut self,
+        signed: &[Payout],
+        settled: &[Range<u64>],
+    ) -> Result<(), Error> {
         for payout in signed {
-            if matches!(payout.kind, PayoutKind::Discovered | PayoutKind::Upkeep) {
-                self.release(payout);
-            } else {
-                let held = payout
-                    .unsigned()
-                    .held_in(PayoutStatus::AwaitingApproval, WRITTEN_OFF);
-                self.save(Some(payout), held);
+            self.save(Some(payout), payout.written_off(self.inner.now));
+        }
+
+        let (mut rivals, _) = self.update_rivals(&[], |_| true).await?;
+        rivals.retain(|rival| settled.iter().any(|slots| slots.contains(&rival.sequence)));
+        let references: Vec<_> = rivals.iter().map(|rival| rival.reference).collect();
+        let column = format!("{PENDING} AND reference");
+        let alike: Vec<Payout> = sql::find(&mut self.inner.db, &column, &references).await?;
+        for payout in alike.iter().filter(|payout| payout.is_cancellable()) {
+            let may_pay = |rival: &&Transfer| {
+                payout.is_paid_by(rival) && Some(rival.sequence) >= payout.resolved_below
+            };
+            if let Some(rival) = rivals.iter().find(may_pay) {
+                // Another payout may hold that slot.
+                let doubted = Payout {
+                    resolved_below: Some(rival.sequence),
+                    ..payout.written_off(self.inner.now)
+                };
+                self.save(Some(payout), doubted);
             }
         }
+
         let slots: Vec<_> = signed.iter().flat_map(|payout| payout.sequence).collect();
         Ok(sql::delete::<OutboxRow>(&mut self.inner.db, &slots).await?)
     }
+}
+
+/// Whether `slot` is among those whose sum is `line`.
+pub(super) fn stands_for(line: &Payout, slot: u64) -> bool {
+    let slots = |name: &str| {
+        let (first, last) = name.split_once(" to ")?;
+        Some(first.parse::<u64>().ok()?..=last.parse().ok()?)
+    };
+    let names = line.metadata.0.get(SEQUENCES).map_or("", String::as_str);
+    names
+        .split(", ")
+        .filter_map(slots)
+        .any(|slots| slots.contains(&slot))
 }

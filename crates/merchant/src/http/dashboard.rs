@@ -87,7 +87,7 @@ async fn list(
 ) -> Response {
     let page = async {
         merchant.caught_up(list == "payouts").await?;
-        pages::list(&merchant, &list, filter?.0).await
+        pages::list(&merchant, &session.caller, &list, filter?.0).await
     };
     draw(&merchant, &session, page).await
 }
@@ -130,6 +130,7 @@ enum Verb {
     CancelInvoice,
     Approve,
     MarkPaid,
+    MarkAllPaid,
     PayAnyway,
     CancelPayout,
     Halt,
@@ -182,6 +183,12 @@ async fn perform(
         }
         Verb::Approve => merchant.approve_payout(caller, &form.id).await?,
         Verb::MarkPaid => merchant.resolve_payout(caller, &form.id, true).await?,
+        Verb::MarkAllPaid => {
+            let ids: Result<Vec<_>, _> = form.id.split(' ').map(str::parse).collect();
+            let ids = ids.or(Err(Error::NotFound("payout")))?;
+            merchant.vouch(caller, &ids, true).await?;
+            return Ok("payouts?in_doubt=true".into());
+        }
         Verb::PayAnyway => merchant.resolve_payout(caller, &form.id, false).await?,
         Verb::CancelPayout => merchant.cancel_payout(caller, &form.id).await?,
         Verb::CancelInvoice => {

@@ -3,7 +3,7 @@
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{HELD, REBOOTED, TreasuryState, lane_start},
+    books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, lane_start},
     now,
 };
 use axum::{
@@ -92,9 +92,12 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let standing = books.standing().await?;
     let state = standing.state();
     let held: Vec<Invoice> = books.select(&format!("WHERE {HELD} LIMIT 1"), &[]).await?;
+    let doubted: Vec<Payout> = books
+        .select(&format!("WHERE {IN_DOUBT} LIMIT 1"), &[])
+        .await?;
     let open_from = lane_start(standing.treasury.next_sequence);
     let is_stuck = async |kind: &str| {
-        let clause = format!("WHERE {STUCK} AND kind {kind} LIMIT 1");
+        let clause = format!("WHERE {STUCK} AND written_off_at IS NULL AND kind {kind} LIMIT 1");
         let found = books
             .select::<Payout>(&clause, &[stale.into(), open_from.into()])
             .await;
@@ -131,6 +134,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             is_stuck("<> 'refund'").await?,
             "A payout is stuck.",
             "payouts?pending=true",
+        ),
+        (
+            !doubted.is_empty(),
+            "Nobody has said whether a payout that was written off was paid.",
+            "payouts?in_doubt=true",
         ),
         (
             state != TreasuryState::Signing,

@@ -193,15 +193,15 @@ pub async fn approve_payout(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Resolution {
-    /// Whether the discovered payout was this one. If it was not, this one is sent.
+    /// Whether the discovered payout, or the transfer that was written off, was this one. If it was not, this one is sent.
     paid: bool,
 }
 
 /// Resolve a payout that may have been paid
 ///
 /// After a restore, a transfer with a `reference` of your own does not say which request it paid. A payout that looks
-/// the same can then be neither approved nor cancelled: the answer is `may_be_paid`. The key that asked for it cannot
-/// resolve it. Scope: `approve`.
+/// the same can then be neither approved nor cancelled: the answer is `may_be_paid`. A payout whose slot was written off
+/// stays `signed` until it is resolved too. The key that asked for it cannot resolve it. Scope: `approve`.
 #[utoipa::path(
     post, path = "/payouts/{id}/resolve", tag = "Payouts", params(("id" = String, Path)), request_body = Resolution,
     responses((status = 200, description = "The payout", body = Payout)),
@@ -214,6 +214,32 @@ pub async fn resolve_payout(
 ) -> Answer<Payout> {
     let paid = resolution?.paid;
     merchant.resolve_payout(&caller, &id, paid).await.map(Json)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resolutions {
+    /// Up to 1,000 payouts, from `/payouts?in_doubt=true`.
+    ids: Vec<Reference>,
+    /// Whether their recipients have the money. If they have not, it is sent again.
+    paid: bool,
+}
+
+/// Resolve payouts whose slots were written off
+///
+/// It records your word, in `vouched_as` and `vouched_by`, for all of them or for none. The key that asked for one cannot
+/// resolve it. Scope: `approve`.
+#[utoipa::path(
+    post, path = "/payouts/resolve", tag = "Payouts", request_body = Resolutions,
+    responses((status = 200, description = "The payouts", body = Vec<Payout>)),
+)]
+pub async fn resolve_payouts(
+    State(merchant): Service,
+    caller: Key,
+    request: Body<Resolutions>,
+) -> Answer<Vec<Payout>> {
+    let Json(Resolutions { ids, paid }) = request?;
+    merchant.vouch(&caller, &ids, paid).await.map(Json)
 }
 
 /// Cancel a payout
@@ -467,8 +493,8 @@ pub async fn retire(
 
 /// Write off transfers that cannot be found
 ///
-/// It ends the learning, records their sum as one payout, and halts. If signed payouts that lack only their receipts explain
-/// that sum, it confirms those instead. Scope: `operate`.
+/// It ends the learning, records their sum as one payout, and halts. A payout that was signed for one of their slots stays
+/// `signed` until it is resolved. Scope: `operate`.
 #[utoipa::path(
     post, path = "/treasury/write-off", tag = "Treasury",
     responses((status = 200, description = "How it now stands", body = TreasuryView)),

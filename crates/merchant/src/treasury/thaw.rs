@@ -11,7 +11,8 @@ use lantern_wallet_rules::{Closed, PATIENCE, Row, Step, Wish};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// What the rules say of the highest lane. There is nothing until the books have all that has settled.
+/// What the rules say of the highest lane. There is nothing until the books have all that has settled, or once the
+/// transfer that was stuck has been passed.
 async fn step(merchant: &Merchant, wish: Wish) -> Result<Option<Step>, Error> {
     let Merchant {
         books,
@@ -23,7 +24,8 @@ async fn step(merchant: &Merchant, wish: Wish) -> Result<Option<Step>, Error> {
     let row = Row::top(&merchant.counters().await?);
     learn(merchant, books.next_sequence().await?..row.next).await?;
     let is_current = books.next_sequence().await? == row.next;
-    Ok(is_current.then(|| client.rules(config.account).step(&row, &known, wish)))
+    let is_passed = wish.own.is_some_and(|own| own.sequence < row.next);
+    Ok((is_current && !is_passed).then(|| client.rules(config.account).step(&row, &known, wish)))
 }
 
 /// Sends `run`, which the key has signed before, for a little while. Says whether that decided it.
@@ -153,7 +155,9 @@ pub async fn tend(merchant: Arc<Merchant>) -> Result<(), Error> {
         for row in &rows.closed {
             learn(&merchant, row.sequences().start..row.next).await?;
         }
-        let known = books.review_holds(rules, &rows.closed, &shown).await?;
+        let known = books
+            .review_holds(rules, &rows.closed, top.number.min(rows.top.lane()), &shown)
+            .await?;
         is_quiet = rows.closed == earlier.closed;
         if !is_keyed || standing.treasury.halted.is_some() {
             continue;

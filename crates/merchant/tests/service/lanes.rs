@@ -1,4 +1,4 @@
-//! What a gateway says of an account's lanes, worked out from the committee's ledger. It shows no lock.
+//! What a gateway says of an account's lanes, worked out from the committee's ledger.
 
 use crate::gateway::{Committee, key};
 use axum::{
@@ -9,14 +9,56 @@ use axum::{
 use lantern_protocol::*;
 use std::sync::Arc;
 
+/// A read whose answer is kept back, so that it is old when it arrives.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum SlowRead {
+    #[default]
+    None,
+    NextOf(u16),
+    Kept(LaneQuery, LaneCounters),
+}
+
+impl Committee {
+    /// Waits for the next read of `lane`, and keeps its answer back.
+    pub async fn slow_a_read_of(&self, lane: u16) {
+        self.slow_read.send_replace(SlowRead::NextOf(lane));
+        let is_kept = |read: &SlowRead| matches!(read, SlowRead::Kept(..));
+        self.slow_read.subscribe().wait_for(is_kept).await.unwrap();
+    }
+
+    pub fn end_slow_read(&self) {
+        self.slow_read.send_replace(SlowRead::None);
+    }
+
+    async fn answer(&self, query: LaneQuery) -> LaneCounters {
+        let ledger: Vec<_> = self.ledger.borrow().values().copied().collect();
+        let fresh = counters(&ledger, query);
+        if *self.slow_read.borrow() == SlowRead::NextOf(query.lane) {
+            self.slow_read.send_replace(SlowRead::Kept(query, fresh));
+        }
+        let slow = *self.slow_read.borrow();
+        match slow {
+            SlowRead::Kept(kept, old) if kept == query => {
+                _ = self
+                    .slow_read
+                    .subscribe()
+                    .wait_for(|now| *now != slow)
+                    .await;
+                old
+            }
+            _ => fresh,
+        }
+    }
+}
+
 pub fn routes<S>(committee: Arc<Committee>) -> Router<S> {
-    let look = async |Path(address): Path<Address>| {
+    let look = async |State(committee): State<Arc<Committee>>, Path(address): Path<Address>| {
         Json(api::LanesView {
             verified: false,
             address,
             contested: false,
             lanes: vec![],
-            locks: vec![],
+            locks: committee.locks.borrow().clone(),
         })
     };
     Router::new()
@@ -64,8 +106,7 @@ async fn read(
     State(committee): State<Arc<Committee>>,
     Json(query): Json<LaneQuery>,
 ) -> Json<LaneProof> {
-    let ledger: Vec<_> = committee.ledger.borrow().values().copied().collect();
-    let counters = counters(&ledger, query);
+    let counters = committee.answer(query).await;
     let result = LaneResult {
         leaves: 1,
         root: merkle::leaf(&encode(&(query, counters))),

@@ -2,6 +2,7 @@
 
 use crate::{
     gateway::key,
+    pruned::{settle_unseen, write_off},
     shop::{BACK_TO_VERSION_5, Shop, TABLES},
 };
 use lantern_merchant::{Merchant, Scope, openapi_json};
@@ -104,6 +105,34 @@ impl Visitor<'_> {
         let page = self.send("", None).await.text().await.unwrap();
         Some(page.split_once(r#"name="token" value=""#)?.1[..64].into())
     }
+}
+
+#[tokio::test]
+async fn the_dashboard_takes_the_word_that_written_off_payouts_were_paid() {
+    let mut shop = Shop::funded(1_000).await;
+    let finance = shop
+        .add_key("finance", &[Scope::Read, Scope::Approve, Scope::Operate])
+        .await;
+    let path = settle_unseen(&mut shop, |own| own).await;
+    write_off(&shop).await;
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    let token = visitor.log_in(&finance).await.unwrap();
+    let page = async |path: &str| visitor.send(path, None).await.text().await.unwrap();
+
+    let path = path.strip_prefix("/v1/").unwrap();
+    assert!(page("").await.contains("payouts?in_doubt=true"));
+    assert!(page(path).await.contains("It was not paid"));
+    assert!(page("payouts?in_doubt=true").await.contains("MarkAllPaid"));
+    let id = path.strip_prefix("payouts/").unwrap();
+    let form = format!("token={token}&verb=MarkAllPaid&id={id}+{id}&key=k");
+    assert_eq!(
+        visitor.send("act", Some(form)).await.status(),
+        StatusCode::SEE_OTHER
+    );
+    assert!(page(path).await.contains("Paid, on the word of"));
 }
 
 #[tokio::test]

@@ -2,8 +2,10 @@
 
 use crate::{
     gateway::{Committee, key, now},
-    shop::{Shop, eventually},
+    shop::{NO_REFERENCE, Shop, eventually},
 };
+use lantern_client::Wallet;
+use lantern_merchant::Scope;
 use lantern_protocol::Transfer;
 use serde_json::{Value, json};
 use std::{sync::atomic::Ordering, time::Duration};
@@ -24,7 +26,7 @@ fn prune_first_slot(shop: &Shop) {
 }
 
 /// Has `winner` of a payout's transfer settle unseen, and waits until the service has looked for the receipt. Gives the payout's path.
-async fn settle_unseen(shop: &mut Shop, winner: fn(Transfer) -> Transfer) -> String {
+pub async fn settle_unseen(shop: &mut Shop, winner: fn(Transfer) -> Transfer) -> String {
     let (path, own) = sign_and_stop(shop).await;
     shop.committee.certify(winner(own), now());
     prune_first_slot(shop);
@@ -38,11 +40,36 @@ async fn settle_unseen(shop: &mut Shop, winner: fn(Transfer) -> Transfer) -> Str
 }
 
 /// Asks until it takes effect. A transfer from elsewhere may have halted signing already, for another reason.
-async fn write_off(shop: &Shop) {
-    let is_done =
-        |reason: &String| reason.contains("written off") || reason.contains("without receipts");
+pub async fn write_off(shop: &Shop) {
+    let is_done = |reason: &String| reason.contains("written off");
     let reason = async || shop.act("/v1/treasury", "write-off").await["halted"].to_string();
     eventually(async || Some(reason().await).filter(is_done)).await;
+}
+
+async fn resolve(shop: &Shop, api_key: &str, path: &str, paid: bool) -> Value {
+    let path = format!("{path}/resolve");
+    let ask = async || {
+        shop.post_as(api_key, &path, "k", json!({"paid": paid}))
+            .await
+    };
+    eventually(async || Some(ask().await).filter(|answer| answer["retry"] != true)).await
+}
+
+/// Checks that the payout is called neither paid nor unsent, and that an operator is told.
+async fn assert_in_doubt(shop: &Shop, path: &str) {
+    let payout = shop.once(path, "kind", "withdrawal").await;
+    assert_eq!(payout["status"], "signed");
+    let refusal = shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    assert_eq!(refusal["code"], "not_cancellable");
+    let listed = shop.get("/v1/payouts?in_doubt=true").await;
+    assert!(listed.as_array().unwrap().contains(&payout));
+    assert!(shop.text("/health").await.contains("in_doubt"));
+}
+
+async fn with_an_approver() -> (Shop, String) {
+    let mut shop = Shop::funded(1_000).await;
+    let approver = shop.add_key("finance", &[Scope::Approve]).await;
+    (shop, approver)
 }
 
 fn to_another(own: Transfer) -> Transfer {
@@ -55,10 +82,7 @@ fn to_another(own: Transfer) -> Transfer {
 
 #[tokio::test]
 async fn a_payout_is_not_called_paid_when_a_rival_has_its_slot_and_the_receipt_is_gone() {
-    let mut shop = Shop::funded(1_000).await;
-    let approver = shop
-        .add_key("finance", &[lantern_merchant::Scope::Approve])
-        .await;
+    let (mut shop, approver) = with_an_approver().await;
     let rival = |own| Transfer {
         amount: 50,
         ..to_another(own)
@@ -68,11 +92,15 @@ async fn a_payout_is_not_called_paid_when_a_rival_has_its_slot_and_the_receipt_i
     write_off(&shop).await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
-    assert_eq!(shop.get(&path).await["status"], "awaiting_approval");
+    assert_eq!(shop.get(&path).await["status"], "signed");
     shop.assert_balanced().await;
 
-    shop.post_as(&approver, &format!("{path}/approve"), "k", json!({}))
-        .await;
+    // Only 0.50 has left.
+    assert_eq!(
+        resolve(&shop, &approver, &path, true).await["code"],
+        "invalid"
+    );
+    resolve(&shop, &approver, &path, false).await;
     shop.once(&path, "status", "confirmed").await;
     assert_eq!(shop.sent(), [50, 200, 100]);
     shop.assert_balanced().await;
@@ -90,27 +118,156 @@ async fn a_rival_of_the_same_amount_is_not_taken_for_the_payout_and_a_late_recei
 }
 
 #[tokio::test]
-async fn a_write_off_confirms_payouts_that_explain_all_that_was_sent() {
-    let mut shop = Shop::funded(1_000).await;
+async fn a_written_off_payout_is_confirmed_on_a_second_keys_word_and_marked_so() {
+    let (mut shop, approver) = with_an_approver().await;
     let path = settle_unseen(&mut shop, |own| own).await;
-
     write_off(&shop).await;
-    assert_eq!(shop.get(&path).await["status"], "confirmed");
+    assert_in_doubt(&shop, &path).await;
+
+    let id = path.rsplit('/').next().unwrap();
+    let vouch = async |api_key: &str, ids: &[&str], paid: bool| {
+        let body = json!({"ids": ids, "paid": paid});
+        shop.post_as(api_key, "/v1/payouts/resolve", "k", body)
+            .await
+    };
+    assert_eq!(
+        vouch(&shop.config.api_key, &[id], true).await["code"],
+        "forbidden"
+    );
+    assert_eq!(vouch(&approver, &[id; 1001], true).await["code"], "invalid");
+    assert_eq!(
+        vouch(&approver, &[id, NO_REFERENCE], true).await["code"],
+        "not_found"
+    );
+    assert_in_doubt(&shop, &path).await;
+
+    for _ in 0..2 {
+        let payout = &vouch(&approver, &[id; 1000], true).await[0];
+        let marks = ["status", "vouched_as", "vouched_by"].map(|name| &payout[name]);
+        assert_eq!(marks, ["confirmed", "paid", "finance"]);
+    }
+    assert_eq!(
+        resolve(&shop, &approver, &path, false).await["code"],
+        "invalid"
+    );
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
     assert_eq!(shop.sent(), [100, 200]);
-    assert_eq!(shop.count("/v1/payouts").await, 2);
+    assert_eq!(shop.get("/v1/treasury").await["balance"], "700");
     shop.assert_balanced().await;
 }
 
-/// No sum tells the two apart, so the write-off is the operator's word that the key has signed nowhere else.
+/// No sum tells the two apart.
 #[tokio::test]
-#[should_panic(expected = "Z341")]
 async fn a_write_off_does_not_confirm_a_payout_whose_rival_had_the_same_amount() {
-    let mut shop = Shop::funded(1_000).await;
+    let (mut shop, approver) = with_an_approver().await;
     let path = settle_unseen(&mut shop, to_another).await;
     write_off(&shop).await;
-    assert_ne!(shop.get(&path).await["status"], "confirmed", "Z341");
+    assert_in_doubt(&shop, &path).await;
+    assert!(!shop.events().await.contains(&json!("payout.confirmed")));
+
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("b", 200).await;
+    assert_in_doubt(&shop, &path).await;
+    shop.assert_balanced().await;
+
+    assert_eq!(
+        resolve(&shop, &approver, &path, false).await["vouched_as"],
+        "unpaid"
+    );
+    shop.once(&path, "status", "confirmed").await;
+    assert_eq!(resolve(&shop, &approver, &path, false).await["sequence"], 2);
+    assert_eq!(shop.sent(), [100, 200, 100]);
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn a_receipt_that_turns_up_after_a_write_off_confirms_its_payout() {
+    let mut shop = Shop::funded(1_000).await;
+    let path = settle_unseen(&mut shop, |own| own).await;
+    write_off(&shop).await;
+
+    shop.committee.pruned_below.send_replace(0);
+    shop.restart().await;
+    assert!(shop.once(&path, "status", "confirmed").await["vouched_as"].is_null());
+    assert!(shop.get(&format!("{path}/receipt")).await["code"].is_null());
+    shop.assert_balanced().await;
+}
+
+/// Repeats a write-off that these books lack. They may have its halt already.
+async fn write_off_again(shop: &Shop) {
+    eventually(async || {
+        let treasury = shop.act("/v1/treasury", "write-off").await;
+        (treasury["next_sequence"].as_u64() > Some(0)).then_some(())
+    })
+    .await;
+}
+
+/// By then the send log has a later run, and so no signature of the payout.
+#[tokio::test]
+async fn a_restore_does_not_send_a_written_off_payout_again() {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let path = settle_unseen(&mut shop, |own| own).await;
+    write_off(&shop).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("b", 200).await;
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    write_off_again(&shop).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("c", 300).await;
+    assert_in_doubt(&shop, &path).await;
+    assert_eq!(shop.sent(), [100, 200, 300]);
+    shop.assert_balanced().await;
+}
+
+async fn restore_after_the_word(paid: bool, winner: fn(Transfer) -> Transfer) -> Vec<u64> {
+    let (mut shop, approver) = with_an_approver().await;
+    let backup = shop.back_up().await;
+    let path = settle_unseen(&mut shop, winner).await;
+    write_off(&shop).await;
+    let later_backup = shop.back_up().await;
+    let vouched = resolve(&shop, &approver, &path, paid).await;
+
+    for backup in [later_backup, backup] {
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        write_off_again(&shop).await;
+        assert_eq!(shop.once(&path, "kind", "withdrawal").await, vouched);
+        shop.assert_balanced().await;
+    }
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("b", 200).await;
+    shop.sent()
+}
+
+#[tokio::test]
+async fn the_word_that_a_payout_was_paid_survives_restores() {
+    assert_eq!(restore_after_the_word(true, |own| own).await, [100, 200]);
+}
+
+#[tokio::test]
+async fn the_word_that_a_payout_was_not_paid_survives_restores() {
+    assert_eq!(
+        restore_after_the_word(false, to_another).await,
+        [100, 100, 200]
+    );
+}
+
+#[tokio::test]
+async fn books_of_version_6_gain_the_columns_that_they_lack() {
+    let mut shop = Shop::funded(1_000).await;
+    let before = shop.paid("a", 100).await;
+    shop.stop().await;
+    for column in ["written_off_at", "vouched_as", "vouched_by"] {
+        shop.execute(&format!("ALTER TABLE payouts DROP COLUMN {column}"))
+            .await;
+    }
+    shop.start().await;
+    shop.paid("b", 200).await;
+    assert_eq!(shop.paid("a", 100).await, before);
 }
 
 /// Closes lane 0 from elsewhere, leaving it `kept` beside its reserve.
@@ -139,7 +296,7 @@ async fn a_write_off_ends_the_learning_of_a_lane_that_closed_with_a_payout_in_it
     write_off(&shop).await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
-    assert_eq!(shop.get(&path).await["status"], "awaiting_approval");
+    assert_in_doubt(&shop, &path).await;
     assert_eq!(shop.sent(), [50, 1, 1, 200]);
     let statement = shop.statement().await;
     let sent = statement.iter().map(|(_, units)| units.min(&0));
@@ -161,11 +318,47 @@ async fn a_write_off_counts_a_held_payout_that_won_after_its_lane_had_closed() {
     shop.committee.holds_transfers.send_replace(false);
 
     write_off(&shop).await;
-    assert_eq!(shop.get(&path).await["status"], "confirmed");
+    assert_in_doubt(&shop, &path).await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     shop.paid("b", 200).await;
     assert_eq!(shop.sent(), [100, 1, 1, 200]);
     let statement = shop.statement().await;
     let sent = statement.iter().map(|(_, units)| units.min(&0));
     assert_eq!(sent.sum::<i64>(), -302);
+}
+
+#[tokio::test]
+async fn a_write_off_does_not_free_a_payout_that_a_rival_may_have_paid() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let approver = shop.add_key("finance", &[Scope::Approve]).await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let path = shop.withdraw("a", 100).await;
+    shop.stop().await;
+    let rival = Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        recipient: key(8).address(),
+        amount: 100,
+        reference: path.rsplit('/').next().unwrap().parse().unwrap(),
+    };
+    let wallet = Wallet::open(&shop.wallet, shop.client.clone());
+    let signed = wallet.unwrap().sign_unrecorded(rival).unwrap();
+    shop.committee.locks.send_replace(vec![signed]);
+    open_lane(&shop, 100);
+    prune_first_slot(&shop);
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    shop.start().await;
+    assert_eq!(shop.first_hold().await["rivals"], json!([rival]));
+    shop.committee.certify(rival, now());
+    shop.committee.locks.send_replace(vec![]);
+
+    write_off(&shop).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("b", 200).await;
+    assert_in_doubt(&shop, &path).await;
+    assert_eq!(
+        resolve(&shop, &approver, &path, true).await["status"],
+        "confirmed"
+    );
+    assert_eq!(shop.sent(), [100, 1, 1, 200]);
 }

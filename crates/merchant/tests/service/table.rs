@@ -24,8 +24,12 @@ async fn new_table() -> Option<String> {
 impl Shop {
     /// As [`Self::funded`] with 10.00, and its send log in a table. There is none without PostgreSQL.
     pub async fn with_a_table() -> Option<Self> {
+        Self::moved_to_a_table(Self::funded(1_000)).await
+    }
+
+    pub async fn moved_to_a_table(shop: impl Future<Output = Self>) -> Option<Self> {
         let table = new_table().await?;
-        let mut shop = Self::funded(1_000).await;
+        let mut shop = shop.await;
         shop.stop().await;
         shop.config.send_log_table = Some(table);
         assert_eq!(shop.enrol().await.unwrap(), Enrolment::Moved);
@@ -57,7 +61,7 @@ impl Shop {
     }
 
     /// Posts to the instance at `url`, until it gives an answer that stands.
-    async fn insist_at(&self, url: &str, path: &str, key: &str, body: Value) -> Value {
+    pub async fn insist_at(&self, url: &str, path: &str, key: &str, body: Value) -> Value {
         eventually(async || {
             let request = reqwest::Client::new()
                 .post(format!("{url}{path}"))

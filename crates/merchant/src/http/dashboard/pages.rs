@@ -8,7 +8,7 @@ use super::{
     },
 };
 use crate::{
-    Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status,
+    Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status, Vouched,
     books::{Filter, Listed, TreasuryState},
     http::{health::troubles, payouts::TreasuryView},
     keys::Caller,
@@ -202,7 +202,12 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
     Ok(tables)
 }
 
-pub async fn list(merchant: &Merchant, section: &str, asked: Filter) -> Result<Page, Error> {
+pub async fn list(
+    merchant: &Merchant,
+    caller: &Caller,
+    section: &str,
+    asked: Filter,
+) -> Result<Page, Error> {
     let known = SECTIONS.into_iter().find(|(path, _)| *path == section);
     let (section, title) = known.ok_or(Error::NotFound("page"))?;
     let filter = Filter {
@@ -213,9 +218,11 @@ pub async fn list(merchant: &Merchant, section: &str, asked: Filter) -> Result<P
         after: asked.after,
         held: asked.held,
         pending: asked.pending,
+        in_doubt: asked.in_doubt,
         ..newest(ROWS_IN_A_LIST)
     };
 
+    let mut actions = Vec::new();
     let (table, hint, statuses) = match section {
         "invoices" => (
             page_of::<Invoice>(merchant, &filter).await?,
@@ -232,11 +239,15 @@ pub async fn list(merchant: &Merchant, section: &str, asked: Filter) -> Result<P
             "Customer or reference",
             &[][..],
         ),
-        _ => (
-            page_of::<Payout>(merchant, &filter).await?,
-            "Recipient, customer or id",
-            PAYOUT_STATUSES,
-        ),
+        _ => {
+            let payouts = merchant.books.list::<Payout>(&filter).await?;
+            actions.extend(vouch_for_all(caller, &payouts));
+            (
+                table_of(merchant, &filter, &payouts),
+                "Recipient, customer or id",
+                PAYOUT_STATUSES,
+            )
+        }
     };
 
     Ok(Page {
@@ -248,13 +259,32 @@ pub async fn list(merchant: &Merchant, section: &str, asked: Filter) -> Result<P
             status: filter.status.unwrap_or_default(),
             statuses,
         }),
+        actions,
         tables: vec![table],
         ..Page::default()
     })
 }
 
+/// The button that says that each of `payouts` was paid, if all are in doubt, and `caller` may.
+fn vouch_for_all(caller: &Caller, payouts: &[Payout]) -> Option<Action> {
+    let may_vouch = |payout: &Payout| payout.is_in_doubt() && is_second_key(caller, payout);
+    (!payouts.is_empty() && payouts.iter().all(may_vouch)).then(|| {
+        let ids = Vec::from_iter(payouts.iter().map(|payout| payout.id.to_string()));
+        let warning = "Each payout on this page is confirmed on your word. Check with their recipients first.";
+        Action::new(Verb::MarkAllPaid, ids.join(" "), "All these were paid", warning)
+    })
+}
+
+fn is_second_key(caller: &Caller, payout: &Payout) -> bool {
+    caller.has(Scope::Approve) && payout.needs_second_key(caller.name()).is_ok()
+}
+
 async fn page_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter) -> Result<Table, Error> {
     let records = merchant.books.list::<R>(filter).await?;
+    Ok(table_of(merchant, filter, &records))
+}
+
+fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]) -> Table {
     let older = records.get(ROWS_IN_A_LIST - 1).map(|last| {
         let mut url = Url::parse("http://any").expect("this is a URL");
         url.query_pairs_mut()
@@ -262,13 +292,14 @@ async fn page_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter) -> Resul
             .append_pair("status", filter.status.as_deref().unwrap_or_default())
             .append_pair("held", &filter.held.to_string())
             .append_pair("pending", &filter.pending.to_string())
+            .append_pair("in_doubt", &filter.in_doubt.to_string())
             .append_pair("after", &last.cursor());
         ("Older", format!("?{}", url.query().unwrap_or_default()))
     });
-    Ok(Table {
+    Table {
         more: older,
-        ..Table::of("", merchant, &records)
-    })
+        ..Table::of("", merchant, records)
+    }
 }
 
 /// The form that refunds `payment`, if anything is left of it, and `caller` may. Where its `invoice` was overpaid, it
@@ -432,8 +463,16 @@ fn payout_actions(
 ) -> Vec<Action> {
     let id = payout.id;
     let mut actions = Vec::new();
-    let is_second_key =
-        caller.has(Scope::Approve) && payout.requested_by.as_deref() != Some(caller.name());
+    let is_second_key = is_second_key(caller, payout);
+    if payout.is_in_doubt() && is_second_key {
+        let paid = "It is confirmed on your word. Check with its recipient first.";
+        let unpaid = match payout.released().status {
+            PayoutStatus::Cancelled => "It is cancelled on your word.".into(),
+            _ => format!("{amount} is sent again on your word, and cannot be taken back."),
+        };
+        actions.push(Action::new(Verb::MarkPaid, id, "It was paid", paid));
+        actions.push(Action::new(Verb::PayAnyway, id, "It was not paid", unpaid));
+    }
     if let Some(twin) = twin {
         if is_second_key {
             let same = format!("Payout {} was this one, so nothing more is sent.", twin.id);
@@ -493,6 +532,14 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         .with("By the key", payout.requested_by.as_ref().map(Cell::text))
         .with("Approved by", payout.approved_by.as_ref().map(Cell::text))
         .with("Confirmed", payout.confirmed_at.map(Cell::time))
+        .with("Slot written off", payout.written_off_at.map(Cell::time))
+        .with(
+            match payout.vouched_as {
+                Some(Vouched::Unpaid) => "First transfer unpaid, on the word of",
+                _ => "Paid, on the word of",
+            },
+            payout.vouched_by.as_ref().map(Cell::text),
+        )
         .with("Sequence", payout.sequence.map(Cell::text))
         .with(
             "Reference",
@@ -511,7 +558,7 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         eyebrow: payout.kind.into(),
         title: amount,
         badges: vec![payout_badge(&payout)],
-        is_live: payout.is_pending(),
+        is_live: payout.is_pending() && !payout.is_in_doubt(),
         notices: problem.map(|text| Notice::new(text, HOME)).collect(),
         actions,
         facts: facts.0,

@@ -94,6 +94,7 @@ impl Action {
                 Verb::MarkPaid => "Mark as paid",
                 Verb::CancelInvoice | Verb::CancelPayout => "Yes, cancel it",
                 Verb::Halt => "Halt now",
+                Verb::MarkAllPaid => "Confirm them all",
                 Verb::Resume => "Resume now",
             },
             amount: None,

@@ -1,0 +1,120 @@
+//! Thaws that race: with a slow read, a rival opening, a twin or a restore.
+
+use crate::{
+    gateway::{Committee, now},
+    shop::{Shop, eventually},
+};
+use lantern_protocol::Transfer;
+use serde_json::{Value, json};
+use std::time::Duration;
+
+impl Shop {
+    async fn open_lane(&self, closing: u16) {
+        self.open_lane_at(&self.config.public_url, closing).await;
+    }
+
+    async fn open_lane_at(&self, url: &str, closing: u16) {
+        let request = json!({"closing": closing});
+        self.insist_at(url, "/v1/treasury/open-lane", "k", request)
+            .await;
+    }
+
+    async fn lane_once(&self, lane: u16) {
+        eventually(async || (self.get("/v1/treasury").await["lane"] == lane).then_some(())).await;
+    }
+
+    pub async fn first_hold(&self) -> Value {
+        eventually(async || self.get("/v1/treasury").await["held"].get(0).cloned()).await
+    }
+
+    async fn pocketed_opening(&self) -> Transfer {
+        let seen = || self.committee.seen.borrow().clone();
+        eventually(async || seen().into_iter().find(Transfer::is_opening)).await
+    }
+}
+
+#[tokio::test]
+async fn a_read_from_before_its_lane_closed_frees_no_held_payout() {
+    let shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    shop.paid("in lane 0", 300).await;
+    shop.open_lane(0).await;
+    shop.paid("in lane 1", 200).await;
+    let path = shop.pocket("held", 100).await;
+
+    shop.committee.slow_a_read_of(1).await;
+    let reserve = shop.committee.network.parameters().reserve;
+    let base = shop.sent().iter().sum::<u64>() + 100 + 2 * reserve;
+    let opening = Transfer::opening(shop.config.account.lane(2), base.into());
+    shop.committee.certify(opening, now());
+    shop.open_lane(1).await;
+    shop.lane_once(2).await;
+    shop.committee.end_slow_read();
+
+    let hold = shop.first_hold().await;
+    // The foreign opening has halted signing, so a payout that was freed would get `catching_up`.
+    let payout = shop.get(&path).await;
+    assert_eq!(payout["status"], "signed");
+    assert_eq!(hold["payouts"], json!([payout["id"]]));
+}
+
+#[tokio::test]
+async fn an_opening_that_settles_just_after_it_seemed_stuck_is_not_followed_by_another() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    shop.restart().await;
+    shop.committee.holds_transfers.send_replace(true);
+    shop.open_lane(0).await;
+    let opening = shop.pocketed_opening().await;
+
+    shop.committee.slow_a_read_of(1).await;
+    shop.committee.certify(opening, now());
+    shop.committee.holds_transfers.send_replace(false);
+    shop.committee.end_slow_read();
+
+    shop.paid("later", 200).await;
+    assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
+}
+
+/// Restores the books while the opening of lane 1 is signed and undecided.
+async fn go_back_in_mid_thaw(shop: &mut Shop, backup: String) {
+    shop.pocketed_opening().await;
+    shop.stop_first().await;
+    shop.config.database = backup;
+    shop.start().await;
+    let later = shop.withdraw("later", 300).await;
+    shop.committee.holds_transfers.send_replace(false);
+
+    shop.once(&later, "status", "confirmed").await;
+    shop.paid("first", 200).await;
+    assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
+    let mut sent = shop.sent();
+    sent.retain(|&amount| amount > 1);
+    assert_eq!(sent, [200, 300]);
+}
+
+#[tokio::test]
+async fn books_that_go_back_in_mid_thaw_finish_the_same_opening() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let backup = shop.back_up().await;
+    shop.paid("first", 200).await;
+    shop.committee.holds_transfers.send_replace(true);
+    shop.open_lane(0).await;
+    go_back_in_mid_thaw(&mut shop, backup).await;
+}
+
+#[tokio::test]
+async fn twins_on_one_table_sign_one_opening_though_one_goes_back_in_mid_thaw() {
+    let shop = Shop::funded_on(Committee::thawing(), 10_000);
+    let Some(mut shop) = Shop::moved_to_a_table(shop).await else {
+        return;
+    };
+    let [copy, backup] = [shop.back_up().await, shop.back_up().await];
+    shop.paid("first", 200).await;
+    let first = shop.config.public_url.clone();
+    shop.config.database = copy;
+    shop.start().await;
+
+    shop.committee.holds_transfers.send_replace(true);
+    tokio::join!(shop.open_lane_at(&first, 0), shop.open_lane(0));
+    go_back_in_mid_thaw(&mut shop, backup).await;
+}
