@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Fixed,** on 2027-01-08: see [the last section](#how-it-was-closed).
+> 2027-01-02, `41281c3`. **Partly fixed:** see [what is still open](#what-is-still-open).
 
 ## How it showed
 
@@ -44,7 +44,7 @@ One more poll of each validator at which a subscriber arrives ahead. After a los
 
 All are in `gateway-rules/tests/gateway/feed.rs`. `a_gateway_that_is_behind_does_not_set_a_cursor_back` and `what_a_gateway_lost_while_it_was_cut_off_is_a_gap_only_for_those_who_missed_it` failed with the first fix taken out, and
 `losses_a_few_seconds_apart_do_not_add_up_to_a_gap` with the second. `between_gateways_that_fall_behind_a_payment_is_shown_or_followed_by_a_gap` looks at random for a silent miss.
-`losses_in_quick_succession_do_not_add_up_to_a_gap` shows what is left, and is expected to fail. [The outside check was run again](../runs/attacking-a-gateway.md#the-false-gap).
+`losses_in_quick_succession_do_not_add_up_to_a_gap` showed what was left, until losses were dated. [The outside check was run again](../runs/attacking-a-gateway.md#the-false-gap).
 
 ## The independent attack
 
@@ -52,6 +52,33 @@ A subscriber that changed gateways every 3 s was never audited, and an early aud
 `a_loss_that_goes_on_for_a_moment_is_audited_again`. A second reviewer then traced the first cause, and mended it. A third attacked that.
 On real processes it tried cursors beyond the end, of later and of former incarnations, and with the largest numbers. None hid a payment that lay after it. A random search with reboots and pauses found no silent miss. It found Z33.
 
-## How it was closed
+## The SDKs' proof
 
-A gateway's `gap` now means *unproved*, and the gateway's test says so, as `losses_in_quick_succession_are_reported_as_unproved`. The SDK looks for [a proof](../decisions/proving-the-books.md) before it reports one: see `a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment`. A subscriber whose sum the SDK does not know, or that reads the feed without an SDK, still gets the gateway's gap.
+A gateway's `gap` means *unproved*. The SDK looks for [a proof](../decisions/proving-the-books.md) before it reports one: see `a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment`. A subscriber whose sum the SDK does not know, or that reads the feed without an SDK, still gets the gateway's gap.
+
+## Dating the losses
+
+On 2027-01-08 the outside check failed again, with seed 201, since it uses no SDK. The gateway was throwing away three things that it knew.
+
+| What it knew | What it did | Now |
+|---|---|---|
+| A validator that has passed an audit can later lose only newer payments. | Unless `f + 1` passed at one heartbeat, nothing was kept, and any quorum of losses was a gap. | Each pass is kept as a *vouch*. A gap needs a quorum of losses that span one moment. [`vouches.rs`](../../crates/gateway-rules/src/feed/vouches.rs) has the argument. |
+| A loss that is found in a hole is as old as that hole. | It was dated when found, so the losses in one cursor could need several audits. | It has the hole's date, and the first audit covers all. |
+| An audit waits for a poll of each source. | The slow ones were polled up to 2 s later, and the subscriber might have left. | After a loss they are polled at once, but at most twice a second. |
+
+No cursor or message changed, and no wall clock is read. The cost: a stranger who keeps subscribing with pruned cursors can have slow sources polled four times as often.
+
+## What is still open
+
+A quorum may lose unread stretches with no vouch between them, or a subscriber may take its losses to another gateway, which lacks the vouches.
+`a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed` is expected to fail.
+
+**With a cursor of positions, no gateway can always be right.** Take a new gateway, and two pasts in which the account is paid `p`, and some other account `q`. In one, every validator settled `p` and then `q`, and in the other `q` and then `p`.
+The subscriber left between the two, and both are now pruned, and too old to be placed. The cursors are equal, as are the ledgers and so all answers. The first subscriber has missed nothing, and the second has missed `p`. The second must be told, so the first is too.
+
+**That does not excuse every case.** A gateway that knew the subscriber's sum could tell those apart, and could pass that test. It was not built:
+
+- The sum must be proved before the loss, so each subscriber would cost a quorum read when it comes, and after its payments.
+- For a busy account a sum is not enough. The next gateway must tell a repeat from a new payment, which takes the names of recent payments, or marks. Marks end when a validator restarts, which is when most losses come.
+- Released gateways refuse a cursor with any further field. One release must learn to read it before the next may write it.
+- A hostile gateway could write a sum that is too large, and so hide gaps at honest gateways afterwards.

@@ -18,6 +18,14 @@ pub struct Hole {
     pub has_news: bool,
 }
 
+/// Some of the feed from here on is not kept, and the subscriber has not been shown it.
+#[derive(Clone, Copy)]
+pub struct Loss {
+    pub from: Position,
+    /// All of it was certified by this time.
+    pub since: Instant,
+}
+
 pub struct Poll {
     pub id: RequestId,
     pub from: Position,
@@ -94,10 +102,14 @@ impl Holes {
         poll
     }
 
-    /// Where a gap in the page for `poll` begins, for a subscriber whose hole has yet to be advanced. That hole may begin
+    /// What a gap in the page for `poll` costs a subscriber whose hole has yet to be advanced. That hole may begin
     /// before the poll, whose place anyone can choose. A loss from there would let the cursor skip what lies between.
-    pub fn start_of_loss(&self, ticket: Ticket, poll: &Poll) -> Position {
-        before_both(self.open[&ticket].from, poll.from)
+    ///
+    /// The loss is as old as the hole, however late it is found, so an audit that covers the one covers the other.
+    pub fn loss(&self, ticket: Ticket, poll: &Poll) -> Loss {
+        let Hole { from, since, .. } = self.open[&ticket];
+        let from = before_both(from, poll.from);
+        Loss { from, since }
     }
 
     pub fn pause_until(&mut self, until: Instant) {

@@ -13,21 +13,20 @@
 //! [hole](holes). If the validator no longer keeps that stretch, it is a *loss*. Two rules end
 //! those:
 //!
-//! - A subscriber is told of a **gap** once it has a loss at a quorum of sources. A payment is
+//! - A subscriber is told of a **gap** once one payment could lie in its losses at a quorum of sources. A payment is
 //!   missed only if every honest validator has lost it. The honest validators make a quorum by
 //!   themselves, and the `f` Byzantine ones do not, so those can neither hide a gap nor invent one.
 //!   It means only "unproved". The subscriber knows what it holds, and may yet prove that it lacks nothing.
 //! - An **audit** shows that it has missed nothing, and then its holes and losses are dropped. That
-//!   is a quorum read of its account, answered by `f + 1` validators at which it has neither, and
-//!   whose feeds we have since followed to their ends. One of them is honest, and whoever answers a
-//!   read holds every payment that was certified before the read began. No clock is trusted.
+//!   is a quorum read of its account, for which `f + 1` validators [vouch](vouches). No clock is trusted.
 //!
-//! An audit can no longer pass once there is a gap. So one follows each new loss closely, or losses of
-//! different stretches would add up to a gap although nothing was missed.
+//! A cursor carries losses to the next gateway, but no vouches. So an audit follows each new loss closely and is
+//! hurried, or losses of different stretches would add up to a gap there although nothing was missed.
 
 mod holes;
 mod source;
 mod subscriber;
+mod vouches;
 
 use super::{
     Client, Cursor, Effect, Ticket,
@@ -132,6 +131,9 @@ impl Feed {
             .and_then(|subscriber| subscriber.audit.as_mut());
         if let Some(audit) = audit.filter(|audit| audit.started == id.started) {
             audit.answered.entry(validator).or_insert(context.now);
+            if audit.follows_new_loss {
+                self.sources[usize::from(validator)].hurry(context.now);
+            }
         }
     }
 
@@ -292,13 +294,16 @@ impl Feed {
         let faults = context.network.faults();
 
         if let Some(audit) = &subscriber.audit {
-            let is_complete = |&(&validator, &answered): &(&ValidatorId, &Instant)| {
-                self.sources[usize::from(validator)].is_complete_since(ticket, answered)
-            };
-            if audit.answered.iter().filter(is_complete).count() > faults {
-                self.sources
-                    .iter_mut()
-                    .for_each(|source| source.write_off(ticket, audit.started));
+            for (&validator, &answered) in &audit.answered {
+                if self.sources[usize::from(validator)].is_complete_since(ticket, answered) {
+                    subscriber.vouches.add(validator, audit.started);
+                }
+            }
+            let proved = subscriber.vouches.take_proved(faults);
+            if let Some(time) = proved {
+                (self.sources.iter_mut()).for_each(|source| source.write_off(ticket, time));
+            }
+            if proved == Some(audit.started) {
                 let remains =
                     |source: &FeedSource| source.has_position() && source.has_lost(ticket);
                 subscriber.needs_audit |=
@@ -378,11 +383,12 @@ impl Feed {
     }
 
     fn has_gap(&self, context: &Context, ticket: Ticket) -> bool {
-        self.sources
-            .iter()
-            .filter(|source| source.has_lost(ticket))
-            .count()
-            >= context.network.quorum()
+        let sources = context.network.validators().zip(&self.sources);
+        let losses = Vec::from_iter(sources.filter_map(|(validator, source)| {
+            Some((validator, source.lost_until(context.now, ticket)?))
+        }));
+        let vouches = &self.subscribers.get(ticket).vouches;
+        vouches.allow_gap(&losses, context.network.quorum())
     }
 
     fn emit(&mut self, context: &mut Context, ticket: Ticket, bundles: Vec<Bundle>) {

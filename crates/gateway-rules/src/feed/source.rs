@@ -9,7 +9,7 @@
 //! it [as a former one](Position::as_former), and are not sent back to a start that was pruned long ago.
 
 use super::{
-    holes::{Hole, Holes, Poll, before_both},
+    holes::{Hole, Holes, Loss, Poll, before_both},
     subscriber::{Subscriber, Subscribers},
 };
 use crate::{
@@ -39,12 +39,6 @@ enum Watch {
     },
 }
 
-/// Some of the feed from here on is not kept, and the subscriber has not been shown it.
-struct Loss {
-    from: Position,
-    since: Instant,
-}
-
 pub struct FeedSource {
     validator: ValidatorId,
     /// Unknown until the validator has said where its feed ends.
@@ -67,6 +61,8 @@ pub struct FeedSource {
     unmarked: BTreeMap<Ticket, (Position, Instant)>,
     /// When the latest watch that reached the feed's end was asked.
     ended: Option<Instant>,
+    /// Since when an audit has been waiting for the next watch.
+    hurried: Option<Instant>,
     /// Holes that new notices opened. They have a poll of their own, so that no backlog delays them.
     due: Holes,
     /// Holes that came with a cursor, and any others that can wait.
@@ -94,6 +90,7 @@ impl FeedSource {
             ahead: BTreeMap::new(),
             unmarked: BTreeMap::new(),
             ended: None,
+            hurried: None,
             due: Holes::default(),
             backlog: Holes::default(),
             sweep: Position::default(),
@@ -162,7 +159,10 @@ impl FeedSource {
             }
             // The subscriber wants what comes after this moment, but we will never know where this
             // feed stands now. Count all of it as lost, until an audit shows that nothing was.
-            (None, None) => self.lose(now, ticket, Position::default()),
+            (None, None) => {
+                let from = Position::default();
+                self.lose(ticket, Loss { from, since: now });
+            }
             (_, Some(_)) => {}
         }
 
@@ -209,6 +209,17 @@ impl FeedSource {
 
     pub fn has_lost(&self, ticket: Ticket) -> bool {
         self.losses.contains_key(&ticket)
+    }
+
+    /// The time by which all that the subscriber has lost here was certified. Until we follow the feed, a loss still grows.
+    pub fn lost_until(&self, now: Instant, ticket: Ticket) -> Option<Instant> {
+        let loss = self.losses.get(&ticket)?;
+        Some(if self.has_position() { loss.since } else { now })
+    }
+
+    /// Brings the next watch forward, since the validator has just answered an audit that follows a loss.
+    pub fn hurry(&mut self, now: Instant) {
+        self.hurried = Some(now);
     }
 
     /// Those whose losses have just begun, and whether they may be audited at once for that alone.
@@ -276,8 +287,11 @@ impl FeedSource {
         let now = context.now;
         self.process_notices(now, is_fast, subscribers);
 
+        // Anyone can bring audits about, so they hurry a source no more often than they are judged.
+        let is_hurried = self.hurried.is_some_and(|at| at < now)
+            && (self.ended).is_some_and(|at| now >= at + tuning::AUDITED_HEARTBEAT_INTERVAL);
         let is_due = match self.watch {
-            Watch::PausedUntil(time) => now >= time,
+            Watch::PausedUntil(time) => now >= time || is_hurried,
             Watch::Asked { at, .. } => now >= at + tuning::POLL_TIMEOUT,
             Watch::Answered { .. } => false,
         };
@@ -285,6 +299,7 @@ impl FeedSource {
             return;
         };
 
+        self.hurried.take_if(|at| *at < now);
         self.latecomers.clear();
         self.watch = if context.peers.is_up(self.validator) {
             let request = Request::Notices {
@@ -579,7 +594,7 @@ impl FeedSource {
             subscribers
                 .tickets()
                 .filter(|&ticket| is_served(ticket))
-                .for_each(|ticket| self.lose(now, ticket, from));
+                .for_each(|ticket| self.lose(ticket, Loss { from, since: now }));
         }
     }
 
@@ -601,7 +616,7 @@ impl FeedSource {
         let shared = subscribers.share(&page.bundles, &poll.tickets);
         let lost = Vec::from_iter(
             (shared.served.iter().filter(|_| page.gap))
-                .map(|&(ticket, _)| (ticket, holes.start_of_loss(ticket, &poll))),
+                .map(|&(ticket, _)| (ticket, holes.loss(ticket, &poll))),
         );
 
         for (ticket, _) in &shared.served {
@@ -628,8 +643,8 @@ impl FeedSource {
             self.backlog.add(ticket, hole);
         }
 
-        for (ticket, from) in lost {
-            self.lose(now, ticket, from);
+        for (ticket, loss) in lost {
+            self.lose(ticket, loss);
         }
         shared
             .served
@@ -656,23 +671,20 @@ impl FeedSource {
                 continue;
             }
             if page.gap {
-                self.lose(now, ticket, self.backlog.start_of_loss(ticket, &poll));
+                self.lose(ticket, self.backlog.loss(ticket, &poll));
             }
             self.backlog.advance(ticket, page.until, page.end);
         }
         self.backlog.pause_until(now + tuning::FAST_POLL_INTERVAL);
     }
 
-    fn lose(&mut self, now: Instant, ticket: Ticket, from: Position) {
+    fn lose(&mut self, ticket: Ticket, new: Loss) {
         if !self.has_lost(ticket) {
             self.new_losses.push(ticket);
         }
-        let loss = self
-            .losses
-            .entry(ticket)
-            .or_insert(Loss { from, since: now });
-        loss.from = before_both(loss.from, from);
-        loss.since = now;
+        let loss = self.losses.entry(ticket).or_insert(new);
+        loss.from = before_both(loss.from, new.from);
+        loss.since = loss.since.max(new.since);
     }
 }
 

@@ -4,6 +4,7 @@
 //! megabyte long. So the work that one page causes is bounded here. Whoever it leaves out keeps its hole, and is
 //! served by a later page.
 
+use super::vouches::Vouches;
 use crate::{Client, Ticket, context::Context, tuning::feed as tuning};
 use lantern_protocol::{
     Address, Bundle, Inclusion, ValidatorId,
@@ -28,6 +29,7 @@ pub struct Subscriber {
     pub started: Instant,
     pub next_heartbeat: Instant,
     pub audit: Option<Audit>,
+    pub vouches: Vouches,
     /// When its latest audit began.
     pub audited: Option<Instant>,
     /// Whether its next audit should not wait for the usual time.
@@ -108,6 +110,7 @@ impl Subscribers {
             started: context.now,
             next_heartbeat: context.now,
             audit: None,
+            vouches: Vouches::default(),
             audited: None,
             needs_audit: false,
             has_new_loss: false,

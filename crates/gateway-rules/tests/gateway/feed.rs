@@ -410,10 +410,9 @@ fn a_paused_subscriber_is_given_nothing_until_it_resumes_and_holds_up_no_other()
     assert_eq!(amounts(&world, 1).len(), 20);
 }
 
-/// K11. The subscriber is shown every payment. But each of a quorum then loses a stretch before an audit can pass, and the
-/// gateway cannot tell those from one stretch that it has missed. So it says so, and the subscriber's SDK looks for a proof.
+/// K11. The subscriber is shown every payment, while each of a quorum loses a stretch.
 #[test]
-fn losses_in_quick_succession_are_reported_as_unproved() {
+fn losses_in_quick_succession_do_not_add_up_to_a_gap() {
     let mut world = World::new(4, 20);
     subscribe(&mut world, 0, 1, None);
     for validator in 0..3 {
@@ -423,7 +422,74 @@ fn losses_in_quick_succession_are_reported_as_unproved() {
     }
     world.run(10_000);
     assert_eq!(amounts(&world, 1).len(), 9);
-    assert!(events(&world, 1).any(|event| event.gap));
+    assert_none_missed(&world, &[1]);
+}
+
+/// What is left of K11. No feed can say what those stretches held, and the gateway does not know the subscriber's sum.
+#[test]
+#[should_panic(expected = "a gap, though nothing was missed")]
+fn a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed() {
+    let mut world = with_pruned_feeds();
+    assert_none_missed(&world, &[1]);
+    world.validators[..3].iter_mut().for_each(Scripted::wipe);
+    world.run(10_000);
+    let has_gap = events(&world, 1).any(|event| event.gap);
+    assert!(!has_gap, "a gap, though nothing was missed");
+}
+
+/// No audit can pass, since one is dark and two have lost their feeds. The fourth vouches, and then loses its own.
+/// A payment may then be missed, which that vouch must not hide, whether the dark one returns to lie or not.
+#[test]
+fn losses_that_cannot_hold_the_same_payment_are_no_gap_and_hide_none() {
+    for (is_missed, role) in [
+        (false, Role::Censor),
+        (true, Role::Censor),
+        (true, Role::Dark),
+    ] {
+        let mut world = with_pruned_feeds();
+        world.cast(3..4, Role::Dark);
+        for wiped in [0..2, 2..3] {
+            world.validators[wiped].iter_mut().for_each(Scripted::wipe);
+            world.run(8_000);
+        }
+        assert_none_missed(&world, &[1]);
+
+        if is_missed {
+            set_links(&mut world, false);
+            trade(&mut world, 1);
+            world.run(1_000);
+            world.validators[..3].iter_mut().for_each(Scripted::wipe);
+            set_links(&mut world, true);
+        }
+        world.cast(3..4, role);
+        world.run(40_000);
+        assert_eq!(amounts(&world, 1).len(), 3);
+        assert_eq!(events(&world, 1).any(|event| event.gap), is_missed);
+
+        let left = cursor(&world, 1);
+        subscribe(&mut world, 0, 2, Some(&left));
+        world.run(5_000);
+        assert!(events(&world, 2).all(|event| !event.gap));
+    }
+}
+
+/// Each visit is shorter than the time between two polls of a slow source.
+#[test]
+fn losses_do_not_add_up_over_visits_of_a_second_and_a_half() {
+    let mut world = World::new(7, 20);
+    let mut at = "oldest".to_owned();
+    for ticket in 0..21 {
+        let gateway = ticket as usize % 2;
+        subscribe(&mut world, gateway, ticket, Some(&at));
+        trade(&mut world, 10);
+        world.run(500);
+        world.input(gateway, Input::Unsubscribe(ticket));
+        at = cursor(&world, ticket);
+        if ticket % 3 == 0 {
+            world.validators[ticket as usize / 3].wipe();
+        }
+    }
+    assert_none_missed(&world, &Vec::from_iter(0..21));
 }
 
 /// Links break, validators lose their feeds, one lies, and the subscriber pauses, or resumes at a gateway that has just started.
