@@ -58,7 +58,7 @@ A gateway's `gap` means *unproved*. The SDK looks for [a proof](../decisions/pro
 
 ## Dating the losses
 
-On 2027-01-08 the outside check failed again, with seed 201, since it uses no SDK. The gateway was throwing away three things that it knew.
+On 2027-01-08 the outside check failed again, with seed 201, since it uses no SDK. Reading the code showed that the gateway threw away three things that it knew.
 
 | What it knew | What it did | Now |
 |---|---|---|
@@ -67,6 +67,16 @@ On 2027-01-08 the outside check failed again, with seed 201, since it uses no SD
 | An audit waits for a poll of each source. | The slow ones were polled up to 2 s later, and the subscriber might have left. | After a loss they are polled at once, but at most twice a second. |
 
 No cursor or message changed, and no wall clock is read. The cost: a stranger who keeps subscribing with pruned cursors can have slow sources polled four times as often.
+
+**That failure did not come again, so its own cause is unknown.** A seed fixes the faults, but not their timing. Seed 201 passed three runs on a loaded machine, with the usual two checks excused. The last two printed each subscriber's losses.
+
+| Build | Gaps | Of which false |
+|---|---|---|
+| `f2658f26`, release | 6 | 3. The check excused one, since payments had been late, and does not judge the others' subscribers. |
+| `f2658f26`, debug | 3 | 0 |
+| With this change, debug | 4 | 0 |
+
+That is too few to show a gain. Two of the true gaps had one shape: a gateway heard nothing for 5 s, and then found losses at five validators within 0.7 s. Had the account not been paid in those seconds, the gap would have been false, with this change too.
 
 ## What is still open
 
