@@ -5,8 +5,8 @@
 //! on that.
 
 use crate::{
-    Backend, Claim, Committee, Digest, Invalid, Member, Millis, State, ValidatorId, crypto::tag,
-    decimal, encode, signature_cache::SignatureCache, text::Amount, verify::require,
+    Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, State, ValidatorId,
+    crypto::tag, decimal, encode, signature_cache::SignatureCache, text::Amount, verify::require,
     wire::VERSIONS,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -123,7 +123,12 @@ impl Genesis {
 
     /// The epoch of a new network, which [thaws](Network::thaws) from the start. The mark is here, and not in `version`,
     /// because a client that knows nothing of lanes takes any epoch, and so can still pay on such a network.
-    pub const EPOCH: u64 = 1 << 32;
+    pub const EPOCH: u64 = (Protocol::NEWEST.0 as u64) << 32;
+
+    /// The version of the rules that the network began with.
+    pub fn protocol(&self) -> Protocol {
+        Protocol((self.epoch >> 32) as u32)
+    }
 }
 
 /// A valid genesis, its id and its committee: all that it takes to verify anything.
@@ -212,7 +217,7 @@ impl Network {
 
     /// Whether validators vote for openings, so that a frozen account can thaw.
     pub fn thaws(&self) -> bool {
-        self.genesis.epoch >= Genesis::EPOCH
+        self.genesis.protocol() >= Protocol::THAWS
     }
 
     /// The oldest version of the wire that a validator may speak. One that knows nothing of lanes would vote for money that
