@@ -23,7 +23,7 @@ Peers log who asked for each fence. After a break in its hold on the row, a proc
 
 Three things were not in the first design.
 
-- **A fence must not outlive a break.** A displaced process that cannot reach its anchor may be exposed by a peer, and take a fence, while its standby goes on voting. With the row restored, it would recover at that fence and miss those votes.
+- **A fence must not outlive a break.** A displaced process that cannot reach its anchor may be exposed by a peer, and take a fence, while its standby goes on voting. With the row restored, a recovery at that fence would miss those votes. A load already took an old fence again, by the check on slow clocks, but with no quarantine. So the first test of this rule missed its planted bug.
 - A peer answers at once during its own roll call. Otherwise validators that all had a break would wait for each other.
 - The refusal hid the signed position with which one peer exposes a running process. That question now asks for no refusal.
 

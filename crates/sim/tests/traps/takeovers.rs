@@ -11,7 +11,7 @@ use lantern_protocol::{
     wire::{Reply, Request, RequestFrame},
 };
 use lantern_sim::Party;
-use lantern_validator_rules::{Effect, Input, Machine, Time, Validator, anchor::Row};
+use lantern_validator_rules::{Effect, Input, Machine, Restore, Time, Validator, anchor::Row};
 use std::sync::Arc;
 
 /// A process that sleeps, and the row as it left that.
@@ -242,6 +242,21 @@ fn a_fence_that_was_taken_without_the_row_is_taken_again() {
     cluster.divert(1, standby);
     refuses_the_rival(&mut cluster, 30_000);
     assert!(cluster.is_voting(0));
+}
+
+/// Another process may have voted until the break, on a clock that was ahead.
+#[test]
+fn a_break_during_a_recovery_begins_it_again_after_a_whole_quarantine() {
+    let mut cluster = anchored();
+    cluster.wipe(0);
+    cluster.start(0);
+    assert!(cluster.run_until(20_000, |it| it.is_running(0)));
+    cluster.run(100);
+    cluster.set_anchor_row(0, cluster.anchor_row(0));
+    let broke_at = cluster.now();
+    assert!(cluster.run_until(20_000, |it| it.count(0, Event::Recovering) == 2));
+    assert!(cluster.now() >= broke_at + Restore::quarantine(&cluster.founding.network));
+    joins(&mut cluster, 0);
 }
 
 /// Bug Z400. To the others, the copy's start was a reboot, and so is the sleeper's return.
