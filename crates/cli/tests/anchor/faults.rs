@@ -314,6 +314,9 @@ async fn a_row_that_is_restored_after_a_takeover_gives_no_second_receipt() {
     ));
     cluster.dial(0);
     cluster.signal(0, Signal::CONT);
+    let rival = batch(&cluster.run(2, 0..1, 6));
+    let vote = timeout(Duration::from_secs(2), cluster.vote(0, &rival)).await;
+    assert!(!matches!(vote, Ok(Some(_))), "a vote with no peer's word");
     cluster.gives_no_second_receipt(Phase::Recovering).await;
     cluster.mends(&first).await;
 }
