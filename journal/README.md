@@ -125,6 +125,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
+| [An emulated wide area](decisions/an-emulated-wide-area.md) | The lab delays and loses real packets, and times real SDK wallets and merchants. | Holds |
 
 ## Incidents
 
