@@ -293,7 +293,31 @@ pub fn requests() -> Vec<Request> {
         Request::Endorse(signed(3, checkpoint().claim)),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
+    requests.extend(sealing());
+    requests.push(Request::WantCheckpoint(signed(
+        3,
+        CheckpointRequest { time: 7 },
+    )));
     requests
+}
+
+/// Each step of making a seal.
+fn sealing() -> [Request; 4] {
+    let (id, batch) = (entries()[0].id(&NETWORK), batch().batch);
+    let (issued, transfers) = (batch.header().issued, batch.transfers()[..1].to_vec());
+    let claim = SealClaim::new(issued, &transfers);
+    let parts = vec![(id, transfers.clone())];
+    let signatures = (1..4).map(|id| (id, signed(id, claim).signature)).collect();
+    [
+        Request::WantSealed(vec![(id, vec![0])]),
+        Request::OfferSeal(SealOffer { issued, parts }),
+        Request::SignedSeal(signed(3, claim)),
+        Request::Deliver(Entry::Seal(Box::new(Seal {
+            issued,
+            transfers,
+            signatures,
+        }))),
+    ]
 }
 
 pub fn page() -> Page {

@@ -150,6 +150,7 @@ fn requests_keep_their_bytes() {
     let name = names!(Request: Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
+        WantCheckpoint WantSealed OfferSeal SignedSeal
         ReportInDoubt LaneRead Lanes Blocked);
     pin_kinds(
         WIRE,
@@ -243,11 +244,15 @@ fn records_keep_their_bytes() {
     let receipt = seeds("record").find_map(|record| match record {
         Record::Learnt(entry) => match &*entry {
             lantern_protocol::Entry::Receipt(run) => Some(run.receipt().clone()),
-            lantern_protocol::Entry::Batch(..) => None,
+            _ => None,
         },
         _ => None,
     });
     let receipt = receipt.unwrap();
+    let seal = requests().find_map(|request| match request {
+        Request::Deliver(seal @ Entry::Seal(_)) => Some(seal),
+        _ => None,
+    });
     let extension = Extension::new(&receipt, LogIndex(7), 0, false);
     let stretch = (receipt.inclusion.transfer.sender, 2, 9);
     let others = [
@@ -260,9 +265,11 @@ fn records_keep_their_bytes() {
         Record::Anchor(Mark::enrolling([7; 32])),
         Record::Unanchored,
         Record::Asked(vec![(2, lantern_protocol::time::WallTime(7))]),
+        Record::Overdue(7, 2),
+        Record::Learnt(seal.unwrap().into()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue);
     pin_kinds(
         STORE,
         "records",

@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `8379158`. **Open.** It has been narrowed.
+> 2027-01-02, `8379158`. **Fixed** by [the gate](../decisions/the-gate.md), but for [Z470](Z470-a-stock-with-no-padding.md). This page tells of the time before.
 
 ## How it showed
 
@@ -47,7 +47,7 @@ Version 4 of the wire has one more reply, which goes only to those who ask for i
 
 ## Tests
 
-[`stocks.rs`](../../crates/sim/tests/stocks.rs) plays the four attacks. The two with parts were expected to fail, and now pass. The other two are still expected to fail.
+[`stocks.rs`](../../crates/sim/tests/stocks/main.rs) plays the four attacks. The two with parts were expected to fail, and now pass. The other two pass with the gate.
 `an_answer_holds_a_batch_once…` in `traps/parts.rs` shows that an older follower still gets whole entries.
 
 ## The independent attack

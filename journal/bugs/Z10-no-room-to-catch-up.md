@@ -1,6 +1,6 @@
 # Z10: Deliveries leave full validators no room to catch up, and the network halts for good
 
-> 2027-01-02, `9a3200f`. **Partly fixed.**
+> 2027-01-02, `9a3200f`. **Fixed.** [Seals](../decisions/the-gate.md) closed what this page says is left.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ A receipt that only its holder has cannot be delivered to such a validator until
 
 ## Tests
 
-`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` is expected to fail.
+`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` passes with seals.
 
 ## The independent attack
 

@@ -6,6 +6,7 @@
 //!
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
+//! - [`seals`] has what a validator may sign for a seal, and how many seals a liar can keep back.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
@@ -25,6 +26,7 @@ pub mod credits;
 pub mod doubt;
 pub mod lanes;
 pub mod payments;
+pub mod seals;
 pub mod send_log;
 pub mod takeover;
 
@@ -73,6 +75,7 @@ impl Searchable for anchor::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for doubt::Scenario {}
+impl Searchable for seals::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for credits::Scenario {}
 impl Searchable for takeover::Scenario {}

@@ -96,3 +96,21 @@ fn only_a_greater_checkpoint_may_be_installed() {
         NOTHING_LOST,
     );
 }
+
+#[test]
+fn seals_settle_only_what_is_certified_and_each_of_their_rules_is_needed() {
+    use lantern_model::seals::{Flaw, ONE_HIDDEN, ONLY_CERTIFIED, Scenario};
+    holds("seals", Scenario { flaw: None });
+    for (flaw, property) in [
+        (Flaw::SlotIsProof, ONLY_CERTIFIED),
+        (Flaw::CarriedIsProof, ONLY_CERTIFIED),
+        (Flaw::NoWait, ONE_HIDDEN),
+        (Flaw::FewSigners, ONE_HIDDEN),
+    ] {
+        breaks(
+            &format!("{flaw:?}"),
+            Scenario { flaw: Some(flaw) },
+            property,
+        );
+    }
+}

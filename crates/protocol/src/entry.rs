@@ -2,8 +2,8 @@
 //! not matter who brings one.
 
 use crate::{
-    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Statement, Transfer,
-    Verify, crypto::tag, encode, verify::require,
+    Batch, Certificate, Digest, Header, Invalid, Millis, Network, Receipt, Seal, Statement,
+    Transfer, Verify, crypto::tag, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -210,6 +210,8 @@ pub enum Entry {
     Batch(Arc<Batch>, Certificate),
     /// One run is final, from its start through a receipt's transfer.
     Receipt(Box<ProvedRun>),
+    /// Some transfers are final, on a quorum's word. It gives no receipt for them.
+    Seal(Box<Seal>),
 }
 
 impl From<Receipt> for Entry {
@@ -236,6 +238,7 @@ impl Entry {
                 return Listing::CertifiedSet(CertifiedSet::new(batch.header(), certified));
             }
             Self::Receipt(run) => encode(&(1u8, &run.transfers)),
+            Self::Seal(seal) => return Listing::Id(seal.claim().id),
         };
         Listing::Id(Digest::of(&[tag::ENTRY, &what]))
     }
@@ -245,10 +248,11 @@ impl Entry {
         match self {
             Self::Batch(batch, _) => batch.transfers(),
             Self::Receipt(run) => &run.transfers,
+            Self::Seal(seal) => &seal.transfers,
         }
     }
 
-    /// Which of [`Self::transfers`] a valid entry certifies: for each sender, one range that is not empty.
+    /// Which of [`Self::transfers`] a valid entry certifies: ranges that are not empty, each of one sender's consecutive transfers.
     pub fn certified(&self, network: &Network) -> Vec<Range<usize>> {
         match self {
             Self::Batch(batch, certificate) => batch
@@ -256,6 +260,14 @@ impl Entry {
                 .filter(|run| !run.is_empty())
                 .collect(),
             Self::Receipt(run) => std::iter::once(0..run.transfers.len()).collect(),
+            Self::Seal(seal) => {
+                let mut end = 0;
+                let leaves = |run: &[Transfer]| {
+                    end += run.len();
+                    end - run.len()..end
+                };
+                (seal.transfers.chunk_by(|a, b| b.follows(a)).map(leaves)).collect()
+            }
         }
     }
 }
@@ -268,6 +280,7 @@ impl Verify for Entry {
                 certificate.verify(network)
             }
             Self::Receipt(run) => run.receipt.verify(network),
+            Self::Seal(seal) => seal.verify(network),
         }
     }
 }

@@ -30,6 +30,9 @@ impl Protocol {
     /// Validators vote for openings, so that a frozen account can thaw.
     pub const THAWS: Self = Self(1);
 
+    /// Every validator signs seals, so each may limit the news that it lets in. It came with the same release.
+    pub const SEALS: Self = Self::THAWS;
+
     /// The newest that this build can run. A new network begins with it.
     pub const NEWEST: Self = Self::THAWS;
 }

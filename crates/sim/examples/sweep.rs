@@ -3,6 +3,7 @@
 //! `ANCHORS` for anchors and their faults, and `REBOOTS` for reboots, silent rollbacks and clock steps.
 //! With anchors, `TAKEOVERS` gives standbys whose claims are undone.
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
+//! `SEALS` has all news that few peers list go through seals.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -26,6 +27,7 @@ fn main() -> ExitCode {
         anchors: std::env::var_os("ANCHORS").is_some(),
         takeovers: std::env::var_os("TAKEOVERS").is_some(),
         reboots: std::env::var_os("REBOOTS").is_some(),
+        seals: std::env::var_os("SEALS").is_some(),
         lanes: std::env::var_os("LANES").is_some(),
         ..Options::default()
     };

@@ -110,6 +110,9 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             Event::ReportRefused => options.hoarders,
             Event::DoubtLasts => options.reboots,
             Event::Blocked => options.lanes,
+            Event::Noted | Event::Sealed => options.seals,
+            // No attacker here has padding enough. `tests/stocks/main.rs` plays those that have.
+            Event::Gated => false,
             Event::ImpossibleOpening => false,
             _ => true,
         };

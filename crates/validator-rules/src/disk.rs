@@ -168,7 +168,7 @@ pub(super) fn read_extended(
         Record::Extends(earlier) => read_extended(disk, base, *earlier)?,
         Record::Learnt(entry) => match &*entry {
             Entry::Receipt(run) => (run.receipt().clone(), base),
-            Entry::Batch(..) => return Err(Gone),
+            Entry::Batch(..) | Entry::Seal(_) => return Err(Gone),
         },
         _ => return Err(Gone),
     };

@@ -11,7 +11,7 @@
 //! | `restore` | Builds a [`Validator`] from the disk. |
 //! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
-//! | `finish`, `reads`, `rejoin`, `checkpoint`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Answer from the feed and the disk. |
+//! | `finish`, `reads`, `rejoin`, `checkpoint`, `sealing`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Seal what peers' gates keep out. Answer from the feed and the disk. |
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
@@ -37,6 +37,7 @@ mod replica;
 mod requests;
 mod restore;
 mod room;
+mod sealing;
 mod serve;
 mod tuning;
 mod weight;
@@ -73,6 +74,7 @@ use net::Net;
 use reads::Reads;
 use rejoin::{Rejoin, Reporter, RollCall};
 use replica::Replica;
+use sealing::Sealer;
 
 /// What a driver drives: a [`Validator`], or a test's wrapper round one.
 pub trait Machine: Send {
@@ -100,6 +102,7 @@ pub struct Validator {
     /// Whether its load followed a break in the hold on the anchor, so that another process may have run before it.
     follows_break: bool,
     checkpoints: Checkpoints,
+    sealer: Sealer,
     room: room::Room,
 }
 
@@ -157,14 +160,15 @@ impl Validator {
         let validators = replica.network().size();
         let mut net = Net::new(&replica, first_id);
         Self {
-            follower: Follower::new(validators, cursors),
+            follower: Follower::new(&replica, cursors),
             finisher: Finisher::default(),
             reads: Reads::new(first_id),
             rejoin: Rejoin::new(&replica, &mut net),
             reporter: Reporter::new(validators),
             roll_call: RollCall::default(),
             follows_break,
-            checkpoints: Checkpoints::default(),
+            checkpoints: Checkpoints::new(&replica),
+            sealer: Sealer::default(),
             room: room::Room::default(),
             net,
             replica,
@@ -177,8 +181,10 @@ impl Validator {
         let follower = &mut self.follower;
 
         replica.forget_old();
+        self.checkpoints.count_overdue_turns(replica, net);
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
+        self.sealer.tick(replica, net, follower);
         self.rejoin.tick(replica, net, follower);
         self.roll_call.tick(replica, net);
 
@@ -259,6 +265,7 @@ impl Validator {
 
         match outcome {
             Outcome::Nothing => {}
+            Outcome::Gathered(gathered) => self.sealer.on_gathered(replica, net, gathered),
             Outcome::Reply(to, reply) => net.reply_at_once(replica, to, reply),
             Outcome::Built(time, built) => checkpoints.on_built(replica, net, time, built),
             Outcome::Stored(peer, name, stored) => {
@@ -288,6 +295,13 @@ impl Validator {
     /// Makes it an archive, which fetches a checkpoint's receipts from its peers' logs rather than skip them.
     pub fn keep_every_receipt(&mut self) {
         self.checkpoints.keep_every_receipt();
+        self.replica.keep_every_receipt();
+    }
+
+    /// Replaces the gate's allowances for a turn, in bytes: for what is `fetched`, and for what callers have `brought`. A
+    /// simulator scales them down with its links and its batches.
+    pub fn set_allowances(&mut self, fetched: u64, brought: u64) {
+        self.replica.set_allowances(fetched, brought);
     }
 
     /// What [`Self::resume`] needs of the validator before.

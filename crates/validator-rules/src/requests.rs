@@ -1,11 +1,11 @@
 //! Who may ask a validator what, and which component answers.
 
 use crate::{
-    Event, Job, Validator, caller::Return, jobs::Lookup, net::Relayed, reads::Wanted,
+    Event, Job, Source, Validator, caller::Return, jobs::Lookup, net::Relayed, reads::Wanted,
     rejoin::ReportRequest, replica::Finding, serve,
 };
 use lantern_protocol::{
-    Read, Slot, ValidatorId,
+    Entry, Read, Slot, ValidatorId,
     wire::{ASK_SPELL, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
@@ -36,6 +36,8 @@ impl Validator {
             (Purpose::Link, _) => true,
             // What these carry proves itself.
             (_, R::Certify(_) | R::Checkpoint | R::Blob(_)) => true,
+            (_, R::WantSealed(_) | R::OfferSeal(_) | R::SignedSeal(_)) => true,
+            (_, R::Deliver(Entry::Seal(_))) if peer.is_some() => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
             (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => phase != Phase::Recovering,
@@ -64,6 +66,9 @@ impl Validator {
         let net = &mut self.net;
         let now = replica.now().steady;
 
+        // A relayed request is paid for by its author, and not by the gateway that carried it.
+        let payer = peer.map_or(to.source, Source::Validator);
+
         match request {
             // Paying.
             Request::Vote(signed) => {
@@ -79,15 +84,20 @@ impl Validator {
             }
             Request::Certify(certificate) => {
                 match self.room.admits_certificate(replica, &certificate) {
-                    true => replica.on_certificate(certificate),
+                    true => replica.on_certificate(payer, certificate),
                     false => replica.count(Event::Shed),
+                }
+            }
+            Request::Deliver(Entry::Seal(seal)) if let Some(maker) = peer => {
+                if self.room.admits(replica, &Entry::Seal(seal.clone())) {
+                    replica.take_seal(maker, seal);
                 }
             }
             Request::Deliver(entry) => {
                 if !self.room.admits(replica, &entry) {
                     return Err(RequestError::Busy);
                 }
-                let delivery = replica.deliver(to.source, entry)?;
+                let delivery = replica.deliver(payer, entry)?;
                 net.reply(replica, to, Reply::Delivered(delivery));
             }
 
@@ -133,7 +143,7 @@ impl Validator {
                 }
                 serve::on_follow(replica, net, to, from, checkpoint)
             }
-            Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids),
+            Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids, peer.is_some()),
             Request::Checkpoint => {
                 let checkpoint = replica
                     .snapshot()
@@ -183,6 +193,16 @@ impl Validator {
                     replica.learn_finding(Finding::Blocked(hint));
                 }
             }
+            Request::WantSealed(entries) => {
+                self.sealer
+                    .on_want(replica, peer.ok_or(RequestError::Forbidden)?, entries);
+            }
+            Request::OfferSeal(offer) => {
+                let maker = peer.ok_or(RequestError::Forbidden)?;
+                (self.sealer).on_offer(replica, net, &mut self.follower, maker, offer);
+            }
+            Request::SignedSeal(signed) => self.sealer.on_signature(replica, net, signed),
+            Request::WantCheckpoint(request) => self.checkpoints.on_request(replica, &request),
             Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
             Request::Endorse(endorsement) => {
                 self.checkpoints.on_endorsement(replica, net, endorsement)

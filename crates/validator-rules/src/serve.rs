@@ -11,7 +11,7 @@ use super::{
 };
 use lantern_protocol::{
     Account, Address, EntryId, Lane, Position, Slot,
-    wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError, SHARE_BATCHES},
+    wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError},
 };
 use lantern_safety::LogIndex;
 
@@ -113,12 +113,19 @@ pub(super) fn on_receipt(
     Ok(())
 }
 
-pub(super) fn on_fetch(replica: &Replica, net: &mut Net, to: Return, ids: &[EntryId]) {
+/// Only a validator `may_share`: it is sent each batch once, however many of its certificates it asks for.
+pub(super) fn on_fetch(
+    replica: &Replica,
+    net: &mut Net,
+    to: Return,
+    ids: &[EntryId],
+    may_share: bool,
+) {
     let records = ids
         .iter()
         .filter_map(|id| replica.feed().record_of(id))
         .collect();
-    let lookup = Lookup::Entries(records, ids.last() == Some(&SHARE_BATCHES));
+    let lookup = Lookup::Entries(records, may_share);
     net.start_job(replica, Job::lookup(to, lookup));
 }
 

@@ -265,6 +265,31 @@ pub mod follow {
     pub const SAVE_CURSORS_INTERVAL: Duration = Duration(5_000);
 }
 
+/// The gate on news that few validators hold, and the seals that carry such news to the rest.
+pub mod gate {
+    use super::Duration;
+
+    /// A turn's allowance is one part in so many of the log that makes a checkpoint due, or of the default if that is more.
+    /// A genesis sizes that log to its validators' disks and links, so the allowance grows with those. By default it is 48 MiB.
+    pub const ALLOWANCES_PER_CHECKPOINT: u64 = 32;
+
+    /// The least that it shrinks to. It is what gets receipts in and locks finished, however long a checkpoint is overdue.
+    pub const LEAST_ALLOWANCE: u64 = 512 << 10;
+
+    /// An entry may be this many times the size of its news, beside a plain certificate. The rest is padding. In a backlog,
+    /// three quarters of an honest batch may be repeats.
+    pub const HONEST_BULK: usize = 8;
+
+    /// The bytes of entries that one offer draws on, and that are noted from one feed: a frame's worth.
+    pub const OFFER_BYTES: usize = lantern_protocol::wire::MAX_FRAME;
+
+    /// How long an offer can be signed, and its seal is free, beside Δ. An offer that is lost holds up its maker's next for as long.
+    pub const SEAL_LIFE: Duration = Duration(15_000);
+
+    /// The bytes a millisecond of seals that are signed, in equal parts for each peer: a quarter of a link of 1 Gbit/s.
+    pub const SEALED_PER_MILLI: u64 = 32 << 10;
+}
+
 /// Finishing stuck transfers.
 pub mod finish {
     use super::Duration;
@@ -483,25 +508,25 @@ pub mod checkpoint {
     /// Byzantine proposers could make an idle network write out its ledger in each of their turns.
     pub const TAKE_CUT_AT_LOG_PERCENT: u64 = 25;
 
-    /// A validator whose log is this large, in percent of the size at which a checkpoint is due, pleads for one. A sender
+    /// A validator whose log is this large, in percent of the size at which a checkpoint is due, asks for one. A sender
     /// can make one log grow hundreds of times faster than the rest, so the others may see no need.
-    pub const PLEAD_AT_LOG_PERCENT: u64 = 200;
+    pub const ASK_AT_LOG_PERCENT: u64 = 200;
 
     /// A log that has never been pruned, and is no larger than this, is not why a validator is short of room.
     pub const EMPTY_LOG_BYTES: u64 = 4 << 10;
 
-    /// While a quorum seems able to vote, a plea counts only if our snapshot has not moved for this many turns. That bounds
+    /// While a quorum seems able to vote, a request counts only if our snapshot has not moved for this many turns. That bounds
     /// what a Byzantine one costs.
-    pub const TURNS_BETWEEN_PLEAS: u64 = 4;
+    pub const TURNS_BETWEEN_REQUESTS: u64 = 4;
 
     /// How long peers have to answer a roll call. It is several round trips across the world.
     pub const ROLL_CALL_TIMEOUT: Duration = Duration(2_000);
 
-    /// For how many turns a plea stands. It is repeated in each, so one may be late.
-    pub const PLEA_LASTS_TURNS: u64 = 2;
+    /// For how many turns a request stands. It is repeated in each, so one may be late.
+    pub const REQUEST_LASTS_TURNS: u64 = 2;
 
-    /// After peers' pleas have made a checkpoint due for this many turns, and none has come, we plead too.
-    pub const TURNS_BEFORE_JOINING_PLEA: u64 = 2;
+    /// After peers' requests have made a checkpoint due for this many turns, and none has come, we ask too.
+    pub const TURNS_BEFORE_JOINING_REQUEST: u64 = 2;
 
     /// How many shards a build may fall behind its pace before it stops yielding the processor to votes.
     pub const BUILD_SLACK_SHARDS: usize = 32;

@@ -24,6 +24,7 @@ pub fn record_weight(record: &Record) -> u64 {
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)
+        | Record::Overdue(..)
         | Record::StillMissing(..) => 0,
     };
     bytes as u64 + 64
@@ -47,6 +48,7 @@ pub fn entry_weight(entry: &Entry) -> usize {
             let run = size_of_val(&*inclusion.earlier) + size_of_val(&*inclusion.first_path);
             certificate_weight(&receipt.certificate) + run + 600
         }
+        Entry::Seal(seal) => size_of_val(seal.signatures.as_slice()),
     };
     size_of_val(entry.transfers()) + proof
 }

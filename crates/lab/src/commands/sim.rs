@@ -39,6 +39,9 @@ pub struct Args {
     /// Have wallets freeze and thaw their accounts, and attackers sign openings at random.
     #[arg(long)]
     lanes: bool,
+    /// Give validators no allowance for news that few peers list, so that it must all be sealed
+    #[arg(long)]
+    seals: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -57,6 +60,7 @@ pub fn run(
         cramped,
         sluggish,
         lanes,
+        seals,
         narrate,
     }: Args,
     json: bool,
@@ -75,6 +79,7 @@ pub fn run(
             cramped,
             sluggish,
             lanes,
+            seals,
             narrate,
         },
     );

@@ -23,6 +23,11 @@ impl Request {
         match self {
             Self::ReportInDoubt { .. } => 4,
             Self::LaneRead(_) | Self::Lanes(_) | Self::Blocked(_) | Self::Credits(_) => 5,
+            Self::WantCheckpoint(_)
+            | Self::WantSealed(_)
+            | Self::OfferSeal(_)
+            | Self::SignedSeal(_)
+            | Self::Deliver(crate::Entry::Seal(_)) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -56,6 +61,10 @@ impl Request {
             | Self::Finish(_)
             | Self::Proofs(_)
             | Self::Blocked(_)
+            | Self::WantCheckpoint(_)
+            | Self::WantSealed(_)
+            | Self::OfferSeal(_)
+            | Self::SignedSeal(_)
             | Self::Propose(_)
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status

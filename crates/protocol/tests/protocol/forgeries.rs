@@ -104,7 +104,20 @@ impl Forger {
     }
 
     fn entries(&mut self) -> Vec<Entry> {
-        vec![self.batch_entry(), self.receipt().into()]
+        vec![self.batch_entry(), self.receipt().into(), self.seal()]
+    }
+
+    fn seal(&mut self) -> Entry {
+        let transfers = batch().batch.transfers().to_vec();
+        let claim = SealClaim::new(ISSUED, &transfers);
+        let signatures = (0..4)
+            .map(|id| (id, self.statement(id, claim).signature))
+            .collect();
+        Entry::Seal(Box::new(Seal {
+            issued: ISSUED,
+            transfers,
+            signatures,
+        }))
     }
 
     fn barrier(&mut self, signer: ValidatorId) -> Signed<ReadBarrier> {
@@ -200,6 +213,16 @@ const REQUESTS: &[Sample<Request>] = &[
         from: START,
     },
     |_| Request::Export(START),
+    |forger| Request::Deliver(forger.seal()),
+    |forger| Request::WantCheckpoint(forger.statement(1, CheckpointRequest { time: ISSUED })),
+    |_| Request::WantSealed(vec![(Digest::default(), vec![0])]),
+    |_| {
+        Request::OfferSeal(SealOffer {
+            issued: ISSUED,
+            parts: vec![(Digest::default(), batch().batch.transfers().to_vec())],
+        })
+    },
+    |forger| Request::SignedSeal(forger.statement(1, SealClaim::new(ISSUED, &[]))),
     |_| Request::Notices {
         recipients: vec![1],
         from: START,
@@ -409,6 +432,8 @@ fn signatures_in_request(request: &Request) -> usize {
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
         Request::Propose(_) | Request::Endorse(_) => 1,
+        Request::WantCheckpoint(_) | Request::SignedSeal(_) => 1,
+        Request::WantSealed(_) | Request::OfferSeal(_) => 0,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,
         Request::Receipt(_)
@@ -477,6 +502,7 @@ fn signatures_in_entry(entry: &Entry) -> usize {
     match entry {
         Entry::Batch(_, certificate) => certificate.votes.len(),
         Entry::Receipt(run) => run.receipt().certificate.votes.len(),
+        Entry::Seal(seal) => seal.signatures.len(),
     }
 }
 
@@ -534,4 +560,40 @@ fn a_request_with_any_one_signature_spoilt_is_refused() {
 fn a_reply_with_any_one_signature_spoilt_is_refused() {
     let verify = |reply, network: &Network| ReplyFrame { id: 1, reply }.verify(network);
     spoil_each_signature(REPLIES, signatures_in_reply, verify);
+}
+
+#[test]
+fn a_seal_needs_a_quorum_for_those_very_transfers_and_votes_will_not_do() {
+    let Entry::Seal(seal) = Forger::new(None).seal() else {
+        unreachable!()
+    };
+    let changed = |change: &dyn Fn(&mut Seal)| {
+        let mut seal = (*seal).clone();
+        change(&mut seal);
+        seal.verify(&network())
+    };
+    let votes = Forger::new(None).certificate().votes;
+    let votes: Vec<_> = votes
+        .iter()
+        .map(|vote| (vote.voter, vote.signature))
+        .collect();
+
+    assert_eq!(changed(&|seal| seal.signatures.truncate(3)), Ok(()));
+    assert_eq!(
+        changed(&|seal| seal.signatures.truncate(2)),
+        Err(Invalid::Quorum)
+    );
+    assert_eq!(
+        changed(&|seal| seal.transfers[0].amount += 1),
+        Err(Invalid::Signature)
+    );
+    assert_eq!(changed(&|seal| seal.issued += 1), Err(Invalid::Signature));
+    assert_eq!(
+        changed(&|seal| seal.transfers.reverse()),
+        Err(Invalid::Order)
+    );
+    assert_eq!(
+        changed(&|seal| seal.signatures = votes.clone()),
+        Err(Invalid::Signature)
+    );
 }

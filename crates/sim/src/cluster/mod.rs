@@ -63,6 +63,8 @@ pub struct Conditions {
     pub file_system: Option<u64>,
     /// Whether a validator that starts fetches the receipts of a checkpoint, as an archive does.
     pub archives: bool,
+    /// The gate's allowances at a validator that starts, for what it fetches and what it is brought, if not the usual.
+    pub allowances: Option<(u64, u64)>,
 }
 
 impl Default for Conditions {
@@ -86,6 +88,7 @@ impl Default for Conditions {
             scale: 1,
             file_system: None,
             archives: false,
+            allowances: None,
         }
     }
 }
@@ -150,7 +153,8 @@ impl Cluster {
         cluster.started()
     }
 
-    fn started(self) -> Self {
+    /// Starts every validator, and waits until all vote.
+    pub fn started(self) -> Self {
         let mut cluster = self;
         cluster
             .validators()

@@ -6,7 +6,7 @@ use super::{
 };
 use lantern_protocol::{
     Certificate, Entry, Listing, MAX_RUN, Shortfall, SignedBatch, Vote, encode,
-    wire::{Delivery, Reply, Request, SHARE_BATCHES},
+    wire::{Delivery, Reply, Request},
 };
 use lantern_validator_rules::{Effect, Input, Machine, Record, Time, Validator};
 use std::sync::{
@@ -58,13 +58,16 @@ fn an_answer_holds_a_batch_once_but_only_for_whoever_can_read_that() {
     let mut cluster = founded(1 << 30);
     let parts = deliver_parts(&mut cluster, 64);
     let network = cluster.founding.network.clone();
-    let mut ids: Vec<_> = parts.iter().map(|part| part.id(&network)).collect();
+    let ids: Vec<_> = parts.iter().map(|part| part.id(&network)).collect();
 
     let whole = cluster.ask(0, Request::Fetch(ids.clone()));
     assert!(whole == Some(Reply::Entries(parts[..5].to_vec())));
 
-    ids.push(SHARE_BATCHES);
-    let shared = cluster.ask(0, Request::Fetch(ids)).unwrap();
+    let heard = super::seals::overhear(&mut cluster);
+    cluster.mend(LIAR, 0);
+    let id = cluster.tell(LIAR, [0], Request::Fetch(ids));
+    cluster.run(100);
+    let shared = heard.reply_to(id).unwrap();
     assert!(encode(&shared).len() < 2 * encode(&parts[0]).len());
     assert!(shared == Reply::SharedEntries(parts));
 }

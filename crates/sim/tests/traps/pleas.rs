@@ -2,7 +2,7 @@
 
 use super::*;
 use lantern_protocol::{
-    Cut, Entry, Millis, Position, Signed, SignedBatch,
+    CheckpointRequest, Entry, Millis, Signed, SignedBatch,
     wire::{Request, RequestError},
 };
 use lantern_sim::liars::Kind;
@@ -232,17 +232,10 @@ fn payments_do_not_wait_for_a_cramped_validators_checkpoint_while_the_leeway_las
 
 /// The plea that `signer` would sign now.
 fn plea(cluster: &Cluster, signer: ValidatorId) -> Request {
-    let plea = Cut {
-        time: 0,
-        position: Position {
-            incarnation: cluster.time(signer).wall,
-            index: 0,
-        },
-        entries: Vec::new(),
-        parked: Vec::new(),
-    };
+    let time = cluster.time(signer).wall;
+    let plea = CheckpointRequest { time };
     let key = &cluster.founding.keys[usize::from(signer)];
-    Request::Propose(Signed::new(&cluster.founding.network, signer, key, plea))
+    Request::WantCheckpoint(Signed::new(&cluster.founding.network, signer, key, plea))
 }
 
 const TURNS: u64 = 40;

@@ -196,6 +196,11 @@ impl Backfill {
                 turn.asked = None;
                 return round.wait_for_room(replica.now().steady);
             }
+            let toll = replica.toll_on_usual_traffic();
+            if replica.admit_fetched(peer, &entry, toll).is_err() {
+                // Its news will come in a seal or in the checkpoint. The request stays open, to time out and be made again.
+                return;
+            }
             found += replica.learn_late(entry, peer);
         }
         let earned = Duration(found / BACKFILL_PER_MILLI);

@@ -3,15 +3,15 @@
 //! Validators take turns to propose a *cut*, which lists the entries that the proposer lately settled (`schedule.rs`).
 //! A cut is only a hint. Each signer works out a state from its own ledger, by undoing what it lately settled beyond the
 //! cut, and signs what it computed. A quorum's signatures on one state are a checkpoint, and the log below it is pruned.
-//! A validator that has missed one can download it (`install.rs`), and one that needs one before the others asks for it (`pleas.rs`).
+//! A validator that has missed one can download it (`install.rs`), and one that needs one before the others asks for it (`asking.rs`).
 //!
 //! `chain.rs` in `lantern-safety` says why pruning below a checkpoint can never fork the ledger.
 
+mod asking;
 mod backfill;
 mod choice;
 mod download;
 mod install;
-mod pleas;
 mod roll_call;
 mod schedule;
 
@@ -23,17 +23,18 @@ use super::{
     net::Net,
     replica::{PrunePoint, Replica},
     tuning::checkpoint::{
-        BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, PLEAD_AT_LOG_PERCENT, TAKE_CUT_AT_LOG_PERCENT,
+        ASK_AT_LOG_PERCENT, BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, TAKE_CUT_AT_LOG_PERCENT,
     },
 };
+use asking::CheckpointRequests;
 use backfill::Backfill;
 use choice::Tries;
 use download::Download;
 use lantern_protocol::{
-    Checkpoint, Cut, Header, Signed, State, StateClaim, ValidatorId, wire::Request,
+    Checkpoint, CheckpointRequest, Cut, Header, Signed, State, StateClaim, ValidatorId,
+    wire::Request,
 };
-use lantern_safety::{Attempt, Instant, Pending, SHARDS, WallTime};
-use pleas::{Pleas, is_plea};
+use lantern_safety::{Attempt, Duration, Instant, Pending, SHARDS, WallTime};
 use schedule::{AwaitedCut, CutSchedule, Readiness, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,11 +72,35 @@ pub(super) struct Checkpoints {
     weight_at_snapshot: u64,
     /// When a downloaded checkpoint last became the snapshot. No cut was taken up during that download.
     downloaded_at: WallTime,
-    pleas: Pleas,
+    requests: CheckpointRequests,
+    /// For how long one has been due with a quorum in reach, up to `counted_until`.
+    due_for: Duration,
+    counted_until: Instant,
 }
 
 /// What other components must know.
 impl Checkpoints {
+    pub fn new(replica: &Replica) -> Self {
+        let overdue = replica.overdue_turns();
+        Self {
+            due_for: Timing::of(replica).turn * (overdue + overdue.min(1)),
+            counted_until: replica.now().steady,
+            ..Self::default()
+        }
+    }
+
+    /// Tells the gate how overdue a checkpoint is. An outage is no sign of an attack, so that time does not count. Nor does a
+    /// pause of our own.
+    pub fn count_overdue_turns(&mut self, replica: &mut Replica, net: &Net) {
+        let (now, timing) = (replica.now().steady, Timing::of(replica));
+        let passed = now - std::mem::replace(&mut self.counted_until, now);
+        let reached = replica.others().filter(|&peer| net.reaches(peer, now));
+        if self.readiness(replica).is_due && 1 + reached.count() >= replica.network().quorum() {
+            self.due_for = self.due_for + passed.min(timing.margin);
+        }
+        replica.set_overdue_turns((self.due_for.0 / timing.turn.0).saturating_sub(1));
+    }
+
     pub fn fetch_policy(&self, replica: &Replica) -> FetchPolicy {
         FetchPolicy {
             is_paused: self.is_download_replacing_entries(replica),
@@ -86,9 +111,9 @@ impl Checkpoints {
         }
     }
 
-    /// Whether the others, less those that plead or are out of reach, are too few to go on without us.
+    /// Whether the others, less those that ask or are out of reach, are too few to go on without us.
     pub fn is_indispensable(&self, replica: &Replica, net: &Net) -> bool {
-        let able = replica.others().count() - self.pleas.peers_in_trouble(replica, net);
+        let able = replica.others().count() - self.requests.peers_in_trouble(replica, net);
         able < replica.network().quorum()
     }
 
@@ -102,7 +127,7 @@ impl Checkpoints {
 impl Checkpoints {
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
         let is_in_need = self.is_in_need(replica);
-        self.pleas.tick(replica, net, is_in_need);
+        self.requests.tick(replica, net, is_in_need);
         let readiness = self.readiness(replica);
         self.schedule.tick(replica, net, follower, readiness);
 
@@ -129,7 +154,7 @@ impl Checkpoints {
         }
     }
 
-    /// Whether we must plead for a checkpoint: our log is far too large or we are short of room, and none is on its way.
+    /// Whether we must ask for a checkpoint: our log is far too large or we are short of room, and none is on its way.
     ///
     /// Short of room, the log's growth is no guide. An old batch or a parked entry can keep a log that the last checkpoint
     /// should have freed.
@@ -137,21 +162,22 @@ impl Checkpoints {
         let growth = self.growth(replica);
         let has_a_log = replica.snapshot().is_some() || growth > EMPTY_LOG_BYTES;
         let is_cramped = has_a_log && replica.disk_pressure() >= DiskPressure::High;
-        (is_cramped || growth >= log_share(replica, PLEAD_AT_LOG_PERCENT))
+        (is_cramped || growth >= log_share(replica, ASK_AT_LOG_PERCENT))
             && !self.is_bound_to_install()
     }
 
+    pub fn on_request(&mut self, replica: &Replica, request: &Signed<CheckpointRequest>) {
+        self.requests.on_request(replica, request);
+    }
+
     pub fn on_cut(&mut self, replica: &Replica, cut: Signed<Cut>) {
-        if is_plea(&cut.statement) {
-            return self.pleas.on_plea(replica, cut.signer, &cut.statement);
-        }
         let readiness = self.readiness(replica);
         self.schedule
             .on_cut(replica, readiness, cut.signer, cut.statement);
     }
 
     pub fn on_vote(&mut self, voter: ValidatorId, header: &Header) {
-        self.pleas.roll_call.on_vote(voter, header);
+        self.requests.roll_call.on_vote(voter, header);
     }
 
     /// How much the log has grown since the snapshot's cut.
@@ -164,7 +190,7 @@ impl Checkpoints {
 
         // Without room we do not vote, so the log might never grow to the usual size.
         let is_due = growth >= replica.network().parameters().checkpoint_bytes
-            || self.pleas.are_granted()
+            || self.requests.are_granted()
             || replica.disk_pressure() >= DiskPressure::High;
 
         // A build that has had nearly a whole turn is not replaced. No attacker can cause one, and if it gave way to the
@@ -354,8 +380,9 @@ impl Checkpoints {
 
     pub fn on_adopted(&mut self, replica: &mut Replica, snapshot: Snapshot) {
         self.stage = Stage::Idle;
-        self.pleas.on_checkpoint(replica);
+        self.requests.on_checkpoint(replica);
         self.tries = Tries::default();
+        self.due_for = Duration::ZERO;
         replica.set_snapshot(snapshot);
     }
 }

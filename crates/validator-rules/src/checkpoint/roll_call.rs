@@ -1,8 +1,8 @@
-//! Finding out whether payments need the validators that plead.
+//! Finding out whether payments need the validators that ask.
 //!
-//! Byzantine validators may answer polls, and withhold only their votes. So while someone pleads and transfers have to be
+//! Byzantine validators may answer polls, and withhold only their votes. So while someone asks and transfers have to be
 //! finished, we ask everyone for a vote on one of those, once a turn. Any vote will do, even one that refuses it.
-//! Byzantine validators cannot fake a need by pleading, since the honest ones are a quorum by themselves.
+//! Byzantine validators cannot fake a need by asking, since the honest ones are a quorum by themselves.
 
 use super::schedule::Timing;
 use crate::{
@@ -28,22 +28,22 @@ impl RollCall {
         }
     }
 
-    /// Calls the roll if that is due. Returns whether those that vote, and are not `pleading`, are fewer than a quorum.
+    /// Calls the roll if that is due. Returns whether those that vote, and are not `asking`, are fewer than a quorum.
     pub fn tick(
         &mut self,
         replica: &Replica,
         net: &mut Net,
-        pleading: &BTreeMap<ValidatorId, Instant>,
+        asking: &BTreeMap<ValidatorId, Instant>,
     ) -> bool {
         let now = replica.now().steady;
-        if pleading.is_empty() {
+        if asking.is_empty() {
             *self = Self::default();
             return false;
         }
 
         if let Some((_, at)) = self.asked {
             if now >= at + ROLL_CALL_TIMEOUT {
-                let is_able = |peer: &_| self.voters.contains(peer) && !pleading.contains_key(peer);
+                let is_able = |peer: &_| self.voters.contains(peer) && !asking.contains_key(peer);
                 let able = 1 + replica.others().filter(is_able).count();
                 self.found_no_quorum = able < replica.network().quorum();
             }

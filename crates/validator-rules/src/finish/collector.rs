@@ -335,7 +335,7 @@ impl Collector {
             Audience::All,
             Request::Certify(certificate.clone()),
         );
-        replica.on_certificate(certificate);
+        replica.on_certificate(Source::Validator(replica.me()), certificate);
     }
 }
 

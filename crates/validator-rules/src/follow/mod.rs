@@ -20,8 +20,13 @@
 //! same fetch, and because a cut may name it. That takes memory, so each peer has an allowance. Beyond it, waste is only
 //! stepped over in that one feed. The peer is not slowed, since an honest feed can be made to waste, and reads need it.
 //! A proposer's waste is always remembered, for only a proposer's entries are ever named.
+//!
+//! An entry that few peers list must pass the gate (`replica/gate.rs`). If it cannot, it is only noted (`notes.rs`), and stays lacking.
 
+mod checks;
 mod fetcher;
+mod listers;
+mod notes;
 mod peer;
 
 pub(super) use fetcher::{Fetcher, fetches_at_once};
@@ -29,6 +34,7 @@ pub(super) use fetcher::{Fetcher, fetches_at_once};
 use super::{
     disk::DiskPressure,
     event::Event,
+    interface::Audience,
     net::Net,
     replica::Replica,
     tuning::follow::{
@@ -37,12 +43,15 @@ use super::{
     },
 };
 use crate::weight::entry_weight;
+use checks::Check;
 use lantern_core::RateLimit;
 use lantern_protocol::{
-    CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, Signed, ValidatorId,
-    wire::{MAX_FRAME, Page, Request, SHARE_BATCHES},
+    CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, SealOffer, Signed, ValidatorId,
+    wire::{MAX_FRAME, Page, Request},
 };
 use lantern_safety::{Cursors, Duration, Instant};
+use listers::Listers;
+use notes::Notes;
 use peer::Peer;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,22 +76,29 @@ pub(super) struct Follower {
     saved_transfers: u64,
     /// Until when answers count as keeping us busy.
     busy_until: Instant,
+    listers: Listers,
+    notes: Notes,
+    /// Each peer's latest offer of a seal, until it is signed.
+    checks: BTreeMap<ValidatorId, Check>,
 }
 
 /// What other components may ask.
 impl Follower {
     /// Goes on from the `cursors` that were last logged, if any.
-    pub fn new(validators: usize, cursors: Cursors) -> Self {
+    pub fn new(replica: &Replica, cursors: Cursors) -> Self {
         let mut peers: Vec<_> = (cursors.into_iter())
             .map(|(cursor, end)| Peer::resume(cursor, end))
             .collect();
-        peers.resize_with(validators, Peer::default);
+        peers.resize_with(replica.network().size(), Peer::default);
         Self {
             peers,
             waste: RateLimit::default(),
             saved_at: Instant::ZERO,
             saved_transfers: 0,
             busy_until: Instant::ZERO,
+            listers: Listers::new(replica.hasher().clone()),
+            notes: Notes::default(),
+            checks: BTreeMap::new(),
         }
     }
 
@@ -166,6 +182,23 @@ impl Follower {
         self.peer(peer).needs_checkpoint
     }
 
+    /// Begins to check `maker`'s offer of a seal, in place of any other of its.
+    pub fn check_offer(&mut self, replica: &Replica, maker: ValidatorId, offer: SealOffer) {
+        let check = self.checks.entry(maker).or_default();
+        if check.issued != offer.issued {
+            *check = Check::new(replica, &self.notes, offer, check);
+        }
+    }
+
+    /// Takes out the offers that are wholly proven, of those makers that are `wanted`.
+    pub fn take_checked(
+        &mut self,
+        mut wanted: impl FnMut(ValidatorId) -> bool,
+    ) -> Vec<(ValidatorId, Check)> {
+        let is_ready = |&maker: &_, check: &mut Check| check.is_complete() && wanted(maker);
+        self.checks.extract_if(.., is_ready).collect()
+    }
+
     fn peer(&self, peer: ValidatorId) -> &Peer {
         &self.peers[usize::from(peer)]
     }
@@ -187,6 +220,12 @@ impl Follower {
         self.fetch_lacking(replica, net, policy);
         for peer in replica.others() {
             self.peer_mut(peer).poll(replica, net, peer);
+            let wanted = self
+                .notes
+                .review(replica, peer, &self.peers[usize::from(peer)]);
+            if !wanted.is_empty() {
+                net.tell(replica, Audience::One(peer), Request::WantSealed(wanted));
+            }
         }
 
         // The cursors are logged only if something has settled. Otherwise each validator's record would move its
@@ -201,7 +240,9 @@ impl Follower {
     }
 
     pub fn on_page(&mut self, replica: &Replica, peer: ValidatorId, id: u64, page: Page) {
-        self.peer_mut(peer).on_page(replica, id, page);
+        let on_lacking = |lacking| self.listers.add(lacking, peer);
+        self.peers[usize::from(peer)].on_page(replica, id, page, on_lacking);
+        self.listers.sweep(&self.peers);
     }
 
     /// Gives up on the fetches that have timed out, and begins as many new ones as there is room for.
@@ -220,6 +261,20 @@ impl Follower {
         }
         if replica.disk_pressure() == DiskPressure::Full || policy.is_paused {
             return;
+        }
+
+        for (&maker, check) in &self.checks {
+            let feed = &mut self.peers[usize::from(maker)];
+            if !check.is_complete()
+                && replica.is_seal_fresh(check.issued)
+                && feed.fetcher.is_free(now)
+            {
+                let (id, ids) = (net.new_id(), check.lacking().take(feed.fetcher.window()));
+                let ids: Vec<_> = ids.collect();
+                feed.fetching.clear();
+                feed.fetcher.begin(id, ids.clone(), now);
+                net.ask_at_once(replica, maker, id, Request::Fetch(ids));
+            }
         }
 
         // Byzantine peers can claim an entry in turn, and stall. That only delays catching up, but it could spoil every
@@ -336,7 +391,7 @@ impl Follower {
     ) -> bool {
         let now = replica.now().steady;
         let is_crowding = replica.is_crowded_by(peer);
-        let feed = self.peer_mut(peer);
+        let feed = &mut self.peers[usize::from(peer)];
 
         let window = if is_crowding {
             1
@@ -345,7 +400,11 @@ impl Follower {
         } else {
             feed.fetcher.window()
         };
-        let (mut ids, roots) = choose_entries(replica, feed, window, claimed);
+        let may_fetch = |replica: &Replica, id: &EntryId| {
+            let toll = || replica.toll_if_listed_by(self.listers.count(id));
+            self.notes.may_fetch(replica, peer, id, toll)
+        };
+        let (ids, roots) = choose_entries(replica, feed, window, claimed, may_fetch);
         if ids.is_empty() {
             // A list that is full of what has come since would hide that little is lacking.
             (feed.lacking).retain(|lacking| !replica.feed().knows(&lacking.id));
@@ -355,7 +414,6 @@ impl Follower {
         }
 
         let id = net.new_id();
-        let may_share = ids.len() > roots.len().max(1);
         feed.fetching = roots;
         feed.fetcher.begin(id, ids.clone(), now);
         if is_hedge {
@@ -365,7 +423,6 @@ impl Follower {
         if is_crowding {
             feed.fetcher.pause_until(now + CROWDING_PAUSE);
         }
-        ids.extend(may_share.then_some(SHARE_BATCHES));
         net.ask_at_once(replica, peer, id, Request::Fetch(ids));
         true
     }
@@ -380,7 +437,7 @@ impl Follower {
         entries: Vec<Entry>,
     ) -> bool {
         let now = replica.now().steady;
-        let feed = self.peer_mut(peer);
+        let feed = &mut self.peers[usize::from(peer)];
         let is_overdue = feed.fetcher.is_overdue(now);
         let is_slow = !feed.fetcher.is_prompt(now);
         feed.fetcher.judge_hedge(id, entries.len(), now);
@@ -410,6 +467,11 @@ impl Follower {
             // The fetch claimed the whole of each batch.
             has_left_out |= (listing.certified_set()).is_some_and(|set| set.left_out.count() > 0);
             let weight = entry_weight(&entry);
+            if (self.checks.get_mut(&peer))
+                .is_some_and(|check| !check.on_entry(replica, &id, &entry))
+            {
+                self.checks.remove(&peer);
+            }
             if is_in_debt && replica.has_settled(&entry) {
                 stale_bytes += weight;
                 feed.lacking.retain(|lacking| lacking.id != id);
@@ -417,9 +479,17 @@ impl Follower {
             }
 
             let was_lacking = !replica.feed().knows(&id);
+            let toll = replica.toll_if_listed_by(self.listers.count(&id));
+            if was_lacking && let Err(bulk) = replica.admit_fetched(peer, &entry, toll) {
+                let was_kept = replica.keep_batch_of(&entry, listing.certified_set());
+                let bytes = weight - usize::from(was_kept) * size_of_val(entry.transfers());
+                self.notes.add(replica, peer, (id, &entry), bytes, bulk);
+                replica.count(Event::Noted);
+                continue;
+            }
             let batch = match &entry {
                 Entry::Batch(batch, _) => Some(batch.header()),
-                Entry::Receipt(_) => None,
+                Entry::Receipt(_) | Entry::Seal(_) => None,
             };
             if replica.learn(entry, Some(peer)) {
                 replica.count(Event::Fetched);
@@ -484,6 +554,7 @@ fn choose_entries(
     feed: &mut Peer,
     window: usize,
     claimed: &BTreeSet<Digest>,
+    may_fetch: impl Fn(&Replica, &EntryId) -> bool,
 ) -> (Vec<EntryId>, BTreeSet<Digest>) {
     let heard_until = replica.heard_until();
     let mut ids = Vec::new();
@@ -498,6 +569,7 @@ fn choose_entries(
         if replica.feed().knows(&lacking.id)
             || claimed.contains(&lacking.id)
             || ids.contains(&lacking.id)
+            || !may_fetch(replica, &lacking.id)
         {
             continue;
         }
@@ -536,6 +608,7 @@ fn choose_entries(
             && let Some((place, fewest)) = new_batches.get_mut(header)
             && left_out.count() < *fewest
             && !replica.feed().knows(&lacking.id)
+            && may_fetch(replica, &lacking.id)
         {
             ids[*place] = lacking.id;
             *fewest = left_out.count();

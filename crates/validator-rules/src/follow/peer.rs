@@ -223,7 +223,14 @@ impl Peer {
         }
     }
 
-    pub fn on_page(&mut self, replica: &Replica, id: u64, page: Page) {
+    /// Takes the answer to a poll, and tells `on_lacking` of each entry in it that we lack.
+    pub fn on_page(
+        &mut self,
+        replica: &Replica,
+        id: u64,
+        page: Page,
+        mut on_lacking: impl FnMut(EntryId),
+    ) {
         let is_glance = self.glance.take_if(|glance| *glance == id).is_some();
         if !is_glance && self.poll.take_if(|poll| *poll == id).is_none() {
             return;
@@ -286,6 +293,7 @@ impl Peer {
                 Listing::CertifiedSet(certified_set) => Some(certified_set),
                 Listing::Id(_) => None,
             };
+            on_lacking(id);
             self.lacking.push_back(Lacking {
                 index,
                 id,

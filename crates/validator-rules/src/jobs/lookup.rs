@@ -57,10 +57,9 @@ impl Lookup {
             Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
             Self::Payments(accounts, mut stretch) => {
                 let accounts: BTreeSet<_> = accounts.into_iter().collect();
-                let (bundles, until, gap) = stretch.scan(disk, |entry| {
-                    let bundle = bundle(network, &entry, |transfer| {
-                        accounts.contains(&transfer.recipient)
-                    })?;
+                let is_wanted = |transfer: &Transfer| accounts.contains(&transfer.recipient);
+                let (bundles, until, gap) = stretch.scan(disk, is_wanted, |entry| {
+                    let bundle = bundle(network, &entry, is_wanted)?;
                     Some((bundle.size(), bundle))
                 });
                 Reply::Payments(Payments {
@@ -73,10 +72,10 @@ impl Lookup {
             Self::Notices(recipients, hasher, mut stretch) => {
                 let mut watched = hashbrown::HashSet::with_hasher(hasher);
                 watched.extend(recipients);
-                let (found, until, gap) = stretch.scan(disk, |entry| {
-                    let found = notices(network, &entry, |transfer| {
-                        watched.contains(&Notices::prefix(&transfer.recipient))
-                    });
+                let is_wanted =
+                    |transfer: &Transfer| watched.contains(&Notices::prefix(&transfer.recipient));
+                let (found, until, gap) = stretch.scan(disk, is_wanted, |entry| {
+                    let found = notices(network, &entry, is_wanted);
                     Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
                 });
                 Reply::Notices(Notices {
@@ -88,7 +87,7 @@ impl Lookup {
             }
             Self::Export(mut stretch) => {
                 let (entries, until, gap) =
-                    stretch.scan(disk, |entry| Some((entry_weight(&entry), entry)));
+                    stretch.scan(disk, |_| true, |entry| Some((entry_weight(&entry), entry)));
                 Reply::Export(Export {
                     entries,
                     until,
@@ -103,10 +102,11 @@ impl Lookup {
 
 impl Stretch {
     /// Reads entries in order, and collects what `pick` makes of them, with its size, while there is room.
-    /// Also returns where it stopped, and whether it missed anything.
+    /// Also returns where it stopped, and whether it missed anything. A seal has no receipts, so it misses any in one that `is_wanted`.
     fn scan<T>(
         &mut self,
         disk: &dyn Disk,
+        is_wanted: impl Fn(&Transfer) -> bool,
         mut pick: impl FnMut(Entry) -> Option<(usize, T)>,
     ) -> (Vec<T>, Position, bool) {
         let first = self.from.max(LogIndex(disk.first()));
@@ -136,6 +136,10 @@ impl Stretch {
             gap |= entry.is_err();
             let Ok(Some(entry)) = entry else { continue };
             scanned += entry_weight(&entry) / speed;
+            if let Entry::Seal(seal) = &entry {
+                gap |= seal.transfers.iter().any(&is_wanted);
+                continue;
+            }
 
             match pick(entry) {
                 Some((size, _)) if !budget.take(size) => {
@@ -232,5 +236,6 @@ fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
             })
         }
         Entry::Receipt(run) => run.receipt().bundle(wanted),
+        Entry::Seal(_) => None,
     }
 }

@@ -2,9 +2,10 @@
 
 use super::{
     contests::Contests, dropped::Dropped, hints::Caches, missing::Missing, parking::ParkedBytes,
+    unreceipted::Unreceipted,
 };
 use crate::weight::repeats_weight;
-use lantern_protocol::{Batch, Entry, Equivocation, Network, Transfer, ValidatorId};
+use lantern_protocol::{Batch, Entry, Equivocation, Millis, Network, Transfer, ValidatorId};
 use lantern_safety::{Hasher, LogIndex, MissingBatch, Record, Replay, Settled};
 use std::sync::Arc;
 
@@ -15,6 +16,9 @@ pub(crate) struct Indexes {
     pub(super) dropped: Dropped,
     pub(super) parked_bytes: ParkedBytes,
     pub missing: Missing,
+    pub(super) unreceipted: Unreceipted,
+    /// The time of a checkpoint, and by how many turns the next is overdue.
+    pub(super) overdue_turns: (Millis, u64),
     /// Roughly the bytes of the records that have been replayed, or taken by the driver.
     pub(super) log_weight: u64,
 }
@@ -27,12 +31,15 @@ impl Indexes {
             dropped: Dropped::default(),
             parked_bytes: ParkedBytes::default(),
             missing: Missing::default(),
+            unreceipted: Unreceipted::default(),
+            overdue_turns: (0, 0),
             log_weight: 0,
         }
     }
 
     /// Notes where the receipts are for an `entry` that the checkpoint already holds.
     pub fn recall(&mut self, network: &Network, index: LogIndex, entry: &Entry) {
+        self.unreceipted.strike(network, entry);
         for leaf in entry.certified(network).into_iter().flatten() {
             self.caches
                 .history
@@ -49,10 +56,14 @@ impl Indexes {
         batch_at: impl FnOnce(LogIndex) -> Option<Arc<Batch>>,
     ) -> Result<Option<Settled>, MissingBatch> {
         self.log_weight += weight;
-        if let Record::Proofs(proofs) = &record {
-            for proof in proofs {
-                self.contests.keep(replay.ledger(), *proof);
+        match &record {
+            Record::Proofs(proofs) => {
+                for proof in proofs {
+                    self.contests.keep(replay.ledger(), *proof);
+                }
             }
+            &Record::Overdue(checkpoint, turns) => self.overdue_turns = (checkpoint, turns),
+            _ => {}
         }
 
         let mut hints = match record {
@@ -83,6 +94,7 @@ impl Indexes {
         fetched_from: Option<ValidatorId>,
     ) -> Vec<Equivocation> {
         self.parked_bytes.on_settled(settled, fetched_from);
+        self.unreceipted.on_settled(settled);
 
         let mut resolved = Vec::new();
         for ((record, transfer), permit) in newly_settled(settled).zip(&settled.permits) {

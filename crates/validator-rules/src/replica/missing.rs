@@ -84,7 +84,7 @@ impl Missing {
 
     /// Strikes off what `entry` certifies. Returns how many receipts that is.
     pub fn strike(&mut self, network: &Network, entry: &Entry) -> u64 {
-        if self.is_empty() {
+        if self.is_empty() || matches!(entry, Entry::Seal(_)) {
             return 0;
         }
         let leaves = entry.certified(network).into_iter().flatten();
@@ -167,11 +167,7 @@ impl Replica {
     pub fn learn_late(&mut self, entry: Entry, peer: ValidatorId) -> u64 {
         let found = self.indexes.missing.strike(&self.network, &entry);
         if !self.learn(entry.clone(), Some(peer)) && found > 0 {
-            let id = entry.listing(&self.network).id();
-            let index = self.safety.wal().end();
-            self.indexes.recall(&self.network, index, &entry);
-            self.feed.push_late(index, id);
-            self.safety.log_note(Record::Late(entry.into()));
+            self.log_late(entry.id(&self.network), entry.into());
         }
         found
     }

@@ -11,6 +11,7 @@
 //! with the batch that took it, until it settles or becomes *overdue*. Then it is listed by recipient. Locks that were
 //! replayed or adopted have no batch, and are overdue at once.
 
+mod allowance;
 mod batches;
 mod certified_sets;
 mod clocks;
@@ -18,6 +19,7 @@ mod contests;
 mod delay;
 mod dropped;
 mod feed;
+mod gate;
 mod hints;
 mod history;
 mod indexes;
@@ -35,11 +37,13 @@ mod rejoining;
 mod settling;
 mod takeover;
 mod undo;
+mod unreceipted;
 
 pub(super) use certified_sets::Unfetched;
 pub(super) use clocks::PeerClocks;
 pub(super) use contests::Finding;
 pub(super) use feed::{Feed, Listed};
+pub(super) use gate::{Bulk, Toll};
 pub(super) use indexes::Indexes;
 pub use locator::Located;
 pub(super) use overdue::{Contest, Line, Overdue};
@@ -57,6 +61,7 @@ use super::{
 use batches::Batches;
 use certified_sets::CertifiedSets;
 use delay::CertificateDelay;
+use gate::Gate;
 use intake::{Bringer, Intake};
 use lantern_core::MAX_BATCH_AGE;
 use lantern_protocol::{
@@ -109,6 +114,7 @@ pub(super) struct Replica {
     overdue: Overdue,
     leftovers: Leftovers,
     intake: Intake,
+    gate: Gate,
     long_runs: LongRuns,
     undo: UndoLog,
     certificate_delay: CertificateDelay,
@@ -122,6 +128,7 @@ impl Replica {
         let mut replica = Self {
             batches: Batches::new(parts.hasher.clone()),
             certified_sets: CertifiedSets::new(parts.hasher.clone()),
+            gate: Gate::new(parts.network.parameters()),
             network: parts.network,
             me: parts.me,
             hasher: parts.hasher,
@@ -150,6 +157,7 @@ impl Replica {
             replica.indexes.dropped.bound(&replica.safety, sender);
             replica.make_overdue(sender);
         }
+        replica.set_overdue_turns(replica.overdue_turns());
         replica
     }
 
@@ -300,6 +308,7 @@ impl Replica {
     pub fn forget_old(&mut self) {
         self.overdue.end_first_tries(self.now.steady);
         self.sweep_leftovers();
+        self.indexes.unreceipted.forget_unless_archive();
         for slot in self.batches.forget(self.now.steady) {
             if self.safety.locks().has(slot) {
                 self.make_overdue(slot.lane());

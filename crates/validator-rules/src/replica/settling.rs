@@ -13,7 +13,7 @@ use crate::{
     weight::{entry_weight, repeats_weight},
 };
 use lantern_protocol::{
-    Certificate, CertifiedSet, Entry, EntryId, ValidatorId,
+    Certificate, CertifiedSet, Entry, EntryId, Header, Seal, ValidatorId,
     wire::{Delivery, RequestError},
 };
 use lantern_safety::{CertifiedEntry, Known, Settled};
@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 impl Replica {
     /// Settles a batch that was sent for a vote. If we have forgotten the batch, the feeds will bring it back.
-    pub fn on_certificate(&mut self, certificate: Certificate) {
+    pub fn on_certificate(&mut self, from: Source, certificate: Certificate) {
         let Some(seen) = self.batches.get(&certificate.header) else {
             return;
         };
@@ -32,7 +32,8 @@ impl Replica {
         // Only news is timed, or anyone could make certificates look slow by repeating an old one.
         let voted_at = seen.at;
         let transfers = certificate.header.leaves;
-        if self.learn(Entry::Batch(seen.batch.clone(), certificate), None) {
+        let entry = Entry::Batch(seen.batch.clone(), certificate);
+        if self.admits_brought(from, &entry) && self.learn(entry, None) {
             self.certificate_delay
                 .observe(voted_at, self.now.steady, transfers);
         }
@@ -41,8 +42,16 @@ impl Replica {
     /// The entry that `certificate` would be logged as, if we have its batch and the log does not.
     pub fn with_unlogged_batch(&self, certificate: &Certificate) -> Option<Entry> {
         let seen = self.batches.get(&certificate.header)?;
-        let is_logged = seen.record.is_some() || self.certified_sets.is_logged(&certificate.header);
+        let is_logged = self.is_logged(&certificate.header);
         (!is_logged).then(|| Entry::Batch(seen.batch.clone(), certificate.clone()))
+    }
+
+    /// Whether a certificate for this batch would be logged without it.
+    pub(super) fn is_logged(&self, header: &Header) -> bool {
+        self.batches
+            .get(header)
+            .is_some_and(|seen| seen.record.is_some())
+            || self.certified_sets.is_logged(header)
     }
 
     /// Takes an entry that a caller brought unasked.
@@ -61,12 +70,37 @@ impl Replica {
             return Err(RequestError::Busy);
         }
 
-        self.learn(entry.clone(), None);
+        // If the whole of a receipt's batch is too dear, the receipt by itself may not be.
+        let whole = self.widened(&entry);
+        if whole.is_some_and(|whole| self.admits_brought(from, &whole)) {
+            self.learn(entry.clone(), None);
+        } else if self.admits_brought(from, &entry) {
+            self.settle(entry.clone(), None);
+        } else {
+            return Err(RequestError::Busy);
+        }
         if self.has_settled(&entry) {
             Ok(Delivery::Settled)
         } else {
             Ok(Delivery::Parked)
         }
+    }
+
+    /// Takes a seal from its `maker`, in any phase. One that is stale must come through a feed, and pay.
+    pub fn take_seal(&mut self, maker: ValidatorId, seal: Box<Seal>) {
+        let has_room = self.disk_pressure != DiskPressure::Full && !self.is_crowded_by(maker);
+        if has_room && self.is_seal_fresh(seal.issued) {
+            self.settle(Entry::Seal(seal), Some(maker));
+        }
+    }
+
+    /// Keeps the batch of an entry that was turned away, so as to judge its certified sets. Returns whether it was kept already.
+    pub fn keep_batch_of(&mut self, entry: &Entry, certified_set: Option<&CertifiedSet>) -> bool {
+        let was_kept = certified_set.is_some_and(|set| self.can_judge(set));
+        if let Entry::Batch(batch, _) = entry {
+            self.certified_sets.keep(self.now.steady, batch);
+        }
+        was_kept
     }
 
     /// Whether entries that we did not ask for must be dropped.
@@ -87,17 +121,26 @@ impl Replica {
 
     /// Takes in a verified entry, from a peer's feed or from elsewhere. Returns whether it held news.
     pub fn learn(&mut self, entry: Entry, fetched_from: Option<ValidatorId>) -> bool {
-        // A receipt holds its batch's whole certificate. If we have that batch, we can settle all that the certificate
-        // covers, and then have a receipt for every recipient.
+        // The caller has paid the gate for a fetched receipt, and not for its batch.
         let mut is_news = false;
-        if let Entry::Receipt(run) = &entry
-            && let certificate = &run.receipt().certificate
-            && let Some(seen) = self.batches.get(&certificate.header)
+        if let Some(whole) = self.widened(&entry)
+            && let toll = self.toll_on_usual_traffic()
+            && fetched_from.is_none_or(|peer| self.admit_fetched(peer, &whole, toll).is_ok())
         {
-            let whole = Entry::Batch(seen.batch.clone(), certificate.clone());
             is_news = self.settle(whole, fetched_from);
         }
         is_news | self.settle(entry, fetched_from)
+    }
+
+    /// A receipt holds its batch's whole certificate. If we have that batch, we can settle all that the certificate
+    /// covers, and then have a receipt for every recipient.
+    fn widened(&self, entry: &Entry) -> Option<Entry> {
+        let Entry::Receipt(run) = entry else {
+            return None;
+        };
+        let certificate = &run.receipt().certificate;
+        let seen = self.batches.get(&certificate.header)?;
+        Some(Entry::Batch(seen.batch.clone(), certificate.clone()))
     }
 
     fn settle(&mut self, entry: Entry, fetched_from: Option<ValidatorId>) -> bool {
@@ -127,7 +170,7 @@ impl Replica {
         self.index_settled(&settled, fetched_from);
 
         if !settled.is_news() {
-            self.feed.pass_over(settled.entry.id);
+            self.pass_over(settled.entry.id, settled.entry.entry);
             return false;
         }
         if plan.as_ref().is_some_and(|plan| plan.extension.is_some()) {
@@ -203,6 +246,7 @@ impl Replica {
     pub fn is_redundant(&mut self, certified_set: &CertifiedSet) -> bool {
         self.certified_sets
             .is_redundant(self.safety.ledger(), certified_set)
+            && !(self.indexes.unreceipted).has_any(self.certified_sets.covered(certified_set))
     }
 
     /// Remembers an entry that [is redundant](Self::is_redundant), so that no feed offers it again, and in case a cut names it.

@@ -2,14 +2,16 @@
 //!
 //! The liars vote for nothing and sign no state, so a checkpoint takes every honest validator. Turns are the usual 30 s.
 //!
-//! Those with many batches succeed, which is bug L2: see `journal/bugs/L2-spoiled-turns.md`. Their tests pass only while they do.
+//! Without the gate, those with many batches succeed. That was bug L2: see `journal/bugs/L2-spoiled-turns.md`.
+
+mod siege;
 
 use lantern_protocol::{
     Batch, Certificate, Digest, Entry, EntryId, Listing, MAX_BATCH, Millis, Parameters, Position,
     Shortfall, SignedTransfer, Transfer, ValidatorId, Vote,
     wire::{Page, Reply, ReplyFrame, Request, RequestFrame},
 };
-use lantern_sim::{Cluster, Founding};
+use lantern_sim::{Cluster, Conditions, Founding};
 use lantern_validator_rules::{Effect, Event, Input, Machine, Time, Validator};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -63,10 +65,10 @@ impl Machine for Feeder {
                 let first = *feed.first.get_or_insert(from.index);
                 let listed = (first..).zip(feed.listed.iter().cloned());
                 let entries: Vec<_> = listed
-                    .skip((from.index - first) as usize)
+                    .skip(from.index.saturating_sub(first) as usize)
                     .take(128)
                     .collect();
-                let index = from.index + entries.len() as u64;
+                let index = from.index.max(first) + entries.len() as u64;
                 Reply::Page(Box::new(Page {
                     entries,
                     until: Position { index, ..from },
@@ -106,14 +108,31 @@ struct Scene {
 
 impl Scene {
     fn new(validators: usize) -> Self {
+        Self::scaled(validators, TURN, WALLETS, MAX_BATCH as u64 - 512, None)
+    }
+
+    /// A scene with so many transfers of `padding` in a batch, and perhaps an `allowance` to match.
+    fn scaled(
+        validators: usize,
+        turn: Millis,
+        wallets: usize,
+        padding: u64,
+        allowance: Option<u64>,
+    ) -> Self {
         let parameters = Parameters {
+            checkpoint_turn_ms: turn,
             checkpoint_bytes: 1_000,
             reserve: 1,
             ..Parameters::default()
         };
-        let mut balances = vec![100; WALLETS];
+        let mut balances = vec![100; wallets];
         balances[1..3].fill(0);
-        let mut cluster = Cluster::new(Founding::new(validators, &balances, parameters));
+        let conditions = Conditions {
+            allowances: allowance.zip(allowance),
+            ..Conditions::default()
+        };
+        let founding = Founding::new(validators, &balances, parameters);
+        let mut cluster = Cluster::stopped(founding, conditions, 0).started();
         cluster.conditions.tick = 50;
 
         let quorum = cluster.founding.network.quorum() as ValidatorId;
@@ -133,7 +152,7 @@ impl Scene {
         }
 
         let pad = |at: u64| (cluster.founding).transfer(1 + at as usize % 2, 1 + at / 2, 0, 1);
-        let padding = (0..MAX_BATCH as u64 - 512).map(pad).collect();
+        let padding = (0..padding).map(pad).collect();
         Self {
             cluster,
             honest,
@@ -321,7 +340,6 @@ fn a_certificate_delivered_in_parts_stops_no_checkpoints() {
 
 /// Four seconds before each cut, a stranger gives one signer forty padded batches.
 #[test]
-#[should_panic(expected = "no checkpoint in 6 turns")]
 fn padded_batches_from_a_stranger_stop_no_checkpoints() {
     let _stage = take_the_stage();
     Scene::new(4).play(MOST, |scene, left| {
@@ -335,7 +353,6 @@ fn padded_batches_from_a_stranger_stop_no_checkpoints() {
 
 /// Shortly before each cut, the liar has a feed of padded batches for one signer.
 #[test]
-#[should_panic(expected = "no checkpoint in 6 turns")]
 fn a_liars_feed_of_padded_batches_stops_no_checkpoints() {
     let _stage = take_the_stage();
     Scene::new(4).play(MOST, |scene, left| {

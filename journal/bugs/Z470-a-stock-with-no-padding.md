@@ -1,0 +1,28 @@
+# Z470: A stock of certificates with no padding puts off checkpoints
+
+> 2027-01-08, `d1814197`. **Open.**
+
+## How it showed
+
+It is what [the gate](../decisions/the-gate.md) leaves of [L2](L2-spoiled-turns.md), and was known when that was designed.
+
+## The cause
+
+A seal strips padding. If there is none, it is as long as the entries, and slower to make than they are to fetch. One source's 24 MiB is 260,000 transfers, which take 16,000 reserves to put by.
+Among 100, sealing them takes their holder 80 s or more. No checkpoint is made meanwhile, if the liars are silent.
+
+## The fix
+
+There is none. A smaller allowance would lengthen honest recovery, in which one holder's news looks just the same. [The security guide](../../docs/security.md#a-stock-of-certificates) states the price.
+
+## What it cost
+
+Nothing was changed.
+
+## Tests
+
+`a_stock_with_no_padding_puts_off_no_checkpoint`, in [`siege.rs`](../../crates/sim/tests/stocks/siege.rs), is expected to fail. It also checks that a checkpoint comes in the end.
+
+## The independent attack
+
+There is no fix to attack.
