@@ -304,7 +304,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z322](Z322-failing-openings-crowd-out-a-deep-one.md) |  | Two staked accounts could keep a deep row's opening out of every batch | Fixed |
 | [Z324](Z324-a-stranded-opening-stops-every-recovery.md) |  | One stranded opening stopped every recovery and reboot | Fixed |
 | [Z325](Z325-a-blocked-payment-missing-from-the-list.md) |  | A blocked payment could be missing from the undecided list and its bound | Fixed |
-| [Z360](Z360-an-id-paid-in-two-lanes.md) |  | An id can be paid in a closed lane and in the new one | Open |
+| [Z360](Z360-an-id-paid-in-two-lanes.md) |  | An id could be paid in a closed lane and in the new one | Fixed |
 | [Z380](Z380-clocks-set-as-validators-lose-each-other.md) |  | Slow clocks that were set as validators lost each other stopped payments | Fixed |
 | [Z381](Z381-the-simulator-misjudged-snapshots-and-twins.md) |  | The simulator misjudged a resumed snapshot, and a twin | Fixed |
 | [Z340](Z340-paid-without-a-receipt.md) |  | A payout whose slot a rival had taken was called paid, once the receipt was pruned | Fixed |

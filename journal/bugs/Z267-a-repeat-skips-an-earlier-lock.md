@@ -43,3 +43,5 @@ The ledger stalled before the payment's slot or after it, another copy of the ke
 - Ten stayed `pending` with reads served and no stall. In nine the outbox lacked the slot before, and in one a still earlier lock, which the gateway hid.
 
 The fix stays. No browser and no real processes were run.
+
+Since [Z360](Z360-an-id-paid-in-two-lanes.md), a repeat with a reference waits for its read again, on a network that can thaw.

@@ -99,8 +99,8 @@ pub enum Error {
     )]
     Ambiguous { first: u64, last: u64 },
     #[error(
-        "another device with this key may have signed this payment, with sequence {0}. That slot is held in a \
-         closed lane, and may still go through. Nothing new was signed"
+        "another device with this key may have signed this payment, with sequence {0} or later. That lane is closed, \
+         but holds enough, so it may still go through. Nothing new was signed"
     )]
     MayBeHeld(u64),
     #[error(

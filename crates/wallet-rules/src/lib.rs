@@ -9,6 +9,7 @@
 mod call_off;
 mod closed;
 mod gateways;
+mod ids;
 mod known;
 mod row;
 mod thaw;
@@ -16,6 +17,7 @@ mod thaw;
 pub use call_off::{CALL_OFF, CallOff, Sending, Till, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
 pub use gateways::gateway_rank;
+pub use ids::{CLOCK_SLACK, Dates, date_of, dated_reference};
 pub use known::Known;
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};

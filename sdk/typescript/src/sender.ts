@@ -11,7 +11,7 @@ import type { Claim, Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
-import { isSame, signTransfer, type Transfer } from "./transfer.ts";
+import { isSame, NO_REFERENCE, signTransfer, type Transfer } from "./transfer.ts";
 import { outcome, type Sent, type View } from "./view.ts";
 
 /** How far to go, and with whose leave. */
@@ -73,7 +73,9 @@ export class Sender {
   }
 
   /** What becomes of `transfer`, which the caller asks for now. It fails if that is still open. */
-  async finish(client: Client, transfer: Transfer): Promise<Sent> {
+  async finish(client: Client, transfer: Transfer, { isNew = false } = {}): Promise<Sent> {
+    // Another copy may since have closed an order's lane, and paid it in the next with its user's consent.
+    const mustRead = !isNew && client.network.canThaw && transfer.reference !== NO_REFERENCE;
     for (let hasRead = false; ; hasRead = true) {
       const [sent] = (await this.#view.states([transfer])) as [Sent];
       if (sent.state !== "pending" && sent.state !== "unproved") return sent;
@@ -82,7 +84,7 @@ export class Sender {
 
       const receipt = await (sent.state === "unproved"
         ? client.submit(this.#sign(client, transfer))
-        : this.#attempt(client, transfer, hasRead));
+        : this.#attempt(client, transfer, hasRead, mustRead));
       if (!receipt) continue;
       // The money has moved, so a full disk must not look like a failure. The claim is stored, and a repeat asks again.
       await this.#keep(receipt).catch(() => {});
@@ -115,11 +117,17 @@ export class Sender {
   }
 
   /** Sends an asked-for payment, and whatever must settle before it. With no receipt, its state has changed. */
-  async #attempt(client: Client, transfer: Transfer, hasRead: boolean): Promise<Receipt | undefined> {
+  async #attempt(
+    client: Client,
+    transfer: Transfer,
+    hasRead: boolean,
+    mustRead: boolean,
+  ): Promise<Receipt | undefined> {
     const { sequence } = transfer;
     const claim = await this.#outbox.claimAt(sequence);
     const known = await this.#outbox.known();
     const isOpposed =
+      mustRead ||
       !claim ||
       known.at(sequence).some((it) => !isSame(it, transfer)) ||
       !isSame(claim.transfer, transfer) ||

@@ -6,10 +6,20 @@ import { test, type TestContext } from "node:test";
 import { addressBytes } from "../src/address.ts";
 import { bool, decimal, hex, join, u16, u32, u64 } from "../src/bytes.ts";
 import { hash } from "../src/crypto.ts";
-import { Client, Network, Wallet, type SignedTransfer, type Transfer } from "../src/index.ts";
+import {
+  Client,
+  datedReference,
+  Network,
+  signTransfer,
+  Wallet,
+  type SignedTransfer,
+  type Transfer,
+} from "../src/index.ts";
 import { firstOf } from "../src/lane.ts";
 import { fileStore } from "../src/node.ts";
+import { Outbox } from "../src/outbox.ts";
 import type { Query } from "../src/read.ts";
+import { CLOCK_SLACK_MS } from "../src/rules.ts";
 import { NO_REFERENCE } from "../src/transfer.ts";
 import { certify, OPENING } from "./support/fake.ts";
 import { scratch, serve } from "./support/harness.ts";
@@ -57,8 +67,9 @@ function readLane({ nonce, account, lane }: Query & { lane: number }, settled: T
   return { leaf: 0, leaves: 1, witnesses };
 }
 
-/** A gateway that shows no locks. If `isLocked`, nothing in the closed lane can settle. */
-async function restored(t: TestContext, isLocked: boolean) {
+/** A gateway that shows only the locks in `shown`. If `isLocked`, nothing in the closed lane can settle. */
+async function restored(t: TestContext, isLocked: boolean, shown: Transfer[] = []) {
+  const locks = shown.map((it) => signTransfer(network, alice, it));
   const opening = { sender, sequence: firstOf(1), recipient: sender, amount: "1", reference: NO_REFERENCE };
   const settled: Transfer[] = [opening];
   const url = await serve(t, async (request, response) => {
@@ -66,7 +77,7 @@ async function restored(t: TestContext, isLocked: boolean) {
     const answer = (value: unknown) => response.end(JSON.stringify(value));
     if (path === "/v1/reads/lane") return answer(readLane((await json(request)) as any, settled));
     if (path === "/v1/receipts") return answer({ state: "settled" });
-    if (path.endsWith("/lanes")) return answer({ locks: [] });
+    if (path.endsWith("/lanes")) return answer({ locks });
     if (path === "/v1/transfers") {
       const { transfer } = (await json(request)) as SignedTransfer;
       const isNew = settled.every(({ sequence }) => sequence !== transfer.sequence);
@@ -78,7 +89,9 @@ async function restored(t: TestContext, isLocked: boolean) {
     return response.writeHead(400).end(JSON.stringify({ code: "not_found", detail: "", retry: false }));
   });
   const client = new Client(network, [url], { timeoutMs: 120_000 });
-  return { settled, wallet: new Wallet(client, alice, fileStore(scratch(t))) };
+  const store = fileStore(scratch(t));
+  const reopen = () => new Wallet(client, alice, store);
+  return { settled, store, reopen, wallet: reopen() };
 }
 
 test("an order that a hidden lock may pay is paid only with consent", async (t) => {
@@ -102,4 +115,26 @@ test("an order is paid once a refund has shown that no lock was hidden", async (
     settled.map(({ sequence }) => sequence),
     [firstOf(1), 0, firstOf(1) + 1],
   );
+});
+
+const rival = (amount: number): Transfer => ({ ...order(amount), amount: `${amount}`, sender, sequence: 0 });
+
+test("beside a deadlock, only an old order that the lane can afford needs consent", async (t) => {
+  const { settled, wallet, reopen } = await restored(t, true, [rival(200), rival(Number(HELD))]);
+  const dated = (ahead: number) => ({ ...order(150), reference: datedReference(Date.now() + ahead) });
+  for (const old of [dated(0), order(150)]) await assert.rejects(wallet.pay(old), { code: "unsure" });
+  assert.equal(settled.length, 1);
+
+  // The store remembers when it saw the lane closed.
+  await reopen().pay(dated(CLOCK_SLACK_MS));
+  await wallet.pay({ ...order(150), reference: undefined });
+  await wallet.pay(order(Number(HELD) + 1));
+  await wallet.pay({ ...order(150), notPaidBefore: true });
+});
+
+test("a repeat is not sent into a lane that has been closed since", async (t) => {
+  const { settled, store, wallet } = await restored(t, false, [rival(200), rival(Number(HELD))]);
+  await new Outbox(store, network.id, sender).claim(rival(150));
+  await assert.rejects(wallet.pay(order(150)), { code: "contested" });
+  assert.equal(settled.length, 1);
 });

@@ -74,7 +74,7 @@ async fn histories_and_both_audits_are_complete_after_a_thaw() {
     split(&mut net).await;
     let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
     net.run("thaw").ok();
-    let paid = net.run(&format!("pay {bob} 1 --id next")).ok();
+    let paid = net.run(&format!("pay {bob} 1")).ok();
     assert_eq!(paid["inclusion"]["transfer"]["sequence"], LANE + 1);
 
     let history = complete_history(&net, "alice");

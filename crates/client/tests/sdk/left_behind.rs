@@ -2,11 +2,16 @@
 
 use crate::{
     fake::{Contests, Manner::*, RESERVE},
-    thawing::left_behind,
+    thawing::{left_behind, settle},
     wallet::{Scene, payment},
 };
-use lantern_client::{Cancellation, Error, Payment, Thaw};
-use std::{slice, time::Duration};
+use lantern_client::{Cancellation, Error, Payment, Thaw, Wallet, dated_reference};
+use lantern_protocol::SignedTransfer;
+use lantern_wallet_rules::CLOCK_SLACK;
+use std::{
+    slice,
+    time::{Duration, UNIX_EPOCH},
+};
 
 fn rent(scene: &Scene) -> Payment {
     payment(15, "rent").stamped(scene.fake.sender)
@@ -28,14 +33,14 @@ async fn a_repeat_does_not_send_into_a_closed_lane_what_another_copy_has_paid_in
         scene.fake.ledger().contests = Contests::Deadlock;
 
         let (other, _folder) = scene.restore().await;
-        let paid = other.pay(rent(&scene)).await.unwrap();
+        let paid = other.not_paid_before().pay(rent(&scene)).await.unwrap();
         // The lighter rival wins, which leaves the closed lane enough for the rent.
         let won = first.transfer;
         scene.fake.ledger().settled.insert(won.slot(), won);
 
         let indexer = scene.fake.indexer().await;
         let client = wallet.client().clone().with_indexers(&[indexer]).unwrap();
-        let wallet = lantern_client::Wallet::open(scene.folder.path(), client).unwrap();
+        let wallet = Wallet::open(scene.folder.path(), client).unwrap();
         let repeated = match as_list {
             true => (wallet.pay_all(&queue, |_| {}).await.unwrap()[1].signed).transfer,
             false => *wallet.pay(rent(&scene)).await.unwrap().transfer(),
@@ -83,7 +88,7 @@ async fn a_payment_is_not_called_cancelled_if_another_copy_has_paid_its_id() {
 
         let indexer = scene.fake.indexer().await;
         let client = wallet.client().clone().with_indexers(&[indexer]).unwrap();
-        let wallet = lantern_client::Wallet::open(scene.folder.path(), client).unwrap();
+        let wallet = Wallet::open(scene.folder.path(), client).unwrap();
         if slot == 1 {
             wallet.pay(rent(&scene)).await.unwrap();
         }
@@ -131,28 +136,111 @@ async fn an_id_is_not_paid_again_if_every_gateway_hides_that_it_is_held() {
     // It shows no locks, and passes all else on.
     let (_, folder) = scene.restore().await;
     let client = scene.fake.client(&[Drips]).await;
-    let restored = lantern_client::Wallet::open(folder.path(), client).unwrap();
+    let restored = Wallet::open(folder.path(), client).unwrap();
     scene.fake.ledger().contests = Contests::Silent;
     let again = restored.pay(rent(&scene)).await;
     assert!(matches!(again, Err(Error::MayBeHeld(_))), "{again:?}");
 }
 
+/// The wallet's folder, opened anew with an indexer.
+async fn with_indexer(scene: &Scene, wallet: &Wallet) -> Wallet {
+    let indexers = [scene.fake.indexer().await];
+    let client = wallet.client().clone().with_indexers(&indexers).unwrap();
+    Wallet::open(wallet.folder(), client).unwrap()
+}
+
+/// Another copy is asked for the rent, and thaws. Then `release` clears the way for the transfer that was `kept`.
+async fn assert_rent_is_paid_once(scene: &Scene, kept: SignedTransfer, release: impl FnOnce()) {
+    let (other, _folder) = scene.restore().await;
+    let doubted = other.pay(rent(scene)).await;
+    release();
+    other.client().pay(&kept).await.unwrap();
+    assert_eq!(times_paid(scene, &rent(scene)), 1, "paid in both lanes");
+    assert!(matches!(doubted, Err(Error::MayBeHeld(_))), "{doubted:?}");
+
+    // It then finds that payment, and empties the lane, so no other id is in doubt.
+    let other = with_indexer(scene, &other).await;
+    let found = other.pay(rent(scene)).await.unwrap();
+    assert_eq!(*found.transfer(), kept.transfer);
+    other.pay(payment(15, "gas")).await.unwrap();
+    assert_eq!(left_behind(scene), RESERVE);
+}
+
+fn deadlock(scene: &Scene, lighter: SignedTransfer) {
+    scene.fake.ledger().locks = vec![lighter, scene.elsewhere(0, 100)];
+    scene.fake.ledger().contests = Contests::Deadlock;
+}
+
 #[tokio::test]
-#[should_panic(expected = "paid in both lanes")]
 async fn an_id_that_a_gateway_kept_from_a_closed_lane_is_paid_once() {
     let scene = Scene::thawing();
     let wallet = scene.open(&[Honest]).await;
-    let queue = wallet
-        .sign(&[payment(20, "a"), rent(&scene)])
-        .await
-        .unwrap();
-    scene.fake.ledger().locks = vec![queue[0], scene.elsewhere(0, 100)];
-    scene.fake.ledger().contests = Contests::Deadlock;
+    let queue = [payment(20, "a"), rent(&scene)];
+    let queue = wallet.sign(&queue).await.unwrap();
+    deadlock(&scene, queue[0]);
+    assert_rent_is_paid_once(&scene, queue[1], || settle(&scene, queue[0].transfer)).await;
+}
 
-    let (other, _folder) = scene.restore().await;
-    _ = other.pay(rent(&scene)).await;
-    let won = queue[0].transfer;
-    scene.fake.ledger().settled.insert(won.slot(), won);
-    other.client().pay(&queue[1]).await.unwrap();
-    assert_eq!(times_paid(&scene, &rent(&scene)), 1, "paid in both lanes");
+/// Every gateway hides it, or else its own wallet sends it late: after a read that the thaw followed, or beside one.
+#[tokio::test]
+async fn an_id_that_is_a_third_rival_is_paid_once() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await;
+    let kept = wallet.sign(&[rent(&scene)]).await.unwrap()[0];
+    deadlock(&scene, scene.elsewhere(0, 20));
+    let release = || scene.fake.ledger().contests = Contests::LastWins;
+    assert_rent_is_paid_once(&scene, kept, release).await;
+}
+
+#[tokio::test]
+async fn an_id_behind_the_rival_of_a_refund_is_paid_once() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await;
+    let queue = [payment(20, "a"), payment(11, "b"), rent(&scene)];
+    let queue = wallet.sign(&queue).await.unwrap();
+    deadlock(&scene, queue[0]);
+
+    let (refunder, _folder) = scene.restore().await;
+    refunder.thaw(Thaw::default()).await.unwrap();
+    settle(&scene, queue[0].transfer);
+    scene.fake.ledger().locks = vec![queue[1]];
+    // This gateway shows that lock only when it refuses the refund.
+    let client = scene.fake.client(&[Drips]).await;
+    let refunder = Wallet::open(refunder.folder(), client).unwrap();
+    let holds = refunder.thaw(Thaw::default()).await.unwrap();
+    assert_eq!(holds[0].amount, 80);
+    assert_rent_is_paid_once(&scene, queue[2], || settle(&scene, queue[1].transfer)).await;
+}
+
+#[tokio::test]
+async fn beside_a_deadlock_only_an_old_id_that_the_lane_can_afford_needs_consent() {
+    let scene = Scene::thawing();
+    deadlock(&scene, scene.elsewhere(0, 20));
+    let invoice = |ahead| {
+        let now = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let reference = dated_reference(now + ahead, rand::random());
+        Payment {
+            reference,
+            ..payment(15, &format!("order {reference}"))
+        }
+    };
+    let old = invoice(0);
+    let wallet = scene.open(&[Honest]).await;
+    let unnamed = Payment {
+        key: None,
+        ..payment(15, "")
+    };
+    wallet.pay(unnamed).await.unwrap();
+    wallet.pay(payment(101, "large")).await.unwrap();
+
+    // The folder remembers when it saw the lane closed.
+    let (new, uuid) = (invoice(CLOCK_SLACK), invoice(CLOCK_SLACK).reference);
+    let wallet = scene.open(&[Honest]).await;
+    wallet.pay(new).await.unwrap();
+    wallet.pay(payment(15, &uuid.to_string())).await.unwrap();
+    for doubted in [old, payment(99, "small")] {
+        let refused = wallet.pay(doubted.clone()).await;
+        assert!(matches!(refused, Err(Error::MayBeHeld(0))), "{refused:?}");
+        wallet.not_paid_before().pay(doubted).await.unwrap();
+    }
 }

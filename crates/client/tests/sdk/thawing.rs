@@ -248,7 +248,11 @@ async fn a_third_opening_waits_for_consent() {
         ..Thaw::default()
     };
     wallet.thaw(again).await.unwrap();
-    let receipt = wallet.pay(payment(20, "a")).await.unwrap();
+    let unnamed = Payment {
+        key: None,
+        ..payment(20, "")
+    };
+    let receipt = wallet.pay(unnamed).await.unwrap();
     assert_eq!(receipt.transfer().sequence, 3 * LANE + 1);
 }
 

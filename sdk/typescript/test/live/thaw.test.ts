@@ -172,7 +172,7 @@ describe("with a validator dark", { concurrency: true }, () => {
         return false;
       };
       const wallet = new Wallet(client, key, { ...disk, create });
-      return (await outcome(wallet.pay(order(30)))) === "paid" && !isDead;
+      return (await outcome(wallet.pay({ ...order(30), notPaidBefore: true }))) === "paid" && !isDead;
     });
     const { next, amount } = await client.balance(key.address);
     assert.deepEqual([next, amount], [2 ** 40 + 2, 1000n - 101n - 10n - 30n]);
