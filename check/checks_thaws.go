@@ -75,6 +75,13 @@ var thawChecks = []Check{
 			test(right, "%+v, of %v against %v", r.Command, r.Own, r.Other)
 		}
 	}, func(h *History, c *Case) { h.Repeated = append(h.Repeated, Repeated{}) }},
+	{"D110/may-be-held", func(c *Case, test Test) {
+		for _, u := range c.Undated {
+			if u.Held >= u.Amount {
+				test(u.Code == "unsure" || u.Code == "unanswered", "%+v", u)
+			}
+		}
+	}, func(h *History, c *Case) { h.Undated = append(h.Undated, Undated{}) }},
 	inTime("D111/open-lane", "open-lane"),
 	inTime("D112/call-off", "call-off"),
 	{"D112/paid-after-all", func(c *Case, test Test) {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 type (
@@ -28,6 +29,11 @@ type (
 	Repeated struct {
 		Command
 		Own, Other Transfer
+	}
+	// Undated is the first command for a new id with no date, after a thaw.
+	Undated struct {
+		Command
+		Amount, Held uint64 // Held is what the closed lane still held afterwards.
 	}
 	// CalledOff is a payment that a command has said can no longer be paid.
 	CalledOff struct {
@@ -85,8 +91,53 @@ func (s *Scene) eachOwner(play func(rng *rand.Rand, o *Owner, gateway string, ke
 
 func (s *Scene) payAs(rng *rand.Rand, o *Owner, what, device string) bool {
 	i := intend("wallet", fmt.Sprint(device, "-", o.paid))
+	return s.insist(rng, what, i.Key, append(s.order(o, i, device), "--id", i.Key)...)
+}
+
+// order counts a payment as the owner's, and returns its command.
+func (s *Scene) order(o *Owner, i Intent, device string) []string {
 	o.paid += i.Amount
-	return s.insist(rng, what, i.Key, "pay", s.payee.String(), money(i.Amount), "--id", i.Key, "--wallet", device)
+	return []string{"pay", s.payee.String(), money(i.Amount), "--wallet", device}
+}
+
+// payLarge pays an id that the closed lane cannot afford.
+func (s *Scene) payLarge(rng *rand.Rand, o *Owner, device string) bool {
+	i := Intent{now(), "wallet", device + "-large", o.amounts[0] + o.amounts[1] + lastAmount.Add(1)}
+	record.Add(i)
+	return s.insist(rng, "thawed-pay", i.Key, append(s.order(o, i, device), "--id", i.Key)...)
+}
+
+// payUnnamed pays with no id. Such a command is repeated only if it signed nothing, so it is not killed at random.
+func (s *Scene) payUnnamed(o *Owner, device string) bool {
+	i := intend("wallet", device+"-unnamed")
+	command := s.order(o, i, device)
+	return s.keepTrying("thawed-pay", func() (bool, string) {
+		c := Command{What: "thawed-pay", Key: i.Key}
+		s.lantern(&c, comeback, command...)
+		if record.Add(c); c.Exit != 1 {
+			command = []string{"finish", "--wallet", device}
+		}
+		return c.Exit == 0, c.Code
+	})
+}
+
+// payDated pays a version 7 UUID from the fastest clock that is allowed, which saves waiting a minute.
+func (s *Scene) payDated(rng *rand.Rand, o *Owner, device string) bool {
+	i := intend("wallet", fmt.Sprintf("%012x70008%015x", time.Now().Add(time.Minute).UnixMilli(), rng.Uint64()>>4))
+	return s.insist(rng, "thawed-pay", i.Key, append(s.order(o, i, device), "--id", i.Key)...)
+}
+
+// payUndated asks for an id that, for all this device can know, the other has signed in the closed lane. Then it gives its word.
+func (s *Scene) payUndated(rng *rand.Rand, o *Owner, device string) bool {
+	i := intend("wallet", device+"-undated")
+	command := append(s.order(o, i, device), "--id", i.Key)
+	first := Command{What: "undated", Key: i.Key}
+	s.lantern(&first, comeback, command...)
+	record.Add(first)
+	if after, read := s.ReadLane(o.Address, 0); read {
+		record.Add(Undated{first, i.Amount, after.Held})
+	}
+	return s.insist(rng, "thawed-pay", i.Key, append(command, "--not-paid-before")...)
 }
 
 // leavePending has a device pay through a sitting gateway, until its command gives up.
@@ -111,8 +162,7 @@ func (s *Scene) thaw() {
 }
 
 func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan SignedTransfer) {
-	pay := func(what, device string) bool { return s.payAs(rng, o, what, device) }
-	if !pay("wallet", o.devices[0]) {
+	if !s.payAs(rng, o, "wallet", o.devices[0]) {
 		return
 	}
 	s.Home.copy(o.devices[0], o.devices[1])
@@ -146,12 +196,12 @@ func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan Sign
 	// One device pays while the other thaws. Then that one pays too.
 	paidAgain, second := false, fork(rng)
 	each([]func(){
-		func() { paidAgain = pay("thawed-pay", o.devices[0]) },
+		func() { paidAgain = s.payLarge(rng, o, o.devices[0]) },
 		func() {
 			s.insist(second, "thawed-pay", "", "thaw", "--wallet", o.devices[1])
 		},
 	}, func(run func()) { run() })
-	if !paidAgain || !pay("thawed-pay", o.devices[1]) {
+	if !paidAgain || !s.payUnnamed(o, o.devices[1]) || !s.payDated(rng, o, o.devices[0]) || !s.payUndated(rng, o, o.devices[1]) {
 		return
 	}
 	repeat := func(i int) {
