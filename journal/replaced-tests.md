@@ -1305,3 +1305,29 @@ Both last only until the machine votes again, and only follow an anchored twin. 
 
 **Two user documents understate this halt.** For an empty anchor, [the guide](../docs/anchors.md#when-it-does-not-vote) says that there is "Nothing" to do, though it links to the runbook.
 [The stated limit](../docs/security.md#old-and-lost-disks) begins "With no anchors", and offers anchors as the remedy. Neither says that anchored validators whose rows are emptied can stop payments until an operator vouches. Both now say so.
+
+## A fourth audit: spells, merges, takeovers, ids and write-offs
+
+A model that wrote none of these changes judged them. The verdicts are model-labelled. Nobody else has checked its own two edits, which come first.
+
+**The outside check's `thaw` act was wrong.** It demanded that a small undated id be paid beside a deadlock. A device cannot tell that id from one that another has signed in the closed lane, so D106 and D47 could not both hold ([Z360](bugs/Z360-an-id-paid-in-two-lanes.md)).
+The author proposed `--not-paid-before` for both payments, which would have tested no default. The act now makes three payments with no flag, under the same limit: a large id during the thaw, a small one with no id, and a small dated one.
+A fourth, undated, must be refused, and is then paid once with the flag. With seed 1 the fix passes, and `f2658f26` breaks the new `D110/may-be-held` three times in three.
+**The promise is narrower all the same:** an order that is dated within a minute of the thaw needs the flag too, so the act dates its id a minute ahead.
+
+**The simulator's P2 check had to change, but was both too loose and too tight.** A lock may now drop its own vote for two heavier rivals. It then refuses every vote, so the exemption is sound.
+But a vote that was kept as the lock's *second* transfer was called forgotten, and any opening was excused. Now a dropped payment needs two rivals as heavy, of which one is heavier, and a dropped opening needs one on each side.
+
+| Change | Verdict |
+|---|---|
+| The tests of Z301, Z302, Z321, Z341 and Z360 are no longer expected to fail | Stricter. |
+| `a4ca38cc`: the model bounds disks that fail at once, and one voter keeps a roll. The liar changes its spell | Stricter, by the author's account. The model's code was not read. |
+| `9d635b1e`: `ReachOmitsDroppedRivals` has a new witness, and `may_wait` excuses less | Stricter. The old witness now shows another flaw. |
+| `b2b4d188`: a machine is amnesiac after a twin only once it recovers. Rows have versions, and takeovers are a new option | Stricter, as the last audit asked. |
+| New samples, golden lines and a layer | As strict. |
+| Z360: a repeat in `left_behind.rs` has the other copy give its word. A payment in the SDK's `thawing.rs`, and one in `histories`, has no id | As strict: each keeps its assertions, and none was about that id. |
+| Z360: the command's `thawing.rs` dates its ids, and has an undated one refused | Decided, as for the act. It would have failed one run in 32, by [Z491](bugs/Z491-a-stamp-hid-a-date.md). |
+| Z360: the TypeScript wallet that dies after each write has `notPaidBefore` | A little weaker, since the flag also spares it the search of its history. Its exact slot and balance still show a second payment. |
+| `6732b730`: `lantern pay` may read the recipient once | Decided. It is one more read, but the test fails unless that runs beside the payer's. |
+| `05ab5e58`: four write-offs leave a payout in doubt, where they guessed | Decided, and stricter. Each keeps its list of what was sent. A count of payouts became an exact balance. |
+| `f01bb1e7`: losses in quick succession are no gap | Stricter, with the same workload. |

@@ -92,3 +92,7 @@ The subscriber left between the two, and both are now pruned, and too old to be 
 - For a busy account a sum is not enough. The next gateway must tell a repeat from a new payment, which takes the names of recent payments, or marks. Marks end when a validator restarts, which is when most losses come.
 - Released gateways refuse a cursor with any further field. One release must learn to read it before the next may write it.
 - A hostile gateway could write a sum that is too large, and so hide gaps at honest gateways afterwards.
+
+## The verdict
+
+A model that wrote none of the argument checked it, by reading. **It is sound, but only for a cursor that holds nothing but positions,** which is our own choice. The SDKs show that a subscriber who knows its sum can do better. So this stays a known issue.

@@ -87,7 +87,7 @@ which holds the larger rival and a reserve. A network that was founded before la
 
 ## What a miss costs, and why some of it must stay
 
-2027-01-08. The goal was that a miss costs at most what the lost wallet had signed. **That holds, but for a reserve, only if the restored wallet's rival is no larger, or if it opens a lane first.** The argument below has had no independent check.
+2027-01-08. The goal was that a miss costs at most what the lost wallet had signed. **That holds, but for a reserve, only if the restored wallet's rival is no larger, or if it opens a lane first.**
 
 | The lost wallet signed | The restored one | Left behind | Test, in [`wallet.rs`](../../crates/client/tests/sdk/wallet.rs) |
 |---|---|---|---|
@@ -110,3 +110,8 @@ So a wallet must choose, and these were weighed by argument:
 | Pay, as today | Nothing | The larger rival and a reserve |
 | First pay oneself one unit | A slot and a round trip | The same. But if the lost wallet had only one transfer out, just that and a reserve. This was not built. |
 | First open a lane, as `thaw --lost-device` does | A reserve, and it can deadlock a payment of a device that was not lost | What the lost wallet had signed, and a reserve for each opening |
+
+## The verdict
+
+A model that wrote none of the argument checked it, by reading. **That no wallet can see a paused holder's lock is proved,** and is now a stated limit.
+The second argument holds for wallets under today's rules, and not for every design: it needs an opening to cost a reserve for good. The gateway's three other misses can be mended, so they stay a known issue.

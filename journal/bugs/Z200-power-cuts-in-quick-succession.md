@@ -69,3 +69,8 @@ Before it fails, it checks that they come back and settle the payment once the c
 ## The independent attack
 
 There is no fix to attack.
+
+## The verdict
+
+A model that wrote none of the argument checked it, by reading. **Only a wait for peers is proved, and that is a few round trips.** The scenario's machines are up for 8 s at a time, so the proof does not excuse its failure.
+The 13 s are a cost of this design, which anchors remove. No document may call them unavoidable.

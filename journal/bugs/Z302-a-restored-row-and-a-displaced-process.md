@@ -35,3 +35,7 @@ Three things were not in the first design.
 
 `a_restored_row_does_not_let_a_displaced_process_vote_again` in `traps/anchors.rs`, all of `traps/takeovers.rs`, `model/tests/takeovers.rs`, the seeds with `--takeovers`, and six planted bugs.
 With real processes, `a_row_that_is_restored_after_a_takeover_gives_no_second_receipt` and the test after it.
+
+## The independent attack
+
+[A reading](../incidents/attacking-spells-merges-and-dates.md) found no second vote. Of what is left, only Z400's exact clone is proved to be beyond any design.

@@ -45,4 +45,7 @@ The model of lanes finds the bug under the old reach, and an overdraft under the
 
 ## The independent attack
 
-None has been made yet.
+[The merge held](../incidents/attacking-spells-merges-and-dates.md). A model that wrote none of the argument checked it, by reading.
+
+**It is proved that some such case remains, for a lock that keeps `k` signed transfers.** One step was missing: to leave more room is not yet to refuse every base. Let each rival for slot 1 spend just what its own rival for slot 0 leaves. The hidden one may then empty the row, and no base is safe.
+That is now a stated limit. **The three cases above are not shown to be needed.** A lock of three would pass the open test, and the argument says nothing of openings. They stay a known issue.

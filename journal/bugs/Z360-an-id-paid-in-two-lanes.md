@@ -51,3 +51,7 @@ An invoice's id has 74 random bits, where it had 128, and shows when it was made
 
 In [`left_behind.rs`](../../crates/client/tests/sdk/left_behind.rs): `an_id_that_a_gateway_kept_from_a_closed_lane_is_paid_once`, `an_id_that_is_a_third_rival_is_paid_once`, `an_id_behind_the_rival_of_a_refund_is_paid_once`,
 and `beside_a_deadlock_only_an_old_id_that_the_lane_can_afford_needs_consent`. TypeScript's are the last two in [`closed-lanes.test.ts`](../../sdk/typescript/test/closed-lanes.test.ts). Both SDKs give the recorded `hidden_ids` and `dates`.
+
+## The independent attack
+
+[It found](../incidents/attacking-spells-merges-and-dates.md) Z491 and Z493, which are fixed, and [Z490](Z490-an-id-that-is-dated-ahead.md), which is open.

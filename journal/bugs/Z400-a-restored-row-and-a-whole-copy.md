@@ -26,3 +26,8 @@ A's roll call also shows it the positions that the copy signed. So a peer that f
 ## Tests
 
 `a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted`, in `traps/takeovers.rs`, is expected to fail. `a_whole_copy_leaves_no_trace` has the model's counterexample.
+
+## The verdict
+
+A model that wrote none of the argument checked it, by reading. **It is proved for an exact clone,** given that a reboot must pay beside `f` dark validators. Each history has at most one faulty peer, and A sees the same in both. That is now a stated limit.
+A copy of the files to another machine could be caught, so it stays a known issue. So do Z401 and Z402, which claim no proof.

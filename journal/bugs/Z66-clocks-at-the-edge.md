@@ -40,3 +40,8 @@ The test before it passes at 1,900 ms. With that comparison loosened by the simu
 ## The independent attack
 
 An independent reviewer broke the fix, as above.
+
+## The verdict
+
+A model that wrote none of the argument checked it, by reading. **It holds, for any rule that must refuse every clock beyond Δ.** Readings cannot tell skew from one-way delay, so the bound for joining lies a delay inside the bound for safety.
+It does not show that a recovery needs clocks at all. The design states the true bound, so this stays a stated limit.

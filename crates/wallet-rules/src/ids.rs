@@ -7,7 +7,7 @@
 //! - **cannot afford it,** and so never will, since it gets no more money; or
 //! - **was closed before the id was made.** A wallet signs only after a read, and only in the highest lane that this shows.
 //!
-//! An id says when it was made by being a version 7 UUID. The date is part of the id, so nobody can make an old id look new.
+//! An id says when it was made by being a version 7 UUID. Nobody can change that date later, but its maker can set it ahead (bug Z490).
 
 use crate::{Row, Rules};
 use lantern_protocol::{Millis, Reference};

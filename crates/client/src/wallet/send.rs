@@ -153,6 +153,21 @@ impl Wallet {
         .await
     }
 
+    /// The keys of those `payments` that are pending or held. Any of them may become void, and so be signed anew.
+    async fn open_keys(&self, payments: &[Payment]) -> Result<HashSet<Option<String>>, Error> {
+        let keys: Vec<_> = payments.iter().filter_map(|it| it.key.clone()).collect();
+        self.transact(move |books| {
+            let mut open = books.held()?;
+            if books.next_named(0)?.is_some() {
+                for key in &keys {
+                    open.extend(books.by_key(key)?.filter(|it| it.fate == Fate::Pending));
+                }
+            }
+            Ok(open.into_iter().map(|sent| sent.key).collect())
+        })
+        .await
+    }
+
     /// Does the work of [`Self::pay_all`], and adds to `new` for each transfer that it signs.
     async fn pay_runs(
         &self,
@@ -167,6 +182,7 @@ impl Wallet {
             // Some of these may have been paid since, or be free to pay anew.
             self.clear_way(Wish::default()).await?;
         }
+        let open = self.open_keys(payments).await?;
         let synced = self.vet(payments, self.opened_at).await?;
         let vetted = synced.as_ref().map(|synced| synced.tally);
         self.sign_first(0, payments, synced).await?;
@@ -181,6 +197,10 @@ impl Wallet {
                 .transact(move |books| Ok(books.past_own(vetted)?))
                 .await?;
             let synced = self.vet_from(vetted, run, self.opened_at).await?;
+            // The first review passed over these, and the transfer that made one void may be that very row.
+            let passed_over = run.iter().filter(|it| open.contains(&it.key));
+            let passed_over: Vec<_> = passed_over.cloned().collect();
+            self.vet(&passed_over, self.opened_at).await?;
             let (signed, count) = self.sign_first(run.len(), run, synced).await?;
             *new += count;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);

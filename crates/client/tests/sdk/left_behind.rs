@@ -6,10 +6,10 @@ use crate::{
     wallet::{Scene, payment},
 };
 use lantern_client::{Cancellation, Error, Payment, Thaw, Wallet, dated_reference};
-use lantern_protocol::SignedTransfer;
-use lantern_wallet_rules::CLOCK_SLACK;
+use lantern_protocol::{Reference, SignedTransfer, Transfer};
+use lantern_wallet_rules::{CLOCK_SLACK, date_of};
 use std::{
-    slice,
+    iter, slice,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -243,4 +243,77 @@ async fn beside_a_deadlock_only_an_old_id_that_the_lane_can_afford_needs_consent
         assert!(matches!(refused, Err(Error::MayBeHeld(0))), "{refused:?}");
         wallet.not_paid_before().pay(doubted).await.unwrap();
     }
+}
+
+/// The latest date that a wallet believes just now.
+fn dated_ahead() -> Reference {
+    let now = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    dated_reference(now + CLOCK_SLACK, rand::random())
+}
+
+/// Bug Z491.
+#[tokio::test]
+async fn a_stamp_that_looks_dated_does_not_hide_the_date_of_its_id() {
+    let scene = Scene::thawing();
+    deadlock(&scene, scene.elsewhere(0, 20));
+    let wallet = scene.open(&[Honest]).await;
+    wallet.thaw(Thaw::default()).await.unwrap();
+
+    let stamped = || payment(15, &dated_ahead().to_string()).stamped(scene.fake.sender);
+    let unlucky = iter::repeat_with(stamped).find(|it| date_of(it.reference, "").is_some());
+    let unlucky = unlucky.unwrap();
+    // Under another id, the same reference is no stamp, and its date counts.
+    let control = Payment {
+        key: stamped().key,
+        ..unlucky.clone()
+    };
+    let refused = wallet.pay(control).await;
+    assert!(matches!(refused, Err(Error::MayBeHeld(0))), "{refused:?}");
+    wallet.pay(unlucky).await.unwrap();
+}
+
+/// Bug Z490. A signature has no time, so this one stands for one from before the thaw, of an order that was dated too late.
+#[tokio::test]
+#[should_panic(expected = "paid in both lanes")]
+async fn an_order_that_its_shop_dated_ahead_is_paid_once() {
+    let scene = Scene::thawing();
+    deadlock(&scene, scene.elsewhere(0, 20));
+    let wallet = scene.open(&[Honest]).await;
+    wallet.thaw(Thaw::default()).await.unwrap();
+
+    let order = Payment {
+        reference: dated_ahead(),
+        ..payment(15, "order")
+    };
+    let kept = scene.sign(Transfer {
+        recipient: order.recipient,
+        reference: order.reference,
+        ..scene.elsewhere(0, 15).transfer
+    });
+    wallet.pay(order.clone()).await.ok();
+    scene.fake.ledger().contests = Contests::LastWins;
+    wallet.client().pay(&kept).await.unwrap();
+    assert_eq!(times_paid(&scene, &order), 1, "paid in both lanes");
+}
+
+/// Bug Z493. Another copy's transfer for the row wins the contested slot, and that is what makes ours void.
+#[tokio::test]
+async fn a_row_that_becomes_void_between_two_runs_is_paid_once() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await;
+    let queue = [payment(20, "a"), payment(11, "b"), rent(&scene)];
+    let queue = wallet.sign(&queue).await.unwrap();
+    let theirs = scene.sign(Transfer {
+        sequence: 0,
+        ..queue[2].transfer
+    });
+    scene.fake.ledger().locks = vec![queue[0], theirs];
+    scene.fake.ledger().contests = Contests::Deadlock;
+    wallet.pay(payment(101, "paid")).await.unwrap();
+
+    let mut list = vec![payment(101, "paid"); lantern_protocol::MAX_RUN];
+    list.extend([rent(&scene), payment(102, "new")]);
+    let paying = wallet.pay_all(&list, |_| settle(&scene, theirs.transfer));
+    let outcome = paying.await.map(drop);
+    assert_eq!(times_paid(&scene, &rent(&scene)), 1, "{outcome:?}");
 }

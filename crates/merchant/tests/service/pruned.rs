@@ -362,3 +362,29 @@ async fn a_write_off_does_not_free_a_payout_that_a_rival_may_have_paid() {
     );
     assert_eq!(shop.sent(), [100, 1, 1, 200]);
 }
+
+/// Bug Z492. Another copy of the service paid it, and neither its signature nor its receipt is left.
+#[tokio::test]
+#[should_panic(expected = "paid twice")]
+async fn a_write_off_does_not_free_a_payout_that_an_unseen_transfer_paid() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let path = shop.withdraw("a", 100).await;
+    shop.stop().await;
+    let unseen = Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        recipient: key(8).address(),
+        amount: 100,
+        reference: path.rsplit('/').next().unwrap().parse().unwrap(),
+    };
+    shop.committee.certify(unseen, now());
+    prune_first_slot(&shop);
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    shop.start().await;
+
+    write_off(&shop).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.paid("b", 200).await;
+    assert_eq!(shop.sent(), [100, 200], "paid twice");
+}
