@@ -1321,7 +1321,7 @@ But a vote that was kept as the lock's *second* transfer was called forgotten, a
 | Change | Verdict |
 |---|---|
 | The tests of Z301, Z302, Z321, Z341 and Z360 are no longer expected to fail | Stricter. |
-| `a4ca38cc`: the model bounds disks that fail at once, and one voter keeps a roll. The liar changes its spell | Stricter, by the author's account. The model's code was not read. |
+| `a4ca38cc`: the model bounds disks that fail at once, and one voter keeps a roll. The liar changes its spell | Stricter. One roll is enough, since only the first to join without its lock matters. |
 | `9d635b1e`: `ReachOmitsDroppedRivals` has a new witness, and `may_wait` excuses less | Stricter. The old witness now shows another flaw. |
 | `b2b4d188`: a machine is amnesiac after a twin only once it recovers. Rows have versions, and takeovers are a new option | Stricter, as the last audit asked. |
 | New samples, golden lines and a layer | As strict. |
@@ -1331,3 +1331,4 @@ But a vote that was kept as the lock's *second* transfer was called forgotten, a
 | `6732b730`: `lantern pay` may read the recipient once | Decided. It is one more read, but the test fails unless that runs beside the payer's. |
 | `05ab5e58`: four write-offs leave a payout in doubt, where they guessed | Decided, and stricter. Each keeps its list of what was sent. A count of payouts became an exact balance. |
 | `f01bb1e7`: losses in quick succession are no gap | Stricter, with the same workload. |
+| `21e04bab`: four tests of L2, Z10 and Z12 are no longer expected to fail. `pleas.rs` and `parts.rs` use the new messages | Stricter. The older scenes keep their sizes, and every assertion stays. The budget tests that `d1814197` moved were not read. |
