@@ -15,6 +15,14 @@ use std::{
 
 const STRAGGLE: Millis = 2_000;
 
+/// The round trips between four regions: east, west, Europe and Asia.
+const ROUND_TRIPS: [[Millis; 4]; 4] = [
+    [0, 65, 80, 160],
+    [65, 0, 140, 110],
+    [80, 140, 0, 220],
+    [160, 110, 220, 0],
+];
+
 #[derive(Default)]
 pub(super) struct Wires {
     /// From whom, and to whom, nothing gets through.
@@ -25,6 +33,7 @@ pub(super) struct Wires {
     listed: BTreeSet<Party>,
     /// When the last message arrives, by sender and then by receiver. Only stragglers are out of order.
     arrivals: Vec<Vec<Millis>>,
+    has_regions: bool,
     reported_locks: usize,
     frame: Vec<u8>,
     trace: DefaultHasher,
@@ -50,6 +59,16 @@ impl Cluster {
     /// Has every validator treat `client` as a gateway that its operator listed.
     pub fn list(&mut self, client: Party) {
         self.wires.listed.insert(client);
+    }
+
+    /// From now on the parties are in four regions, by turns, and messages take as long as across the world.
+    pub fn spread_over_regions(&mut self) {
+        self.wires.has_regions = true;
+    }
+
+    /// The oldest answer that has reached any client: for whom, and from whom.
+    pub fn take_reply(&mut self) -> Option<(Party, ValidatorId, Verified<ReplyFrame>)> {
+        self.inbox.pop_front()
     }
 
     /// Sends a request under an id that the caller chose.
@@ -156,7 +175,9 @@ impl Cluster {
         let arrivals = &mut self.wires.arrivals[usize::from(from)];
         arrivals.resize(parties, 0);
         let last = &mut arrivals[usize::from(to)];
-        *last = (self.now + self.dice.within(1..=conditions.latency)).max(*last);
+        let round_trip = ROUND_TRIPS[usize::from(from % 4)][usize::from(to % 4)];
+        let distance = Millis::from(self.wires.has_regions) * round_trip / 2;
+        *last = (self.now + distance + self.dice.within(1..=conditions.latency)).max(*last);
 
         let late = *last + self.dice.within(1..=STRAGGLE);
         let at = if self.dice.percent(conditions.straggling) {
