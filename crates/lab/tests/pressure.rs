@@ -72,7 +72,7 @@ fn senders_withhold_crash_and_equivocate_at_validators() {
 }
 
 #[test]
-fn honest_payments_outlast_letters_and_redialling() {
+fn honest_payments_outlast_relayed_requests_and_redialling() {
     for kind in ["letters", "redial"] {
         assert_above_zero(
             &bench(&format!("--abuse {kind}"))["abuse"],

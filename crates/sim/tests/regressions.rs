@@ -29,7 +29,7 @@ fn a_false_report_does_not_shut_out_its_sender_for_ever() {
 }
 
 #[test]
-fn a_carrier_that_drops_letters_makes_no_peer_look_as_if_it_stalls() {
+fn a_carrier_that_drops_relayed_requests_makes_no_peer_look_as_if_it_stalls() {
     let mut cluster = cluster();
     cluster.isolate(3);
     for sequence in 0..40 {

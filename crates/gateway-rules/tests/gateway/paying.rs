@@ -316,7 +316,7 @@ fn an_offer_to_relay_names_only_the_validators_that_the_gateway_hears() {
 }
 
 #[test]
-fn letters_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
+fn relayed_requests_are_carried_only_for_a_validator_that_keeps_saying_not_yet() {
     let mut world = World::new(4, 20);
     let relayed = world.validators[1].sign(RelayedMessage {
         to: 2,

@@ -69,12 +69,12 @@ fn oversized_and_forged_requests_are_refused() {
             Quorum,
         ),
         (
-            "a forgery in a letter",
+            "a forgery in a relayed message",
             ask(relayed(&RelayPayload::Request(forged))),
             Root,
         ),
         (
-            "a client's request in a letter",
+            "a client's request in a relayed message",
             ask(relayed(&RelayPayload::Request(read(1)))),
             Encoding,
         ),
@@ -83,7 +83,11 @@ fn oversized_and_forged_requests_are_refused() {
             ask(Request::OfferToRelay(vec![0; 2_000])),
             Size,
         ),
-        ("a letter in a letter", ask(relayed(&nested)), Encoding),
+        (
+            "a relayed message in a relayed message",
+            ask(relayed(&nested)),
+            Encoding,
+        ),
     ]);
 }
 

@@ -100,7 +100,7 @@ fn a_validator_that_does_not_vote_yet_does_not_wait_for_its_own_queue() {
 
 /// The bytes of the relayed messages that a validator with stuck transfers writes in four seconds, while all its peers are
 /// silent. Checks that they are within its allowance, and returns that too.
-fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
+fn relayed_bytes_among(validators: ValidatorId) -> (usize, usize) {
     // Its part of the postage, in bytes a millisecond, and a second's worth of debt.
     let rate = 32_768 / usize::from(validators);
     let span = 4_000;
@@ -131,10 +131,10 @@ fn letters_written_among(validators: ValidatorId) -> (usize, usize) {
 }
 
 #[test]
-fn a_validator_writes_no_more_letters_than_its_carrier_would_take() {
-    letters_written_among(16);
+fn a_validator_writes_no_more_relayed_requests_than_its_carrier_would_take() {
+    relayed_bytes_among(16);
     // In a larger committee it has more to write than its part allows, and must use most of that.
-    let (spent, allowance) = letters_written_among(40);
+    let (spent, allowance) = relayed_bytes_among(40);
     assert!(spent >= allowance / 2, "{spent} bytes, of {allowance}");
 }
 

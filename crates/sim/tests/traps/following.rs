@@ -77,7 +77,7 @@ fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
 }
 
 #[test]
-fn a_missed_credit_arrives_even_if_only_the_first_letter_of_each_offer_is_carried() {
+fn a_missed_credit_arrives_even_if_only_the_first_relayed_request_of_each_offer_is_carried() {
     let (mut cluster, debit) = a_missed_credit();
     let end = cluster.now() + 10_000;
     while cluster.now() < end && cluster.account(2, SHOP).balance == 0 {

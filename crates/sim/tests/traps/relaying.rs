@@ -35,7 +35,7 @@ fn addressees(relayed_messages: &[RelayedMessage]) -> BTreeSet<ValidatorId> {
 }
 
 #[test]
-fn no_letter_is_written_to_a_peer_that_the_relay_cannot_reach() {
+fn no_relayed_request_is_written_to_a_peer_that_the_relay_cannot_reach() {
     let mut cluster = cut_off();
     let offer = cluster.tell(cluster.client(), [0], Request::OfferToRelay(vec![0, 2]));
 
@@ -80,7 +80,7 @@ fn relay(cluster: &mut Cluster, author: ValidatorId, request: Request) -> u64 {
 }
 
 #[test]
-fn a_validator_that_asks_for_much_by_letter_uses_up_only_its_own_allowance() {
+fn a_validator_that_asks_for_much_through_a_relay_uses_up_only_its_own_allowance() {
     // With 16 validators, each may send 2 MB a second through a relay.
     const ALLOWED: usize = 2_048_000;
     let mut cluster = Cluster::new(Founding::new(16, &[100; 4_000], Parameters::default()));

@@ -21,7 +21,7 @@ pub struct GatewayFlood {
     sent_at: BTreeMap<Connection, Millis>,
     /// The gateways that have offered to relay, each with the id of its offer, and when it came.
     offers: BTreeMap<Connection, (u64, Millis)>,
-    next_letters: Millis,
+    next_relayed: Millis,
 }
 
 impl GatewayFlood {
@@ -64,10 +64,10 @@ impl GatewayFlood {
         let now = mouth.now.steady;
         self.offers
             .retain(|_, (_, offered_at)| now < *offered_at + REMEMBERED);
-        if now < self.next_letters || self.offers.is_empty() {
+        if now < self.next_relayed || self.offers.is_empty() {
             return;
         }
-        self.next_letters = now + RELAY_EVERY;
+        self.next_relayed = now + RELAY_EVERY;
 
         let payload = encode(&RelayPayload::Request(RequestFrame {
             id: 0,

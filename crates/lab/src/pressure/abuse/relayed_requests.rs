@@ -40,15 +40,15 @@ use tokio::{
 };
 
 pub const KIND: Abuse = Abuse {
-    name: "letters",
+    name: "relayed-requests",
     about: "A Byzantine validator has gateways relay costly requests. It plays each dark validator",
     wallets: |_| 0,
     attack: |flood| Box::pin(attack(flood)),
 };
 
-/// It hands each gateway 2,000 letters a second.
-const LETTER_EVERY: Duration = Duration::from_micros(500);
-/// One letter in this many begins a read.
+/// It hands each gateway 2,000 requests to relay a second.
+const REQUEST_EVERY: Duration = Duration::from_micros(500);
+/// One request in this many begins a read.
 const READ_EVERY: usize = 16;
 /// Often enough that a gateway's offer to relay never lapses.
 const BAIT_EVERY: Duration = Duration::from_secs(2);
@@ -64,7 +64,7 @@ struct Liar {
     /// So many honest validators that the rest are no quorum, even if all of them vote.
     victims: Vec<ValidatorId>,
     chunk: Digest,
-    /// How many answers have come back to all the liars, which shows that their letters were carried.
+    /// How many answers have come back to all the liars, which shows that their requests were carried.
     answers: Arc<AtomicU64>,
 }
 
@@ -107,13 +107,13 @@ async fn attack(flood: Arc<Flood>) -> Result<Value> {
     while answers.load(Relaxed) == 0 {
         ensure!(
             began.elapsed() < ANSWERED_WITHIN,
-            "no gateway carried the attacker's letters, so this run shows nothing"
+            "no gateway carried the attacker's requests, so this run shows nothing"
         );
         sleep(PAUSE).await;
     }
 
     flood.run_to_the_end(tasks).await;
-    Ok(json!({ "letters_back": answers.load(Relaxed) }))
+    Ok(json!({ "relayed_answers": answers.load(Relaxed) }))
 }
 
 /// The name of a chunk of the genesis state, which every validator can serve.
@@ -174,13 +174,13 @@ impl Liar {
         tokio::select! {
             _ = writer.drain(&outbox) => {}
             () = self.read(reader, &outbox) => {}
-            () = self.write_letters(&outbox) => {}
+            () = self.write_requests(&outbox) => {}
         }
     }
 
-    async fn write_letters(&self, outbox: &SendQueue) {
+    async fn write_requests(&self, outbox: &SendQueue) {
         let network = &self.flood.scene.folder.network;
-        let mut ticks = interval(LETTER_EVERY);
+        let mut ticks = interval(REQUEST_EVERY);
         for number in 0_usize.. {
             ticks.tick().await;
             let request = if (number / self.victims.len()).is_multiple_of(READ_EVERY) {
