@@ -241,6 +241,7 @@ pub fn requests() -> Vec<Request> {
         Request::AccountInfo(slot.sender),
         Request::Read(read.clone()),
         Request::AwaitBarriers(barriers.collect()),
+        Request::AwaitParts(vec![part_barrier()]),
         Request::Undecided(query(), Some(slot)),
         Request::Credits(credits_query()),
         Request::Payments {
@@ -441,9 +442,36 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
 
-    (replies.into_iter().chain(lane_replies()))
+    (replies.into_iter().chain(read_replies()))
         .map(|reply| encode(&ReplyFrame { id: 1, reply }))
         .collect()
+}
+
+fn part_barrier() -> Signed<PartBarrier> {
+    let queries = vec![query()];
+    let barrier = ReadBarrier {
+        read: Read { queries }.id(),
+        position: START,
+        skipped: vec![0],
+    };
+    let waiting = vec![1, 2];
+    signed(3, PartBarrier { barrier, waiting })
+}
+
+fn read_replies() -> Vec<Reply> {
+    let root = Digest::default();
+    let in_part = [
+        Reply::PartBarrier(part_barrier()),
+        Reply::PartResult(
+            vec![None, Some(<_>::default())],
+            signed(1, Query::result(2, root)),
+        ),
+        Reply::PartLaneResult(
+            vec![None, Some(<_>::default())],
+            signed(1, LaneQuery::result(2, root)),
+        ),
+    ];
+    lane_replies().into_iter().chain(in_part).collect()
 }
 
 fn lane_replies() -> [Reply; 2] {

@@ -147,7 +147,8 @@ fn requests_keep_their_bytes() {
     });
     let padding = Request::Padding(vec![0; 3]);
 
-    let name = names!(Request: Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
+    let name = names!(Request: AwaitParts
+        Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
         WantCheckpoint WantSealed OfferSeal SignedSeal
@@ -179,7 +180,8 @@ fn replies_keep_their_bytes() {
     };
     let replies = seeds("answer").map(|answer: ReplyFrame| answer.reply);
 
-    let name = names!(Reply: Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
+    let name = names!(Reply: PartBarrier PartResult PartLaneResult
+        Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell);
     pin_kinds(

@@ -1,6 +1,7 @@
 # J3: Abandoning transfers faster than they are finished delays reads without bound
 
-> 2027-01-02, `79a8f58`. **Partly fixed.**
+> 2027-01-02, `79a8f58`. **Partly fixed.** Since this page, finishing is [four times as fast, and fair among callers](../decisions/reads-under-attack.md), and `many_addresses_that_abandon…` passes.
+> What is left delays only the accounts that the flood pays. `new_addresses_that_each_abandon_a_batch…` shows it, and is expected to fail.
 
 ## How it showed
 

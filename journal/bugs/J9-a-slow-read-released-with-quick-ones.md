@@ -1,6 +1,6 @@
 # J9: A liar had a slow read released with the quick ones, and all of them failed
 
-> 2027-01-02, `41281c3`. **Partly fixed.**
+> 2027-01-02, `41281c3`. **Fixed,** by [barriers and results in part](../decisions/reads-under-attack.md#each-query-by-itself). They replaced all that this page describes, and its open test passes.
 
 ## How it showed
 

@@ -59,7 +59,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
 | [J8](J8-questions-about-a-frozen-account.md) | 2 | Questions about one frozen account made everyone's fail | Fixed |
-| [J9](J9-a-slow-read-released-with-quick-ones.md) | 2 | A liar had a slow read released with the quick ones, and all of them failed | Partly fixed |
+| [J9](J9-a-slow-read-released-with-quick-ones.md) | 2 | A liar had a slow read released with the quick ones, and all of them failed | Fixed |
 | [G12](G12-rivals-stopped-lookups.md) | 2 | One client with no money kept everyone from fetching receipts | Fixed |
 | [J10](J10-errors-quoted-the-body.md) | 3 | A parse error quoted the body, and checking a receipt was charged to nobody | Fixed |
 | [J11](J11-closing-withdrew-nothing.md) | 3 | Closing a stream withdrew nothing, and a sibling's refusal could be applied to a rival | Fixed |

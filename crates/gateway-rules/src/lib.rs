@@ -17,7 +17,6 @@ mod cursor;
 mod deliveries;
 mod evidence;
 mod feed;
-mod holdups;
 mod interface;
 mod lanes;
 mod long_turns;

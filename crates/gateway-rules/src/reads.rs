@@ -1,4 +1,4 @@
-//! Quorum reads, batched as transfers are. `validator/reads` says why a read is fresh.
+//! Quorum reads, batched as transfers are. `reads` in `lantern-validator-rules` says why a read is fresh.
 //!
 //! The gateway sends a read to every validator, and each replies with a barrier. Once the gateway
 //! has a quorum of barriers it forwards them. Each validator that has caught up with a quorum of
@@ -13,29 +13,32 @@
 //! and a quorum without such a barrier makes it certain too. So while few barriers are of that kind,
 //! they are held back unless the read turns out to need them.
 //!
+//! Anyone can pile up locks on an account, and then read it. So validators give a slow read its barriers and results in part,
+//! and each caller is answered as soon as a quorum has answered its own query. The gateway need not find out who is to blame.
+//!
 //! In a backlog a read takes longer than a caller can be kept waiting, and one that began again at
 //! each retry would never end. So a read goes on after its callers have timed out, and answers them
 //! when they ask again. Its proofs are as fresh as any, since each signs its reader's nonce.
 
 mod kinds;
+mod results;
 
 use super::{
     Client, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
-    holdups::{Culprits, Holdups},
     pace::Pace,
     relay,
     tuning::reads as tuning,
 };
 use kinds::Kind;
 use lantern_protocol::{
-    Digest, MAX_QUERIES, Query, Read, ReadBarrier, Signature, Signed, ValidatorId,
+    Digest, MAX_QUERIES, PartBarrier, Query, Read, ReadBarrier, Signed, ValidatorId,
     api::Code,
-    merkle::Tree,
     wire::{Reply, Request},
 };
 use lantern_safety::{Duration, Instant};
+use results::Results;
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
@@ -59,16 +62,8 @@ pub struct AuditId {
 /// A query, and who asked it.
 #[derive(Clone, Copy)]
 struct Asked<Q> {
-    client: Client,
     query: Q,
     reader: Reader,
-}
-
-/// One validator's result, whose counters match the root that it signed.
-struct CheckedResult<Q: Kind> {
-    counters: Vec<Q::Counters>,
-    tree: Tree,
-    signature: Signature,
 }
 
 /// A read that has been sent to the validators.
@@ -89,30 +84,21 @@ struct OpenRead<Q: Kind> {
     forwardings: u32,
     /// When all that it had were last forwarded.
     all_forwarded_at: Instant,
-    results: BTreeMap<ValidatorId, CheckedResult<Q>>,
-    holdups: Holdups,
-    /// The queries that it has released, while they wait for the other validators' hints.
-    leaving: Vec<usize>,
-    /// Whether the very same validators had waited for all of its queries, until it turns out to be slow.
-    is_sorted: bool,
+    /// The latest barrier in part of each validator that has given no whole one, until it is forwarded.
+    parts: BTreeMap<ValidatorId, Option<Signed<PartBarrier>>>,
+    /// When to ask for those.
+    parts_at: Option<Instant>,
+    results: Results<Q>,
 }
 
 pub struct Reads<Q: Kind = Query> {
     waiting: Calls<Asked<Q>>,
-    /// The queries that slow reads have released (see `holdups`). Each has the validators that were waiting for it.
-    released: Vec<(Asked<Q>, BTreeSet<ValidatorId>)>,
     open: BTreeMap<RequestId, OpenRead<Q>>,
     /// Who is owed an answer. The first read to prove the query gives it.
     callers: BTreeSet<(Q, Ticket)>,
     /// The queries that were proved after their callers timed out, each with its read and its leaf.
     late: BTreeMap<Q, (RequestId, usize)>,
     pace: Pace,
-    /// Released queries have a pace of their own. Attackers decide when those come, and must not put off the others.
-    released_pace: Pace,
-    culprits: Culprits,
-    /// When the released queries of all others are next tried together, and whether the next sorted read is drawn by lot.
-    next_together: Instant,
-    draws_lots: bool,
 }
 
 impl<Q: Kind> Reads<Q> {
@@ -120,20 +106,15 @@ impl<Q: Kind> Reads<Q> {
         let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
             waiting: Calls::new(tuning::MAX_WAITING),
-            released: Vec::new(),
             open: BTreeMap::new(),
             callers: BTreeSet::new(),
             late: BTreeMap::new(),
             pace: Pace::new(interval, tuning::FULL_RATE),
-            released_pace: Pace::new(interval, tuning::FULL_RATE),
-            culprits: Culprits::default(),
-            next_together: Instant::ZERO,
-            draws_lots: false,
         }
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.waiting.is_empty() || !self.released.is_empty() || !self.open.is_empty()
+        !self.waiting.is_empty() || !self.open.is_empty()
     }
 
     pub fn awaits(&self, id: RequestId) -> bool {
@@ -143,7 +124,7 @@ impl<Q: Kind> Reads<Q> {
     /// Takes a caller's query, which it may have asked before.
     pub fn call(&mut self, context: &mut Context, client: Client, query: Q, ticket: Ticket) {
         if let Some(&(id, leaf)) = self.late.get(&query) {
-            context.answer(ticket, Ok(self.open[&id].proof(leaf)));
+            context.answer(ticket, Ok(self.open[&id].proof(context, leaf)));
         } else {
             self.callers.insert((query, ticket));
             self.ask(context, client, query, Reader::Caller(ticket));
@@ -153,14 +134,7 @@ impl<Q: Kind> Reads<Q> {
     /// Queues a query for the next read. If that evicts a caller's, the caller is told. An audit is
     /// not, since the feed repeats it in time.
     pub fn ask(&mut self, context: &mut Context, client: Client, query: Q, reader: Reader) {
-        if let Some(asked) = self.waiting.push(
-            client,
-            Asked {
-                client,
-                query,
-                reader,
-            },
-        ) {
+        if let Some(asked) = self.waiting.push(client, Asked { query, reader }) {
             self.fail(context, asked, Code::Overloaded);
         }
     }
@@ -179,14 +153,18 @@ impl<Q: Kind> Reads<Q> {
 
         match reply {
             Reply::ReadBarrier(barrier) if barrier.signer == from => open.add_barrier(barrier),
-            Reply::ReadWaiting(waiting) => open.add_hint(context, from, &waiting),
+            Reply::PartBarrier(part) if part.signer == from => open.add_part(part),
             reply => {
-                if let Some((counters, result)) = Q::result_in(reply)
-                    && result.signer == from
-                    && open.add_result(counters, &result)
+                if let Some(answer) = Q::result_in(reply)
+                    && answer.1.signer == from
+                    && open.results.add(&open.read, answer)
                 {
-                    let audits = open.audits().collect();
-                    if open.results.len() == context.network.quorum() {
+                    let answered = open
+                        .audits()
+                        .filter(|&(leaf, _)| open.results.has_answered(from, leaf));
+                    let audits = answered.map(|(_, audit)| audit).collect();
+                    let quorum = context.network.quorum();
+                    if (open.results.whole()..=open.results.heard()).contains(&quorum) {
                         self.answer(context, id);
                     }
                     return audits;
@@ -196,13 +174,16 @@ impl<Q: Kind> Reads<Q> {
         Vec::new()
     }
 
-    /// Answers the callers of a read that has just got its quorum of results.
+    /// Answers the callers of those of a read's queries that a quorum has answered.
     fn answer(&mut self, context: &mut Context, id: RequestId) {
         let open = &self.open[&id];
         for (leaf, &query) in open.read.queries.iter().enumerate() {
+            if open.results.witnesses(leaf) < context.network.quorum() {
+                continue;
+            }
             let same_query = (query, Ticket::MIN)..=(query, Ticket::MAX);
             for (_, ticket) in self.callers.extract_if(same_query, |_| true) {
-                context.answer(ticket, Ok(open.proof(leaf)));
+                context.answer(ticket, Ok(open.proof(context, leaf)));
             }
             if open.is_late(context) {
                 self.late.insert(query, (id, leaf));
@@ -210,7 +191,7 @@ impl<Q: Kind> Reads<Q> {
         }
     }
 
-    fn fail(&mut self, context: &mut Context, Asked { query, reader, .. }: Asked<Q>, code: Code) {
+    fn fail(&mut self, context: &mut Context, Asked { query, reader }: Asked<Q>, code: Code) {
         if let Reader::Caller(ticket) = reader
             && self.callers.remove(&(query, ticket))
         {
@@ -224,15 +205,6 @@ impl<Q: Kind> Reads<Q> {
         for (&id, open) in &mut self.open {
             if context.now >= open.started + tuning::CALLER_TIMEOUT {
                 timed_out.append(&mut open.readers);
-            }
-            self.released.extend(open.release(context));
-            if open.is_slow(context.now)
-                && std::mem::take(&mut open.is_sorted)
-                && open.barriers.len() < context.network.quorum()
-            {
-                for asked in &open.readers {
-                    self.culprits.add(asked.client, asked.query.account());
-                }
             }
             if open.has_ended(context) {
                 ended.push(id);
@@ -248,93 +220,23 @@ impl<Q: Kind> Reads<Q> {
         for asked in timed_out {
             self.fail(context, asked, Code::Unavailable);
         }
-        self.culprits.forget(context.now);
-        self.sort_released(context);
 
-        if context.peers.has_quorum() {
-            self.start_what_is_due(context);
+        let is_due = !self.waiting.is_empty() && context.now >= self.due(context);
+        if is_due && context.peers.has_quorum() && self.make_room() {
+            self.start(context);
         }
     }
 
-    /// Puts first the released queries of the clients that have fewest.
-    fn sort_released(&mut self, context: &Context) {
-        // A query may be released from one read after another, so that must end when its reader stops waiting.
-        self.released.retain(|(asked, _)| match asked.reader {
-            Reader::Caller(ticket) => self.callers.contains(&(asked.query, ticket)),
-            Reader::Audit(audit) => context.now < audit.started + tuning::CALLER_TIMEOUT,
-        });
-
-        // Slow reads must leave room for others.
-        if self.open.len() >= tuning::MAX_OPEN / 2 {
-            (self.released).retain(|(asked, _)| !self.culprits.is_slow(&asked.query.account()));
-        }
-
-        let mut counts = BTreeMap::<Client, usize>::new();
-        for (asked, _) in &self.released {
-            *counts.entry(asked.client).or_default() += 1;
-        }
-        (self.released).sort_by_cached_key(|(asked, _)| counts[&asked.client]);
-
-        // One that does not fit is not lost, since it is still in its first read.
-        self.released.truncate(MAX_QUERIES);
-    }
-
-    /// Starts a read of the queries that wait, and one of those that were released, if each is due and has room.
-    fn start_what_is_due(&mut self, context: &mut Context) {
-        let now = context.now;
-        if !self.waiting.is_empty() && now >= self.due(context) && self.make_room() {
-            let waiting = iter::from_fn(|| self.waiting.pop());
-            let queries: Vec<_> = waiting.take(MAX_QUERIES).collect();
-            self.pace.sent(now, queries.len());
-            self.start(context, queries, false);
-        }
-
-        // These have waited once already, and are thought to be quick, so unanswered reads do not hold them back.
-        let is_due = now >= self.released_pace.due_after(Duration::ZERO);
-        if !self.released.is_empty() && is_due && self.make_room() {
-            self.start_released(context);
-        }
-    }
-
-    /// Starts a read of released queries for which the same validators wait.
-    ///
-    /// Liars can sort quick queries into more such reads than can start. So now and then all but the culprits' are
-    /// tried together as well, and every other sorted read is drawn by lot, which finds the culprits.
-    fn start_released(&mut self, context: &mut Context) {
-        let now = context.now;
-        let mut others: Vec<_> = (0..self.released.len())
-            .filter(|&at| {
-                let Asked { client, query, .. } = self.released[at].0;
-                !self.culprits.has(client, &query.account())
-            })
-            .collect();
-
-        let waiters = |&at: &usize| &self.released[at].1;
-        let are_split = (others.iter()).any(|at| waiters(at) != waiters(&others[0]));
-        let is_sorted = !are_split || now < self.next_together;
-        let queries: Vec<_> = if is_sorted {
-            self.draws_lots = are_split && !self.draws_lots;
-            let drawn = self.draws_lots.then(|| context.pick(&mut others)).flatten();
-            let first = self.released[drawn.unwrap_or(0)].1.clone();
-            let alike = (self.released).extract_if(.., |(_, waiters)| *waiters == first);
-            alike.map(|(asked, _)| asked).collect()
-        } else {
-            self.next_together = now + tuning::TOGETHER_INTERVAL;
-            others.iter().map(|&at| self.released[at].0).collect()
-        };
-        self.released_pace.sent(now, queries.len());
-        self.start(context, queries, is_sorted);
-    }
-
-    fn start(&mut self, context: &mut Context, readers: Vec<Asked<Q>>, is_sorted: bool) {
+    /// Starts a read of the queries that wait.
+    fn start(&mut self, context: &mut Context) {
+        let waiting = iter::from_fn(|| self.waiting.pop());
+        let readers: Vec<_> = waiting.take(MAX_QUERIES).collect();
+        self.pace.sent(context.now, readers.len());
         let queries = readers.iter().map(|asked| asked.query).collect();
         let read = Read { queries };
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
             digest: read.id(),
-            holdups: Holdups::new(read.queries.len()),
-            leaving: Vec::new(),
-            is_sorted,
             read,
             readers,
             started: context.now,
@@ -345,7 +247,9 @@ impl<Q: Kind> Reads<Q> {
             forwarded_at: Instant::ZERO,
             forwardings: 0,
             all_forwarded_at: context.now,
-            results: BTreeMap::new(),
+            parts: BTreeMap::new(),
+            parts_at: Some(context.now + tuning::PARTS_AFTER),
+            results: Results::new(),
         };
         self.open.insert(id, open);
     }
@@ -374,25 +278,29 @@ impl<Q: Kind> Reads<Q> {
     /// A read costs every validator a quorum of signature checks, however few its queries. So when
     /// validators are behind, reads should be fewer and fuller: each unanswered one adds to the
     /// interval. Over a wide area a few are always unanswered, so those that are slow add most.
+    ///
+    /// One that a quorum has answered in part waits only for locks. Those add just enough that they cannot take every place.
     fn due(&self, context: &Context) -> Instant {
         let quorum = context.network.quorum();
-        let mut interval = Duration::ZERO;
-        for open in self
+        let added = |open: &OpenRead<Q>| match open.results.heard() >= quorum {
+            true => tuning::CALLER_TIMEOUT * 3 / tuning::MAX_OPEN.pow(2) as u64,
+            false if open.is_slow(context.now) => context.batch_interval() / 2,
+            false => context.batch_interval() / 6,
+        };
+        let unanswered = self
             .open
             .values()
-            .filter(|open| open.results.len() < quorum)
-        {
-            let divisor = if open.is_slow(context.now) { 2 } else { 6 };
-            interval = interval + context.batch_interval() / divisor;
-        }
+            .filter(|open| open.results.whole() < quorum);
+        let interval = unanswered.fold(Duration::ZERO, |sum, open| sum + added(open));
         self.pace.due_after(interval)
     }
 }
 
 impl<Q: Kind> OpenRead<Q> {
-    fn audits(&self) -> impl Iterator<Item = AuditId> {
-        self.readers.iter().filter_map(|asked| match asked.reader {
-            Reader::Audit(audit) => Some(audit),
+    fn audits(&self) -> impl Iterator<Item = (usize, AuditId)> {
+        let readers = self.readers.iter().enumerate();
+        readers.filter_map(|(leaf, asked)| match asked.reader {
+            Reader::Audit(audit) => Some((leaf, audit)),
             Reader::Caller(_) => None,
         })
     }
@@ -411,52 +319,14 @@ impl<Q: Kind> OpenRead<Q> {
             Some(_) => {}
             None => self.unforwarded.push(barrier.signer),
         }
+        self.parts.remove(&barrier.signer);
         self.barriers.insert(barrier.signer, barrier);
     }
 
-    /// Keeps a validator's first result whose `counters` are what it signed. Says whether it did.
-    fn add_result(&mut self, counters: Vec<Q::Counters>, result: &Signed<Q::Result>) -> bool {
-        if self.results.contains_key(&result.signer) || counters.len() != self.read.queries.len() {
-            return false;
+    fn add_part(&mut self, part: Signed<PartBarrier>) {
+        if part.statement.barrier.read == self.digest && !self.barriers.contains_key(&part.signer) {
+            self.parts.insert(part.signer, Some(part));
         }
-
-        let tree = self.read.tree(&counters);
-        if Q::result(counters.len() as u32, tree.root()) != result.statement {
-            return false;
-        }
-
-        let checked = CheckedResult {
-            counters,
-            tree,
-            signature: result.signature,
-        };
-        self.results.insert(result.signer, checked);
-        true
-    }
-
-    /// Takes a validator's hint of which queries it is `waiting` for.
-    fn add_hint(&mut self, context: &Context, from: ValidatorId, waiting: &[u16]) {
-        let quorum = context.network.quorum();
-        if !self.readers.is_empty() && self.barriers.len() < quorum && self.is_slow(context.now) {
-            let finished = self.barriers.keys().copied();
-            self.leaving
-                .extend(self.holdups.add_hint(from, waiting, finished, quorum));
-        }
-    }
-
-    /// The queries that should now go without the others, once all validators have had time to say whether they wait.
-    fn release(&mut self, context: &Context) -> Vec<(Asked<Q>, BTreeSet<ValidatorId>)> {
-        let has_said = |peer| self.holdups.has_hinted(peer) || self.barriers.contains_key(&peer);
-        if self.leaving.is_empty()
-            || (context.now < self.asked_at + tuning::WAIT_FOR_HINTS
-                && !context.peers.up().all(has_said))
-        {
-            return Vec::new();
-        }
-
-        let with_waiters =
-            |leaf| Some((*self.readers.get(leaf)?, self.holdups.waiters(leaf).clone()));
-        self.leaving.drain(..).filter_map(with_waiters).collect()
     }
 
     fn is_slow(&self, now: Instant) -> bool {
@@ -465,20 +335,20 @@ impl<Q: Kind> OpenRead<Q> {
 
     /// Whether it got its quorum after its callers timed out. It is then kept only for its proofs.
     fn is_late(&self, context: &Context) -> bool {
-        self.readers.is_empty() && self.results.len() >= context.network.quorum()
+        self.readers.is_empty() && self.results.whole() >= context.network.quorum()
     }
 
-    /// The validators that can be reached, and that have given no result.
+    /// The validators that can be reached, and that have given no whole result.
     fn silent(&self, context: &Context) -> Vec<ValidatorId> {
         let up = context.peers.up();
-        up.filter(|peer| !self.results.contains_key(peer)).collect()
+        up.filter(|peer| !self.results.is_whole(*peer)).collect()
     }
 
     fn has_ended(&self, context: &Context) -> bool {
         if context.now >= self.started + tuning::LIFETIME {
             return true;
         }
-        if self.is_late(context) || self.results.len() < context.network.quorum() {
+        if self.is_late(context) || self.results.whole() < context.network.quorum() {
             return false;
         }
 
@@ -506,9 +376,14 @@ impl<Q: Kind> OpenRead<Q> {
         if asks_again {
             self.ask_again(context, id);
         }
+        if self.parts_at.take_if(|at| *at <= now).is_some() || asks_again {
+            let waiting = (context.peers.up()).filter(|peer| !self.barriers.contains_key(peer));
+            context.ask_again(id, waiting.collect(), Request::AwaitParts(Vec::new()));
+        }
 
         let held_back = self.barriers_to_hold_back(context);
-        let has_news = (self.unforwarded.iter()).any(|signer| !held_back.contains(signer));
+        let has_news = (self.unforwarded.iter()).any(|signer| !held_back.contains(signer))
+            || self.parts.values().any(Option::is_some);
         let least = if self.is_slow(now) {
             (now - self.started) / tuning::AGE_PER_FORWARDING
         } else {
@@ -520,7 +395,8 @@ impl<Q: Kind> OpenRead<Q> {
                     + tuning::FORWARD_BACKOFF
                         .after(self.forwardings - 1)
                         .max(least);
-        if self.barriers.len() - held_back.len() >= quorum && has_news && (asks_again || is_due) {
+        let signers = self.barriers.len() - held_back.len() + self.parts.len();
+        if signers >= quorum && has_news && (asks_again || is_due) {
             self.forward_barriers(context, id, &held_back);
         }
     }
@@ -528,15 +404,13 @@ impl<Q: Kind> OpenRead<Q> {
     /// A message may have been lost, so the read is sent again. Or some validators cannot reach
     /// the peers whose barriers they must catch up with, so they are also offered a relay.
     fn ask_again(&mut self, context: &mut Context, id: RequestId) {
-        let owes_a_reply = |peer: &ValidatorId| {
-            !self.results.contains_key(peer) || !self.barriers.contains_key(peer)
-        };
+        let owes_a_reply =
+            |peer: &ValidatorId| !self.results.is_whole(*peer) || !self.barriers.contains_key(peer);
         let to = context.peers.up().filter(owes_a_reply).collect();
         context.ask_again(id, to, Q::request(self.read.clone()));
         relay::offer(context, self.silent(context));
 
         self.asked_at = context.now;
-        self.holdups.forget_hints();
 
         // Barriers are dear to check again. A validator that has kept its link seldom loses them, and is more likely busy.
         let since = self.all_forwarded_at;
@@ -558,12 +432,18 @@ impl<Q: Kind> OpenRead<Q> {
             self.all_forwarded_at = context.now;
         }
         self.unforwarded.sort_unstable();
-        let barriers = self
+        let barriers: Vec<_> = self
             .unforwarded
             .extract_if(.., |signer| !held_back.contains(signer))
             .map(|signer| self.barriers[&signer].clone())
             .collect();
-        context.ask_again(id, self.silent(context), Request::AwaitBarriers(barriers));
+        if !barriers.is_empty() {
+            context.ask_again(id, self.silent(context), Request::AwaitBarriers(barriers));
+        }
+        let parts: Vec<_> = self.parts.values_mut().filter_map(Option::take).collect();
+        if !parts.is_empty() {
+            context.ask_again(id, self.silent(context), Request::AwaitParts(parts));
+        }
 
         self.forwarded_at = context.now;
         self.forwardings += 1;
@@ -590,11 +470,8 @@ impl<Q: Kind> OpenRead<Q> {
         }
     }
 
-    fn proof(&self, leaf: usize) -> Response {
-        let witnesses = self.results.iter().map(|(&signer, result)| {
-            let path = result.tree.path(leaf);
-            (signer, result.counters[leaf], path, result.signature)
-        });
-        Q::proof(leaf as u32, self.read.queries.len() as u32, witnesses)
+    fn proof(&self, context: &Context, leaf: usize) -> Response {
+        self.results
+            .proof(&self.read, leaf, context.network.quorum())
     }
 }

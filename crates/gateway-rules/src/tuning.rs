@@ -435,20 +435,14 @@ pub mod reads {
     /// spread of a wide area's round trips.
     pub const WAIT_FOR_CERTAIN_BARRIERS: Duration = Duration(200);
 
+    /// Validators that have given no barrier by then are asked for one in part. A lock is finished sooner as a rule.
+    pub const PARTS_AFTER: Duration = Duration(600);
+
     /// A read takes two round trips. After this long it counts as slow, and is sent again.
     pub const ASK_AGAIN_AFTER: Duration = Duration(1_500);
 
     /// Its barriers are all sent again with it only after this long, which is still in time for its callers.
     pub const ALL_BARRIERS_AFTER: Duration = Duration(4_000);
-
-    /// How long released queries wait for the hints of the other validators: a round trip across the world.
-    pub const WAIT_FOR_HINTS: Duration = Duration(400);
-
-    /// How often released queries are tried all together. Such a read may be slow, and then holds a place for six seconds.
-    pub const TOGETHER_INTERVAL: Duration = Duration(500);
-
-    /// The most slow accounts, and clients that asked about them, that are noted in one generation.
-    pub const MAX_CULPRITS: usize = 1 << 16;
 
     /// A read that nobody waits for is sent again only often enough for validators to keep it.
     pub const RENEW_AFTER: Duration = Duration(4_500);

@@ -5,6 +5,7 @@
 //! its side: any request may reach any validator at any time, again, or never.
 //!
 //! - [`payments`] has voting, settling, finishing, reads, restarts and recovery.
+//! - [`parts`] has a read whose queries are answered apart.
 //! - [`checkpoints`] has the chain of checkpoints, with pruning, installing, restarts and recovery.
 //! - [`seals`] has what a validator may sign for a seal, and how many seals a liar can keep back.
 //! - [`doubt`] has only the count of reports that ends a recovery or a doubt, but at any size.
@@ -25,6 +26,7 @@ pub mod checkpoints;
 pub mod credits;
 pub mod doubt;
 pub mod lanes;
+pub mod parts;
 pub mod payments;
 pub mod seals;
 pub mod send_log;
@@ -72,6 +74,7 @@ pub trait Searchable:
 }
 
 impl Searchable for anchor::Scenario {}
+impl Searchable for parts::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for doubt::Scenario {}

@@ -151,3 +151,21 @@ traps! {
     dropping_locks_that_look_too_deep_spends_twice: RUN_AND_LOSS, DropDeepLocks => UNIQUE;
     adopted_locks_must_be_reported: TWO_LOSSES, HideAdopted => UNIQUE;
 }
+
+#[test]
+fn a_read_in_parts_is_fresh_only_if_each_query_has_a_quorum_of_its_own() {
+    use lantern_model::parts::{FRESH, Flaw, NOT_HELD_UP, Scenario};
+    holds("a read in parts", Scenario { flaw: None });
+    for (flaw, property) in [
+        (Flaw::PartCountsAsWhole, FRESH),
+        (Flaw::SignerCountsTwice, FRESH),
+        (Flaw::FollowedOnce, FRESH),
+        (Flaw::NoParts, NOT_HELD_UP),
+    ] {
+        breaks(
+            &format!("{flaw:?}"),
+            Scenario { flaw: Some(flaw) },
+            property,
+        );
+    }
+}

@@ -32,11 +32,12 @@ impl Priority {
             Reply::Vote { .. }
             | Reply::Delivered(_)
             | Reply::ReadBarrier(_)
+            | Reply::PartBarrier(_)
+            | Reply::PartResult(..)
+            | Reply::PartLaneResult(..)
             | Reply::LaneResult(..)
             | Reply::ReadResult(..) => Self::Urgent,
-            Reply::Status(_) | Reply::Spell(_) | Reply::Rejected(_) | Reply::ReadWaiting(_) => {
-                Self::Urgent
-            }
+            Reply::Status(_) | Reply::Spell(_) | Reply::Rejected(_) => Self::Urgent,
             _ => Self::Bulk,
         }
     }

@@ -264,9 +264,9 @@ impl Network {
         (u32::from_le_bytes([a, b, c, d]) as usize % self.size()) as ValidatorId
     }
 
-    /// The first proposer of `turn`. Each round of `n` turns is a new shuffle of the committee, so
+    /// Whose `turn` it is. Each round of `n` turns is a new shuffle of the committee, so
     /// no more than `2f` turns in a row can fall to Byzantine validators.
-    fn first_proposer(&self, turn: u64) -> ValidatorId {
+    pub fn rota(&self, turn: u64) -> ValidatorId {
         let size = self.size() as u64;
         let mut order = Vec::from_iter(self.validators());
         let round = (turn / size).to_le_bytes();
@@ -284,7 +284,7 @@ impl Network {
         let rank = time % length / moment;
         let from = time - time % length + rank * moment;
         match rank {
-            0 => Some((self.first_proposer(time / length), from)),
+            0 => Some((self.rota(time / length), from)),
             1..PROPOSERS => Some((self.draw("checkpoint", time / length, rank as u8), from)),
             _ => None,
         }

@@ -19,6 +19,7 @@ mod sealed {
     pub trait Sealed {}
 
     impl Sealed for super::ReadBarrier {}
+    impl Sealed for lantern_protocol::PartBarrier {}
     impl Sealed for super::ReadResult {}
     impl Sealed for lantern_protocol::LaneResult {}
     impl Sealed for super::UndecidedPage {}

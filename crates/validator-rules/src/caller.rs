@@ -12,6 +12,8 @@ pub struct Caller {
     pub connection: Connection,
     /// Whose connection that is.
     pub source: Source,
+    /// The version of the wire that the connection agreed on.
+    pub version: u8,
 }
 
 /// Whom a caller's requests are charged to. Anyone can open many connections, so limits are kept by this instead.
@@ -26,6 +28,9 @@ pub enum Source {
 }
 
 impl Source {
+    /// Stands for every listed gateway, where those share one turn.
+    pub(crate) const GATEWAYS: Self = Self::Gateway(0);
+
     /// Which validator it is, if it is one.
     pub fn validator(self) -> Option<ValidatorId> {
         if let Self::Validator(id) = self {
@@ -42,6 +47,7 @@ pub(super) struct Return {
     pub connection: Connection,
     /// Whose connection that is.
     pub source: Source,
+    pub version: u8,
     pub id: u64,
     /// If the request was relayed in a relayed message: who wrote that, and the id that the request had inside.
     pub relayed: Option<(ValidatorId, u64)>,
@@ -53,6 +59,7 @@ impl Return {
         Self {
             connection: caller.connection,
             source: caller.source,
+            version: caller.version,
             id,
             relayed: None,
         }

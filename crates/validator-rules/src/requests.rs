@@ -83,6 +83,9 @@ impl Validator {
                 net.reply_pending(replica, to, reply);
             }
             Request::Certify(certificate) => {
+                if let Some(collector) = peer {
+                    self.finisher.on_certificate(collector);
+                }
                 match self.room.admits_certificate(replica, &certificate) {
                     true => replica.on_certificate(payer, certificate),
                     false => replica.count(Event::Shed),
@@ -112,6 +115,7 @@ impl Validator {
                 self.reads.on_lane_read(now, to, read, round)?;
             }
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
+            Request::AwaitParts(parts) => self.reads.on_parts(to, parts),
             Request::Credits(query) => self.reads.on_credits(replica, net, to, &query)?,
             Request::Undecided(query, after) => {
                 let read = Read {

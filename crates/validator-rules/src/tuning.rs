@@ -295,22 +295,20 @@ pub mod finish {
     use super::Duration;
 
     /// Overdue transfers are handed over once in each period, so that many share a batch.
-    pub const PERIOD: Duration = Duration(200);
+    pub const PERIOD: Duration = Duration(100);
 
-    /// How many validators collect votes in each period. With two, one Byzantine collector delays nothing.
+    /// How many validators have their turn to collect votes in each period. With two, one Byzantine collector delays nothing.
     pub const COLLECTORS: u8 = 2;
 
-    /// How many draws are made to find that many collectors that are within reach.
-    pub const COLLECTOR_DRAWS: u8 = 8 * COLLECTORS;
-
-    /// The most transfers that one validator hands over in a period: about 5,000 a second, or 3% of the full load.
-    pub const TRANSFERS_PER_PERIOD: usize = 1024;
+    /// The most transfers that one validator hands over in a period, which makes 20,000 a second. It is what peers let a
+    /// collector ask of them at once, and costs each of them about a sixth of the period on one core.
+    pub const TRANSFERS_PER_PERIOD: usize = 2 * MAX_COLLECTED;
 
     /// A frozen account's try may draw a refusal from every voter, each with a signature to check. A period may draw
     /// this many.
-    pub const REFUSALS_PER_PERIOD: usize = 6_400;
+    pub const REFUSALS_PER_PERIOD: usize = 3_200;
 
-    /// Most overdue accounts turn out to have settled, so a period looks at this many for each transfer that it may
+    /// Many accounts in a long line turn out to have settled, so a period looks at this many for each transfer that it may
     /// hand over.
     pub const LOOKS_PER_TRANSFER: usize = 16;
 
@@ -320,7 +318,7 @@ pub mod finish {
     /// The timeout grows in a backlog, but only to this, so that no sender can put off finishing for ever.
     pub const MAX_LOCK_TIMEOUT: Duration = Duration(5_000);
 
-    /// The wait between an account's first few tries, at the least timeout: over two periods, so that each try has new collectors.
+    /// The wait between an account's first few tries, at the least timeout. A try takes two round trips across the world.
     pub const FIRST_RETRY: Duration = Duration(500);
 
     /// The wait doubles only after this many tries, since a few may be lost to Byzantine collectors.
@@ -353,18 +351,15 @@ pub mod finish {
     pub const MAX_COLLECTED: usize = 1_024;
 
     /// A batch that a quorum takes longer than this to answer has probably put us in debt at our peers, and our polls wait
-    /// behind it. The next is smaller in proportion.
+    /// behind it. The collector's window then shrinks in proportion.
     pub const SLOW_ROUND: Duration = Duration(1_000);
 
     /// But no smaller than this, divided by `f`, which peers let us repay within a second. A round may be slow for other reasons.
     pub const ALWAYS_AFFORDABLE: usize = 2_048;
 
-    /// The size grows again by one transfer in this time, which is slower than peers let us repay. A prompt answer doubles it.
-    pub const REGROWTH: Duration = Duration(20);
-
     /// How many proofs a collector sends to everyone in a period. Each costs every peer two signatures to check, and forty a
     /// second are within what they allow us. A holder that lacks one is sent it when it hands over that account.
-    pub const PROOFS_PER_PERIOD: u64 = 8;
+    pub const PROOFS_PER_PERIOD: u64 = 4;
 
     /// How many it may send at once, after a lull: a fifth of our credit at each peer.
     pub const PROOFS_AT_ONCE: u64 = 128;
@@ -378,7 +373,7 @@ pub mod leftovers {
     /// may have as many frozen accounts.
     pub const MOST_WHILE_BUSY: usize = 64;
 
-    /// The same at other times. It is two seconds of a busy gateway that is not listed, and takes under seven to finish.
+    /// What all such addresses share at other times. It is two seconds of a busy gateway that is not listed, or of finishing.
     pub const MOST_IN_CALM: usize = 32_768;
 
     /// How long after a gateway's message has waited we count as busy. Batches come in bursts.
@@ -403,7 +398,7 @@ pub mod intake {
     use super::Duration;
 
     /// Any `f` peers may have as many locks open as one stranger, but each may have this many: the longest honest hand-over.
-    pub const LEAST_OPEN: usize = 2 * super::finish::TRANSFERS_PER_PERIOD;
+    pub const LEAST_OPEN: usize = super::finish::TRANSFERS_PER_PERIOD;
 
     /// A peer's batch of no more transfers than this may go a little beyond that.
     pub const FEW: usize = 16;
@@ -431,6 +426,9 @@ pub mod reads {
     /// round trips across the world. Each new freeze can delay its recipient's reads by this much.
     pub const FIRST_TRY_OF_FROZEN: Duration = Duration(1_000);
 
+    /// A read's results are at least this far apart, since each costs a tree, and liars can make each cover a little more.
+    pub const PART_INTERVAL: Duration = Duration(50);
+
     /// The room for reads, counted in queries. Listed gateways have this much together, and so has everyone else.
     pub const ROOM: usize = 1 << 18;
 
@@ -449,17 +447,11 @@ pub mod reads {
     /// How long a read is kept after it was last asked. A reader that still waits asks again sooner.
     pub const READ_TIMEOUT: Duration = Duration(10_000);
 
-    /// How long it is kept at most, since it holds on to all that its pass found.
+    /// How long it is kept at most, since it holds on to its accounts' lists of locks.
     pub const READ_LIFETIME: Duration = Duration(30_000);
 
     /// For each so many locks that a pass goes over, the next waits a millisecond, which bounds their share of the thread.
     pub const LOCKS_PER_MILLI: usize = 1_000;
-
-    /// Once passes hold this many locks, which take 20 MB, they share their lists of more than [`SHORT_WAIT`].
-    pub const MAX_UNSHARED_SLOTS: usize = 1 << 19;
-
-    /// A list of so few takes about what its query does.
-    pub const SHORT_WAIT: usize = 4;
 
     /// The longest wait between passes, since a read cannot begin before one.
     pub const MAX_PASS_INTERVAL: Duration = Duration(1_000);

@@ -2,17 +2,17 @@
 
 use crate::Response;
 use lantern_protocol::{
-    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneResult, LaneWitness, Query, Question,
-    Read, ReadProof, ReadResult, Signature, Signed, ValidatorId, Witness,
+    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneWitness, Query, Question, Read,
+    ReadProof, Signature, Signed, ValidatorId, Witness,
     wire::{Reply, Request},
 };
 
 /// A signer, what it says, the path to its root, and its signature.
 type Parts<C> = (ValidatorId, C, Vec<Digest>, Signature);
 
-/// One validator's counters for a whole read, and what it signed.
-type Answer<Q> = (
-    Vec<<Q as Question>::Counters>,
+/// One validator's counters for the queries that it answers, and what it signed.
+pub type Answer<Q> = (
+    Vec<Option<<Q as Question>::Counters>>,
     Signed<<Q as Question>::Result>,
 );
 
@@ -30,9 +30,10 @@ impl Kind for Query {
         Request::Read(read)
     }
 
-    fn result_in(reply: Reply) -> Option<(Vec<Counters>, Signed<ReadResult>)> {
+    fn result_in(reply: Reply) -> Option<Answer<Self>> {
         match reply {
-            Reply::ReadResult(counters, result) => Some((counters, result)),
+            Reply::ReadResult(all, result) => Some((all.into_iter().map(Some).collect(), result)),
+            Reply::PartResult(some, result) => Some((some, result)),
             _ => None,
         }
     }
@@ -58,9 +59,10 @@ impl Kind for LaneQuery {
         Request::LaneRead(read)
     }
 
-    fn result_in(reply: Reply) -> Option<(Vec<LaneCounters>, Signed<LaneResult>)> {
+    fn result_in(reply: Reply) -> Option<Answer<Self>> {
         match reply {
-            Reply::LaneResult(counters, result) => Some((counters, result)),
+            Reply::LaneResult(all, result) => Some((all.into_iter().map(Some).collect(), result)),
+            Reply::PartLaneResult(some, result) => Some((some, result)),
             _ => None,
         }
     }

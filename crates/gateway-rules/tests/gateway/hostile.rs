@@ -141,7 +141,7 @@ impl Play {
                     ..barrier.statement
                 }))
             }
-            Reply::ReadBarrier(_) => match request {
+            Reply::ReadBarrier(whole) => match request {
                 Request::Read(read) if dice.flip() => {
                     let lie = |_| Counters {
                         next: dice.extreme() % (1 << 53),
@@ -154,7 +154,8 @@ impl Play {
                     Reply::ReadResult(counters, self.liars[liar].sign(ReadResult { leaves, root }))
                 }
                 _ => {
-                    Reply::ReadWaiting((0..dice.below(4)).map(|_| dice.extreme() as u16).collect())
+                    let (barrier, waiting) = (whole.statement, vec![dice.extreme() as u16]);
+                    Reply::PartBarrier(self.liars[liar].sign(PartBarrier { barrier, waiting }))
                 }
             },
             Reply::Notices(mut page) => {

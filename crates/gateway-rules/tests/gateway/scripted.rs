@@ -34,15 +34,18 @@ pub enum Role {
     CriesGap,
     /// Takes no certificates.
     Deaf,
-    /// Signs no barrier, and says that it waits for nothing.
+    /// Signs no barrier that can be reached, and no result. Says that it waits for nothing.
     Stalling,
-    /// Signs no barrier, and says that it waits for about half of the queries, chosen at random.
+    /// Signs no barrier that can be reached, and no result. Says that it waits for about half of the queries, chosen at random.
     Splitting,
     /// Accepts only runs that begin with [`ACCOMPLICES_AMOUNT`], and says nothing of a batch that has none.
     Selective,
 }
 
 pub const ACCOMPLICES_AMOUNT: u64 = 666;
+
+/// The signers of the barriers that can be reached, each with the queries that it still waits for.
+type Reached = BTreeMap<ValidatorId, Vec<u16>>;
 
 pub struct Scripted {
     pub role: Role,
@@ -84,7 +87,7 @@ pub struct Scripted {
     signed: BTreeMap<Slot, SignedTransfer>,
     batches: BTreeMap<Header, Arc<Batch>>,
     feed: Vec<(Arc<Batch>, Certificate)>,
-    reads: BTreeMap<u64, Read>,
+    reads: BTreeMap<u64, (Read, Reached)>,
 }
 
 /// A copy of a validator's disk.
@@ -182,24 +185,9 @@ impl Scripted {
                     proof: None,
                 })))
             }
-            Request::Read(read) => {
-                let waiting: Vec<u16> = (read.queries.iter().zip(0..))
-                    .filter(|(query, _)| self.says_it_waits_for(query))
-                    .map(|(_, index)| index)
-                    .collect();
-                if !waiting.is_empty() || matches!(self.role, Role::Stalling | Role::Splitting) {
-                    return Some(Reply::ReadWaiting(waiting));
-                }
-
-                let barrier = ReadBarrier {
-                    read: read.id(),
-                    position: self.end(),
-                    skipped: Vec::new(),
-                };
-                self.reads.insert(id, read);
-                Some(Reply::ReadBarrier(self.sign(barrier)))
+            Request::Read(_) | Request::AwaitBarriers(_) | Request::AwaitParts(_) => {
+                self.read(id, request)
             }
-            Request::AwaitBarriers(barriers) if self.reads_out => self.read_out(id, &barriers),
             Request::Payments { from, .. } if from.index >= self.pages_lost_from => None,
             Request::Payments { accounts, from } => {
                 let mut page = self.payments(|recipient| accounts.contains(recipient), from);
@@ -242,6 +230,56 @@ impl Scripted {
             })),
             _ => None,
         }
+    }
+
+    fn read(&mut self, id: u64, request: Request) -> Option<Reply> {
+        match request {
+            Request::Read(read) => Some(self.round_one(id, read))
+                .filter(|reply| matches!(reply, Reply::ReadBarrier(_))),
+            Request::AwaitParts(parts) if parts.is_empty() => {
+                Some(self.round_one(id, self.reads.get(&id)?.0.clone()))
+            }
+            Request::AwaitBarriers(_) | Request::AwaitParts(_) if self.withholds_reads() => None,
+            Request::AwaitBarriers(barriers) if self.reads_out => self.read_out(
+                id,
+                barriers
+                    .iter()
+                    .map(|one| (one.signer, Vec::new()))
+                    .collect(),
+            ),
+            Request::AwaitParts(parts) if self.reads_out => {
+                let waiting = |part: Signed<PartBarrier>| (part.signer, part.statement.waiting);
+                let is_real =
+                    |part: &Signed<PartBarrier>| part.statement.barrier.position.index < u64::MAX;
+                self.read_out(id, parts.into_iter().filter(is_real).map(waiting).collect())
+            }
+            _ => None,
+        }
+    }
+
+    fn withholds_reads(&self) -> bool {
+        matches!(self.role, Role::Stalling | Role::Splitting)
+    }
+
+    fn round_one(&mut self, id: u64, read: Read) -> Reply {
+        let waiting: Vec<u16> = (read.queries.iter().zip(0..))
+            .filter(|(query, _)| self.says_it_waits_for(query))
+            .map(|(_, index)| index)
+            .collect();
+        let mut barrier = ReadBarrier {
+            read: read.id(),
+            position: self.end(),
+            skipped: Vec::new(),
+        };
+        if self.reads.get(&id).is_none_or(|(known, _)| *known != read) {
+            self.reads.insert(id, (read, BTreeMap::new()));
+        }
+        if self.withholds_reads() {
+            barrier.position.index = u64::MAX;
+        } else if waiting.is_empty() {
+            return Reply::ReadBarrier(self.sign(barrier));
+        }
+        Reply::PartBarrier(self.sign(PartBarrier { barrier, waiting }))
     }
 
     fn says_it_waits_for(&self, query: &Query) -> bool {
@@ -542,9 +580,18 @@ impl Scripted {
     }
 
     /// A liar's counters do not match the root that it signs.
-    fn read_out(&mut self, id: u64, barriers: &[Signed<ReadBarrier>]) -> Option<Reply> {
-        assert!(!barriers.is_empty());
-        let read = self.reads.remove(&id)?;
+    fn read_out(&mut self, id: u64, barriers: Reached) -> Option<Reply> {
+        let (read, reached) = self.reads.get_mut(&id)?;
+        reached.extend(barriers);
+        let covering = |leaf| {
+            reached
+                .values()
+                .filter(move |waiting| !waiting.contains(&leaf))
+        };
+        let is_ready = |leaf| covering(leaf).count() >= self.network.quorum();
+        let ready: Vec<_> = (0..read.queries.len() as u16).map(is_ready).collect();
+        let read = (reached.len() >= self.network.quorum()).then(|| read.clone())?;
+
         let count = |query: &Query| {
             let account = self.account(query.account);
             Counters {
@@ -555,6 +602,19 @@ impl Scripted {
             }
         };
         let mut counters: Vec<_> = read.queries.iter().map(count).collect();
+        if ready.contains(&false) {
+            let leaves = counters.into_iter().zip(ready);
+            let some: Vec<_> = leaves
+                .map(|(leaf, is_ready)| is_ready.then_some(leaf))
+                .collect();
+            let result = Query::result(
+                some.len() as u32,
+                read.part_tree(some.iter().copied()).root(),
+            );
+            return Some(Reply::PartResult(some, self.sign(result)));
+        }
+
+        self.reads.remove(&id);
         let read_result = self.sign(ReadResult {
             leaves: counters.len() as u32,
             root: read.tree(&counters).root(),

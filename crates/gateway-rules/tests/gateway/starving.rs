@@ -498,9 +498,8 @@ fn liars_fail_no_quick_read_though_every_query_has_a_client_of_its_own() {
     assert_eq!(failed_in_a_crowd(false), 0);
 }
 
-/// What is left of J9. Culprits are found only after they have held up a read.
+/// Bug J9.
 #[test]
-#[should_panic(expected = "quick reads failed")]
 fn liars_fail_no_quick_read_though_every_slow_query_has_a_new_address_and_account() {
     assert_eq!(failed_in_a_crowd(true), 0, "quick reads failed");
 }

@@ -54,6 +54,7 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
     let caller = Caller {
         connection: 0,
         source: Source::Stranger(0),
+        version: lantern_protocol::wire::VERSIONS.reads,
     };
     let address = lantern_net::Identity::address([127, 0, 0, 1].into());
     let (connected, lookups) = Connected::new(&hub, caller, address);

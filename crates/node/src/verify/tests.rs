@@ -46,7 +46,15 @@ pub(crate) fn hub() -> Hub {
 
 /// A connection that stays open.
 fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inbound> {
-    let (connected, open) = Connected::new(hub, Caller { connection, source }, anyone());
+    let (connected, open) = Connected::new(
+        hub,
+        Caller {
+            connection,
+            source,
+            version: lantern_protocol::wire::VERSIONS.reads,
+        },
+        anyone(),
+    );
     std::mem::forget(open);
     Inbound::new(connected.lane, Origin::Caller(connected))
 }
@@ -462,6 +470,7 @@ fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificate
         Caller {
             connection: 0,
             source: Source::Stranger(0),
+            version: lantern_protocol::wire::VERSIONS.reads,
         },
         anyone(),
     );

@@ -28,6 +28,7 @@ impl Request {
             | Self::OfferSeal(_)
             | Self::SignedSeal(_)
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
+            Self::AwaitParts(_) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -45,6 +46,7 @@ impl Request {
             | Self::LaneRead(_)
             | Self::Lanes(_)
             | Self::AwaitBarriers(_)
+            | Self::AwaitParts(_)
             | Self::Undecided(..)
             | Self::Credits(_)
             | Self::Receipt(_)

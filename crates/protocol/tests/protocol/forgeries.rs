@@ -131,6 +131,12 @@ impl Forger {
         )
     }
 
+    fn part(&mut self, signer: ValidatorId) -> Signed<PartBarrier> {
+        let barrier = Self::new(None).barrier(signer).statement;
+        let waiting = vec![1];
+        self.statement(signer, PartBarrier { barrier, waiting })
+    }
+
     fn checkpoint(&mut self) -> Checkpoint {
         let signatures = (0..4)
             .map(|signer| (signer, self.statement(signer, claim()).signature))
@@ -200,6 +206,7 @@ const REQUESTS: &[Sample<Request>] = &[
             queries: vec![reads::query()],
         })
     },
+    |forger| Request::AwaitParts((0..3).map(|signer| forger.part(signer)).collect()),
     |forger| Request::AwaitBarriers((0..3).map(|signer| forger.barrier(signer)).collect()),
     |_| {
         Request::Credits(CreditsQuery {
@@ -303,6 +310,19 @@ const REPLIES: &[Sample<Reply>] = &[
             locks,
             proof: Some(forger.equivocation()),
         }))
+    },
+    |forger| Reply::PartBarrier(forger.part(0)),
+    |forger| {
+        Reply::PartResult(
+            vec![None],
+            forger.statement(0, Query::result(1, Digest::default())),
+        )
+    },
+    |forger| {
+        Reply::PartLaneResult(
+            vec![None],
+            forger.statement(0, LaneQuery::result(1, Digest::default())),
+        )
     },
     |forger| Reply::ReadBarrier(forger.barrier(0)),
     |forger| {
@@ -423,6 +443,7 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Certify(certificate) => certificate.votes.len(),
         Request::Deliver(entry) => signatures_in_entry(entry),
         Request::AwaitBarriers(barriers) => barriers.len(),
+        Request::AwaitParts(parts) => parts.len(),
         Request::Proofs(proofs) => 2 * proofs.len(),
         Request::Blocked(hints) => 2 * hints.len(),
         Request::Relayed(relayed) => match decode(&relayed.statement.payload).unwrap() {
@@ -471,6 +492,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Receipt(receipt) => receipt.certificate.votes.len(),
         Reply::AccountInfo(look) => look.locks.len() + 2 * look.proof.iter().count(),
         Reply::ReadBarrier(_) | Reply::ReadResult(..) | Reply::LaneResult(..) => 1,
+        Reply::PartBarrier(_) | Reply::PartResult(..) | Reply::PartLaneResult(..) => 1,
         Reply::Lanes(info) => info.locks.len(),
         Reply::Credits(_) => 1,
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),

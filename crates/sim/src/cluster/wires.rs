@@ -91,7 +91,11 @@ impl Cluster {
             None if is_listed => Source::Gateway(from),
             None => Source::Stranger(from.into()),
         };
-        let caller = Caller { connection, source };
+        let caller = Caller {
+            connection,
+            source,
+            version: lantern_protocol::wire::VERSIONS.reads,
+        };
         for validator in to {
             let to = self
                 .wires

@@ -127,12 +127,29 @@ fn a_liar_that_abandons_faster_than_validators_finish_delays_no_read_for_long() 
     assert!(took < LIMIT, "the read took {took} ms");
 }
 
-/// What is left of J3. Each address has a limit of its own.
+/// Bug J3.
 #[test]
-#[should_panic(expected = "the read took")]
 fn many_addresses_that_abandon_faster_than_validators_finish_delay_no_read_for_long() {
     let took = read_after_a_flood_from(|cluster| (0..8).map(|_| cluster.add_client()).collect());
     assert!(took < LIMIT, "the read took {took} ms");
+}
+
+/// What is left of J3. Nothing tells a new address from an honest one, and the shop's read must wait for all that pays it.
+#[test]
+#[should_panic(expected = "the read took")]
+fn new_addresses_that_each_abandon_a_batch_delay_no_read_of_the_account_that_they_pay() {
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 4 + 6 * 512], Parameters::default()));
+    for first in (4..).step_by(512).take(6) {
+        let slots = (first..first + 512).flat_map(|id| (0..16).map(move |nth| (id, nth)));
+        let pay = |(sender, nth)| cluster.founding.transfer(sender, nth, SHOP, 1);
+        let batch = cluster.batch(&slots.map(pay).collect::<Vec<_>>());
+        let from = cluster.add_client();
+        cluster.tell(from, 0..4, Request::Vote(batch));
+    }
+    let began = cluster.now();
+    cluster.read(SHOP, ALL).unwrap();
+    let took = cluster.now() - began;
+    assert!(took < 2_000, "the read took {took} ms");
 }
 
 /// Ten validators, of which three lie and are stopped. Each of the returned batches pays the shop 2,048 times.

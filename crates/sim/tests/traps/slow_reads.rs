@@ -3,7 +3,7 @@
 use super::*;
 use lantern_gateway_rules::{Call, Effect, Failure, Gateway, Input, Response, Settings};
 use lantern_protocol::{
-    Millis, Nonce, Query, Read,
+    Millis, Nonce, PartBarrier, Query, Read, ReadBarrier, Signed,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::{collections::BTreeSet, iter::repeat};
@@ -279,4 +279,63 @@ fn a_read_cannot_be_kept_for_ever() {
         cluster.await_reply(ask.id, cluster.now() + 1_000).is_none(),
         "the first pass is still pinned"
     );
+}
+
+/// Validator 0 alone knows of a hidden receipt for the shop. Validator 2 hears from it, from itself, and from the liar.
+#[test]
+fn a_barrier_in_part_counts_only_for_the_queries_that_it_covers() {
+    let mut cluster = cluster();
+    cluster.start(LIAR);
+    joins(&mut cluster, LIAR);
+    cluster.run(2_000);
+    let position = cluster.validator(LIAR).status().position;
+    cluster.crash(LIAR);
+    let payment = cluster.founding.transfer(ALICE, 0, SHOP, 10);
+    pocket(&mut cluster, &[payment], &[0, 1]);
+    cluster.crash(1);
+
+    let (founding, client) = (cluster.founding.clone(), cluster.client());
+    let query = |wallet| Query {
+        nonce: Nonce::default(),
+        account: founding.address(wallet),
+    };
+    let read = Read {
+        queries: vec![query(SHOP), query(BOB)],
+    };
+    let id = cluster.tell(client, [0, 2], Request::Read(read.clone()));
+    let request = Request::AwaitParts(Vec::new());
+    cluster.send(client, [0], &RequestFrame { id, request });
+    cluster.run(100);
+
+    // The liar's word must count once, however it gives it.
+    let barrier = ReadBarrier {
+        read: read.id(),
+        position,
+        skipped: Vec::new(),
+    };
+    let (network, key) = (&founding.network, &founding.keys[usize::from(LIAR)]);
+    let whole = Signed::new(network, LIAR, key, barrier.clone());
+    let waiting = vec![1];
+    let part = Signed::new(network, LIAR, key, PartBarrier { barrier, waiting });
+    cluster.tell(client, [2], Request::AwaitBarriers(vec![whole]));
+    cluster.tell(client, [2], Request::AwaitParts(vec![part]));
+
+    let mut answered = Vec::new();
+    let end = cluster.now() + 2_000;
+    while let Some((_, reply)) = cluster.await_reply(id, end) {
+        match reply {
+            Reply::ReadBarrier(whole) => {
+                _ = cluster.tell(client, [2], Request::AwaitBarriers(vec![whole]))
+            }
+            Reply::PartBarrier(part) => {
+                _ = cluster.tell(client, [2], Request::AwaitParts(vec![part]))
+            }
+            Reply::PartResult(leaves, _) => answered = leaves,
+            other => panic!("the shop's query was answered: {other:?}"),
+        }
+    }
+    let credited = answered
+        .iter()
+        .map(|leaf| leaf.map(|counters| counters.credited));
+    assert_eq!(credited.collect::<Vec<_>>(), [None, Some(100)]);
 }

@@ -3,13 +3,13 @@
 //! It first locks them as it would any batch, so it issues only what it would vote for. It tells everyone of the
 //! equivocations that it finds, so that their readers stop waiting for those locks.
 //!
-//! It issues one batch at a time. While a quorum has not answered the last, the validators that it needs are slow or
+//! Only a window of transfers may be unanswered. While that is full, the validators that it needs are slow or
 //! away, and more batches would only wait in front of the payments that they have yet to see.
 //!
 //! Peers charge us for all that we send, and our polls wait behind it. Byzantine holders can hand over any amount, so
-//! what we send on is bounded: few proofs and certificates go to everyone, and batches shrink while peers are slow to answer them.
+//! what we send on is bounded: few proofs and certificates go to everyone, and the window shrinks while peers are slow to answer.
 
-use super::pacing::{BatchSize, Pacing, budget, finishable_locks, frozen_per_period};
+use super::pacing::{Pacing, Window, budget, finishable_locks, frozen_per_period};
 use crate::{
     Source,
     event::Event,
@@ -17,8 +17,8 @@ use crate::{
     net::Net,
     replica::{Finding, Replica},
     tuning::finish::{
-        GATHER_DELAY, LINGER, LONG_LINGER, PERIOD, PROMPT_CERTIFICATES, PROOFS_AT_ONCE,
-        PROOFS_PER_PERIOD,
+        GATHER_DELAY, LINGER, LONG_LINGER, MAX_COLLECTED, PERIOD, PROMPT_CERTIFICATES,
+        PROOFS_AT_ONCE, PROOFS_PER_PERIOD,
     },
 };
 use lantern_core::RateLimit;
@@ -36,6 +36,7 @@ struct VoteRound {
     /// Our own vote, until its record is durable. That is before the batch is sent, and so before any honest vote comes.
     own_vote: Option<Pending<Vote>>,
     votes: BTreeMap<ValidatorId, Vote>,
+    senders: Vec<Lane>,
     issued_at: Instant,
     /// Whether the time that a quorum took, or failed, to answer has been noted.
     is_timed: bool,
@@ -53,7 +54,7 @@ pub(super) struct Collector {
     senders: BTreeMap<ValidatorId, Vec<Lane>>,
     issue_at: Instant,
     rounds: BTreeMap<Header, VoteRound>,
-    batch_size: BatchSize,
+    window: Window,
     /// The equivocations that it has found since the last tick, and will tell everyone of.
     found: Vec<Finding>,
     /// What those have cost. Each takes a whole period of it.
@@ -168,32 +169,33 @@ impl Collector {
             &std::mem::take(&mut self.found),
         );
 
-        let quorum = replica.network().quorum();
-        let is_unanswered =
-            |round: &VoteRound| round.votes.len() < quorum && now < round.issued_at + one_way;
+        let faults = replica.network().faults();
         for (header, round) in &mut self.rounds {
             if !round.is_timed && now >= round.issued_at + one_way {
                 round.is_timed = true;
-                self.batch_size
-                    .on_answer(now, header.leaves as usize, one_way);
+                self.window
+                    .on_answer(faults, header.leaves as usize, one_way);
             }
         }
-        if now >= self.issue_at && !self.rounds.values().any(is_unanswered) {
-            self.issue(replica, net, pacing);
+
+        let unanswered = self.rounds.iter().filter(|(_, round)| !round.is_timed);
+        let room = (self.window).room(unanswered.map(|(header, _)| header.leaves as usize));
+        if now >= self.issue_at && room > 0 && !self.senders.is_empty() {
+            let stuck = self.take_gathered(replica, pacing, budget(replica, room));
+            for signed in super::in_batches(replica, stuck, MAX_COLLECTED) {
+                self.issue(replica, net, signed);
+            }
         }
     }
 
-    fn issue(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
-        let stuck = super::one_lane_each(replica, self.take_gathered(replica, pacing));
-        let Ok(signed) = SignedBatch::new(replica.now().wall.0, stuck) else {
-            return;
-        };
+    fn issue(&mut self, replica: &mut Replica, net: &mut Net, signed: SignedBatch) {
         let Ok((vote, _)) = replica.vote(&signed, Source::Validator(replica.me())) else {
             return;
         };
 
         let round = VoteRound {
             own_vote: Some(vote),
+            senders: senders_of(&signed).collect(),
             issued_at: replica.now().steady,
             ..VoteRound::default()
         };
@@ -201,8 +203,13 @@ impl Collector {
         net.tell(replica, Audience::All, Request::Vote(signed));
     }
 
-    /// Takes the transfers for the next batch from what holders have sent. What does not fit, they will send again.
-    fn take_gathered(&mut self, replica: &Replica, pacing: &Pacing) -> Vec<SignedTransfer> {
+    /// Takes at `most` so many transfers from what holders have sent. What does not fit, they will send again.
+    fn take_gathered(
+        &mut self,
+        replica: &Replica,
+        pacing: &Pacing,
+        most: usize,
+    ) -> Vec<SignedTransfer> {
         // One sender from each holder in turn, in a secret order, so that Byzantine holders cannot fill the batch.
         let lists = std::mem::take(&mut self.senders);
         let holders = replica.shuffle(lists.keys().copied());
@@ -211,15 +218,14 @@ impl Collector {
             let lists = holders.iter().map(|holder| &lists[holder]);
             lists.filter_map(move |list| list.get(at))
         };
-        let mut seen = BTreeSet::new();
+
+        // Far holders hand over what near ones did, while that is still out for votes.
+        let unanswered = self.rounds.values().filter(|round| !round.is_timed);
+        let mut seen: BTreeSet<_> = unanswered.flat_map(|round| &round.senders).collect();
         let in_turn = (0..longest)
             .flat_map(nth_of_each)
             .filter(|sender| seen.insert(*sender));
 
-        let size = self
-            .batch_size
-            .at(replica.now().steady, replica.network().faults());
-        let most = budget(replica, size);
         let mut uncontested = Vec::new();
         let mut frozen = Vec::new();
         for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
@@ -284,8 +290,8 @@ impl Collector {
         let now = replica.now().steady;
         let quorum = replica.network().quorum();
         if round.votes.len() >= quorum && !std::mem::replace(&mut round.is_timed, true) {
-            self.batch_size
-                .on_answer(now, header.leaves as usize, now - round.issued_at);
+            let (faults, took) = (replica.network().faults(), now - round.issued_at);
+            self.window.on_answer(faults, header.leaves as usize, took);
         }
 
         let whole = round

@@ -1,24 +1,29 @@
 //! Finishing stuck transfers: a lock keeps its signed transfer, so one honest holder of it is enough (P6).
 //!
 //! If each holder issued a batch of its own, there would be a hundred small ones. So time is cut into periods, and in
-//! each, holders hand what is overdue to two *collectors*: validators that do a gateway's job. The role rotates, so an
+//! each, holders hand what is overdue to two *collectors*: validators that do a gateway's job. The role rotates (`rota.rs`), so an
 //! honest validator soon has it.
 //!
 //! Under overload every lock looks stuck, and to finish them all would add to the overload. So the timeout grows with
-//! the backlog, each account's tries back off, and a period's work is capped. Within that cap, what a read waits for
-//! goes first, and what will probably never settle goes last.
+//! the backlog, each account's tries back off, and a period's work is capped. Within that cap, what reads wait for
+//! has half, and what will probably never settle goes last. `replica/overdue.rs` keeps each line fair among callers.
 
 mod collector;
 mod pacing;
+mod rota;
 
 use super::{
+    caller::Source,
     event::Event,
     interface::Audience,
     net::Net,
     replica::{Line, Replica},
-    tuning::finish::{
-        COLLECTOR_DRAWS, COLLECTORS, LOOKS_PER_TRANSFER, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD,
-        TRANSFERS_PER_PERIOD,
+    tuning::{
+        finish::{
+            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD,
+            TRANSFERS_PER_PERIOD,
+        },
+        intake::FEW,
     },
 };
 use collector::Collector;
@@ -28,7 +33,8 @@ use lantern_protocol::{
 };
 use lantern_safety::Instant;
 use pacing::{Pacing, budget, finishable_locks, frozen_per_period};
-use std::collections::BTreeMap;
+use rota::Rota;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A period that has just begun.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +50,7 @@ pub(super) struct Period {
 pub(super) struct Finisher {
     period: u64,
     pacing: Pacing,
+    rota: Rota,
     collector: Collector,
 }
 
@@ -59,7 +66,7 @@ impl Finisher {
         let now = replica.now().steady;
         let budget = budget(replica, TRANSFERS_PER_PERIOD);
         let timeout = self.pacing.lock_timeout() + replica.queue_delay();
-        replica.age_locks(now - timeout, budget);
+        replica.age_locks(|_| timeout, budget);
 
         self.pacing.estimate_settling_time(replica, timeout);
         Some(Period {
@@ -77,49 +84,48 @@ impl Finisher {
         period: Period,
         awaited: Vec<Slot>,
     ) {
-        self.hurry(replica, awaited);
-
-        // Anyone can read, so half of the budget is kept for the locks that nobody waits for, if they need it.
-        let mut awaited = self.try_line(replica, Line::Awaited, period.budget / 2);
-        let mut room = period.budget.saturating_sub(awaited.len());
-        let mut others = self.try_line(replica, Line::Usual, room);
-
-        room = period.budget.saturating_sub(awaited.len() + others.len());
-        awaited.extend(self.try_line(replica, Line::Awaited, room));
-
-        room = period.budget.saturating_sub(awaited.len() + others.len());
-        others.extend(self.try_line(
-            replica,
-            Line::Hopeless,
-            room.min(frozen_per_period(replica)),
-        ));
-
-        // A batch is sorted by sender, so priority needs a message of its own.
-        self.send_to_collectors(replica, net, period, awaited);
-        self.send_to_collectors(replica, net, period, others);
-    }
-
-    /// Moves the accounts of `awaited` locks to the front.
-    fn hurry(&self, replica: &mut Replica, awaited: Vec<Slot>) {
-        let least_wait = self.pacing.retry_after(0, MAX_RETRY) - PERIOD / 2;
         for slot in awaited {
-            let (sender, sequence) = (slot.lane(), slot.sequence);
-            if replica.index_if_frozen(sender) {
+            replica.hurry(Source::GATEWAYS, slot);
+        }
+        replica.line_up();
+
+        let lines = [Line::Awaited, Line::Usual];
+        let mut stuck = self.try_lines(replica, &lines, period.budget);
+        let ought_to_settle = !stuck.is_empty();
+        let room = (period.budget.saturating_sub(stuck.len())).min(frozen_per_period(replica));
+        stuck.extend(self.try_lines(replica, &[Line::Hopeless], room));
+        if stuck.is_empty() {
+            return;
+        }
+
+        replica.count(Event::Overdue);
+        let batches = in_batches(replica, stuck, FEW);
+        for collector in self.rota.collectors(replica, net, period.number) {
+            if collector == replica.me() {
+                for batch in &batches {
+                    self.collector.gather(replica, collector, batch);
+                }
                 continue;
             }
-            if replica.overdue().through(&sender) < Some(sequence) {
-                replica.make_overdue(sender);
+            for batch in batches.iter().cloned() {
+                net.tell(replica, Audience::One(collector), Request::Finish(batch));
             }
-            replica.overdue_mut().hurry(sender, least_wait);
+            if ought_to_settle {
+                self.rota.on_handed_over(collector, replica.now().steady);
+            }
         }
     }
 
-    /// Tries the accounts that are due in `line`, until they have given `most` transfers. Returns those.
-    fn try_line(&self, replica: &mut Replica, line: Line, most: usize) -> Vec<SignedTransfer> {
+    /// Tries accounts until they have given `most` transfers, each from whichever of `lines` has given fewest. Returns those.
+    fn try_lines(&self, replica: &mut Replica, lines: &[Line], most: usize) -> Vec<SignedTransfer> {
+        let mut given: BTreeSet<_> = lines.iter().map(|&line| (0, line)).collect();
         let mut stuck = Vec::new();
         for _ in 0..LOOKS_PER_TRANSFER * most {
-            let Some(last) = replica.overdue().next_due(line, replica.now().steady) else {
+            let Some((count, line)) = given.pop_first().filter(|_| stuck.len() < most) else {
                 break;
+            };
+            let Some(last) = replica.overdue_mut().take_next(line) else {
+                continue;
             };
 
             // Only one proof is kept for an account. So an adopted lock on two transfers may have come to the front
@@ -129,14 +135,13 @@ impl Finisher {
                 replica.learn_equivocation(proof);
             }
 
+            let before = stuck.len();
             if replica.safety().locks().has(last) {
                 stuck.extend(self.try_account(replica, last.lane(), line));
             } else {
                 replica.overdue_mut().forget(&last.lane());
             }
-            if stuck.len() >= most {
-                break;
-            }
+            given.insert((count + stuck.len() - before, line));
         }
         stuck
     }
@@ -145,12 +150,12 @@ impl Finisher {
     fn try_account(&self, replica: &mut Replica, sender: Lane, line: Line) -> Vec<SignedTransfer> {
         let is_frozen = replica.index_if_frozen(sender);
         if is_frozen && line != Line::Hopeless {
-            // Indexing has moved it to the line where it belongs.
+            replica.overdue_mut().give_up(sender);
             return Vec::new();
         }
 
         let stuck: Vec<_> = finishable_locks(replica, &sender)
-            .take(TRANSFERS_PER_PERIOD)
+            .take(MAX_COLLECTED)
             .collect();
         let next_line = if is_frozen || stuck.is_empty() {
             Line::Hopeless
@@ -168,38 +173,16 @@ impl Finisher {
 
         // Half a period early, so that a wait of two periods does not become three.
         let now = replica.now().steady;
+        let due = now + wait + replica.queue_delay() - PERIOD / 2;
         let sequence = replica.safety().ledger().next(&sender);
         let next = sender.slot(sequence);
-        replica
-            .overdue_mut()
-            .try_again(next, next_line, now + wait - PERIOD / 2, now);
+        replica.overdue_mut().try_again(next, next_line, due, now);
         stuck
     }
 
-    fn send_to_collectors(
-        &mut self,
-        replica: &mut Replica,
-        net: &mut Net,
-        period: Period,
-        stuck: Vec<SignedTransfer>,
-    ) {
-        let Ok(batch) = SignedBatch::new(replica.now().wall.0, one_lane_each(replica, stuck))
-        else {
-            return;
-        };
-
-        replica.count(Event::Overdue);
-        for collector in collectors(replica, net, period) {
-            if collector == replica.me() {
-                self.collector.gather(replica, collector, &batch);
-            } else {
-                net.tell(
-                    replica,
-                    Audience::One(collector),
-                    Request::Finish(batch.clone()),
-                );
-            }
-        }
+    /// `collector` has sent us a certificate.
+    pub fn on_certificate(&mut self, collector: ValidatorId) {
+        self.rota.on_certificate(collector);
     }
 }
 
@@ -246,22 +229,22 @@ fn one_lane_each(replica: &Replica, mut stuck: Vec<SignedTransfer>) -> Vec<Signe
     stuck
 }
 
-/// The collectors of a period: the first of the network's draws that are within our reach.
+/// Cuts runs into batches, of which the first is for so many transfers, and each is for eight times as many as the last.
 ///
-/// Holders that cannot reach the same peers pass over the same ones. If we can reach too few, we ask the others anyway,
-/// since a gateway may be relaying for us.
-fn collectors(replica: &Replica, net: &Net, period: Period) -> Vec<ValidatorId> {
-    let is_up = |&validator: &ValidatorId| {
-        validator == replica.me() || net.reaches(validator, replica.now().steady)
-    };
-    let draws =
-        (0..COLLECTOR_DRAWS).map(|draw| replica.network().draw("duty", period.number, draw));
-
-    let mut chosen = Vec::new();
-    for validator in draws.clone().filter(is_up).chain(draws) {
-        if chosen.len() < COLLECTORS.into() && !chosen.contains(&validator) {
-            chosen.push(validator);
+/// A batch is sorted by sender, so only this keeps the front of `stuck` in front at a collector that has no room for it all.
+fn in_batches(replica: &Replica, stuck: Vec<SignedTransfer>, first: usize) -> Vec<SignedBatch> {
+    let mut batches = vec![Vec::new()];
+    let mut room = first;
+    for run in one_lane_each(replica, stuck).chunk_by(|a, b| a.transfer.sender == b.transfer.sender)
+    {
+        let last = batches.last_mut().expect("there is a first");
+        if last.len() + run.len() <= room {
+            last.extend(run);
+        } else {
+            batches.push(run.to_vec());
+            room = MAX_COLLECTED.min(8 * room);
         }
     }
-    chosen
+    let sign = |transfers| SignedBatch::new(replica.now().wall.0, transfers).ok();
+    batches.into_iter().filter_map(sign).collect()
 }

@@ -2,14 +2,18 @@
 
 use crate::{
     replica::Replica,
-    tuning::finish::{
-        ALWAYS_AFFORDABLE, FIRST_RETRY, MAX_COLLECTED, MAX_LOCK_TIMEOUT, MAX_RETRY,
-        MIN_LOCK_TIMEOUT, PERIOD, REFUSALS_PER_PERIOD, REGROWTH, SLOW_ROUND, TRIES_BEFORE_BACKOFF,
+    tuning::{
+        finish::{
+            ALWAYS_AFFORDABLE, FIRST_RETRY, MAX_COLLECTED, MAX_LOCK_TIMEOUT, MAX_RETRY,
+            MIN_LOCK_TIMEOUT, PERIOD, REFUSALS_PER_PERIOD, SLOW_ROUND, TRANSFERS_PER_PERIOD,
+            TRIES_BEFORE_BACKOFF,
+        },
+        replica::PROMPT_CERTIFICATE,
     },
 };
 use lantern_core::Backoff;
 use lantern_protocol::{Lane, SignedTransfer};
-use lantern_safety::{Duration, Instant};
+use lantern_safety::Duration;
 
 #[derive(Debug, Default)]
 pub(super) struct Pacing {
@@ -70,50 +74,40 @@ impl Pacing {
     }
 }
 
-/// How many transfers a collector may put in a batch.
+/// How many transfers a collector may have out for votes. It tends to what its peers get through in [`SLOW_ROUND`].
 #[derive(Debug)]
-pub(super) struct BatchSize {
-    most: usize,
-    set_at: Instant,
-}
+pub(super) struct Window(usize);
 
-impl Default for BatchSize {
+impl Default for Window {
     fn default() -> Self {
-        Self {
-            most: MAX_COLLECTED,
-            set_at: Instant::ZERO,
-        }
+        Self(MAX_COLLECTED)
     }
 }
 
-impl BatchSize {
-    /// The size at `now`, in a committee that tolerates so many `faults`.
-    pub fn at(&self, now: Instant, faults: usize) -> usize {
-        let least = ALWAYS_AFFORDABLE / faults.max(1);
-        self.regrown(now).max(least).min(MAX_COLLECTED)
-    }
-
-    fn regrown(&self, now: Instant) -> usize {
-        let regrown = (now - self.set_at).0 / REGROWTH.0;
-        MAX_COLLECTED.min(self.most + regrown as usize)
+impl Window {
+    /// The room beside `unanswered` batches of these lengths. A short one still costs every peer a sync and a certificate.
+    pub fn room(&self, unanswered: impl Iterator<Item = usize>) -> usize {
+        let taken = unanswered.map(|length| length.max(MAX_COLLECTED / 2));
+        self.0.saturating_sub(taken.sum())
     }
 
     /// A quorum `took` so long to answer a batch of so many transfers, or had not done so by then.
-    pub fn on_answer(&mut self, now: Instant, answered: usize, took: Duration) {
+    pub fn on_answer(&mut self, faults: usize, answered: usize, took: Duration) {
         let affordable = answered * SLOW_ROUND.0 as usize / took.0.max(1) as usize;
-        self.most = if took > SLOW_ROUND {
-            affordable
-        } else {
-            self.regrown(now).max(affordable.min(2 * answered))
+        let size = match affordable.checked_sub(answered) {
+            Some(spare) => self.0 + spare,
+            None => affordable,
         };
-        self.set_at = now;
+        let repaid = ALWAYS_AFFORDABLE / faults.max(1);
+        self.0 = size.clamp(repaid.min(MAX_COLLECTED), TRANSFERS_PER_PERIOD + repaid);
     }
 }
 
-/// The part of `most` that a period may take on. It shrinks as our own queue grows, since most of what is then overdue
-/// is still with its gateway.
+/// The part of `most` that a period may take on. It shrinks once our own queue is long enough to make certificates late,
+/// since most of what is then overdue is still with its gateway.
 pub(super) fn budget(replica: &Replica, most: usize) -> usize {
-    most * PERIOD.0 as usize / (PERIOD + replica.queue_delay()).0 as usize
+    let [prompt, queue] = [PROMPT_CERTIFICATE, replica.queue_delay()].map(|time| time.0.pow(2));
+    (most as u64 * prompt).div_ceil(prompt + queue) as usize
 }
 
 /// The most frozen accounts that are tried in a period.
@@ -137,13 +131,11 @@ pub(super) fn finishable_locks(
 #[test]
 fn a_collector_in_debt_soon_sends_no_more_than_its_peers_take_in_a_second() {
     const FAULTS: usize = 33;
-    let mut size = BatchSize::default();
-    let mut now = Instant::ZERO;
+    let mut window = Window::default();
     let mut round = |millis_per_transfer: u64| {
-        let batch = size.at(now, FAULTS);
+        let batch = window.room(std::iter::empty()).min(MAX_COLLECTED);
         let took = Duration(100 + millis_per_transfer * batch as u64);
-        now = now + took;
-        size.on_answer(now, batch, took);
+        window.on_answer(FAULTS, batch, took);
         (batch, took)
     };
 

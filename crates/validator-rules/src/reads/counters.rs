@@ -3,10 +3,33 @@
 use super::credits::Answers;
 use crate::replica::Replica;
 use lantern_protocol::{
-    Counters, LaneCounters, LaneQuery, LaneResult, Query, Read, ReadResult, wire::Reply,
+    Counters, Digest, LaneCounters, LaneQuery, Query, Question, Read, Signed, wire::Reply,
 };
-use lantern_safety::{Pending, Row};
+use lantern_safety::{LogClaim, Pending, Row};
 use std::collections::BTreeSet;
+
+/// Every query's counters, or else those that there are.
+type Leaves<C> = Result<Vec<C>, Vec<Option<C>>>;
+
+/// Signs the counters of those queries that are `ready`. Also returns the root.
+fn sign<Q: Question<Result: LogClaim, Counters: 'static>>(
+    replica: &Replica,
+    read: &Read<Q>,
+    ready: &[bool],
+    count: impl Fn((&Q, u16)) -> Q::Counters,
+    reply: fn(Signed<Q::Result>, Leaves<Q::Counters>) -> Reply,
+) -> (Pending<Reply>, Digest) {
+    let queries = read.queries.iter().zip(0..).zip(ready);
+    let leaves: Vec<_> = queries
+        .map(|(query, is_ready)| is_ready.then(|| count(query)))
+        .collect();
+    let root = read.part_tree(leaves.iter().copied()).root();
+    let result = replica
+        .safety()
+        .sign_claim(Q::result(leaves.len() as u32, root));
+    let whole = leaves.iter().copied().collect::<Option<_>>();
+    (result.map_with(whole.ok_or(leaves), reply), root)
+}
 
 /// The result of a read that names no lanes. The queries that were `skipped` are given by index.
 ///
@@ -14,6 +37,7 @@ use std::collections::BTreeSet;
 pub(super) fn of_accounts(
     replica: &Replica,
     read: &Read,
+    ready: &[bool],
     skipped: &BTreeSet<u16>,
     answers: &mut Answers,
 ) -> Pending<Reply> {
@@ -28,23 +52,19 @@ pub(super) fn of_accounts(
             undecided: skipped.contains(&index),
         }
     };
-    let counters: Vec<_> = read.queries.iter().zip(0..).map(count).collect();
-
-    let root = read.tree(&counters).root();
-    answers.note(replica, root);
-    let result = replica.safety().sign_claim(ReadResult {
-        leaves: counters.len() as u32,
-        root,
+    let (reply, root) = sign(replica, read, ready, count, |result, leaves| match leaves {
+        Ok(all) => Reply::ReadResult(all, result),
+        Err(some) => Reply::PartResult(some, result),
     });
-    result.map_with(counters, |result, counters| {
-        Reply::ReadResult(counters, result)
-    })
+    answers.note(replica, root);
+    reply
 }
 
 /// The same, for a read that names lanes.
 pub(super) fn of_lanes(
     replica: &Replica,
     read: &Read<LaneQuery>,
+    ready: &[bool],
     skipped: &BTreeSet<u16>,
 ) -> Pending<Reply> {
     let ledger = replica.safety().ledger();
@@ -65,13 +85,9 @@ pub(super) fn of_lanes(
             undecided: skipped.contains(&index),
         }
     };
-    let counters: Vec<_> = read.queries.iter().zip(0..).map(count).collect();
-
-    let result = replica.safety().sign_claim(LaneResult {
-        leaves: counters.len() as u32,
-        root: read.tree(&counters).root(),
+    let (reply, _) = sign(replica, read, ready, count, |result, leaves| match leaves {
+        Ok(all) => Reply::LaneResult(all, result),
+        Err(some) => Reply::PartLaneResult(some, result),
     });
-    result.map_with(counters, |result, counters| {
-        Reply::LaneResult(counters, result)
-    })
+    reply
 }

@@ -18,6 +18,9 @@
 //! Whoever has followed that feed to the barrier has settled the transfer too: `follow/mod.rs` says why.
 //! So every honest answer includes it, and so does the median of a quorum of answers, of which most are honest.
 //!
+//! A read has many queries, and anyone can pile up locks on one of them. So if round one is slow, the reader asks for a barrier *in part*,
+//! for the queries that are ready. All of the above holds for each query by itself, and round two counts for each (`barriers.rs`).
+//!
 //! There are two exceptions. In each, the answer is flagged *undecided*: it may lack a certified transfer.
 //!
 //! - A sender has signed two transfers for its next slot, or an opening that leaves it no room. That slot is *contested*, which leaves the account *frozen*, so round
@@ -30,6 +33,7 @@
 //! An answer is flagged if any barrier that it followed was, and a read if any of its answers is. An honest answer followed an
 //! honest voter's barrier, so a read with no flag misses nothing. But any one validator can set the flag, so it proves nothing.
 
+mod barriers;
 mod counters;
 mod credits;
 mod undecided;
@@ -41,12 +45,15 @@ use super::{
     follow::Follower,
     net::Net,
     replica::Replica,
-    tuning::reads::{MAX_READS_PER_CONNECTION, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM},
+    tuning::reads::{
+        MAX_READS_PER_CONNECTION, PART_INTERVAL, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM,
+    },
 };
+use barriers::Barriers;
 use credits::Answers;
 use lantern_protocol::{
-    Address, CreditsQuery, Digest, LaneQuery, Nonce, Query, Read, ReadBarrier, Signed, Slot,
-    ValidatorId,
+    Address, CreditsQuery, Digest, LaneQuery, Nonce, PartBarrier, Query, Read, ReadBarrier, Signed,
+    Slot, ValidatorId,
     wire::{Reply, RequestError},
 };
 use lantern_safety::{Instant, Pending};
@@ -88,10 +95,14 @@ struct Reading {
     round_one: RoundOne,
     /// The accounts for which round one skipped a lock.
     skipped: BTreeSet<Address>,
-    barriers: BTreeMap<ValidatorId, ReadBarrier>,
+    /// Whether the reader has asked for a barrier in part.
+    wants_part: bool,
+
+    barriers: Barriers,
+    /// Whether we may have more to answer than we have, and the earliest time for that.
+    has_news: bool,
+    answer_at: Instant,
     is_answered: bool,
-    /// Whether it has been asked again since the last tick.
-    is_repeated: bool,
 }
 
 #[derive(Debug)]
@@ -181,6 +192,7 @@ impl Reads {
         self.readings.push(Reading {
             to,
             id,
+            barriers: Barriers::new(read.queries.len()),
             read,
             lanes,
             wanted,
@@ -188,10 +200,11 @@ impl Reads {
             expires_at: now + READ_TIMEOUT,
             round_one: round.map_or(RoundOne::Arrived, RoundOne::Anchoring),
             skipped: BTreeSet::new(),
-            barriers: BTreeMap::new(),
+            wants_part: false,
+            has_news: false,
+            answer_at: now,
             // A list has no round two.
             is_answered: is_list,
-            is_repeated: false,
         });
         self.make_room(matches!(to.source, Source::Gateway(_)));
         Ok(())
@@ -226,18 +239,33 @@ impl Reads {
 
     /// Takes the barriers that a reader passes on.
     pub fn on_barriers(&mut self, from: Return, barriers: Vec<Signed<ReadBarrier>>) {
-        let Some(id) = barriers.first().map(|barrier| barrier.statement.read) else {
+        let as_part = |signed: Signed<_>| {
+            let (barrier, waiting) = (signed.statement, Vec::new());
+            (signed.signer, PartBarrier { barrier, waiting })
+        };
+        self.add_barriers(from, barriers.into_iter().map(as_part).collect());
+    }
+
+    /// The same, for barriers in part. With none, it asks for ours.
+    pub fn on_parts(&mut self, from: Return, parts: Vec<Signed<PartBarrier>>) {
+        for reading in &mut self.readings {
+            reading.wants_part |= parts.is_empty() && reading.to == from && !reading.is_list();
+        }
+        let parts = parts.into_iter().map(|part| (part.signer, part.statement));
+        self.add_barriers(from, parts.collect());
+    }
+
+    fn add_barriers(&mut self, from: Return, mut parts: Vec<(ValidatorId, PartBarrier)>) {
+        let Some(id) = parts.first().map(|(_, part)| part.barrier.read) else {
             return;
         };
+        parts.retain(|(_, part)| part.barrier.read == id);
 
         for reading in &mut self.readings {
             if reading.id == id && reading.to.connection == from.connection {
-                let barriers = barriers
-                    .iter()
-                    .filter(|barrier| barrier.statement.read == id);
-                reading
-                    .barriers
-                    .extend(barriers.map(|barrier| (barrier.signer, barrier.statement.clone())));
+                for (signer, part) in &parts {
+                    reading.barriers.add(*signer, part.clone());
+                }
             }
         }
     }
@@ -254,14 +282,14 @@ impl Reads {
 
     /// About how many bytes of locks its reads have listed.
     pub fn waiting_bytes(&self) -> usize {
-        self.waits.slots() * size_of::<Slot>()
+        self.waits.bytes()
     }
 
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
         self.begin_round_one(replica);
         for reading in &mut self.readings {
             reading.round_one(replica, net, &mut self.waits);
-            reading.say_what_waits(replica, net, &mut self.waits);
+            reading.send_part(replica, net, &mut self.waits);
             reading.round_two(replica, net, follower, &mut self.answers);
         }
 
@@ -326,39 +354,49 @@ impl Reading {
         }
     }
 
-    /// One barrier serves all of a read's queries, so one account with many open locks holds up the rest. A reader that
-    /// tires of waiting is told which accounts those are, and can then ask for the others apart.
-    fn say_what_waits(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
-        let is_repeated = std::mem::take(&mut self.is_repeated);
-        let Some(pass) = self
-            .pass()
-            .filter(|_| is_repeated && self.read.queries.len() > 1)
-        else {
+    /// Signs a barrier for the queries that wait no longer, if the reader has asked for that.
+    fn send_part(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
+        let Some(pass) = self.pass() else {
             return;
         };
+        if !std::mem::take(&mut self.wants_part) {
+            return;
+        }
 
-        let waiting = (self.accounts().zip(0..))
-            .filter(|(account, _)| waits.wait(replica, pass, *account).is_none())
-            .map(|(_, index)| index)
-            .collect();
-        net.reply_at_once(replica, self.to, Reply::ReadWaiting(waiting));
+        let mut waiting = Vec::new();
+        for (query, index) in self.read.queries.iter().zip(0..) {
+            match waits.wait(replica, pass, query.account) {
+                Some(Waited { has_skipped }) => {
+                    self.skipped.extend(has_skipped.then_some(query.account))
+                }
+                None => waiting.push(index),
+            }
+        }
+        let barrier = self.barrier(replica);
+        let part = replica
+            .safety()
+            .sign_claim(PartBarrier { barrier, waiting });
+        net.reply_pending(replica, self.to, part.map(Reply::PartBarrier));
     }
 
     fn send_barrier(&self, replica: &mut Replica, net: &mut Net) {
         if !self.skipped.is_empty() {
             replica.count(Event::Skipped);
         }
+        let barrier = replica.safety().sign_claim(self.barrier(replica));
+        net.reply_pending(replica, self.to, barrier.map(Reply::ReadBarrier));
+    }
 
+    fn barrier(&self, replica: &Replica) -> ReadBarrier {
         let skipped = (self.accounts().zip(0..))
             .filter(|(account, _)| self.skipped.contains(account))
             .map(|(_, index)| index)
             .collect();
-        let barrier = replica.safety().sign_claim(ReadBarrier {
+        ReadBarrier {
             read: self.id,
             position: replica.safety().position(),
             skipped,
-        });
-        net.reply_pending(replica, self.to, barrier.map(Reply::ReadBarrier));
+        }
     }
 
     fn send_list(&self, replica: &Replica, net: &mut Net, after: Option<Slot>) {
@@ -385,32 +423,31 @@ impl Reading {
         if self.is_answered {
             return;
         }
-        let followed: Vec<_> = (self.barriers.iter())
-            .filter(|(signer, barrier)| follower.follow_to(replica, **signer, barrier.position))
-            .collect();
-        if followed.len() < replica.network().quorum() {
+        self.has_news |= (self.barriers)
+            .follow(|signer, position| follower.follow_to(replica, signer, position));
+        let now = replica.now().steady;
+        if now < self.answer_at || !std::mem::take(&mut self.has_news) {
             return;
         }
+        let Some(ready) = self.barriers.ready(replica.network().quorum()) else {
+            return;
+        };
 
-        // The honest voter may be any of them, so a lock that any of them skipped makes the account undecided.
-        let skipped: BTreeSet<u16> = followed
-            .iter()
-            .flat_map(|(_, barrier)| &barrier.skipped)
-            .copied()
-            .collect();
+        let skipped = &self.barriers.skipped;
         let reply = match &self.lanes {
-            None => counters::of_accounts(replica, &self.read, &skipped, answers),
-            Some(lanes) => counters::of_lanes(replica, lanes, &skipped),
+            None => counters::of_accounts(replica, &self.read, &ready, skipped, answers),
+            Some(lanes) => counters::of_lanes(replica, lanes, &ready, skipped),
         };
         net.reply_pending(replica, self.to, reply);
-        self.is_answered = true;
+        self.is_answered = !ready.contains(&false);
+        self.answer_at = now + PART_INTERVAL;
     }
 
     /// It is asked again. Whatever was sent may have been lost, but no lock that has come since need be waited for.
     fn repeat(&mut self, now: Instant) {
         self.expires_at = (now + READ_TIMEOUT).min(self.arrived_at + READ_LIFETIME);
         self.is_answered = self.is_list();
-        self.is_repeated = true;
+        self.has_news = true;
         if let RoundOne::Replied = self.round_one {
             self.round_one = RoundOne::Finished;
         }

@@ -8,41 +8,47 @@
 //! But a stranger who sent a batch may never send its certificate, and nobody answers for it. So a stranger's lock is
 //! overdue as soon as a read waits for it. At worst the stranger was about to certify it, and that is done twice.
 //!
-//! Each pass lists an account's locks afresh. Once those lists take much memory, passes share the long ones: see [`Shared`].
+//! An account has one list, however many reads wait for it. Each lock is listed once, with the first pass that found it,
+//! and a read waits for those of its own pass and earlier ones. So the lists take no more memory than the locks do.
 
 use crate::{
+    caller::Source,
     replica::{Contest, Replica},
-    tuning::reads::{
-        FIRST_TRY_OF_FROZEN, LOCKS_PER_MILLI, MAX_PASS_INTERVAL, MAX_UNSHARED_SLOTS, SHORT_WAIT,
-    },
+    tuning::reads::{FIRST_TRY_OF_FROZEN, LOCKS_PER_MILLI, MAX_PASS_INTERVAL},
 };
 use lantern_protocol::{Address, Lane, Slot};
 use lantern_safety::{Duration, Instant, Locks, Map};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A pass's number.
+/// A pass's number. The first is one.
 pub(super) type Pass = u64;
 
-/// One account's locks, as a pass found them.
-#[derive(Debug, Default)]
-struct Wait {
-    /// Those that are still waited for: of each sender, all through one slot. The newest is last.
-    slots: Vec<Slot>,
-    has_skipped: bool,
-    /// Whether its locks are among the [`Shared`] ones instead.
-    is_shared: bool,
+/// It stands for all of its sender's locks through `slot`.
+#[derive(Clone, Copy, Debug)]
+struct Awaited {
+    slot: Slot,
+    pass: Pass,
+    found_at: Instant,
+    /// Whether the finisher has been told of it.
+    is_reported: bool,
 }
 
-/// A wait that serves every pass up to its own, since a late pass is as safe as a prompt one.
-///
-/// An account has at most two that have not ended. The older is left alone, and each new pass takes over the newer. So a read
-/// waits for at most two lists, however fast locks come.
+/// The locks that one account's reads still wait for.
 #[derive(Debug)]
-struct Shared {
-    pass: Pass,
-    at: Instant,
-    wait: Wait,
-    is_reported: bool,
+struct Wait {
+    /// Oldest first.
+    locks: VecDeque<Awaited>,
+    listed: Map<Slot, ()>,
+    /// The passes that found anything, from the oldest that a read still waits for.
+    passes: VecDeque<Pass>,
+    /// Which pass was the latest when a lock was last passed over as contested.
+    skipped_through: Pass,
+}
+
+/// What one pass found for one account.
+struct Found {
+    slots: Vec<Slot>,
+    has_skipped: bool,
 }
 
 /// How a wait ended.
@@ -51,22 +57,10 @@ pub(super) struct Waited {
     pub has_skipped: bool,
 }
 
-/// What one pass found. The reads of that pass share it.
-#[derive(Debug)]
-struct Found {
-    at: Instant,
-    waits: Map<Address, Wait>,
-    /// How many slots those had room for at first.
-    slots: usize,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Waits {
-    passes: BTreeMap<Pass, Found>,
-    /// Oldest first.
-    shared: BTreeMap<Address, Vec<Shared>>,
-    /// The finisher has been told of the stuck locks of every pass up to this one.
-    reported: Pass,
+    /// An account for which no pass has found anything is left out.
+    accounts: BTreeMap<Address, Wait>,
     last: Pass,
     next_at: Instant,
 }
@@ -84,164 +78,98 @@ impl Waits {
             return None;
         }
 
-        let mut waits = Map::with_hasher(replica.hasher().clone());
+        let mut found = Map::with_hasher(replica.hasher().clone());
         for account in accounts {
-            waits
+            found
                 .entry(account)
                 .or_insert_with(|| own_and_overdue_locks(replica, account));
         }
 
-        let mut work: usize = waits.values().map(|wait| wait.slots.len()).sum();
+        let mut work: usize = found.values().map(|found| found.slots.len()).sum();
         let mut unattended = Vec::new();
-        for (transfer, is_strangers) in replica.recent_locks() {
+        for (transfer, source) in replica.recent_locks() {
             work += 1;
-            let is_read = |account| waits.contains_key(account);
-            if is_strangers && (is_read(&transfer.recipient) || is_read(&transfer.sender)) {
-                unattended.push(transfer.slot());
+            let is_read = |account| found.contains_key(account);
+            if matches!(source, Source::Stranger(_))
+                && (is_read(&transfer.recipient) || is_read(&transfer.sender))
+            {
+                unattended.push((source, transfer.slot()));
             }
-            if let Some(wait) = waits.get_mut(&transfer.recipient) {
+            if let Some(Found { slots, .. }) = found.get_mut(&transfer.recipient) {
                 // A run's last lock settles after its others, so it stands for them.
-                wait.slots.pop_if(|last| {
+                slots.pop_if(|last| {
                     last.lane() == transfer.lane() && last.sequence < transfer.sequence
                 });
-                wait.slots.push(transfer.slot());
+                slots.push(transfer.slot());
             }
         }
 
         for (slot, recipient) in replica.overdue().newly_frozen() {
             work += 1;
-            if let Some(wait) = waits.get_mut(recipient) {
-                wait.slots.push(slot);
-            }
-        }
-
-        for slot in unattended {
-            let is_overdue = replica.overdue().through(&slot.lane()) >= Some(slot.sequence);
-            if !is_overdue
-                && replica.safety().locks().has(slot)
-                && !replica.index_if_frozen(slot.lane())
-            {
-                replica.make_overdue(slot.lane());
-                replica.overdue_mut().hurry(slot.lane(), Duration::ZERO);
+            if let Some(Found { slots, .. }) = found.get_mut(recipient) {
+                slots.push(slot);
             }
         }
 
         let interval = Duration((work / LOCKS_PER_MILLI) as u64) + replica.queue_delay() / 2;
         self.next_at = now + interval.min(MAX_PASS_INTERVAL);
         self.last += 1;
-        if self.passes.values().map(|found| found.slots).sum::<usize>() > MAX_UNSHARED_SLOTS {
-            let long = waits
-                .iter_mut()
-                .filter(|(_, wait)| wait.slots.len() > SHORT_WAIT);
-            // In an order that does not depend on the hasher.
-            for (account, wait) in long.collect::<BTreeMap<_, _>>() {
-                self.share(replica, *account, std::mem::take(wait));
-                wait.is_shared = true;
-            }
+
+        // In an order that does not depend on the hasher.
+        found.retain(|_, found| found.has_skipped || !found.slots.is_empty());
+        for (account, found) in BTreeMap::from_iter(found) {
+            self.list(replica, account, found);
         }
-        let slots = waits.values().map(|wait| wait.slots.capacity()).sum();
-        self.passes.insert(
-            self.last,
-            Found {
-                at: now,
-                waits,
-                slots,
-            },
-        );
+        for (source, slot) in unattended {
+            replica.hurry(source, slot);
+        }
         Some(self.last)
     }
 
-    /// Makes the last pass's `wait` for `account` a shared one.
-    fn share(&mut self, replica: &mut Replica, account: Address, mut wait: Wait) {
-        let list = self.shared.entry(account).or_default();
-
-        // One stands for all that have ended. Nobody may be waiting for the oldest any more, so it is moved on from here.
-        let has_ended = |one: &mut Shared| one.wait.go_on(replica, one.at).is_some();
-        let ended = list
-            .iter_mut()
-            .map(has_ended)
-            .take_while(|ended| *ended)
-            .count();
-        if let Some(last) = ended.checked_sub(1) {
-            let has_skipped = list.drain(..last).any(|one| one.wait.has_skipped);
-            list[0].wait.has_skipped |= has_skipped;
-            list[0].wait.slots = Vec::new();
-        }
-
-        if list.len() >= ended.min(1) + 2 {
-            wait.has_skipped |= list.pop().is_some_and(|newer| newer.wait.has_skipped);
-        }
-        list.push(Shared {
-            pass: self.last,
-            at: replica.now().steady,
-            wait,
-            is_reported: false,
+    /// Adds what the last pass `found` to the account's list. Whatever is overdue already is hurried at once.
+    fn list(&mut self, replica: &mut Replica, account: Address, found: Found) {
+        let wait = self.accounts.entry(account).or_insert_with(|| Wait {
+            locks: VecDeque::new(),
+            listed: Map::with_hasher(replica.hasher().clone()),
+            passes: VecDeque::new(),
+            skipped_through: 0,
         });
+        wait.passes.push_back(self.last);
+        if found.has_skipped {
+            wait.skipped_through = self.last;
+        }
+
+        // Behind one lock that is stuck, any number may have settled.
+        if wait.locks.len() > 2 * found.slots.len() {
+            let locks = replica.safety().locks();
+            wait.listed.retain(|&slot, ()| locks.has(slot));
+            wait.locks.retain(|one| wait.listed.contains_key(&one.slot));
+        }
+
+        for slot in found.slots {
+            if wait.listed.insert(slot, ()).is_some() {
+                continue;
+            }
+            wait.locks.push_back(Awaited {
+                slot,
+                pass: self.last,
+                found_at: replica.now().steady,
+                is_reported: false,
+            });
+            if let Some(through) = replica.overdue().through(&slot.lane()) {
+                replica.hurry(Source::GATEWAYS, slot.lane().slot(through));
+            }
+        }
     }
 
     /// Goes on with the wait for one account of a pass, until it ends or meets a lock that may yet settle.
     pub fn wait(&mut self, replica: &mut Replica, pass: Pass, account: Address) -> Option<Waited> {
-        let found = self.passes.get_mut(&pass);
-        let (found_at, wait) = found
-            .and_then(|found| Some((found.at, found.waits.get_mut(&account)?)))
-            .expect("a pass is kept for as long as one of its reads waits");
-
-        if !wait.is_shared {
-            return wait.go_on(replica, found_at);
-        }
-
-        let mut list = self.shared.get_mut(&account).into_iter().flatten();
-        let shared = (list.find(|shared| shared.pass >= pass))
-            .expect("a shared wait is kept for as long as any pass that it serves");
-        shared.wait.go_on(replica, shared.at)
-    }
-
-    /// The locks that are still open though a pass found them by `time`: the oldest, at `most` so many for each account
-    /// that is read. Each pass gives its locks only once.
-    pub fn take_stuck(&mut self, time: Instant, locks: &Locks, most: usize) -> Vec<Slot> {
-        let mut stuck = Vec::new();
-        let unreported = self.passes.range_mut(self.reported + 1..);
-        for (&pass, found) in unreported.take_while(|(_, found)| found.at <= time) {
-            self.reported = pass;
-            for wait in found.waits.values_mut() {
-                wait.slots.retain(|&slot| locks.has(slot));
-                stuck.extend(wait.slots.iter().take(most));
-            }
-        }
-        for shared in self.shared.values_mut().flatten() {
-            if shared.at <= time && !std::mem::replace(&mut shared.is_reported, true) {
-                shared.wait.slots.retain(|&slot| locks.has(slot));
-                stuck.extend(shared.wait.slots.iter().take(most));
-            }
-        }
-        stuck
-    }
-
-    /// Forgets all other passes.
-    pub fn keep(&mut self, wanted: &BTreeSet<Pass>) {
-        self.passes.retain(|pass, _| wanted.contains(pass));
-        self.shared.retain(|_, list| {
-            list.retain(|shared| wanted.first().is_some_and(|first| *first <= shared.pass));
-            !list.is_empty()
-        });
-    }
-
-    /// How many slots it has room for.
-    pub fn slots(&self) -> usize {
-        let shared = self
-            .shared
-            .values()
-            .flatten()
-            .map(|shared| shared.wait.slots.capacity());
-        shared
-            .chain(self.passes.values().map(|found| found.slots))
-            .sum()
-    }
-}
-
-impl Wait {
-    fn go_on(&mut self, replica: &mut Replica, found_at: Instant) -> Option<Waited> {
-        while let Some(&slot) = self.slots.last() {
+        let Some(wait) = self.accounts.get_mut(&account) else {
+            return Some(Waited { has_skipped: false });
+        };
+        while let Some(&Awaited { slot, found_at, .. }) =
+            wait.locks.front().filter(|first| first.pass <= pass)
+        {
             if replica.safety().locks().has(slot) {
                 // A frozen sender must be indexed as such by the time that the reader asks what was skipped.
                 if replica.index_if_frozen(slot.lane()) {
@@ -252,21 +180,59 @@ impl Wait {
                     if is_worth_a_try {
                         return None;
                     }
-                    self.has_skipped = true;
+                    wait.skipped_through = self.last;
                 } else if may_be_certified(replica, &slot.lane()) {
                     return None;
                 }
             }
-            self.slots.pop();
+            wait.locks.pop_front();
+            wait.listed.remove(&slot);
         }
         Some(Waited {
-            has_skipped: self.has_skipped,
+            has_skipped: pass <= wait.skipped_through,
         })
+    }
+
+    /// The locks that are still open though a pass found them by `time`: the oldest, at `most` so many for each account
+    /// that is read. Each is given only once.
+    pub fn take_stuck(&mut self, time: Instant, locks: &Locks, most: usize) -> Vec<Slot> {
+        let mut stuck = Vec::new();
+        for wait in self.accounts.values_mut() {
+            let reported = wait.locks.partition_point(|one| one.is_reported);
+            let old = (wait.locks.range_mut(reported..)).take_while(|one| one.found_at <= time);
+            let slots = old.map(|one| {
+                one.is_reported = true;
+                one.slot
+            });
+            stuck.extend(slots.filter(|&slot| locks.has(slot)).take(most));
+        }
+        stuck
+    }
+
+    /// Forgets the accounts that none of the `wanted` passes found anything for.
+    pub fn keep(&mut self, wanted: &BTreeSet<Pass>) {
+        self.accounts.retain(|_, wait| {
+            while wait
+                .passes
+                .pop_front_if(|pass| !wanted.contains(pass))
+                .is_some()
+            {}
+            !wait.passes.is_empty()
+        });
+    }
+
+    /// About how much memory the lists take.
+    pub fn bytes(&self) -> usize {
+        let bytes = |wait: &Wait| {
+            wait.locks.capacity() * size_of::<Awaited>()
+                + wait.listed.capacity() * size_of::<Slot>()
+        };
+        self.accounts.values().map(bytes).sum()
     }
 }
 
 /// The account's own locks in every lane, and the overdue ones that pay it.
-fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
+fn own_and_overdue_locks(replica: &Replica, account: Address) -> Found {
     let paying = |contest| replica.overdue().paying(account, contest, Lane::default());
     let locks = replica.safety().locks();
     let payers = paying(Contest::None).chain(paying(Contest::Thawed));
@@ -275,10 +241,9 @@ fn own_and_overdue_locks(replica: &Replica, account: Address) -> Wait {
 
     // A transfer that recovery dropped may pay any account.
     let may_have_dropped = replica.largest_dropped_amount() > 0;
-    Wait {
+    Found {
         slots: locked.map(|all| all.sender().slot(all.last())).collect(),
         has_skipped: frozen.next().is_some() || may_have_dropped,
-        is_shared: false,
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Each also lists its runs that are still locked. Those are the *recent* locks. Nearly all settle within a round trip,
 //! so they are kept in no other index, and only the few that remain become overdue. In a backlog most remain, but the
-//! index of overdue locks is costly. So they stay here until finishing has room for them.
+//! index of overdue locks is costly. So they stay here until finishing has room for them. Each caller's wait apart, so
+//! that a flood keeps nobody else's from being noticed.
 
 use crate::{
     Source,
@@ -11,7 +12,11 @@ use crate::{
 use lantern_core::BoundedMap;
 use lantern_protocol::{Batch, Header, Slot, Transfer};
 use lantern_safety::{Accepted, Duration, Hasher, Instant, LogIndex, Rows};
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 #[derive(Debug)]
 pub(super) struct Seen {
@@ -26,8 +31,6 @@ pub(super) struct Seen {
     recent: Vec<Range<usize>>,
     /// Whether it is in [`Batches::with_recent`].
     is_listed: bool,
-    /// Whether a stranger sent it first.
-    is_strangers: bool,
 }
 
 impl Seen {
@@ -41,15 +44,15 @@ impl Seen {
 #[derive(Debug)]
 pub(super) struct Batches {
     by_header: BoundedMap<Header, Seen>,
-    /// Those that may have recent locks, oldest first.
-    with_recent: VecDeque<(Instant, Header)>,
+    /// Those that may have recent locks, by who brought them, oldest first.
+    with_recent: BTreeMap<Source, VecDeque<(Instant, Header)>>,
 }
 
 impl Batches {
     pub fn new(hasher: Hasher) -> Self {
         Self {
             by_header: BoundedMap::new(hasher, MAX_BATCHED_TRANSFERS),
-            with_recent: VecDeque::new(),
+            with_recent: BTreeMap::new(),
         }
     }
 
@@ -76,13 +79,17 @@ impl Batches {
             at: now,
             recent: Vec::new(),
             is_listed: false,
-            is_strangers: matches!(from, Source::Stranger(_)),
         });
         seen.record = seen.record.or(accepted.record);
 
         if !accepted.newly_locked.is_empty() && !seen.is_listed {
             seen.is_listed = true;
-            self.with_recent.push_back((now, header));
+            let source = match from {
+                Source::Gateway(_) => Source::GATEWAYS,
+                other => other,
+            };
+            let theirs = self.with_recent.entry(source).or_default();
+            theirs.push_back((now, header));
         }
         seen.recent.extend(accepted.newly_locked);
     }
@@ -95,16 +102,19 @@ impl Batches {
         }
     }
 
-    /// The transfers that recent locks may be on, each with whether a stranger sent it.
-    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, bool)> {
-        let batches = self
-            .with_recent
-            .iter()
-            .filter_map(|(_, header)| self.get(header));
-        batches.flat_map(|seen| {
+    /// The batches that may have recent locks, each with who brought it, and when.
+    fn listed(&self) -> impl Iterator<Item = (Source, Instant, &Seen)> {
+        self.with_recent.iter().flat_map(move |(&source, theirs)| {
+            (theirs.iter()).filter_map(move |(at, header)| Some((source, *at, self.get(header)?)))
+        })
+    }
+
+    /// The transfers that recent locks may be on, each with who brought it.
+    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
+        self.listed().flat_map(|(source, _, seen)| {
             let runs = seen.recent.iter();
             let transfers = runs.flat_map(|run| &seen.batch.transfers()[run.clone()]);
-            transfers.map(|transfer| (transfer, seen.is_strangers))
+            transfers.map(move |transfer| (transfer, source))
         })
     }
 
@@ -114,24 +124,19 @@ impl Batches {
     /// A gateway that dies leaves many locks stuck at once, which is no backlog. A real one builds up over time. So the
     /// result is also at most the mean time by which those locks followed the oldest of them.
     pub fn mean_age(&self, now: Instant, timeout: Duration) -> Duration {
-        let mut count = MEAN_AGE_BALLAST;
+        let mut count = 0;
         let mut total_age = Duration::ZERO;
-        let mut total_lag = Duration::ZERO;
-        let mut oldest = None;
-
-        let in_time = self
-            .with_recent
-            .iter()
-            .skip_while(|(at, _)| *at + timeout <= now);
-        for &(at, header) in in_time {
-            let runs = self.get(&header).map_or(0, |seen| seen.recent.len() as u64);
-            if runs > 0 {
+        let mut oldest = Duration::ZERO;
+        for (_, at, seen) in self.listed() {
+            let runs = seen.recent.len() as u64;
+            if runs > 0 && now < at + timeout {
                 count += runs;
                 total_age = total_age + (now - at) * runs;
-                total_lag = total_lag + (at - *oldest.get_or_insert(at)) * runs;
+                oldest = oldest.max(now - at);
             }
         }
-        total_age.min(total_lag) / count
+        let total_lag = oldest * count - total_age;
+        total_age.min(total_lag) / (count + MEAN_AGE_BALLAST)
     }
 
     /// Stops referring to the records before `index`, so that they can be pruned.
@@ -141,17 +146,23 @@ impl Batches {
         }
     }
 
-    /// Takes out the oldest recent run, if it was locked by `time`. Returns its last slot.
-    pub fn take_recent_run(&mut self, time: Instant) -> Option<Slot> {
+    /// Whoever may have brought recent locks.
+    pub fn sources(&self) -> Vec<Source> {
+        self.with_recent.keys().copied().collect()
+    }
+
+    /// Takes out the oldest recent run that `source` brought, if it was locked by `time`. Returns its last slot.
+    pub fn take_recent_run(&mut self, source: Source, time: Instant) -> Option<Slot> {
+        let theirs = self.with_recent.get_mut(&source)?;
         loop {
-            let (_, header) = self.with_recent.front().filter(|(at, _)| *at <= time)?;
+            let (_, header) = theirs.front().filter(|(at, _)| *at <= time)?;
             if let Some(seen) = self.by_header.get_mut(header) {
                 if let Some(slot) = seen.take_recent_run() {
                     return Some(slot);
                 }
                 seen.is_listed = false;
             }
-            self.with_recent.pop_front();
+            theirs.pop_front();
         }
     }
 
@@ -164,7 +175,10 @@ impl Batches {
         }
 
         let is_gone = |(_, header): &mut (Instant, Header)| self.by_header.get(header).is_none();
-        while self.with_recent.pop_front_if(is_gone).is_some() {}
+        self.with_recent.retain(|_, theirs| {
+            while theirs.pop_front_if(is_gone).is_some() {}
+            !theirs.is_empty()
+        });
         unindexed
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A lock costs its sender one request to one validator. Finishing it costs every validator several, and reads wait for
 //! that. So a network address that has let a lock grow overdue, and has many open, gets no vote until most have settled.
-//! It may have few while gateways' messages wait, and otherwise as many as are finished in a few seconds.
+//! It may have few while gateways' messages wait, and otherwise all such addresses share as many as are finished in two seconds.
 //!
 //! Frozen accounts are counted apart, and once each, since only their first lock is tried. Otherwise one sender could block
 //! all who share its address, or its gateway's, by equivocating once.
@@ -45,6 +45,8 @@ pub(super) struct Leftovers {
     by_address: BTreeMap<u64, Left>,
     sweep_at: Instant,
     busy_until: Instant,
+    /// How many addresses had an overdue lock at the last sweep.
+    late: usize,
 }
 
 impl Replica {
@@ -75,7 +77,7 @@ impl Replica {
         let most = if now < self.leftovers.busy_until {
             MOST_WHILE_BUSY
         } else {
-            MOST_IN_CALM
+            MOST_WHILE_BUSY.max(MOST_IN_CALM / self.leftovers.late.max(1))
         };
 
         let mut open = Vec::new();
@@ -146,6 +148,9 @@ impl Replica {
             while runs.pop_front_if(|run| !self.is_left_over(run)).is_some() {}
             !runs.is_empty()
         });
+        let oldest = by_address.values().filter_map(|left| left.runs.front());
+        let late = oldest.filter(|run| now > run.locked_at + MIN_LOCK_TIMEOUT);
+        self.leftovers.late = late.count();
         self.leftovers.by_address = by_address;
     }
 }

@@ -36,6 +36,7 @@ mod query;
 mod rejoining;
 mod settling;
 mod takeover;
+mod turns;
 mod undo;
 mod unreceipted;
 
@@ -55,7 +56,7 @@ use super::{
     Source,
     disk::{DiskPressure, Snapshot, VotingReserve},
     event::Event,
-    tuning::{MAX_QUEUE_DELAY, replica::MAX_LOCKED_WHILE_BEHIND},
+    tuning::{MAX_QUEUE_DELAY, finish::FIRST_RETRY, replica::MAX_LOCKED_WHILE_BEHIND},
     weight::record_weight,
 };
 use batches::Batches;
@@ -65,7 +66,7 @@ use gate::Gate;
 use intake::{Bringer, Intake};
 use lantern_core::MAX_BATCH_AGE;
 use lantern_protocol::{
-    Lane, Network, Position, Signed, SignedBatch, Transfer, ValidatorId, Vote,
+    Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
     wire::{Phase, RequestError, VoteRefusal},
 };
 use lantern_safety::{
@@ -425,7 +426,7 @@ impl Replica {
 /// The index of open locks.
 impl Replica {
     /// The transfers that recent locks may be on.
-    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, bool)> {
+    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
         self.batches.recent_locks()
     }
 
@@ -443,24 +444,49 @@ impl Replica {
         &mut self.overdue
     }
 
-    /// Makes overdue at `most` so many of the accounts that have been locked since `time`, the oldest first.
-    pub fn age_locks(&mut self, time: Instant, most: usize) {
-        let aged = std::iter::from_fn(|| self.batches.take_recent_run(time));
-        let open: Vec<_> = aged
-            .filter(|&slot| self.safety.locks().has(slot))
-            .take(most)
-            .collect();
-        for slot in open {
-            self.make_overdue(slot.lane());
+    /// Of each caller's locks that are older than its `timeout`, makes at `most` so many overdue, the oldest first.
+    pub fn age_locks(&mut self, timeout: impl Fn(Source) -> Duration, most: usize) {
+        for source in self.batches.sources() {
+            let time = self.now.steady - timeout(source);
+            let aged = std::iter::from_fn(|| self.batches.take_recent_run(source, time));
+            let open: Vec<_> = aged
+                .filter(|&slot| self.safety.locks().has(slot))
+                .take(most)
+                .collect();
+            for slot in open {
+                self.make_overdue_from(source, slot.lane());
+            }
         }
     }
 
-    /// Indexes all of an account's present locks as overdue.
-    pub fn make_overdue(&mut self, sender: Lane) {
+    /// Puts in line the overdue accounts whose tries are due.
+    pub fn line_up(&mut self) {
+        let is_open = |slot| self.safety.locks().has(slot);
+        self.overdue.line_up(self.now.steady, is_open);
+    }
+
+    /// A read waits for this lock, and `source` seems to have left it. So it is overdue, and goes ahead of others.
+    pub fn hurry(&mut self, source: Source, slot: Slot) {
+        let sender = slot.lane();
+        if !self.safety.locks().has(slot) || self.index_if_frozen(sender) {
+            return;
+        }
+        if self.overdue.through(&sender) < Some(slot.sequence) {
+            self.make_overdue_from(source, sender);
+        }
+        self.overdue.hurry(sender, FIRST_RETRY + self.queue_delay);
+    }
+
+    /// Indexes all of an account's present locks as overdue. Nobody is known to have brought them.
+    fn make_overdue(&mut self, sender: Lane) {
+        self.make_overdue_from(Source::Validator(self.me), sender);
+    }
+
+    fn make_overdue_from(&mut self, source: Source, sender: Lane) {
         if let Some(locked) = self.safety.locks().of(&sender) {
             let contest = self.contest(&sender);
             self.overdue
-                .insert(sender, locked, contest, self.now.steady);
+                .insert(locked, source, contest, self.now.steady);
         }
     }
 

@@ -1,17 +1,24 @@
 //! The accounts whose locks have stayed open too long: which to try next, and whom they pay.
 //!
-//! **Which to try.** Each account waits in one of three [`Line`]s. A sender can leave behind any number of locks that
-//! will never settle, so those have a line of their own, where they delay nothing else.
+//! **Which to try.** An account rests until its next try is due, and then stands in one of three [`Line`]s. A sender can leave
+//! behind any number of locks that will never settle, so those have a line of their own, where they delay nothing else. Within
+//! a line, the callers that brought the locks take turns, and so do the recipients of each caller's. So a flood waits behind itself.
 //!
 //! **Whom they pay.** A read must find every lock that pays an account. It finds the recent ones in their batches, and
 //! all others here. A row may outlive its lock, which costs a reader one lookup. Rows are grouped by [`Contest`], so
 //! that any number of frozen senders costs a reader nothing.
 
-use super::candidates;
-use crate::tuning::{finish::TRIES_BEFORE_FAILING, reads::FIRST_TRY_OF_FROZEN};
+use super::{
+    candidates,
+    turns::{Queue, Turns},
+};
+use crate::{
+    Source,
+    tuning::{finish::TRIES_BEFORE_FAILING, reads::FIRST_TRY_OF_FROZEN},
+};
 use lantern_protocol::{Address, Equivocation, Lane, Slot};
 use lantern_safety::{Duration, Instant, Locked};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Where an account waits for its next try.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +59,11 @@ struct Account {
     recipients: Vec<Address>,
     contest: Contest,
     thaw: Option<Box<Thaw>>,
+    /// Who brought the first of those locks.
+    source: Source,
     line: Line,
-    due: Instant,
+    /// When its next try is due, unless it stands in its line already.
+    due: Option<Instant>,
     tries: u32,
     tried_at: Option<Instant>,
     /// The first sequence of its last try that ought to have settled something, and how many such tries began with that one.
@@ -66,10 +76,14 @@ impl Account {
     }
 }
 
+type ByRecipient = Turns<Option<Address>, VecDeque<Lane>>;
+
 #[derive(Debug, Default)]
 pub(crate) struct Overdue {
     accounts: BTreeMap<Lane, Account>,
-    schedule: BTreeSet<(Line, Instant, Lane)>,
+    resting: BTreeSet<(Instant, Lane)>,
+    /// An account that has left its line is still listed there, and is passed over in its turn.
+    lines: [Turns<Source, ByRecipient>; 3],
     /// The sender's contest, the recipient, and the sender.
     rows: BTreeSet<(Contest, Address, Lane)>,
     frozen: usize,
@@ -80,15 +94,23 @@ pub(crate) struct Overdue {
 
 impl Overdue {
     /// Makes all of an account's present locks overdue.
-    pub(super) fn insert(&mut self, sender: Lane, locked: &Locked, contest: Contest, now: Instant) {
+    pub(super) fn insert(
+        &mut self,
+        locked: &Locked,
+        source: Source,
+        contest: Contest,
+        now: Instant,
+    ) {
+        let sender = locked.sender();
         let mut account = self.remove(&sender).unwrap_or(Account {
             through: 0,
             locks: (0, 0),
             recipients: Vec::new(),
             contest: Contest::None,
             thaw: None,
+            source,
             line: Line::Usual,
-            due: now,
+            due: Some(now),
             tries: 0,
             tried_at: None,
             stuck_at: (0, 0),
@@ -104,8 +126,10 @@ impl Overdue {
         if contest != Contest::None {
             if !account.is_frozen() {
                 // Every validator may hold the same lock, whatever else its sender has signed.
-                account.due = now;
+                account.due = Some(now);
                 self.newly_frozen.insert(sender, now + FIRST_TRY_OF_FROZEN);
+            } else if account.line != Line::Hopeless {
+                account.due.get_or_insert(now);
             }
             account.contest = contest;
             account.line = Line::Hopeless;
@@ -124,12 +148,31 @@ impl Overdue {
         (self.accounts.get(sender)).map_or(Contest::None, |account| account.contest)
     }
 
-    /// The first account in `line` whose time has come, as the slot through which it is overdue.
-    pub fn next_due(&self, line: Line, now: Instant) -> Option<Slot> {
-        let due = (line, Instant::ZERO, Lane::default())..=(line, now, LAST_LANE);
-        let &(.., sender) = self.schedule.range(due).next()?;
-        let sequence = self.accounts[&sender].through;
-        Some(sender.slot(sequence))
+    /// Puts in line the accounts whose tries are due. Forgets those that are overdue through a slot that no longer `is_open`.
+    pub(super) fn line_up(&mut self, now: Instant, is_open: impl Fn(Slot) -> bool) {
+        while let Some(&(_, sender)) = self.resting.first().filter(|(due, _)| *due <= now) {
+            self.resting.pop_first();
+            let account = self.accounts.get_mut(&sender).expect("it is overdue");
+            account.due = None;
+            if !is_open(sender.slot(account.through)) {
+                self.forget(&sender);
+                continue;
+            }
+
+            // The hopeless may be millions, so they are spared the memory of a queue for each recipient.
+            let recipient = (account.recipients.first()).filter(|_| account.line != Line::Hopeless);
+            let callers = self.lines[account.line as usize].part(account.source);
+            callers.part(recipient.copied()).push_back(sender);
+        }
+    }
+
+    /// Takes the next account out of `line`, and returns the slot through which it is overdue. It must then be
+    /// [tried again](Self::try_again), [given up](Self::give_up) or [forgotten](Self::forget).
+    pub fn take_next(&mut self, line: Line) -> Option<Slot> {
+        std::iter::from_fn(|| self.lines[line as usize].pop()).find_map(|sender| {
+            let account = self.accounts.get(&sender)?;
+            (account.line == line && account.due.is_none()).then(|| sender.slot(account.through))
+        })
     }
 
     /// How many are indexed as frozen.
@@ -195,15 +238,22 @@ impl Overdue {
         self.reschedule(sender, line, due);
     }
 
+    /// Moves a frozen account to the line where it belongs.
+    pub fn give_up(&mut self, sender: Lane) {
+        self.reschedule(sender, Line::Hopeless, Instant::ZERO);
+    }
+
     /// A read waits for the account. That cuts its backoff short, but to no less than `least_wait` after its last try.
     pub fn hurry(&mut self, sender: Lane, least_wait: Duration) {
         let Some(account) = self.accounts.get(&sender) else {
             return;
         };
-        let due = account.tried_at.map_or(account.due, |tried_at| {
-            account.due.min(tried_at + least_wait)
-        });
-        self.reschedule(sender, Line::Awaited, due);
+        let soonest = account.tried_at.map_or(Instant::ZERO, |at| at + least_wait);
+        match account.due {
+            Some(due) => self.reschedule(sender, Line::Awaited, due.min(soonest)),
+            None if account.line == Line::Awaited => {}
+            None => self.reschedule(sender, Line::Awaited, Instant::ZERO),
+        }
     }
 
     /// The slot that was contested by a `proof`, or blocked, has settled. So the account's later locks must be tried again.
@@ -223,7 +273,7 @@ impl Overdue {
             sender,
             Account {
                 line: Line::Usual,
-                due: now,
+                due: Some(now),
                 tries: 0,
                 tried_at: None,
                 ..account
@@ -253,15 +303,16 @@ impl Overdue {
             .accounts
             .get_mut(&sender)
             .expect("only an overdue account is scheduled");
-        self.schedule.remove(&(account.line, account.due, sender));
-        self.schedule.insert((line, due, sender));
+        if let Some(before) = account.due.replace(due) {
+            self.resting.remove(&(before, sender));
+        }
+        self.resting.insert((due, sender));
         account.line = line;
-        account.due = due;
     }
 
     fn put(&mut self, sender: Lane, account: Account) {
         self.frozen += usize::from(account.is_frozen());
-        self.schedule.insert((account.line, account.due, sender));
+        self.resting.extend(account.due.map(|due| (due, sender)));
         self.rows.extend(
             account
                 .recipients
@@ -274,7 +325,9 @@ impl Overdue {
     fn remove(&mut self, sender: &Lane) -> Option<Account> {
         let account = self.accounts.remove(sender)?;
         self.frozen -= usize::from(account.is_frozen());
-        self.schedule.remove(&(account.line, account.due, *sender));
+        if let Some(due) = account.due {
+            self.resting.remove(&(due, *sender));
+        }
         for &recipient in &account.recipients {
             self.rows.remove(&(account.contest, recipient, *sender));
         }

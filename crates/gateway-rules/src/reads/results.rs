@@ -1,0 +1,94 @@
+//! The validators' results for one read. A result may answer only some of the queries, and a query is proved by any quorum that answer it.
+
+use super::kinds::{Answer, Kind};
+use crate::Response;
+use lantern_protocol::{Read, Signature, ValidatorId, merkle::Tree};
+use std::collections::BTreeMap;
+
+/// One validator's result, whose counters match the root that it signed.
+struct Checked<Q: Kind> {
+    counters: Vec<Option<Q::Counters>>,
+    unanswered: usize,
+    tree: Tree,
+    signature: Signature,
+}
+
+pub struct Results<Q: Kind> {
+    fullest: BTreeMap<ValidatorId, Checked<Q>>,
+    whole: usize,
+}
+
+impl<Q: Kind> Results<Q> {
+    pub fn new() -> Self {
+        Self {
+            fullest: BTreeMap::new(),
+            whole: 0,
+        }
+    }
+
+    /// Keeps a result if it answers more than its signer's last, and its counters are what was signed. Says whether it did.
+    pub fn add(&mut self, read: &Read<Q>, (counters, result): Answer<Q>) -> bool {
+        let unanswered = counters.iter().filter(|leaf| leaf.is_none()).count();
+        let last = self.fullest.get(&result.signer);
+        if last.is_some_and(|last| last.unanswered <= unanswered)
+            || counters.len() != read.queries.len()
+        {
+            return false;
+        }
+
+        let tree = read.part_tree(counters.iter().copied());
+        if Q::result(counters.len() as u32, tree.root()) != result.statement {
+            return false;
+        }
+
+        let checked = Checked {
+            counters,
+            unanswered,
+            tree,
+            signature: result.signature,
+        };
+        self.fullest.insert(result.signer, checked);
+        self.whole += usize::from(unanswered == 0);
+        true
+    }
+
+    /// How many validators have given a result of any kind.
+    pub fn heard(&self) -> usize {
+        self.fullest.len()
+    }
+
+    /// How many have answered every query.
+    pub fn whole(&self) -> usize {
+        self.whole
+    }
+
+    pub fn is_whole(&self, validator: ValidatorId) -> bool {
+        (self.fullest.get(&validator)).is_some_and(|result| result.unanswered == 0)
+    }
+
+    pub fn has_answered(&self, validator: ValidatorId, leaf: usize) -> bool {
+        (self.fullest.get(&validator)).is_some_and(|result| result.counters[leaf].is_some())
+    }
+
+    /// How many have answered the query at `leaf`.
+    pub fn witnesses(&self, leaf: usize) -> usize {
+        let results = self.fullest.values();
+        results.filter(|one| one.counters[leaf].is_some()).count()
+    }
+
+    pub fn proof(&self, read: &Read<Q>, leaf: usize, quorum: usize) -> Response {
+        let witnesses = self.fullest.iter().filter_map(|(&signer, result)| {
+            Some((
+                signer,
+                result.counters[leaf]?,
+                result.tree.path(leaf),
+                result.signature,
+            ))
+        });
+        Q::proof(
+            leaf as u32,
+            read.queries.len() as u32,
+            witnesses.take(quorum),
+        )
+    }
+}
