@@ -460,7 +460,13 @@ fn part_barrier() -> Signed<PartBarrier> {
 
 fn read_replies() -> Vec<Reply> {
     let root = Digest::default();
-    let in_part = [
+    let others = [
+        Reply::Pushed(Box::new(Pushed {
+            from: START,
+            checkpoint: 0,
+            page: page(),
+            barriers: vec![(1, part_barrier().statement.barrier)],
+        })),
         Reply::PartBarrier(part_barrier()),
         Reply::PartResult(
             vec![None, Some(<_>::default())],
@@ -471,7 +477,7 @@ fn read_replies() -> Vec<Reply> {
             signed(1, LaneQuery::result(2, root)),
         ),
     ];
-    lane_replies().into_iter().chain(in_part).collect()
+    lane_replies().into_iter().chain(others).collect()
 }
 
 fn lane_replies() -> [Reply; 2] {

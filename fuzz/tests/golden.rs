@@ -180,7 +180,7 @@ fn replies_keep_their_bytes() {
     };
     let replies = seeds("answer").map(|answer: ReplyFrame| answer.reply);
 
-    let name = names!(Reply: PartBarrier PartResult PartLaneResult
+    let name = names!(Reply: PartBarrier PartResult PartLaneResult Pushed
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell);

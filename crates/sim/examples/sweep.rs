@@ -4,6 +4,7 @@
 //! With anchors, `TAKEOVERS` gives standbys whose claims are undone.
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
 //! `SEALS` has all news that few peers list go through seals.
+//! `LISTED` has validators list the gateways.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -29,6 +30,7 @@ fn main() -> ExitCode {
         reboots: std::env::var_os("REBOOTS").is_some(),
         seals: std::env::var_os("SEALS").is_some(),
         lanes: std::env::var_os("LANES").is_some(),
+        listed: std::env::var_os("LISTED").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

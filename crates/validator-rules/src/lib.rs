@@ -96,6 +96,7 @@ pub struct Validator {
     follower: Follower,
     finisher: Finisher,
     reads: Reads,
+    pusher: serve::Pusher,
     rejoin: Rejoin,
     reporter: Reporter,
     roll_call: RollCall,
@@ -163,6 +164,7 @@ impl Validator {
             follower: Follower::new(&replica, cursors),
             finisher: Finisher::default(),
             reads: Reads::new(first_id),
+            pusher: serve::Pusher::default(),
             rejoin: Rejoin::new(&replica, &mut net),
             reporter: Reporter::new(validators),
             roll_call: RollCall::default(),
@@ -197,6 +199,11 @@ impl Validator {
             }
             self.finisher.collect(replica, net);
             self.reads.tick(replica, net, follower);
+            if self.pusher.is_due(replica.now().steady)
+                && let Some(barriers) = self.reads.take_new_barriers(replica)
+            {
+                self.pusher.push(replica, net, &barriers);
+            }
             self.checkpoints.tick(replica, net, follower);
         }
 
@@ -221,6 +228,11 @@ impl Validator {
             } => {
                 checkpoints.on_vote(vote.voter, &header);
                 self.finisher.on_vote(replica, net, header, vote, &refusals)
+            }
+            Reply::Pushed(mut pushed) => {
+                self.reads
+                    .on_pushed(peer, std::mem::take(&mut pushed.barriers));
+                follower.on_pushed(replica, peer, *pushed)
             }
             Reply::Page(page) => follower.on_page(replica, peer, id, *page),
             Reply::Entries(_) | Reply::SharedEntries(_) if !follower.awaits(peer, id) => {}

@@ -74,6 +74,7 @@ impl Validator {
             Request::Vote(signed) => {
                 self.room.check_vote(replica)?;
                 let (vote, refusals) = replica.vote(&signed, to.source)?;
+                self.reads.on_voted(replica, to.source, &signed.batch);
                 let parts = (signed.batch.header(), refusals);
                 let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
                     header,
@@ -145,7 +146,7 @@ impl Validator {
                 if let Some(peer) = peer {
                     self.rejoin.on_followed(replica, net, peer, from);
                 }
-                serve::on_follow(replica, net, to, from, checkpoint)
+                self.pusher.on_follow(replica, net, to, from, checkpoint)
             }
             Request::Fetch(ids) => serve::on_fetch(replica, net, to, &ids, peer.is_some()),
             Request::Checkpoint => {

@@ -1,10 +1,14 @@
 //! Requests that only read: an account, a receipt, a page of the feed, or a stretch of the log.
 //!
-//! This component has no state. What needs the disk becomes a job, which starts once the records that it may read are
+//! Only `push.rs` has any state. What needs the disk becomes a job, which starts once the records that it may read are
 //! durable.
 
+mod push;
+
+pub(super) use push::Pusher;
+
 use super::{
-    caller::Return,
+    caller::{Return, Source},
     jobs::{Job, Lookup, Stretch},
     net::Net,
     replica::{Finding, Replica, candidates},
@@ -166,13 +170,7 @@ pub(super) fn on_scan(
 /// Lists the feed from a peer's `cursor`. `their_transfers` is the size of that peer's checkpoint.
 ///
 /// A page lists only what is durable, so a position never changes its meaning, and the page need not wait for a sync.
-pub(super) fn on_follow(
-    replica: &mut Replica,
-    net: &mut Net,
-    to: Return,
-    cursor: Position,
-    their_transfers: u64,
-) {
+fn page(replica: &mut Replica, asker: Source, cursor: Position, their_transfers: u64) -> Page {
     let feed = replica.feed();
     let end = replica.safety().synced_position();
     let is_ours = cursor.incarnation == end.incarnation && cursor <= end;
@@ -180,7 +178,7 @@ pub(super) fn on_follow(
     let mut from = cursor.max(feed.index_covered_by(their_transfers));
 
     // An indexer exports only the stretch that it skipped, so it would never get receipts that an archive fetched later.
-    let with_late = !matches!(to.source, super::Source::Validator(_));
+    let with_late = !matches!(asker, Source::Validator(_));
     if with_late {
         // Another checkpoint of the same size may have covered them since.
         from = feed.first_late(cursor, from).unwrap_or(from);
@@ -206,7 +204,7 @@ pub(super) fn on_follow(
 
     let most = if needs > their_transfers { 0 } else { MAX_PAGE };
     let (entries, next) = feed.page(from, LogIndex(end.index), most, with_late);
-    let page = Page {
+    Page {
         entries,
         until: Position {
             index: next.0,
@@ -215,6 +213,5 @@ pub(super) fn on_follow(
         needs,
         checkpoint,
         end: replica.signed_end(),
-    };
-    net.reply_at_once(replica, to, Reply::Page(Box::new(page)));
+    }
 }

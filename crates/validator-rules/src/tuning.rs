@@ -182,6 +182,11 @@ pub mod follow {
         (8 * validators as Millis).clamp(250, 1_000)
     }
 
+    /// The least time between pushes. Each goes to every peer, so this makes 2,000 messages a second at most.
+    pub fn push_interval(validators: usize) -> Duration {
+        Duration(validators as Millis / 2)
+    }
+
     /// How many times as often a feed is polled while a read or a backlog waits for it.
     pub const URGENT_POLL_FACTOR: u64 = 6;
 

@@ -42,6 +42,9 @@ pub struct Args {
     /// Give validators no allowance for news that few peers list, so that it must all be sealed
     #[arg(long)]
     seals: bool,
+    /// Have validators list the gateways, and so send each other the barriers of their reads.
+    #[arg(long)]
+    listed: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -61,6 +64,7 @@ pub fn run(
         sluggish,
         lanes,
         seals,
+        listed,
         narrate,
     }: Args,
     json: bool,
@@ -80,6 +84,7 @@ pub fn run(
             sluggish,
             lanes,
             seals,
+            listed,
             narrate,
         },
     );

@@ -311,6 +311,22 @@ const REPLIES: &[Sample<Reply>] = &[
             proof: Some(forger.equivocation()),
         }))
     },
+    |forger| {
+        let checkpoint = Some(forger.checkpoint());
+        let page = Page {
+            entries: vec![],
+            until: START,
+            needs: 0,
+            checkpoint,
+            end: None,
+        };
+        Reply::Pushed(Box::new(Pushed {
+            from: START,
+            checkpoint: 0,
+            page,
+            barriers: vec![],
+        }))
+    },
     |forger| Reply::PartBarrier(forger.part(0)),
     |forger| {
         Reply::PartResult(
@@ -511,6 +527,7 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         // A page's `end` returns to its signer as a report's `yours`. Only the signer acts on it, and its
         // rules check the signature then. A bad one must not spoil the report of the honest peer that kept it.
         Reply::Page(page) => page.checkpoint.iter().map(in_checkpoint).sum(),
+        Reply::Pushed(pushed) => pushed.page.checkpoint.iter().map(in_checkpoint).sum(),
         Reply::Report(report) => report
             .held
             .iter()

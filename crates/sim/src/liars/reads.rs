@@ -29,6 +29,12 @@ impl Lie for LiesInReads {
             | Reply::ReadResult(..)
             | Reply::LaneResult(..)
             | Reply::Credits(_) => return,
+            Reply::Pushed(pushed) => {
+                for (_, barrier) in &mut pushed.barriers {
+                    barrier.position.index = 0;
+                    barrier.skipped.clear();
+                }
+            }
             Reply::Receipt(_) => {
                 reply = Reply::Rejected(
                     mouth

@@ -44,11 +44,14 @@ impl Gateways {
             Some(Cheat::Withholds),
         ];
         let cheats = [None, scene.dice.pick(&cheats)];
-        Self(
-            cheats
-                .map(|cheat| Process::start(scene.cluster.add_client(), cheat, scene))
-                .into(),
-        )
+        let start = |cheat| {
+            let party = scene.cluster.add_client();
+            if scene.lists_gateways {
+                scene.cluster.list(party);
+            }
+            Process::start(party, cheat, scene)
+        };
+        Self(cheats.map(start).into())
     }
 
     pub fn any(&self, dice: &mut Dice) -> usize {

@@ -17,6 +17,7 @@ pub struct Scene {
     pub dice: Dice,
     /// Whether attackers sign openings.
     pub has_lanes: bool,
+    pub lists_gateways: bool,
     checker: Checker,
     /// The transfers that must settle, each with its recipient.
     pub owed: BTreeMap<Slot, Address>,
@@ -83,6 +84,7 @@ impl Scene {
             plan,
             dice,
             has_lanes: options.lanes,
+            lists_gateways: options.listed,
             checker,
             owed,
             shown,

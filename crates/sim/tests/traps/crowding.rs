@@ -113,6 +113,8 @@ fn read_of(cluster: &Cluster, queries: usize) -> Request {
 /// Sends validator 0 a read, then `flood`, and then the barriers. Returns whether it still answered.
 fn a_read_outlasts(cluster: &mut Cluster, flood: impl Fn(&mut Cluster)) -> bool {
     let client = cluster.client();
+    // Otherwise its peers would send it their barriers themselves, and it would answer before the flood.
+    scatter(cluster);
     let id = cluster.tell(client, HONEST.iter().copied(), read_of(cluster, 1));
     let mut barriers = Vec::new();
     while let Some((_, Reply::ReadBarrier(barrier))) = cluster.await_reply(id, cluster.now() + 100)
@@ -120,6 +122,7 @@ fn a_read_outlasts(cluster: &mut Cluster, flood: impl Fn(&mut Cluster)) -> bool 
         barriers.push(barrier);
     }
 
+    cluster.heal();
     flood(cluster);
     cluster.run(100);
     barriers

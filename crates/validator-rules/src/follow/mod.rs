@@ -47,7 +47,7 @@ use checks::Check;
 use lantern_core::RateLimit;
 use lantern_protocol::{
     CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, SealOffer, Signed, ValidatorId,
-    wire::{MAX_FRAME, Page, Request},
+    wire::{MAX_FRAME, Page, Pushed, Request},
 };
 use lantern_safety::{Cursors, Duration, Instant};
 use listers::Listers;
@@ -242,6 +242,12 @@ impl Follower {
     pub fn on_page(&mut self, replica: &Replica, peer: ValidatorId, id: u64, page: Page) {
         let on_lacking = |lacking| self.listers.add(lacking, peer);
         self.peers[usize::from(peer)].on_page(replica, id, page, on_lacking);
+        self.listers.sweep(&self.peers);
+    }
+
+    pub fn on_pushed(&mut self, replica: &Replica, peer: ValidatorId, pushed: Pushed) {
+        let on_lacking = |lacking| self.listers.add(lacking, peer);
+        self.peers[usize::from(peer)].on_pushed(replica, pushed, on_lacking);
         self.listers.sweep(&self.peers);
     }
 

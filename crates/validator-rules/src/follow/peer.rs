@@ -13,7 +13,7 @@ use crate::{
 };
 use lantern_protocol::{
     CertifiedSet, Checkpoint, Digest, EntryId, Listing, Position, Signed, ValidatorId,
-    wire::{MAX_PAGE, PAGE_SET_BYTES, Page, Request},
+    wire::{MAX_PAGE, PAGE_SET_BYTES, Page, Pushed, Request},
 };
 use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeSet, VecDeque};
@@ -229,7 +229,7 @@ impl Peer {
         replica: &Replica,
         id: u64,
         page: Page,
-        mut on_lacking: impl FnMut(EntryId),
+        on_lacking: impl FnMut(EntryId),
     ) {
         let is_glance = self.glance.take_if(|glance| *glance == id).is_some();
         if !is_glance && self.poll.take_if(|poll| *poll == id).is_none() {
@@ -274,19 +274,51 @@ impl Peer {
         self.listed = page.until;
         self.listed_at = self.polled_at;
         self.is_urgent |= is_full;
+        self.list(replica, page.entries, on_lacking);
+    }
+
+    /// The same for a page that came unasked. It counts only if it is signed, and leaves no gap after the signed pages that we have.
+    pub fn on_pushed(
+        &mut self,
+        replica: &Replica,
+        pushed: Pushed,
+        on_lacking: impl FnMut(EntryId),
+    ) {
+        let Pushed { from, page, .. } = pushed;
+        let follows_on =
+            from.incarnation == page.until.incarnation && (from..page.until).contains(&self.listed);
+        let is_signed = matches!((&page.end, self.unsigned_from), (Some(_), None));
+
+        // The page leaves out what a checkpoint of either size holds.
+        let has_checkpoint =
+            pushed.checkpoint.max(page.needs) <= replica.snapshot_state().transfers;
+        if follows_on && is_signed && has_checkpoint && self.has_room() {
+            self.listed = page.until;
+            self.list(replica, page.entries, on_lacking);
+        }
+    }
+
+    /// Notes those of a page's `entries` that we lack.
+    fn list(
+        &mut self,
+        replica: &Replica,
+        entries: Vec<(u64, Listing)>,
+        mut on_lacking: impl FnMut(EntryId),
+    ) {
         self.search_at = Instant::ZERO;
 
         let delay = replica.certificate_delay().average();
         let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
 
         // Every peer lists nearly every entry, so these lookups are many. Back to back, their cache misses overlap.
-        let ids: Vec<_> = page
-            .entries
-            .iter()
-            .map(|(_, listing)| listing.id())
-            .collect();
-        for ((index, listing), id) in page.entries.into_iter().zip(ids) {
-            if replica.feed().knows(&id) {
+        let ids: Vec<_> = entries.iter().map(|(_, listing)| listing.id()).collect();
+        for ((index, listing), id) in entries.into_iter().zip(ids) {
+            // A poll's page repeats what was pushed while that poll was on its way.
+            let is_noted = || {
+                let at = (self.lacking).binary_search_by_key(&index, |noted| noted.index);
+                at.is_ok_and(|at| self.lacking[at].id == id)
+            };
+            if replica.feed().knows(&id) || is_noted() {
                 continue;
             }
             let certified_set = match listing {

@@ -7,7 +7,8 @@
 //!    lock holds its signed transfer, so if no certificate comes, the validators make one (`finish`). It then signs the
 //!    position of the end of its log, which is its *read barrier*. It finds every such lock, since each is in one of two
 //!    indexes (`replica/mod.rs`).
-//! 2. The reader passes the barriers on. A validator answers once it has followed the feeds of a quorum to their barriers.
+//! 2. The reader passes the barriers on, and so may their signers (`direct.rs`).
+//!    A validator answers once it has followed the feeds of a quorum to their barriers.
 //!
 //! Take any transfer that was certified before the read began. Its voters and the signers of those barriers are two
 //! quorums, so they share an honest validator. A barrier names the read's id, which hashes the reader's nonce, so that
@@ -36,6 +37,7 @@
 mod barriers;
 mod counters;
 mod credits;
+mod direct;
 mod undecided;
 mod waits;
 
@@ -51,9 +53,10 @@ use super::{
 };
 use barriers::Barriers;
 use credits::Answers;
+use direct::Direct;
 use lantern_protocol::{
-    Address, CreditsQuery, Digest, LaneQuery, Nonce, PartBarrier, Query, Read, ReadBarrier, Signed,
-    Slot, ValidatorId,
+    Address, Batch, CreditsQuery, Digest, LaneQuery, Nonce, PartBarrier, Query, Read, ReadBarrier,
+    Signed, Slot, ValidatorId,
     wire::{Reply, RequestError},
 };
 use lantern_safety::{Instant, Pending};
@@ -111,6 +114,7 @@ pub(super) struct Reads {
     readings: Vec<Reading>,
     waits: Waits,
     answers: Answers,
+    direct: Direct,
 }
 
 impl Reads {
@@ -122,6 +126,7 @@ impl Reads {
             readings: Vec::new(),
             waits: Waits::default(),
             answers: Answers::new(numbering),
+            direct: Direct::default(),
         }
     }
 
@@ -239,10 +244,7 @@ impl Reads {
 
     /// Takes the barriers that a reader passes on.
     pub fn on_barriers(&mut self, from: Return, barriers: Vec<Signed<ReadBarrier>>) {
-        let as_part = |signed: Signed<_>| {
-            let (barrier, waiting) = (signed.statement, Vec::new());
-            (signed.signer, PartBarrier { barrier, waiting })
-        };
+        let as_part = |signed: Signed<ReadBarrier>| (signed.signer, signed.statement.into());
         self.add_barriers(from, barriers.into_iter().map(as_part).collect());
     }
 
@@ -270,6 +272,23 @@ impl Reads {
         }
     }
 
+    /// Takes the barriers that `peer` has sent on its own link.
+    pub fn on_pushed(&mut self, peer: ValidatorId, barriers: Vec<(u64, ReadBarrier)>) {
+        self.direct.receive(peer, barriers);
+    }
+
+    /// If peers must now hear of more of our feed: the barriers to send along.
+    pub fn take_new_barriers(&mut self, replica: &Replica) -> Option<Vec<(u64, ReadBarrier)>> {
+        self.direct.take_outgoing(replica.safety().wal())
+    }
+
+    /// We have voted on a `batch` that came `from` there.
+    pub fn on_voted(&self, replica: &mut Replica, from: Source, batch: &Batch) {
+        if let Source::Stranger(_) = from {
+            self.waits.on_strangers_batch(replica, from, batch);
+        }
+    }
+
     /// The locks that reads have waited for `since` a time, for the finisher: at `most` so many for each account read.
     pub fn take_stuck_locks(
         &mut self,
@@ -288,7 +307,12 @@ impl Reads {
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &mut Follower) {
         self.begin_round_one(replica);
         for reading in &mut self.readings {
-            reading.round_one(replica, net, &mut self.waits);
+            reading.round_one(replica, net, &mut self.waits, &mut self.direct);
+            if reading.is_a_gateways() {
+                for (peer, barrier) in self.direct.take_incoming((reading.to.id, reading.id)) {
+                    reading.barriers.add(peer, barrier.into());
+                }
+            }
             reading.send_part(replica, net, &mut self.waits);
             reading.round_two(replica, net, follower, &mut self.answers);
         }
@@ -330,7 +354,13 @@ impl Reads {
 
 impl Reading {
     /// Round one: waits for the open locks, and then signs the end of the feed.
-    fn round_one(&mut self, replica: &mut Replica, net: &mut Net, waits: &mut Waits) {
+    fn round_one(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        waits: &mut Waits,
+        direct: &mut Direct,
+    ) {
         match &mut self.round_one {
             RoundOne::Anchoring(_) | RoundOne::Arrived | RoundOne::Replied => return,
             RoundOne::Waiting(pass, accounts) => {
@@ -349,7 +379,7 @@ impl Reading {
 
         self.round_one = RoundOne::Replied;
         match self.wanted {
-            Wanted::ReadBarrier => self.send_barrier(replica, net),
+            Wanted::ReadBarrier => self.send_barrier(replica, net, direct),
             Wanted::List(after) => self.send_list(replica, net, after),
         }
     }
@@ -379,12 +409,23 @@ impl Reading {
         net.reply_pending(replica, self.to, part.map(Reply::PartBarrier));
     }
 
-    fn send_barrier(&self, replica: &mut Replica, net: &mut Net) {
+    fn send_barrier(&mut self, replica: &mut Replica, net: &mut Net, direct: &mut Direct) {
         if !self.skipped.is_empty() {
             replica.count(Event::Skipped);
         }
-        let barrier = replica.safety().sign_claim(self.barrier(replica));
-        net.reply_pending(replica, self.to, barrier.map(Reply::ReadBarrier));
+        let barrier = self.barrier(replica);
+        let signed = replica.safety().sign_claim(barrier.clone());
+
+        // One that casts doubt on every query is left to the gateway, which does without it if it can.
+        let goes_direct = self.is_a_gateways() && replica.largest_dropped_amount() == 0;
+        if goes_direct {
+            self.barriers.add(replica.me(), barrier.clone().into());
+        }
+        direct.send(
+            replica.safety().wal(),
+            goes_direct.then_some((self.to.id, barrier)),
+        );
+        net.reply_pending(replica, self.to, signed.map(Reply::ReadBarrier));
     }
 
     fn barrier(&self, replica: &Replica) -> ReadBarrier {

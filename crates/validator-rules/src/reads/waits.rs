@@ -14,9 +14,12 @@
 use crate::{
     caller::Source,
     replica::{Contest, Replica},
-    tuning::reads::{FIRST_TRY_OF_FROZEN, LOCKS_PER_MILLI, MAX_PASS_INTERVAL},
+    tuning::{
+        reads::{FIRST_TRY_OF_FROZEN, LOCKS_PER_MILLI, MAX_PASS_INTERVAL},
+        replica::PROMPT_CERTIFICATE,
+    },
 };
-use lantern_protocol::{Address, Lane, Slot};
+use lantern_protocol::{Address, Batch, Lane, Slot};
 use lantern_safety::{Duration, Instant, Locks, Map};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -61,6 +64,9 @@ pub(super) struct Waited {
 pub(super) struct Waits {
     /// An account for which no pass has found anything is left out.
     accounts: BTreeMap<Address, Wait>,
+    /// The accounts of the passes whose reads may still be under way at our peers, each with its latest pass's time.
+    lately_read: BTreeMap<Address, Instant>,
+    sweep_at: Instant,
     last: Pass,
     next_at: Instant,
 }
@@ -115,6 +121,13 @@ impl Waits {
         self.next_at = now + interval.min(MAX_PASS_INTERVAL);
         self.last += 1;
 
+        if now >= self.sweep_at {
+            self.sweep_at = now + PROMPT_CERTIFICATE;
+            self.lately_read
+                .retain(|_, at| now < *at + PROMPT_CERTIFICATE);
+        }
+        (self.lately_read).extend(found.keys().map(|&account| (account, now)));
+
         // In an order that does not depend on the hasher.
         found.retain(|_, found| found.has_skipped || !found.slots.is_empty());
         for (account, found) in BTreeMap::from_iter(found) {
@@ -124,6 +137,17 @@ impl Waits {
             replica.hurry(source, slot);
         }
         Some(self.last)
+    }
+
+    /// Hurries a `stranger`'s payments that came just after a read of their recipient. A peer may have got them just before, and
+    /// be waiting. As its collector, we would otherwise take them to be under way, and cost that read a second try.
+    pub fn on_strangers_batch(&self, replica: &mut Replica, stranger: Source, batch: &Batch) {
+        let since = replica.now().steady - PROMPT_CERTIFICATE;
+        for transfer in batch.transfers() {
+            if self.lately_read.get(&transfer.recipient) > Some(&since) {
+                replica.hurry(stranger, transfer.slot());
+            }
+        }
     }
 
     /// Adds what the last pass `found` to the account's list. Whatever is overdue already is hurried at once.

@@ -1,0 +1,60 @@
+//! Barriers that go straight from peer to peer, with the pushes of the feed.
+//!
+//! The link proves whose barrier it is, as a signature would, and the barrier names its read in the same way. So it counts just as
+//! one that a reader passes on. Only listed gateways' reads go this way, since each costs a little on every link.
+
+use lantern_protocol::{Digest, ReadBarrier, ValidatorId, wire::Pushed};
+use lantern_safety::{Pending, Wal};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The id of a read's request, and the read's own. With both, a reader that uses a nonce twice still gets new barriers.
+type ReadKey = (u64, Digest);
+
+#[derive(Debug, Default)]
+pub(super) struct Direct {
+    /// Ours, until they are durable. Those of other callers' reads are left blank: they only call for a push of the feed.
+    outgoing: VecDeque<Pending<Option<(u64, ReadBarrier)>>>,
+    /// Our peers', until their reads take them. A barrier may come ahead of its read.
+    incoming: BTreeMap<(ReadKey, ValidatorId), ReadBarrier>,
+    /// Each peer's latest, oldest first. So a liar pushes out only its own.
+    latest: BTreeMap<ValidatorId, VecDeque<ReadKey>>,
+}
+
+impl Direct {
+    pub fn send(&mut self, wal: &Wal, barrier: Option<(u64, ReadBarrier)>) {
+        self.outgoing.push_back(wal.hold(barrier));
+    }
+
+    /// What to push, if any barrier of ours has become durable.
+    pub fn take_outgoing(&mut self, wal: &Wal) -> Option<Vec<(u64, ReadBarrier)>> {
+        self.outgoing
+            .front()
+            .filter(|first| wal.is_durable(first))?;
+        let durable = std::iter::from_fn(|| self.outgoing.pop_front_if(|one| wal.is_durable(one)));
+        let mut barriers: Vec<_> = durable.filter_map(|one| wal.release(one).ok()?).collect();
+        barriers.truncate(Pushed::MAX_BARRIERS);
+        Some(barriers)
+    }
+
+    pub fn receive(&mut self, peer: ValidatorId, barriers: Vec<(u64, ReadBarrier)>) {
+        let latest = self.latest.entry(peer).or_default();
+        for (request, barrier) in barriers {
+            if latest.len() == Pushed::MAX_BARRIERS
+                && let Some(oldest) = latest.pop_front()
+            {
+                self.incoming.remove(&(oldest, peer));
+            }
+            let read = (request, barrier.read);
+            latest.push_back(read);
+            self.incoming.entry((read, peer)).or_insert(barrier);
+        }
+    }
+
+    pub fn take_incoming(
+        &mut self,
+        read: ReadKey,
+    ) -> impl Iterator<Item = (ValidatorId, ReadBarrier)> {
+        let all = (read, 0)..=(read, ValidatorId::MAX);
+        (self.incoming.extract_if(all, |_, _| true)).map(|((_, peer), barrier)| (peer, barrier))
+    }
+}

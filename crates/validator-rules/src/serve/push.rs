@@ -1,0 +1,96 @@
+//! Pushing the feed to the peers that follow it, whenever we have signed a read barrier.
+//!
+//! Each of them must reach that barrier before it answers the read. By polling, that would take up to two more round trips.
+//! A listed gateway's barriers go along, so that peers need not wait for the gateway to pass those on either.
+//!
+//! A push only saves time. A peer that misses one polls, which also sets right where the next push begins. Only a peer that keeps
+//! polling gets any, so one that has stopped reading cannot make them pile up.
+
+use crate::{
+    caller::Return,
+    net::Net,
+    replica::Replica,
+    tuning::{follow::push_interval, net::SILENCE},
+};
+use lantern_protocol::{
+    Position, ReadBarrier, ValidatorId,
+    wire::{Page, Pushed, Reply},
+};
+use lantern_safety::Instant;
+use std::collections::BTreeMap;
+
+#[derive(Debug)]
+struct Subscriber {
+    to: Return,
+    polled_at: Instant,
+    /// The size of its checkpoint, and where its last page ended.
+    checkpoint: u64,
+    listed: Position,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pusher {
+    subscribers: BTreeMap<ValidatorId, Subscriber>,
+    next_at: Instant,
+}
+
+impl Pusher {
+    /// Answers a poll from a `cursor`, by a caller whose `checkpoint` has so many transfers.
+    pub fn on_follow(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        to: Return,
+        cursor: Position,
+        checkpoint: u64,
+    ) {
+        let page = super::page(replica, to.source, cursor, checkpoint);
+        if let Some(peer) = to.source.validator().filter(|_| to.relayed.is_none()) {
+            self.subscribers.remove(&peer);
+            if to.version >= 5 && reaches_the_end(&page) {
+                let subscriber = Subscriber {
+                    to: Return { id: 0, ..to },
+                    polled_at: replica.now().steady,
+                    checkpoint,
+                    listed: page.until,
+                };
+                self.subscribers.insert(peer, subscriber);
+            }
+        }
+        net.reply_at_once(replica, to, Reply::Page(Box::new(page)));
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        now >= self.next_at
+    }
+
+    /// Sends every subscriber its next page, with `barriers` that are durable.
+    pub fn push(&mut self, replica: &mut Replica, net: &mut Net, barriers: &[(u64, ReadBarrier)]) {
+        let now = replica.now().steady;
+        self.next_at = now + push_interval(replica.network().size());
+        self.subscribers.retain(|_, subscriber| {
+            let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
+            let mut page = super::page(replica, subscriber.to.source, from, checkpoint);
+            if now >= subscriber.polled_at + SILENCE || !reaches_the_end(&page) {
+                return false;
+            }
+
+            // It would cost a quorum's signatures to check, and polls show it soon enough.
+            page.checkpoint = None;
+            subscriber.listed = page.until;
+            let pushed = Pushed {
+                from,
+                checkpoint,
+                page,
+                barriers: barriers.to_vec(),
+            };
+            net.reply_at_once(replica, subscriber.to, Reply::Pushed(Box::new(pushed)));
+            true
+        });
+    }
+}
+
+/// Whether `page` lists all the rest of a voter's feed. A peer that is further behind sets its own pace.
+fn reaches_the_end(page: &Page) -> bool {
+    (page.end.as_ref()).is_some_and(|end| end.statement == page.until)
+}
