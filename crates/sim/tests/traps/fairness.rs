@@ -1,7 +1,7 @@
 //! An honest sender's abandoned transfer is finished as soon beside attackers as without them.
 
 use super::*;
-use lantern_protocol::{Millis, wire::Request};
+use lantern_protocol::{Millis, Nonce, Query, Read, wire::Request};
 use lantern_sim::{Party, liars::Kind};
 use std::ops::Range;
 
@@ -90,4 +90,43 @@ fn sixteen_thousand_abandoned_transfers_a_second_leave_no_backlog_across_the_wor
     cluster.run(1_500);
     let settled = cluster.validator(6).status().settled as usize;
     assert_eq!(settled, 16 * STEPS * SENDERS_PER_STEP);
+}
+
+#[test]
+fn beside_prompt_certificates_a_stranger_that_keeps_crashing_waits_little_each_time() {
+    let mut cluster = cluster_of(4, 0);
+    for step in 0..48 {
+        let batch = cluster.batch(&[cluster.founding.transfer(BOB, step, BOB, 1)]);
+        let certificate = cluster.collect(&batch, ALL, &[]);
+        cluster.tell(cluster.client(), 0..4, Request::Certify(certificate));
+        if step % 6 == 0 {
+            assert_eq!(cluster.account(0, ALICE).next, step / 6);
+            let payment = cluster.founding.transfer(ALICE, step / 6, SHOP, 1);
+            cluster.vote(0, &cluster.batch(&[payment])).unwrap();
+        }
+        cluster.run(80);
+    }
+}
+
+/// Validator 0 gets Alice's payment just before the read, and the others just after. It is a collector in few periods.
+#[test]
+fn a_read_needs_no_second_try_because_collectors_saw_the_payment_just_after_it() {
+    let mut cluster = cluster_of(16, 0);
+    let client = cluster.client();
+    for sequence in 0..5 {
+        let batch = cluster.batch(&[cluster.founding.transfer(ALICE, sequence, SHOP, 1)]);
+        cluster.vote(0, &batch).unwrap();
+        let queries = vec![Query {
+            nonce: Nonce([sequence as u8; 16]),
+            account: cluster.founding.address(SHOP),
+        }];
+        let read = Request::Read(Read { queries });
+        cluster.tell(client, 1..16, read.clone());
+        cluster.run(20);
+        cluster.tell(client, 1..16, Request::Vote(batch));
+
+        let id = cluster.tell(client, [0], read);
+        assert!(cluster.await_reply(id, cluster.now() + 300).is_some());
+        cluster.run(1_000);
+    }
 }

@@ -66,7 +66,12 @@ impl Finisher {
         let now = replica.now().steady;
         let budget = budget(replica, TRANSFERS_PER_PERIOD);
         let timeout = self.pacing.lock_timeout() + replica.queue_delay();
-        replica.age_locks(|_| timeout, budget);
+        let strangers = self.pacing.strangers_timeout(replica) + replica.queue_delay();
+        let of_source = |source| match source {
+            Source::Stranger(_) => strangers,
+            _ => timeout,
+        };
+        replica.age_locks(of_source, budget);
 
         self.pacing.estimate_settling_time(replica, timeout);
         Some(Period {

@@ -31,6 +31,15 @@ impl Pacing {
         self.settling_time.max(MIN_LOCK_TIMEOUT)
     }
 
+    /// The same for a stranger's, which nobody answers for. It is shorter while prompt certificates show that there is no backlog.
+    pub fn strangers_timeout(&self, replica: &Replica) -> Duration {
+        let backlog_age = (replica.certificate_delay()).since_prompt(replica.now().steady);
+        match backlog_age < PROMPT_CERTIFICATE {
+            true => (self.settling_time - PERIOD).max(PROMPT_CERTIFICATE),
+            false => self.lock_timeout(),
+        }
+    }
+
     /// Estimates the settling time, from recent certificates and from the locks that are within their `timeout`.
     pub fn estimate_settling_time(&mut self, replica: &Replica, timeout: Duration) {
         let certificates = replica.certificate_delay();

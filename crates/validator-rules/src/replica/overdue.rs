@@ -116,6 +116,10 @@ impl Overdue {
             stuck_at: (0, 0),
         });
 
+        // Its tries succeeded, so its new locks need not back off.
+        if account.tries > 0 && account.through < extent(locked).0 {
+            (account.tries, account.tried_at, account.due) = (0, None, Some(now));
+        }
         account.through = locked.last();
         account.locks = extent(locked);
         // A read finds an account's own openings among its own locks.
