@@ -1,6 +1,6 @@
 //! What the gateway has done. The rules never read any of it.
 
-use lantern_protocol::{Millis, ValidatorId};
+use lantern_protocol::{Millis, ValidatorId, api::QueueCause};
 
 /// One lot of receipts, for a driver that wants to explain their delay.
 #[derive(Clone, Debug)]
@@ -9,8 +9,8 @@ pub struct Quorum {
     pub batch: u64,
     /// The validators whose votes are in the receipts.
     pub voters: Vec<ValidatorId>,
-    /// How long each of the transfers had waited when the batch left.
-    pub queued: Vec<Millis>,
+    /// What each of the transfers had waited for when the batch left, and how long.
+    pub queued: Vec<(QueueCause, Millis)>,
 }
 
 /// Counts since the gateway started.

@@ -13,7 +13,7 @@ pub struct Pace {
     full_rate: u64,
     /// A moving average of the arrivals a second.
     rate: u64,
-    last: Instant,
+    pub last: Instant,
 }
 
 impl Pace {

@@ -184,9 +184,8 @@ impl Pool {
             return Err(Unpooled::Crowded);
         }
 
-        sender
-            .transfers
-            .insert(index, Box::new(Pooled::new(signed, by)));
+        let pooled = Pooled::new(signed, by, sender.cause_of_wait(context, by));
+        sender.transfers.insert(index, Box::new(pooled));
         context.clients.hold(by.owner.client);
 
         // A run that is out for votes keeps its places, even if this should have led it. Otherwise a sender that
@@ -623,6 +622,7 @@ impl Pool {
             return None;
         }
 
+        sender.blame_a_retry();
         if let Some(failure) = sender.stall(context, failed) {
             self.drop_sender(context, address, &failure);
             return None;

@@ -57,6 +57,8 @@ pub struct Round {
     pub batch: SignedBatch,
     pub tally: Tally,
     pub issued: Instant,
+    /// The time between batches when it left.
+    pub interval: Duration,
     open: Vec<OpenRun>,
     /// How many of the open runs are waiting.
     waiting: usize,
@@ -81,7 +83,7 @@ pub struct Round {
 
 impl Round {
     /// Sends `batch` to every validator whose link is up.
-    pub fn start(context: &mut Context, id: RequestId, batch: SignedBatch) -> Self {
+    pub fn start(context: &mut Context, id: RequestId, batch: SignedBatch, interval: Duration) -> Self {
         context.ask_again(
             id,
             context.peers.up().collect(),
@@ -107,6 +109,7 @@ impl Round {
             id,
             batch,
             issued: now,
+            interval,
             open: tally.runs().iter().map(open).collect(),
             waiting: tally.runs().len(),
             tally,

@@ -12,17 +12,17 @@ use super::{
     evidence::Evidence,
     lookups::{Asker, EndedLookup, Lookups},
     pace::Pace,
-    pool::{BatchLimits, Pool, Submitter, Unpooled},
+    pool::{BatchLimits, Pool, Pooled, Submitter, Unpooled},
     recent::Recent,
     relay,
     round::{FailedRun, Round},
     siblings::{SiblingId, SiblingMessage, Siblings},
-    tuning::{cost, submit as tuning},
+    tuning::{TICK, cost, submit as tuning},
     window::Window,
 };
 use lantern_protocol::{
     Bundle, Equivocation, Inclusion, InclusionBuilder, Receipt, SignedBatch, SignedTransfer, Slot,
-    Transfer, ValidatorId, api::Code, wire::Reply,
+    Transfer, ValidatorId, api::{Code, QueueCause}, wire::Reply,
 };
 use lantern_safety::{Duration, Instant};
 use std::{cell::LazyCell, collections::BTreeMap};
@@ -372,11 +372,12 @@ impl Submit {
             return;
         }
 
+        let interval = self.paced(context) - self.pace.last;
         self.pace.sent(context.now, transfers.len());
         self.arrived = 0;
         let batch = SignedBatch::new(context.wall.0, transfers)
             .expect("the pool gives whole, verified runs");
-        self.rounds.insert(id, Round::start(context, id, batch));
+        self.rounds.insert(id, Round::start(context, id, batch, interval));
     }
 
     /// Counts each round's votes, gives out its receipts, and returns to the pool the runs that have failed.
@@ -450,8 +451,10 @@ impl Submit {
             .map(|&leaf| (&batch.transfers()[leaf], move || builder.inclusion(leaf)));
         let held = context.clients.held();
         let mut queued = Vec::with_capacity(gained.len());
-        let owed = self.take_confirmed(context, confirmed, |arrived| {
-            queued.push(round.issued.0.saturating_sub(arrived.0));
+        let owed = self.take_confirmed(context, confirmed, |pooled| {
+            let waited = round.issued - pooled.arrived.min(round.issued);
+            let cause = Some(pooled.cause).filter(|_| waited > round.interval + TICK * 2);
+            queued.push((cause.unwrap_or(QueueCause::NextBatch), waited.0));
         });
         if context.clients.held() == held {
             // A later round has confirmed them all, and sent its certificate.
@@ -488,12 +491,12 @@ impl Submit {
         }
     }
 
-    /// Takes `confirmed` transfers out of the pool, and tells `note_arrival` when each came. Returns what each ticket is owed.
+    /// Takes `confirmed` transfers out of the pool, and shows each to `note`. Returns what each ticket is owed.
     fn take_confirmed<'a>(
         &mut self,
         context: &mut Context,
         confirmed: impl Iterator<Item = (&'a Transfer, impl Fn() -> Inclusion)>,
-        mut note_arrival: impl FnMut(Instant),
+        mut note: impl FnMut(&Pooled),
     ) -> BTreeMap<Ticket, Vec<Inclusion>> {
         let mut owed: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (transfer, inclusion) in confirmed {
@@ -501,7 +504,7 @@ impl Submit {
                 pooled.signed.transfer == *transfer
             });
             let Some(pooled) = pooled else { continue };
-            note_arrival(pooled.arrived);
+            note(&pooled);
 
             pooled
                 .tickets()

@@ -12,7 +12,7 @@ mod tracer;
 pub use profile::{Profile, Totals};
 pub(crate) use tracer::Tracer;
 
-use lantern_protocol::{Millis, ValidatorId, api::Stage};
+use lantern_protocol::{Millis, ValidatorId, api::{QueueCause, Stage}};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -27,13 +27,16 @@ pub struct Trace {
     pub last_voter: ValidatorId,
     /// The time in each stage but the queue, in microseconds. The payments share these.
     pub stages_us: BTreeMap<Stage, u64>,
-    /// The payments, grouped by how long they were in the gateway's queue.
+    /// The payments, grouped by why they were in the gateway's queue, and for how long.
     pub queued: Vec<Queued>,
 }
 
 /// Some of a trace's payments that were in the queue for about as long as each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Queued {
+    /// What they waited for.
+    #[serde(default)]
+    pub cause: QueueCause,
     /// How many there are.
     pub payments: u64,
     /// Their mean time there.

@@ -22,7 +22,7 @@
 mod breakdown;
 mod lanes;
 
-pub use breakdown::{Breakdown, Cohort, LastVoter, Stage};
+pub use breakdown::{Breakdown, Cohort, LastVoter, QueueCause, Stage};
 pub use lanes::{LaneView, LanesView};
 
 #[cfg(doc)]

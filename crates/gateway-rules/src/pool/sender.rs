@@ -13,7 +13,7 @@ use crate::{
     siblings::{Passed, SiblingId},
     tuning::pool as tuning,
 };
-use lantern_protocol::{Lane, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{Lane, MAX_RUN, SignedTransfer, Slot, api::{Code, QueueCause}};
 use lantern_safety::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeSet, VecDeque};
@@ -22,16 +22,19 @@ use std::collections::{BTreeSet, VecDeque};
 pub struct Pooled {
     pub signed: SignedTransfer,
     pub arrived: Instant,
+    /// What is to blame, if it waits for longer than the time between batches. That is only reported.
+    pub cause: QueueCause,
     /// Whose room in the pool it takes.
     pub(super) client: Client,
     tickets: SmallVec<[Ticket; 2]>,
 }
 
 impl Pooled {
-    pub(super) fn new(signed: SignedTransfer, by: Submitter) -> Self {
+    pub(super) fn new(signed: SignedTransfer, by: Submitter, cause: QueueCause) -> Self {
         Self {
             signed,
             arrived: by.arrived,
+            cause,
             client: by.owner.client,
             tickets: smallvec![by.ticket],
         }
@@ -173,6 +176,26 @@ impl Sender {
             State::Away { end, .. } => sequence < end,
             _ => self.sent.is_some_and(|run| sequence < run.end),
         }
+    }
+
+    /// What a transfer that `by` adds now is most likely to wait for.
+    pub fn cause_of_wait(&self, context: &Context, by: Submitter) -> QueueCause {
+        if context.siblings.owner_of(by.ticket).is_some() {
+            QueueCause::Sibling
+        } else if self.stall.is_some() {
+            QueueCause::Retry
+        } else if self.sent.is_some() {
+            QueueCause::EarlierRun
+        } else if context.now - by.arrived > context.batch_interval() {
+            QueueCause::Checking
+        } else {
+            QueueCause::Window
+        }
+    }
+
+    /// Notes that all of its transfers now wait for a retry.
+    pub fn blame_a_retry(&mut self) {
+        (self.transfers.iter_mut()).for_each(|pooled| pooled.cause = QueueCause::Retry);
     }
 
     /// Whether it is never passed on: it was taken back, or a sibling passed it to us. Two that disagreed would

@@ -325,7 +325,7 @@ impl World {
     fn tick(&mut self, gateway: usize) {
         self.gateways[gateway].tick(self.time());
         for quorum in self.gateways[gateway].quorums() {
-            self.queued.extend(&quorum.queued);
+            self.queued.extend(quorum.queued.iter().map(|(_, ms)| ms));
         }
         while let Some(effect) = self.gateways[gateway].poll() {
             match effect {

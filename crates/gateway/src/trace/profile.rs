@@ -4,7 +4,7 @@ use super::{Trace, bucket};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     ValidatorId,
-    api::{Breakdown, Cohort, LastVoter, Stage},
+    api::{Breakdown, Cohort, LastVoter, QueueCause, Stage},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,6 +20,7 @@ pub struct Totals {
     /// How many payments there are. A cohort's edge can cut a bucket, so it need not be whole.
     pub payments: f64,
     stages_us: [f64; Stage::ALL.len()],
+    queue_us: [f64; QueueCause::ALL.len()],
 }
 
 impl Totals {
@@ -38,9 +39,13 @@ impl Totals {
         trace.queued.iter().map(move |group| {
             let mut each = shared;
             each[Stage::Queue as usize] = group.mean_us;
+            let stages_us = each.map(|micros| micros as f64 * group.payments as f64);
+            let mut queue_us = [0.0; QueueCause::ALL.len()];
+            queue_us[group.cause as usize] = stages_us[Stage::Queue as usize];
             Self {
                 payments: group.payments as f64,
-                stages_us: each.map(|micros| micros as f64 * group.payments as f64),
+                stages_us,
+                queue_us,
             }
         })
     }
@@ -48,7 +53,8 @@ impl Totals {
     /// Adds a `share` of `other` to these.
     pub fn add(&mut self, other: &Self, share: f64) {
         self.payments += share * other.payments;
-        for (ours, theirs) in self.stages_us.iter_mut().zip(other.stages_us) {
+        let stages = self.stages_us.iter_mut().zip(other.stages_us);
+        for (ours, theirs) in stages.chain(self.queue_us.iter_mut().zip(other.queue_us)) {
             *ours += share * theirs;
         }
     }
@@ -65,10 +71,20 @@ impl Totals {
             .into()
     }
 
-    /// A payment's mean time in the stages that are `wanted`, to a hundredth of a millisecond.
+    fn queue_ms(&self) -> BTreeMap<QueueCause, f64> {
+        QueueCause::ALL
+            .map(|cause| (cause, self.ms_each(self.queue_us[cause as usize] / 1e6)))
+            .into()
+    }
+
+    /// A payment's mean time in the stages that are `wanted`.
     fn mean_ms(&self, wanted: impl Fn(Stage) -> bool) -> f64 {
         let stages = Stage::ALL.into_iter().filter(|stage| wanted(*stage));
-        let seconds: f64 = stages.map(|stage| self.seconds(stage)).sum();
+        self.ms_each(stages.map(|stage| self.seconds(stage)).sum())
+    }
+
+    /// One payment's part of so many `seconds`, to a hundredth of a millisecond.
+    fn ms_each(&self, seconds: f64) -> f64 {
         (seconds * 1e5 / self.payments.max(f64::MIN_POSITIVE)).round() / 100.0
     }
 
@@ -162,6 +178,7 @@ impl Profile {
         Cohort {
             total_ms: all.mean_ms(|_| true),
             stages_ms: all.stages_ms(),
+            queue_ms: all.queue_ms(),
             last_voters,
         }
     }
@@ -175,6 +192,10 @@ fn the_slowest_payments_name_their_own_cause_however_the_traces_were_split() {
         last_voter,
         stages_us: [(stage, micros)].into(),
         queued: vec![super::Queued {
+            cause: match stage {
+                Stage::Sync => QueueCause::Retry,
+                _ => QueueCause::NextBatch,
+            },
             payments,
             mean_us: 5_000,
         }],
@@ -193,6 +214,8 @@ fn the_slowest_payments_name_their_own_cause_however_the_traces_were_split() {
     assert_eq!(breakdown.slowest_10.stages_ms[&Stage::Sync], 180.0);
     assert_eq!(breakdown.slowest_10.last_voters[0].share, 0.8);
     assert_eq!(breakdown.slowest_1.total_ms, 905.0);
+    assert_eq!(breakdown.all.queue_ms[&QueueCause::NextBatch], 4.9);
+    assert_eq!(breakdown.slowest_1.queue_ms[&QueueCause::Retry], 5.0);
     let culprit = LastVoter {
         validator: 7,
         share: 1.0,

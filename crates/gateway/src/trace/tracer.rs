@@ -12,7 +12,7 @@ use lantern_gateway_rules::Quorum;
 use lantern_net::LinkEvent;
 use lantern_protocol::{
     Millis, ValidatorId,
-    api::{Breakdown, Stage},
+    api::{Breakdown, QueueCause, Stage},
     decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame, Timing},
 };
@@ -297,15 +297,16 @@ fn micros(time: Duration) -> u64 {
 }
 
 /// Groups payments by their `waits` in the queue.
-fn group(waits: &[Millis]) -> Vec<Queued> {
+fn group(waits: &[(QueueCause, Millis)]) -> Vec<Queued> {
     let mut sorted = waits.to_vec();
     sorted.sort_unstable();
 
-    let groups = sorted.chunk_by(|a, b| bucket(*a) == bucket(*b));
+    let groups = sorted.chunk_by(|a, b| a.0 == b.0 && bucket(a.1) == bucket(b.1));
     groups
         .map(|waits| Queued {
+            cause: waits[0].0,
             payments: waits.len() as u64,
-            mean_us: 1_000 * waits.iter().sum::<Millis>() / waits.len() as u64,
+            mean_us: 1_000 * waits.iter().map(|(_, ms)| ms).sum::<Millis>() / waits.len() as u64,
         })
         .collect()
 }

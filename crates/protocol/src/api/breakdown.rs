@@ -74,6 +74,51 @@ impl Stage {
     }
 }
 
+/// What a payment waited for in a gateway's queue. All of its time there is charged to one cause.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum QueueCause {
+    /// Nothing but the time between batches.
+    #[default]
+    NextBatch,
+    /// The check of its signature.
+    Checking,
+    /// Room among the transfers that are out for votes, or links to a quorum.
+    Window,
+    /// Its sender's earlier transfers, which were out for votes.
+    EarlierRun,
+    /// A run of its sender's fell short, as when money is spent before it has arrived.
+    Retry,
+    /// A sibling passed it here.
+    Sibling,
+}
+
+impl QueueCause {
+    /// Every cause, in order. `cause as usize` is its place here.
+    pub const ALL: [Self; 6] = [
+        Self::NextBatch,
+        Self::Checking,
+        Self::Window,
+        Self::EarlierRun,
+        Self::Retry,
+        Self::Sibling,
+    ];
+
+    /// What to call it, for people.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::NextBatch => "the next batch",
+            Self::Checking => "its signature",
+            Self::Window => "the window",
+            Self::EarlierRun => "an earlier run",
+            Self::Retry => "a retry",
+            Self::Sibling => "a sibling",
+        }
+    }
+}
+
 /// Where some payments spent their time, from entering a gateway's queue to their receipts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Breakdown {
@@ -94,6 +139,9 @@ pub struct Cohort {
     pub total_ms: f64,
     /// The mean time in each stage.
     pub stages_ms: BTreeMap<Stage, f64>,
+    /// The mean time in the queue, divided by its causes.
+    #[serde(default)]
+    pub queue_ms: BTreeMap<QueueCause, f64>,
     /// The few validators whose votes most often completed these payments' quorums, most often first.
     pub last_voters: Vec<LastVoter>,
 }
@@ -125,14 +173,18 @@ impl fmt::Display for Breakdown {
 
         let heading = ["all", "slowest 10%", "slowest 1%"].map(String::from);
         writeln!(f, "{}", row("mean ms", heading))?;
+        let mut write_unless_zero = |label: &str, times: [Option<&f64>; 3]| {
+            let times = times.map(|ms| ms.copied().unwrap_or(0.0));
+            if times == [0.0; 3] {
+                return Ok(());
+            }
+            writeln!(f, "{}", row(label, times.map(|ms| format!("{ms:.1}"))))
+        };
         for stage in Stage::ALL {
-            let times = cohorts.map(|cohort| cohort.stages_ms.get(&stage).copied().unwrap_or(0.0));
-            if times != [0.0; 3] {
-                writeln!(
-                    f,
-                    "{}",
-                    row(stage.label(), times.map(|ms| format!("{ms:.1}")))
-                )?;
+            write_unless_zero(stage.label(), cohorts.map(|of| of.stages_ms.get(&stage)))?;
+            for cause in QueueCause::ALL.iter().filter(|_| stage == Stage::Queue) {
+                let label = format!("  for {}", cause.label());
+                write_unless_zero(&label, cohorts.map(|of| of.queue_ms.get(cause)))?;
             }
         }
         let totals = cohorts.map(|cohort| format!("{:.1}", cohort.total_ms));

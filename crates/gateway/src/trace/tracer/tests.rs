@@ -26,7 +26,7 @@ impl Bench {
         let quorum = Quorum {
             batch: id,
             voters: vec![0, 1],
-            queued: vec![3, 40, 41],
+            queued: [3, 40, 41].map(|ms| (QueueCause::NextBatch, ms)).into(),
         };
         self.0.confirmed(self.at(sent + took_ms + 2), 0, &quorum);
         let trace = self.0.traces(0).pop().unwrap();
