@@ -2,7 +2,7 @@
 
 use super::{
     Cursor, SiblingId, SiblingMessage,
-    tuning::{cost, quorum_calls::ACCOUNT_INFO_FANOUT},
+    tuning::{cost, flow::CALM_INTERVAL, quorum_calls::ACCOUNT_INFO_FANOUT},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
@@ -26,8 +26,7 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The time between batches under full load. Unset, it is 30 ms and 0.5 ms for each
-    /// validator, since a certificate costs more in a larger committee.
+    /// The time between batches under full load. Unset, it is 25 ms while validators keep up, and grows with their queues.
     pub batch_interval_ms: Option<Millis>,
     /// In a backlog, how long batches wait in validators' queues. Less keeps light clients and reads quicker,
     /// and more keeps uneven validators busier. On a near network they wait less, down to half of this.
@@ -55,7 +54,12 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The time between batches under full load, with so many `validators`.
+    /// The time between batches under full load, while validators keep up.
+    pub fn calm_interval(&self) -> Millis {
+        self.batch_interval_ms.unwrap_or(CALM_INTERVAL.0)
+    }
+
+    /// The time between quorum reads under full load. They cost more with more `validators`.
     pub fn batch_interval(&self, validators: usize) -> Millis {
         self.batch_interval_ms
             .unwrap_or(30 + validators as Millis / 2)

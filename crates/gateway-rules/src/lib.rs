@@ -17,6 +17,7 @@ mod cursor;
 mod deliveries;
 mod evidence;
 mod feed;
+mod flow;
 mod interface;
 mod lanes;
 mod long_turns;
@@ -36,7 +37,6 @@ mod submit;
 mod tally;
 mod tuning;
 mod verdict;
-mod window;
 
 pub use clients::Checking;
 pub use cursor::Cursor;
@@ -148,7 +148,7 @@ impl Gateway {
 
     /// The steady time before which a transfer that is submitted now would only wait for its batch.
     pub fn next_batch(&self) -> Millis {
-        self.submit.paced(&self.context).0
+        self.submit.flow().next_batch(&self.context).0
     }
 
     /// Does all that has become possible or due.
@@ -242,7 +242,7 @@ impl Gateway {
 
     /// How many transfers are in the pool, and how many may be out for votes.
     pub fn load(&self) -> (usize, usize) {
-        (self.context.clients.held(), self.submit.window())
+        (self.context.clients.held(), self.submit.flow().window())
     }
 
     /// What it has done so far.

@@ -1,4 +1,4 @@
-//! When the next batch leaves.
+//! The time between batches, or between quorum reads, while validators keep up.
 //!
 //! Each batch costs every validator a vote and a certificate, whatever its size, so batches should be few. But a transfer
 //! waits for its batch, so they should be frequent. The sum of the two costs is least if the time between batches grows
@@ -13,7 +13,7 @@ pub struct Pace {
     full_rate: u64,
     /// A moving average of the arrivals a second.
     rate: u64,
-    pub last: Instant,
+    last: Instant,
 }
 
 impl Pace {
@@ -26,7 +26,7 @@ impl Pace {
         }
     }
 
-    fn interval(&self) -> Duration {
+    pub fn interval(&self) -> Duration {
         let percent = (10_000 * self.rate.min(self.full_rate) / self.full_rate).isqrt();
         self.longest * percent / 100
     }

@@ -31,6 +31,8 @@ struct Peer {
     vote_time: Option<Duration>,
     /// How long its latest vote took, until its next status says how much of that was its queue.
     last_vote_time: Option<Duration>,
+    /// When that vote came, and how much longer than its delay it took.
+    waited: Option<(Instant, Duration)>,
     /// How long its votes took apart from its queue, at each of the latest polls.
     delays: VecDeque<Duration>,
     /// The quickest that it has answered a poll. No vote takes less.
@@ -138,12 +140,16 @@ impl Peers {
 
     /// How long it takes to vote, less the time that it says was spent in its queue.
     pub fn delay(&self, validator: ValidatorId) -> Duration {
-        self.peer(validator)
-            .delays
-            .iter()
-            .copied()
-            .min()
-            .unwrap_or_default()
+        self.peer(validator).delay()
+    }
+
+    /// The least wait in validators' queues that a quorum stayed within, by their latest votes `since` that time.
+    pub fn quorums_wait(&self, since: Instant) -> Duration {
+        let votes = self.peers.iter().filter_map(|peer| peer.waited);
+        let mut waits: Vec<_> =
+            (votes.filter_map(|(at, wait)| (at >= since).then_some(wait))).collect();
+        waits.sort_unstable();
+        waits.get(self.quorum - 1).copied().unwrap_or_default()
     }
 
     /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
@@ -245,7 +251,7 @@ impl Peers {
         peer.heard = Some(now);
 
         match reply {
-            Reply::Vote { header, .. } => peer.time_vote(wall, WallTime(header.issued)),
+            Reply::Vote { header, .. } => peer.time_vote(now, wall, WallTime(header.issued)),
             Reply::Rejected(RequestError::Early | RequestError::Fenced) => peer.refused = Some(now),
             Reply::Rejected(RequestError::Busy) if self.batches.contains(&id) => {
                 peer.refused = Some(now)
@@ -345,8 +351,12 @@ impl Peers {
 }
 
 impl Peer {
+    fn delay(&self) -> Duration {
+        self.delays.iter().copied().min().unwrap_or_default()
+    }
+
     /// Notes that its vote on the batch that was `issued` then has come.
-    fn time_vote(&mut self, wall: WallTime, issued: WallTime) {
+    fn time_vote(&mut self, now: Instant, wall: WallTime, issued: WallTime) {
         (self.refused, self.unvoted) = (None, None);
 
         let took = Duration(wall.0.saturating_sub(issued.0)).min(tuning::LONGEST_VOTE);
@@ -359,6 +369,7 @@ impl Peer {
                 self.delays.push_back(took);
             }
         }
+        self.waited = Some((now, took - self.delay()));
     }
 
     /// Notes its answer to the poll that was `sent` one `round_trip` ago.
@@ -452,7 +463,7 @@ mod tests {
 
         for _ in 0..times {
             let wall = WallTime(10_000 + vote_ms);
-            peer.time_vote(wall, WallTime(10_000));
+            peer.time_vote(Instant::ZERO, wall, WallTime(10_000));
             peer.take_status(&status, Instant::ZERO, Duration(poll_ms), wall);
         }
         peer.delays.iter().min().expect("it has voted").0

@@ -5,8 +5,9 @@
 //!
 //! A run starts at the sender's lowest transfer here, since a validator accepts no run that starts beyond the
 //! account's next sequence. So while one run is out for votes, the next must either wait for its certificate or
-//! repeat it. Repeating saves a round trip and costs every validator the signatures again, so each batch has
-//! only so much room for it.
+//! repeat it. Repeating saves a round trip, and validators remember the signatures, so a sender repeats whenever
+//! `flow` allows. A run must never start after slots that are only locked: an equivocator could lock different predecessors at
+//! different validators, and get a receipt that can never settle.
 
 mod let_go;
 mod sender;
@@ -23,7 +24,7 @@ use super::{
     tuning::pool as tuning,
 };
 use hashbrown::HashMap;
-use lantern_protocol::{BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{BASE_DEPTH, Lane, MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
 use lantern_safety::{Duration, Instant};
 use let_go::LetGo;
 use sender::{Schedule, Sender, SentRun, State};
@@ -55,11 +56,22 @@ pub struct Submitter {
 /// What may go in one batch.
 pub struct BatchLimits {
     pub window: usize,
-    /// No run is added once it has this many transfers.
+    /// No run is added once it has this many new transfers.
     pub transfers: usize,
-    /// How many of them may be out for votes already, and how long ago they must have left.
+    /// Whether it may repeat runs that are out for votes.
+    pub may_repeat: bool,
+    /// Only a sender's latest run is judged. So one that has had no receipt for this long repeats no more, and gets a verdict.
+    pub repeat_for: Duration,
+}
+
+/// The runs for one batch.
+#[derive(Default)]
+pub struct Runs {
+    pub transfers: Vec<SignedTransfer>,
+    /// How many of those are out for votes already.
     pub repeats: usize,
-    pub repeat_after: Duration,
+    /// The slots to look up, for senders whose runs may be replays, each with the client in whose turn that is done.
+    pub to_look_up: Vec<(Client, Slot)>,
 }
 
 pub struct Pool {
@@ -194,7 +206,7 @@ impl Pool {
             State::Away { .. } => sender.pass_on(context, index),
             _ if index == 0 && sender.sent.is_none() => self.schedule.requeue(context, sender),
             State::Waiting if sender.stall.is_none() => {
-                self.schedule.set_state(sender, State::Queued)
+                self.schedule.set_state(sender, State::Eager)
             }
             _ => {}
         }
@@ -416,13 +428,13 @@ impl Pool {
         }
     }
 
-    /// Moves senders, queues those whose backoff has ended, and drops those that have waited too long.
-    pub fn tick(&mut self, context: &mut Context) {
+    /// Moves senders, queues those that may go again, and drops those that have waited too long.
+    pub fn tick(&mut self, context: &mut Context, may_repeat: bool) {
         self.withdraw_closed(context);
         self.move_senders(context);
 
         let now = context.now;
-        while let Some(address) = self.schedule.next_retry(now) {
+        while let Some(address) = self.schedule.next_retry(now, may_repeat) {
             let sender = self
                 .senders
                 .get_mut(&address)
@@ -482,19 +494,18 @@ impl Pool {
         self.senders.shrink_to(4 * self.senders.len() + MAX_RUN);
     }
 
-    /// Takes the runs for a batch, which the caller must send as `round`. Also returns the slots to look up, for
-    /// those senders whose runs may be replays, each with the client in whose turn that is done.
+    /// Takes the runs for a batch, which the caller must send as `round`.
     pub fn next_batch(
         &mut self,
         context: &mut Context,
         round: RequestId,
-        mut limits: BatchLimits,
-    ) -> (Vec<SignedTransfer>, Vec<(Client, Slot)>) {
+        limits: BatchLimits,
+    ) -> Runs {
         let now = context.now;
-        let mut to_look_up = Vec::new();
-        let mut batch = Vec::with_capacity(self.schedule.queue.len().min(limits.transfers));
-        let mut in_later_lanes = std::collections::BTreeSet::new();
-        while batch.len() < limits.transfers
+        let mut runs = Runs::default();
+        (runs.transfers).reserve(self.schedule.queue.len().min(limits.transfers));
+        let mut in_later_lanes = BTreeSet::new();
+        while runs.transfers.len() < (limits.transfers + runs.repeats).min(MAX_BATCH - MAX_RUN)
             && let Some(address) = self.schedule.queue.next(limits.window)
         {
             // A batch has one run for each account, so its other lanes wait for the next.
@@ -538,16 +549,15 @@ impl Pool {
 
             // If an earlier run is still out, this one must repeat it.
             if let Some(run) = sender.sent {
-                let repeated = (run.end - first) as usize;
-                let until = run.at + limits.repeat_after;
-                if repeated >= length || repeated > limits.repeats {
+                let has_no_verdict = now >= sender.progressed + limits.repeat_for;
+                if has_no_verdict || !sender.gains_by_repeating(run, length) {
                     continue;
                 }
-                if now < until {
-                    self.schedule.set_state(sender, State::BackingOff { until });
+                if !limits.may_repeat {
+                    self.schedule.set_state(sender, State::Eager);
                     continue;
                 }
-                limits.repeats -= repeated;
+                runs.repeats += length.min((run.end - first) as usize);
             }
 
             sender.has_left = true;
@@ -556,6 +566,7 @@ impl Pool {
                 end: first + length as u64,
                 length,
                 at: now,
+                is_early: false,
             });
             self.schedule.set_places(
                 context,
@@ -565,17 +576,25 @@ impl Pool {
                     is_stuck: false,
                 },
             );
-            batch.extend(
-                sender
-                    .transfers
-                    .iter()
-                    .take(length)
-                    .map(|pooled| pooled.signed),
-            );
-            to_look_up.extend(sender.end_of_replays(length));
-            to_look_up.extend(sender.contested_slots(length));
+            let run = sender.transfers.range(..length);
+            runs.transfers.extend(run.map(|pooled| pooled.signed));
+            runs.to_look_up.extend(sender.end_of_replays(length));
+            runs.to_look_up.extend(sender.contested_slots(length));
         }
-        (batch, to_look_up)
+        runs
+    }
+
+    /// The sender's run in `round` is early. If that is its latest, it goes again as soon as it may.
+    pub fn mark_early(&mut self, round: RequestId, sender: &Lane) {
+        if let Some(sender) = self.senders.get_mut(sender)
+            && let Some(run) = sender.sent.as_mut().filter(|run| run.round == round)
+        {
+            run.is_early = true;
+            if sender.state == State::Waiting {
+                sender.blame_a_retry();
+                self.schedule.set_state(sender, State::Eager);
+            }
+        }
     }
 
     /// The sender's run is a straggler in `round`. If that is its latest run, it now takes `count` stuck places.
@@ -610,13 +629,13 @@ impl Pool {
     ) -> Option<Duration> {
         let address = failed.slot.lane();
         let sender = self.senders.get_mut(&address)?;
-        let run = sender.sent.take_if(|run| run.round == round)?;
-
         let has_met_its_depth = failed.verdict.is_too_deep && failed.covered > 0;
         if has_met_its_depth {
             // An opening goes alone, which says nothing of its lane's depth.
             sender.depth = failed.covered.max(BASE_DEPTH.into());
         }
+
+        let run = sender.sent.take_if(|run| run.round == round)?;
         if has_met_its_depth || sender.transfers[0].sequence() != failed.slot.sequence {
             self.schedule.requeue(context, sender);
             return None;

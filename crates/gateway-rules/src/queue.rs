@@ -57,6 +57,7 @@ pub struct Queue {
     senders: usize,
     places: usize,
     excused: usize,
+    departures: usize,
 }
 
 impl Queue {
@@ -67,6 +68,7 @@ impl Queue {
             senders: 0,
             places: 0,
             excused: 0,
+            departures: 0,
         }
     }
 
@@ -75,7 +77,12 @@ impl Queue {
         self.senders
     }
 
-    /// How many of them are in this client's line.
+    /// How many have ever left it.
+    pub fn departures(&self) -> usize {
+        self.departures
+    }
+
+    /// How many senders are in this client's line.
     pub fn len_of(&self, client: Client) -> usize {
         self.lines.get(&client).map_or(0, |line| line.senders.len())
     }
@@ -125,6 +132,7 @@ impl Queue {
 
     pub fn remove(&mut self, owner: Owner, since: Instant, sender: Lane) {
         self.senders -= 1;
+        self.departures += 1;
         self.change(owner, |line| {
             assert!(
                 line.senders.remove(&(since, sender)),

@@ -10,6 +10,9 @@
 //! round, and trying again would add to an honest validator's backlog. We cannot tell which. But honest refusals
 //! are rare, so the caller has stragglers retried soon only while they are few. Otherwise they wait out the
 //! network's delay bound. Votes that come after a run has gone back still count.
+//!
+//! Near validators can show far sooner that a run is *early*: it cannot be covered, since its money or its predecessor has
+//! yet to arrive. The caller may then repeat it at once. The round still waits for a quorum before it says why.
 
 use super::{
     context::{Context, RequestId},
@@ -19,7 +22,7 @@ use super::{
     verdict::Verdict,
 };
 use lantern_protocol::{
-    Certificate, SignedBatch, Slot, ValidatorId,
+    Certificate, Lane, SignedBatch, Slot, ValidatorId,
     wire::{Reply, Request, RequestError},
 };
 use lantern_safety::{Duration, Instant, WallTime};
@@ -75,6 +78,10 @@ pub struct Round {
     pub quorum_at: Option<Instant>,
     /// When it last gave receipts.
     pub receipts_at: Option<Instant>,
+    /// How many it has given. A transfer that an earlier batch confirmed gets none.
+    pub receipts: usize,
+    /// The senders whose runs have been found early, until the caller takes them.
+    pub early: Vec<Lane>,
     /// Whether a reply has come since the votes were last counted.
     has_new_replies: bool,
     next_resend_check: Instant,
@@ -83,7 +90,12 @@ pub struct Round {
 
 impl Round {
     /// Sends `batch` to every validator whose link is up.
-    pub fn start(context: &mut Context, id: RequestId, batch: SignedBatch, interval: Duration) -> Self {
+    pub fn start(
+        context: &mut Context,
+        id: RequestId,
+        batch: SignedBatch,
+        interval: Duration,
+    ) -> Self {
         context.ask_again(
             id,
             context.peers.up().collect(),
@@ -119,6 +131,8 @@ impl Round {
             asked_at: now,
             quorum_at: None,
             receipts_at: None,
+            receipts: 0,
+            early: Vec::new(),
             has_new_replies: false,
             next_resend_check: now + tuning::RESEND_BACKOFF.first,
             is_vouched: false,
@@ -167,13 +181,29 @@ impl Round {
             && vote.voter == from
         {
             self.vote_times.insert(from, context.now - self.issued);
-            self.tally.add(vote, refusals);
+            let not_yet = self.tally.add(vote, refusals);
+            self.find_early(context, &not_yet);
             if !self.is_vouched {
                 let awaited = self.awaited.iter().map(|awaited| awaited.validator);
                 let reachable = awaited
                     .filter(|validator| context.peers.is_up(*validator))
                     .collect();
                 self.is_vouched = self.vouch(context, reachable);
+            }
+        }
+    }
+
+    /// Notes the runs whose last hope was the vote that has just said `not_yet` of these leaves.
+    fn find_early(&mut self, context: &Context, not_yet: &[usize]) {
+        let are_few = tuning::are_few(not_yet.len(), self.tally.runs().len());
+        if not_yet.is_empty() || !are_few || self.quorum_at.is_some() {
+            return;
+        }
+
+        let votes = self.possible_votes(context);
+        for &leaf in not_yet {
+            if !self.tally.can_cover(leaf, votes) && self.tally.can_cover(leaf, votes + 1) {
+                self.early.push(self.batch.batch.transfers()[leaf].lane());
             }
         }
     }
@@ -369,14 +399,10 @@ impl Round {
         self.waiting > 0
     }
 
-    /// How many of its transfers are covered, as of the last count.
-    pub fn covered(&self) -> usize {
-        self.batch.signatures.len()
-            - self
-                .open
-                .iter()
-                .map(|run| run.uncovered.len())
-                .sum::<usize>()
+    /// How long its last receipts took.
+    pub fn took(&self) -> Duration {
+        self.receipts_at
+            .map_or(Duration::ZERO, |last| last - self.issued)
     }
 
     /// Whether nothing more can come of it.

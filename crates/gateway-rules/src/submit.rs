@@ -1,7 +1,7 @@
 //! From a transfer to its receipt.
 //!
-//! A transfer waits in the `pool`. The `queue` says whose turn it is, the `window` how many may be out for
-//! votes, and the `pace` when a batch leaves. Its `round` gathers the votes. Receipts leave the moment that a
+//! A transfer waits in the `pool`. The `queue` says whose turn it is, and the `flow` how many may be out for
+//! votes, and when a batch leaves. Its `round` gathers the votes. Receipts leave the moment that a
 //! quorum covers them, just behind their certificate. Links keep their order, so a validator has settled a run
 //! by the time that the sender's next arrives.
 
@@ -10,19 +10,20 @@ use super::{
     clients::Checking,
     context::{Context, RequestId},
     evidence::Evidence,
+    flow::Flow,
     lookups::{Asker, EndedLookup, Lookups},
-    pace::Pace,
-    pool::{BatchLimits, Pool, Pooled, Submitter, Unpooled},
+    pool::{BatchLimits, Pool, Pooled, Runs, Submitter, Unpooled},
     recent::Recent,
     relay,
     round::{FailedRun, Round},
     siblings::{SiblingId, SiblingMessage, Siblings},
-    tuning::{TICK, cost, submit as tuning},
-    window::Window,
+    tuning::{TICK, cost, round::are_few, submit as tuning},
 };
 use lantern_protocol::{
     Bundle, Equivocation, Inclusion, InclusionBuilder, Receipt, SignedBatch, SignedTransfer, Slot,
-    Transfer, ValidatorId, api::{Code, QueueCause}, wire::Reply,
+    Transfer, ValidatorId,
+    api::{Code, QueueCause},
+    wire::Reply,
 };
 use lantern_safety::{Duration, Instant};
 use std::{cell::LazyCell, collections::BTreeMap};
@@ -33,12 +34,7 @@ pub struct Submit {
     recent: Recent,
     pub lookups: Lookups,
     evidence: Evidence,
-    pace: Pace,
-    window: Window,
-    /// How many transfers have arrived since the last batch.
-    arrived: usize,
-    /// When the queue was last seen empty.
-    emptied: Instant,
+    flow: Flow,
 }
 
 impl Submit {
@@ -49,13 +45,7 @@ impl Submit {
             recent: Recent::new(context.hasher()),
             lookups: Lookups::default(),
             evidence: Evidence::new(context),
-            pace: Pace::new(
-                context.batch_interval(),
-                tuning::full_rate(context.network.size()),
-            ),
-            window: Window::new(Duration(context.settings.queueing_ms)),
-            arrived: 0,
-            emptied: Instant::ZERO,
+            flow: Flow::new(context),
         }
     }
 
@@ -66,8 +56,8 @@ impl Submit {
             || self.lookups.is_busy()
     }
 
-    pub fn window(&self) -> usize {
-        self.window.size()
+    pub fn flow(&self) -> &Flow {
+        &self.flow
     }
 
     /// Takes out of `transfers` those that need no signature check: the ones that are in the pool already or have just
@@ -94,17 +84,12 @@ impl Submit {
 
     /// Takes transfers whose signatures have been checked.
     pub fn submit(&mut self, context: &mut Context, by: Submitter, transfers: &[SignedTransfer]) {
-        if self.pool.queue().len() == 0 {
-            self.emptied = context.now;
-        }
-
         let room = context.clients.room(
             context.now,
             by.owner,
             context.settings.max_queue,
             Checking::default(),
         );
-        self.arrived += transfers.len().min(room);
         for (index, signed) in transfers.iter().enumerate() {
             if self.recent.answer(by.ticket, &signed.transfer) {
                 continue;
@@ -223,60 +208,27 @@ impl Submit {
 
     /// When the next batch may leave, if anything may go in it.
     pub fn next_batch(&self, context: &Context) -> Option<Instant> {
-        let queue = self.pool.queue();
-        queue.next(self.window())?;
+        let (queue, window) = (self.pool.queue(), self.flow.window());
+        queue.next(window)?;
         if !context.peers.has_quorum() || self.rounds.len() >= tuning::MAX_ROUNDS {
             return None;
         }
-        if queue.len().min(queue.free(self.window())) >= self.full_batch(context) {
+        if queue.len().min(queue.free(window)) >= self.flow.full_batch(context) {
             return Some(Instant::ZERO);
         }
-        Some(self.paced(context))
-    }
-
-    /// When the pace next lets a batch leave that is not full.
-    pub fn paced(&self, context: &Context) -> Instant {
-        // The pace follows the rate, which is low in a backlog on a slow network. Batches would then get
-        // smaller just when their fixed costs can least be borne. They would also stay small, since each one that
-        // ends frees only its own places.
-        let in_a_backlog = context
-            .batch_interval()
-            .max(Duration(context.settings.queueing_ms) / batches_in_a_window(context) as u64);
-        let least = if self.has_backlog(context) {
-            in_a_backlog
-        } else {
-            Duration::ZERO
-        };
-        self.pace.due_after(least.max(self.easing(context)))
-    }
-
-    /// While validators have a queue, a batch that left sooner than this would only wait there, and add to it. Once the
-    /// queue is over two of the usual intervals, this grows steeply: validators need time for their peers too.
-    fn easing(&self, context: &Context) -> Duration {
-        let longest = tuning::EASING_PER_VALIDATOR * context.network.size() as u64;
-        let (queued, usual) = (self.window.time_queued(), context.batch_interval());
-        let credible = self.window.time_queued_at_a_quorum() * tuning::EASING_SPREAD;
-        let beyond = Duration(queued.min(credible).0.saturating_sub(2 * usual.0));
-        ((queued / 2).min(usual) + beyond * 2).min(longest.max(usual))
+        Some(self.flow.next_batch(context))
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        if self.pool.queue().len() == 0 {
-            self.emptied = context.now;
-        }
-
         self.follow_rounds(context);
         self.recent.tick(context);
-        for found in self
-            .lookups
-            .tick(context, self.window.round_trip(), |slot| {
-                self.pool.holds_any_through(slot)
-            })
-        {
+        for found in self.lookups.tick(context, self.flow.round_trip(), |slot| {
+            self.pool.holds_any_through(slot)
+        }) {
             self.resolve(context, found);
         }
 
-        let has_backlog = self.has_backlog(context);
+        let has_backlog = self.flow.has_backlog(context);
         if context
             .siblings
             .update(context.now, has_backlog, &context.peers)
@@ -284,7 +236,8 @@ impl Submit {
             self.pool.reroute();
         }
         self.pool.reclaim(context, has_backlog);
-        self.pool.tick(context);
+        let may_repeat = self.flow.may_repeat(context);
+        self.pool.tick(context, may_repeat);
 
         while self
             .next_batch(context)
@@ -292,17 +245,8 @@ impl Submit {
         {
             self.issue(context);
         }
+        self.flow.watch(context.now, self.pool.queue());
         context.siblings.flush(context.now, &mut context.effects);
-    }
-
-    /// The size at which a batch leaves without waiting for the pace.
-    fn full_batch(&self, context: &Context) -> usize {
-        tuning::FULL_BATCH.min(self.window() / batches_in_a_window(context))
-    }
-
-    fn has_backlog(&self, context: &Context) -> bool {
-        let interval = context.batch_interval().max(self.easing(context));
-        context.now >= self.emptied + tuning::BACKLOG_AFTER + interval
     }
 
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
@@ -344,46 +288,41 @@ impl Submit {
 
     /// Takes the next runs from the queue, and starts a round for them.
     fn issue(&mut self, context: &mut Context) {
-        let full_batch = self.full_batch(context);
         let limits = BatchLimits {
-            window: self.window(),
-            transfers: full_batch,
-            repeats: if context.siblings.is_backlog(context.now) {
-                0
-            } else {
-                tuning::FREE_REPEATS + self.arrived / tuning::ARRIVALS_FOR_EACH_REPEAT
-            },
-            // A repeat saves time on the network, but only adds to validators' queues.
-            repeat_after: (self.window.round_trip() / 3).max(self.window.time_queued()),
+            window: self.flow.window(),
+            transfers: self.flow.full_batch(context),
+            may_repeat: self.flow.may_repeat(context),
+            repeat_for: (self.flow.round_trip() + self.flow.interval(context)) * 2,
         };
         let id = context.next_id();
-        let (transfers, to_look_up) = self.pool.next_batch(context, id, limits);
+        let Runs {
+            transfers,
+            repeats,
+            to_look_up,
+        } = self.pool.next_batch(context, id, limits);
         for (client, slot) in to_look_up {
             self.lookups.ask(client, slot, false, &[]);
-        }
-
-        // What is left only because the batch was full goes in the next, and is no backlog.
-        let left = self.pool.queue().len();
-        let is_full = transfers.len() >= full_batch;
-        if left == 0 || (is_full && left < full_batch.min(self.pool.queue().free(self.window()))) {
-            self.emptied = context.now;
         }
         if transfers.is_empty() {
             return;
         }
 
-        let interval = self.paced(context) - self.pace.last;
-        self.pace.sent(context.now, transfers.len());
-        self.arrived = 0;
+        let interval = self.flow.interval(context);
+        self.flow.sent(context.now, transfers.len(), repeats);
         let batch = SignedBatch::new(context.wall.0, transfers)
             .expect("the pool gives whole, verified runs");
-        self.rounds.insert(id, Round::start(context, id, batch, interval));
+        self.rounds
+            .insert(id, Round::start(context, id, batch, interval));
     }
 
     /// Counts each round's votes, gives out its receipts, and returns to the pool the runs that have failed.
     fn follow_rounds(&mut self, context: &mut Context) {
         let mut rounds = std::mem::take(&mut self.rounds);
         for round in rounds.values_mut() {
+            for sender in round.early.drain(..) {
+                self.pool.mark_early(round.id, &sender);
+            }
+
             let was_waiting = round.is_waiting();
             if let Some(gained) = round.count(context) {
                 self.give_receipts(context, round, &gained);
@@ -403,8 +342,7 @@ impl Submit {
         let straggling = || rounds.values().filter(|round| round.stragglers() > 0);
         let stragglers: usize = straggling().map(Round::stragglers).sum();
         let runs: usize = straggling().map(|round| round.tally.runs().len()).sum();
-        let are_few =
-            stragglers <= tuning::FEW_STRAGGLERS.max(runs / tuning::RUNS_FOR_EACH_STRAGGLER);
+        let are_few = are_few(stragglers, runs);
 
         let is_crowded = rounds.len() > tuning::MAX_ROUNDS / 2;
         rounds.retain(|_, round| {
@@ -449,20 +387,19 @@ impl Submit {
         let confirmed = gained
             .iter()
             .map(|&leaf| (&batch.transfers()[leaf], move || builder.inclusion(leaf)));
-        let held = context.clients.held();
         let mut queued = Vec::with_capacity(gained.len());
         let owed = self.take_confirmed(context, confirmed, |pooled| {
             let waited = round.issued - pooled.arrived.min(round.issued);
             let cause = Some(pooled.cause).filter(|_| waited > round.interval + TICK * 2);
             queued.push((cause.unwrap_or(QueueCause::NextBatch), waited.0));
         });
-        if context.clients.held() == held {
-            // A later round has confirmed them all, and sent its certificate.
+        if queued.is_empty() {
+            // Another round has confirmed them all, and sent its certificate.
             return;
         }
 
-        let quorum_took = round.quorum_at.unwrap_or(context.now) - round.issued;
-        (self.window).time_round_trip(context.now - round.issued, quorum_took);
+        round.receipts += queued.len();
+        (self.flow).voted(context, queued.len(), round.took(), round.network_delay);
         context.quorums.push(Quorum {
             batch: round.id,
             voters: certificate.votes.iter().map(|vote| vote.voter).collect(),
@@ -519,13 +456,9 @@ impl Submit {
         owed
     }
 
-    /// Tells the window of a round that no run waits for any more.
+    /// Tells the flow of a round that no run waits for any more.
     fn measure(&mut self, context: &Context, round: &Round) {
-        let took = round
-            .receipts_at
-            .map_or(Duration::ZERO, |last| last - round.issued);
-        self.window
-            .measure(context.now, round.covered(), took, round.network_delay);
+        (self.flow).ended(context, round.receipts, round.took(), round.network_delay);
     }
 
     /// Returns runs that fell short to the pool, and follows up what validators said of them.
@@ -593,9 +526,4 @@ impl Submit {
         }
         found.tell_askers(context);
     }
-}
-
-fn batches_in_a_window(context: &Context) -> usize {
-    (tuning::BATCHES_AT_A_VALIDATOR / context.siblings.homes().max(1))
-        .max(tuning::FEWEST_BATCHES_IN_A_WINDOW)
 }

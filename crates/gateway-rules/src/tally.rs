@@ -38,16 +38,24 @@ impl Tally {
         self.votes.len()
     }
 
-    /// Counts a voter's one verified vote, unless a shortfall in it does not cut a run short.
-    pub fn add(&mut self, vote: Vote, refusals: Vec<VoteRefusal>) {
+    /// Counts a voter's one verified vote, unless a shortfall in it does not cut a run short. Returns the leaves at which it
+    /// stopped for lack of money or of a predecessor.
+    pub fn add(&mut self, vote: Vote, refusals: Vec<VoteRefusal>) -> Vec<usize> {
         let Some(refused) = self.cut_off(&vote) else {
-            return;
+            return Vec::new();
         };
+        let not_yet = (refused.iter().zip(&refusals))
+            .filter(|(_, why)| {
+                matches!(why, VoteRefusal::Unfunded { .. } | VoteRefusal::Gap { .. })
+            })
+            .map(|(leaves, _)| leaves.start)
+            .collect();
 
         for leaf in refused.into_iter().flatten() {
             self.refused[leaf] += 1;
         }
         self.votes.push((vote, refusals));
+        not_yet
     }
 
     /// How many votes do not cover `leaf`.

@@ -9,71 +9,34 @@ use lantern_safety::Duration;
 /// How often timers are checked while anything is under way.
 pub const TICK: Duration = Duration(5);
 
-/// Making batches.
-pub mod submit {
+/// Flow control.
+pub mod flow {
     use super::Duration;
+    use std::ops::RangeInclusive;
 
-    /// The transfers a second at which batches are furthest apart. With 100 `validators` it is two thirds of a gateway's
-    /// part of the full load. A smaller committee has cheaper certificates, so the wait pays only under a heavier load.
+    /// The longest time between batches while validators keep up. At the full load, their certificates then take a fifth of a
+    /// core at each validator.
+    pub const CALM_INTERVAL: Duration = Duration(25);
+
+    /// The transfers a second at which batches are that far apart. Fewer `validators` make a cheaper certificate, so the
+    /// wait pays only under a heavier load: 800 a second with 100, and 28,000 with ten.
     pub fn full_rate(validators: usize) -> u64 {
-        (500_000 / validators as u64).clamp(8_000, 50_000)
+        9_000_000 / (validators as u64 + 8).pow(2) + 1
     }
 
-    /// While validators have queues, batches that are not full may be this far apart for each validator. In a large committee
-    /// a small batch costs far more for its certificate than for its transfers, so only fewer batches shorten those queues.
+    /// A standing queue may keep batches this far apart for each validator. In a large committee a small batch costs far
+    /// more for its certificate than for its transfers, so only fewer batches shorten that queue.
     pub const EASING_PER_VALIDATOR: Duration = Duration(5);
-
-    /// For that, receipts count as queued for at most this many times as long as the first quorum of replies was. Liars can
-    /// delay the one and hasten the other.
-    pub const EASING_SPREAD: u64 = 4;
 
     /// A batch this large leaves at once: waiting would make its signatures no cheaper to check.
     pub const FULL_BATCH: usize = 2_048;
 
-    /// A validator votes only once it has checked a whole batch, so it must be sent several at a time to stay busy.
-    /// Siblings share a backlog, and so share these too. Any more would only be smaller, and cost more for each transfer.
-    pub const BATCHES_AT_A_VALIDATOR: usize = 8;
-
-    /// With fewer than this, a gateway's window would stand half empty each time that a batch ended.
-    pub const FEWEST_BATCHES_IN_A_WINDOW: usize = 3;
-
-    /// The most rounds at once, which bounds their memory. Beyond half of this, those that only listen for late votes
-    /// are dropped.
-    pub const MAX_ROUNDS: usize = 4_096;
-
-    /// Without a backlog every batch empties the queue, so a queue that has not been empty for this long is one.
-    pub const BACKLOG_AFTER: Duration = Duration(250);
-
-    /// A batch may repeat this many transfers that are out for votes already, so that a quiet gateway always can.
-    pub const FREE_REPEATS: usize = 64;
-
-    /// It may repeat one more for each so many new transfers, which adds a tenth to validators' work at most.
-    pub const ARRIVALS_FOR_EACH_REPEAT: usize = 10;
-
-    /// This many stragglers always count as few, or a gateway with one payment would never retry it early.
-    pub const FEW_STRAGGLERS: usize = 3;
-
-    /// So does one in so many of their batches' runs. Retrying them then adds an eighth to validators' work at most.
-    pub const RUNS_FOR_EACH_STRAGGLER: usize = 8;
-
-    /// A validator usually catches up by itself within this. After it, the gateway offers to relay its messages.
-    pub const RELAY_AFTER: Duration = Duration(500);
-}
-
-/// The time between batches.
-pub mod pace {
-    use super::Duration;
-
-    /// How far back the rate of arrivals looks: several batches, and yet a burst is soon forgotten.
-    pub const HORIZON: Duration = Duration(500);
-}
-
-/// How many transfers may be out for votes.
-pub mod window {
-    use super::Duration;
+    /// A validator votes only once it has checked a whole batch, so it needs eight at a time to stay busy. Siblings share
+    /// those. But with fewer than three, a gateway's window would stand half empty each time that a batch ended.
+    pub const BATCHES_IN_A_WINDOW: RangeInclusive<usize> = 3..=8;
 
     /// Enough for a usual gateway's load over the longest wide-area round trips, before anything has been measured.
-    pub const FIRST_SIZE: usize = 8_192;
+    pub const FIRST_WINDOW: usize = 8_192;
 
     /// Added to what was measured. It lets the window grow, and evens out the shares of competing gateways.
     pub const PROBE: usize = 512;
@@ -87,6 +50,29 @@ pub mod window {
 
     /// A guess at a wide-area round trip, until one has been timed.
     pub const FIRST_ROUND_TRIP: Duration = Duration(250);
+
+    /// Even with no receipts, one transfer may be repeated this often, so that a quiet gateway can too.
+    pub const FREE_REPEAT: Duration = Duration(4);
+}
+
+/// Following batches.
+pub mod submit {
+    use super::Duration;
+
+    /// The most rounds at once, which bounds their memory. Beyond half of this, those that only listen for late votes
+    /// are dropped.
+    pub const MAX_ROUNDS: usize = 4_096;
+
+    /// A validator usually catches up by itself within this. After it, the gateway offers to relay its messages.
+    pub const RELAY_AFTER: Duration = Duration(500);
+}
+
+/// The time between batches.
+pub mod pace {
+    use super::Duration;
+
+    /// How far back the rate of arrivals looks: several batches, and yet a burst is soon forgotten.
+    pub const HORIZON: Duration = Duration(500);
 }
 
 /// Whose transfers go next.
@@ -245,6 +231,12 @@ pub mod round {
 
     /// How often a round looks for such validators. That goes over the whole committee.
     pub const RESEND_CHECK_INTERVAL: Duration = Duration(50);
+
+    /// Whether so many `refused` runs are few enough, among `runs`, to be retried early. That adds an eighth to validators'
+    /// work at most. Three always are, or a gateway with one payment would never retry it early.
+    pub fn are_few(refused: usize, runs: usize) -> bool {
+        refused <= (runs / 8).max(3)
+    }
 
     /// Stragglers wait half as long again as the quorum took, and this for jitter.
     pub const STRAGGLER_GRACE: Duration = Duration(20);

@@ -12,7 +12,10 @@ mod tracer;
 pub use profile::{Profile, Totals};
 pub(crate) use tracer::Tracer;
 
-use lantern_protocol::{Millis, ValidatorId, api::{QueueCause, Stage}};
+use lantern_protocol::{
+    Millis, ValidatorId,
+    api::{QueueCause, Stage},
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -13,7 +13,10 @@ use crate::{
     siblings::{Passed, SiblingId},
     tuning::pool as tuning,
 };
-use lantern_protocol::{Lane, MAX_RUN, SignedTransfer, Slot, api::{Code, QueueCause}};
+use lantern_protocol::{
+    Lane, MAX_RUN, SignedTransfer, Slot,
+    api::{Code, QueueCause},
+};
 use lantern_safety::{Duration, Instant};
 use smallvec::{SmallVec, smallvec};
 use std::collections::{BTreeSet, VecDeque};
@@ -67,6 +70,8 @@ impl Pooled {
 pub enum State {
     /// It waits for the votes on its latest run.
     Waiting,
+    /// The same, but it would go again as soon as a batch may repeat that run.
+    Eager,
     Queued,
     BackingOff {
         until: Instant,
@@ -86,6 +91,8 @@ pub struct SentRun {
     pub end: u64,
     pub length: usize,
     pub at: Instant,
+    /// Whether it is known to have overtaken its money or its predecessor.
+    pub is_early: bool,
 }
 
 /// What is known of a sender whose lowest transfer has fallen short.
@@ -186,7 +193,7 @@ impl Sender {
             QueueCause::Retry
         } else if self.sent.is_some() {
             QueueCause::EarlierRun
-        } else if context.now - by.arrived > context.batch_interval() {
+        } else if context.now - by.arrived > Duration(context.settings.calm_interval()) {
             QueueCause::Checking
         } else {
             QueueCause::Window
@@ -231,7 +238,7 @@ impl Sender {
                     && context.siblings.home(&self.address.owner).is_some()
                     && !self.stays_here(context)
             }
-            State::Waiting | State::BackingOff { .. } => false,
+            State::Waiting | State::Eager | State::BackingOff { .. } => false,
         }
     }
 
@@ -249,6 +256,14 @@ impl Sender {
         numbered
             .take_while(|(pooled, sequence)| pooled.sequence() == *sequence)
             .count()
+    }
+
+    /// Whether a run of this `length` could confirm anything that the one which is out for votes cannot.
+    ///
+    /// Only the latest run is judged. So one that is as deep as it may be is left to end, which shows if it may be deeper.
+    pub fn gains_by_repeating(&self, out: SentRun, length: usize) -> bool {
+        let is_longer = self.transfers[0].sequence() + length as u64 > out.end;
+        (is_longer || out.is_early) && length < self.depth
     }
 
     /// How long after a failed run left the next may.
@@ -465,6 +480,7 @@ impl Sender {
 pub struct Schedule {
     pub queue: Queue,
     backing_off: BTreeSet<(Instant, Lane)>,
+    eager: BTreeSet<Lane>,
 }
 
 impl Schedule {
@@ -472,26 +488,28 @@ impl Schedule {
         Self {
             queue: Queue::new(hasher),
             backing_off: BTreeSet::new(),
+            eager: BTreeSet::new(),
         }
     }
 
-    /// A sender whose backoff has ended.
-    pub fn next_retry(&self, now: Instant) -> Option<Lane> {
-        self.backing_off
-            .first()
-            .filter(|(until, _)| *until <= now)
-            .map(|(_, address)| *address)
+    /// A sender whose backoff has ended, or else an eager one, if batches `may_repeat`.
+    pub fn next_retry(&self, now: Instant, may_repeat: bool) -> Option<Lane> {
+        let rested = self.backing_off.first().filter(|(until, _)| *until <= now);
+        let eager = self.eager.first().filter(|_| may_repeat);
+        rested.map(|(_, address)| address).or(eager).copied()
     }
 
     pub fn set_state(&mut self, sender: &mut Sender, state: State) {
         match std::mem::replace(&mut sender.state, state) {
             State::Queued => self.queue.remove(sender.owner, sender.turn, sender.address),
             State::BackingOff { until } => drop(self.backing_off.remove(&(until, sender.address))),
+            State::Eager => drop(self.eager.remove(&sender.address)),
             State::Waiting | State::Away { .. } => {}
         }
         match state {
             State::Queued => self.queue.push(sender.owner, sender.turn, sender.address),
             State::BackingOff { until } => drop(self.backing_off.insert((until, sender.address))),
+            State::Eager => drop(self.eager.insert(sender.address)),
             State::Waiting | State::Away { .. } => {}
         }
     }

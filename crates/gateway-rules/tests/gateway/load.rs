@@ -109,7 +109,7 @@ pub fn overload(world: &mut World, clients: u64, rate: u64, span: Millis) -> Ove
 }
 
 #[test]
-fn at_full_load_a_large_committee_gets_a_batch_every_eighty_milliseconds() {
+fn at_full_load_a_large_committee_gets_a_batch_every_twenty_five_milliseconds() {
     let mut world = World::new(100, 200);
     world.cast(0..33, Role::Dark);
     for _ in 0..150 {
@@ -123,7 +123,7 @@ fn at_full_load_a_large_committee_gets_a_batch_every_eighty_milliseconds() {
     });
     let issued: Vec<_> = issued.collect();
     assert!(issued[1] - issued[0] <= 15, "the first batches go at once");
-    assert_eq!(issued[issued.len() - 1] - issued[issued.len() - 6], 5 * 80);
+    assert_eq!(issued[issued.len() - 1] - issued[issued.len() - 6], 5 * 25);
 }
 
 #[test]

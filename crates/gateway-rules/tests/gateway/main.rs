@@ -7,6 +7,7 @@ mod busy_committee;
 mod credits;
 mod draining;
 mod feed;
+mod haste;
 mod hidden_overload;
 mod hostile;
 mod lanes;

@@ -52,6 +52,7 @@ pub struct World {
     pub voting_times: Vec<Millis>,
     /// How long the gateways say that each transfer waited for the batch that confirmed it.
     pub queued: Vec<Millis>,
+    pub causes: Vec<QueueCause>,
     pub unconfirmed: Vec<(Slot, Failure)>,
     /// Every effect but those two.
     pub effects: Vec<Effect>,
@@ -112,6 +113,7 @@ impl World {
             confirmed: Vec::new(),
             voting_times: Vec::new(),
             queued: Vec::new(),
+            causes: Vec::new(),
             are_siblings_cut: false,
             unconfirmed: Vec::new(),
             effects: Vec::new(),
@@ -325,6 +327,8 @@ impl World {
     fn tick(&mut self, gateway: usize) {
         self.gateways[gateway].tick(self.time());
         for quorum in self.gateways[gateway].quorums() {
+            self.causes
+                .extend(quorum.queued.iter().map(|(cause, _)| cause));
             self.queued.extend(quorum.queued.iter().map(|(_, ms)| ms));
         }
         while let Some(effect) = self.gateways[gateway].poll() {

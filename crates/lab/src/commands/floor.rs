@@ -149,7 +149,7 @@ impl Args {
             batch_interval_ms: self.batch_ms,
             ..Settings::default()
         };
-        let batch_ms = settings.batch_interval(receivers.len());
+        let batch_ms = settings.calm_interval();
         let rate = self.rate.context("give a --rate")?;
         let bytes_per_s = rate.saturating_mul(self.transfer_bytes) / senders.len() as u64;
         let batch_bytes = (bytes_per_s.saturating_mul(batch_ms) / 1_000) as usize;

@@ -1,0 +1,117 @@
+//! While validators keep up, a payment waits for nothing but the next batch.
+
+use crate::{
+    backlog::{batched, waits_of},
+    load::pay,
+    scripted::{OPENING_BALANCE, Role},
+    world::World,
+};
+use lantern_protocol::{
+    Millis,
+    api::{Code, QueueCause},
+};
+use std::ops::Range;
+
+/// One validator is dark, one is beside the gateway, and two are across the world.
+fn wide_area() -> World {
+    let mut world = World::new(4, 2);
+    world.round_trips[2..].fill(220);
+    world.cast(0..1, Role::Dark);
+    world.run(11_000);
+    world
+}
+
+/// In each step of 10 ms, one busy sender pays 2, and ten others pay 1. Returns the longest wait that ended meanwhile.
+fn pay_beside_a_busy_sender(world: &mut World, steps: Range<u64>) -> Millis {
+    world.confirmed.clear();
+    for step in steps {
+        let mut transfers = pay(world, 10 * (step + 1)..10 * (step + 2), 1);
+        transfers.push(world.transfer(1, step, 2, 2));
+        world.submit(0, 1, transfers);
+        world.run(10);
+    }
+    world.slowest()
+}
+
+#[test]
+fn a_busy_sender_among_others_waits_only_for_the_next_batch() {
+    let mut world = wide_area();
+    pay_beside_a_busy_sender(&mut world, 0..100);
+    let slowest = pay_beside_a_busy_sender(&mut world, 100..200);
+    assert!(slowest <= 220 + 25, "{slowest} ms");
+    assert!(batched(&world) <= 2 * 2_200 + 500, "{}", batched(&world));
+}
+
+#[test]
+fn a_pause_of_a_needed_validator_slows_no_later_payment() {
+    let mut world = wide_area();
+    pay_beside_a_busy_sender(&mut world, 0..100);
+    world.stall(2, 400);
+    assert!(pay_beside_a_busy_sender(&mut world, 100..155) >= 500);
+    let slowest = pay_beside_a_busy_sender(&mut world, 155..160);
+    assert!(slowest <= 220 + 150, "{slowest} ms");
+    pay_beside_a_busy_sender(&mut world, 160..180);
+    let slowest = pay_beside_a_busy_sender(&mut world, 180..230);
+    assert!(slowest <= 220 + 25, "{slowest} ms");
+}
+
+/// They are near, and begin to vote just ahead of the far honest ones. So every receipt holds votes that seem to have queued.
+#[test]
+fn liars_that_feign_a_queue_neither_hold_batches_back_nor_stop_repeats() {
+    let mut world = World::new(7, 2);
+    world.round_trips[5..].fill(220);
+    pay_beside_a_busy_sender(&mut world, 0..100);
+    world.round_trips[..2].fill(210);
+    pay_beside_a_busy_sender(&mut world, 100..200);
+    let slowest = pay_beside_a_busy_sender(&mut world, 200..300);
+    assert!(slowest <= 210 + 25, "{slowest} ms");
+}
+
+#[test]
+fn money_that_is_spent_just_before_it_arrives_does_not_wait_out_the_refusal() {
+    let mut world = wide_area();
+    world.submit(1, 1, vec![world.transfer(3, 0, 1, 5)]);
+    world.run(190);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, OPENING_BALANCE + 5)]);
+    world.run(1_000);
+    let waits = waits_of(&world, OPENING_BALANCE + 5);
+    assert!(matches!(waits[..], [250..=265]), "{waits:?}");
+    assert_eq!(world.causes, [QueueCause::NextBatch, QueueCause::Retry]);
+}
+
+#[test]
+fn a_sender_that_keeps_paying_behind_an_overdraft_is_told_of_it() {
+    let mut world = wide_area();
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 2 * OPENING_BALANCE)]);
+    for sequence in 1..30 {
+        world.submit(0, 1, vec![world.transfer(1, sequence, 2, 1)]);
+        world.run(190);
+    }
+    assert_eq!(world.codes().first(), Some(&Code::InsufficientFunds));
+}
+
+#[test]
+fn the_window_doubles_in_a_round_trip_while_validators_have_no_queue() {
+    let mut world = wide_area();
+    let window = world.gateways[0].load().1;
+    world.submit(0, 1, pay(&world, 0..window as u64 + 1, 1));
+    world.run(230);
+    assert!(world.gateways[0].load().1 >= 2 * window);
+    world.run(230);
+    assert_eq!(world.causes.last(), Some(&QueueCause::Window));
+}
+
+/// Validators are offered just what they can take, after a burst that left a tenth of a second's work beyond the window.
+#[test]
+fn a_queue_that_is_never_empty_but_moves_quickly_is_no_backlog() {
+    let mut world = World::new(4, 100);
+    world.cost_us = 100;
+    world.submit(0, 1, pay(&world, 0..5_500, 1));
+    for step in 100..300 {
+        world.submit(0, 1, pay(&world, 100 * step..100 * (step + 1), 1));
+        world.run(10);
+        assert!(!world.gateways[0].has_backlog());
+    }
+    let (held, window) = world.gateways[0].load();
+    assert!(held > window + 500, "{held} and {window}");
+}
