@@ -4,13 +4,14 @@
 //! `cargo test` runs each briefly, on blind mutations of its seeds. `scripts/fuzz` runs them under
 //! libFuzzer.
 
+mod datagrams;
 mod decoders;
 mod log;
 mod samples;
 mod validator;
 
 pub use decoders::{answer, ask, chunk, json, link, record, stream, text};
-pub use {log::log, validator::validator};
+pub use {datagrams::datagrams, log::log, validator::validator};
 
 /// A target, with well-formed inputs to start from.
 pub struct Target {
@@ -23,7 +24,12 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
+    Target {
+        name: "datagrams",
+        run: datagrams,
+        seeds: datagrams::seeds,
+    },
     Target {
         name: "ask",
         run: ask,

@@ -2,6 +2,7 @@
 
 use crate::{engine::Snapshot, trace::Totals};
 use lantern_gateway_rules::Meter;
+use lantern_net::Counts;
 use lantern_protocol::{
     Build, ValidatorId,
     api::{Stage, ValidatorView},
@@ -33,6 +34,7 @@ pub fn render(snapshot: &Snapshot, by_voter: &BTreeMap<ValidatorId, Totals>) -> 
     add_counters(&mut registry, snapshot);
     add_gauges(&mut registry, snapshot);
     add_validators(&mut registry, &snapshot.status.validators);
+    add_links(&mut registry, &snapshot.links);
     add_stages(&mut registry, by_voter);
 
     let mut page = String::new();
@@ -136,6 +138,11 @@ fn add_validators(registry: &mut Registry, views: &[ValidatorView]) {
         "How far ahead its clock is",
         clock_offset,
     );
+}
+
+fn add_links(registry: &mut Registry, links: &[Counts]) {
+    let ids = (0..).map(|id: ValidatorId| id.to_string());
+    Counts::register(registry, "validator", ids.zip(links.iter().copied()));
 }
 
 fn add_stages(registry: &mut Registry, by_voter: &BTreeMap<ValidatorId, Totals>) {

@@ -2,7 +2,9 @@
 //!
 //! What was in flight when a connection broke is lost. [`LinkEvent::Up`] is the cue to ask again.
 
-use crate::{Budget, Connection, Dialer, Error, Frame, Identity, Reader, Received, SendQueue};
+use crate::{
+    Budget, Connection, Counts, Dialer, Error, Frame, Identity, Reader, Received, SendQueue, Share,
+};
 use lantern_protocol::{time::Backoff, wire::VERSIONS};
 use parking_lot::Mutex;
 use std::{
@@ -84,6 +86,7 @@ struct Health {
 pub struct Link {
     queue: SendQueue,
     health: Arc<Mutex<Health>>,
+    share: Option<Share>,
     task: JoinHandle<()>,
 }
 
@@ -102,11 +105,13 @@ impl Link {
             doubted_until: Instant::now(),
             version: VERSIONS.writes,
         }));
+        let share = dialer.share();
         let task = keep_up(dialer, queue.clone(), budget, health.clone(), on_event);
         let task = tokio::spawn(task);
         Self {
             queue,
             health,
+            share,
             task,
         }
     }
@@ -136,6 +141,11 @@ impl Link {
     /// As [`Self::send`], for a frame that must not delay or displace the others. See [`SendQueue::send_last`].
     pub fn send_last(&self, frame: Frame) {
         self.queue.send_last(frame);
+    }
+
+    /// What it has done about lost packets.
+    pub fn counts(&self) -> Counts {
+        self.share.as_ref().map(Share::counts).unwrap_or_default()
     }
 
     /// The frames that wait.

@@ -1,23 +1,17 @@
-//! The sending side of a connection. A full queue drops its oldest frames, so the sender never
+//! The frames that wait for a connection. A full queue drops its oldest frames, so the sender never
 //! waits, and a peer that comes back gets the newest.
 //!
 //! Relayed messages have a second queue, of lower priority, so that they cannot displace or delay
 //! the sender's own.
 
-use crate::{Error, Frame, connection::Stream, frame::HEARTBEAT_AFTER};
+use crate::Frame;
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
-    convert::Infallible,
-    io::IoSlice,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::{
-    io::{AsyncWriteExt as _, WriteHalf},
-    sync::Notify,
-    time::timeout,
-};
+use tokio::sync::Notify;
 
 /// Frames are gathered into one write until they pass this size.
 const GATHER_BYTES: usize = 128 << 10;
@@ -46,7 +40,16 @@ struct Queue {
 
 impl Queue {
     fn pop(&mut self) -> Option<Frame> {
-        let (_, frame) = self.frames.pop_front()?;
+        self.remove(0)
+    }
+
+    fn pop_urgent(&mut self) -> Option<Frame> {
+        let index = self.frames.iter().position(|(_, frame)| frame.is_urgent());
+        self.remove(index?)
+    }
+
+    fn remove(&mut self, index: usize) -> Option<Frame> {
+        let (_, frame) = self.frames.remove(index)?;
         self.bytes -= frame.size() + OVERHEAD;
         Some(frame)
     }
@@ -108,7 +111,17 @@ impl SendQueue {
         }
     }
 
-    async fn gather(&self) -> Vec<Frame> {
+    /// Waits for an urgent frame, and takes it from among the others.
+    pub(crate) async fn next_urgent(&self) -> Frame {
+        loop {
+            if let Some(frame) = self.0.queue.lock().pop_urgent() {
+                return frame;
+            }
+            self.0.filled.notified().await;
+        }
+    }
+
+    pub(crate) async fn gather(&self) -> Vec<Frame> {
         while self.queued() == 0 && self.0.last.lock().bytes == 0 {
             self.0.filled.notified().await;
         }
@@ -127,36 +140,5 @@ impl SendQueue {
             }
         })
         .collect()
-    }
-}
-
-/// The sending half of a connection.
-pub struct Writer(WriteHalf<Stream>);
-
-impl Writer {
-    pub(crate) fn new(half: WriteHalf<Stream>) -> Self {
-        Self(half)
-    }
-
-    /// Sends all that enters `queue`, and heartbeats between, until the connection fails.
-    pub async fn drain(mut self, queue: &SendQueue) -> Result<Infallible, Error> {
-        loop {
-            let frames = timeout(HEARTBEAT_AFTER, queue.gather()).await;
-            self.write(&frames.unwrap_or_else(|_| vec![Frame::HEARTBEAT]))
-                .await?;
-        }
-    }
-
-    /// Sends `frames` now.
-    pub async fn write(&mut self, frames: &[Frame]) -> Result<(), Error> {
-        let mut slices: Vec<_> = frames.iter().map(|frame| IoSlice::new(&frame.0)).collect();
-        let mut rest = &mut slices[..];
-        while !rest.is_empty() {
-            match self.0.write_vectored(rest).await? {
-                0 => return Err(Error::Closed),
-                written => IoSlice::advance_slices(&mut rest, written),
-            }
-        }
-        Ok(self.0.flush().await?)
     }
 }

@@ -7,10 +7,17 @@
 //! always stopped. So each socket uses BBR, and restarts it before that falls due. A restart keeps the congestion
 //! window, and finds the bandwidth afresh as a new connection would, so the link still yields to real congestion.
 
-use crate::records::{Allowance, RecordCounter};
+use crate::{
+    coding::StreamSample,
+    records::{Allowance, RecordCounter},
+    tcp_info,
+};
+use parking_lot::Mutex;
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
@@ -21,6 +28,14 @@ use tokio::{
 
 /// Heartbeats make a write at least every second, so the restart comes within nine.
 const RESTART_EVERY: Duration = Duration::from_secs(8);
+
+/// The least time between samples of the kernel's counts: the longest usual round trip.
+const SAMPLE_EVERY: Duration = Duration::from_millis(300);
+
+pub(crate) type Stream = tokio_rustls::TlsStream<Socket>;
+
+/// Where a socket leaves its latest sample.
+pub(crate) type Samples = Arc<Mutex<Option<StreamSample>>>;
 
 /// Checks that this process may use BBR.
 pub fn check_bbr() -> io::Result<()> {
@@ -41,11 +56,14 @@ fn restart_bbr(_: &socket2::Socket) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// A TCP connection that restarts BBR as it writes, and counts the TLS records that it reads.
+/// A TCP connection that restarts BBR and samples its losses as it writes, and counts the TLS records that it reads.
 pub(crate) struct Socket {
     stream: TcpStream,
     /// `None` if it keeps the system's congestion control.
     next_restart: Option<Instant>,
+    /// `None` within one machine.
+    next_sample: Option<Instant>,
+    samples: Samples,
     records: RecordCounter,
 }
 
@@ -59,6 +77,8 @@ impl Socket {
         Ok(Self {
             stream,
             next_restart: has_bbr.then(|| Instant::now() + RESTART_EVERY),
+            next_sample: is_remote.then(Instant::now),
+            samples: Samples::default(),
             records: RecordCounter::new(),
         })
     }
@@ -67,12 +87,27 @@ impl Socket {
         self.records.allowance.clone()
     }
 
+    pub fn samples(&self) -> Samples {
+        self.samples.clone()
+    }
+
+    /// Our address, and the other side's.
+    pub fn ends(&self) -> io::Result<(SocketAddr, SocketAddr)> {
+        Ok((self.stream.local_addr()?, self.stream.peer_addr()?))
+    }
+
     fn for_writing(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
         let Self {
             stream,
             next_restart,
+            next_sample,
+            samples,
             ..
         } = self.get_mut();
+        if next_sample.is_some_and(|due| Instant::now() >= due) {
+            *samples.lock() = tcp_info::sample(stream);
+            *next_sample = Some(Instant::now() + SAMPLE_EVERY);
+        }
         if next_restart.is_some_and(|due| Instant::now() >= due) {
             let is_restarted = restart_bbr(&socket2::SockRef::from(&*stream)).is_ok();
             *next_restart = is_restarted.then(|| Instant::now() + RESTART_EVERY);
@@ -140,6 +175,8 @@ async fn a_write_restarts_bbr_when_that_is_due_and_loses_no_bytes() {
         records: RecordCounter::new(),
         stream,
         next_restart: Some(Instant::now()),
+        next_sample: None,
+        samples: Samples::default(),
     };
     socket.write_all(&[7]).await.unwrap();
     assert_eq!(

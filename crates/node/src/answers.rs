@@ -17,6 +17,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 const URGENT_PER_WRITE: usize = 128 << 10;
 /// Bulk answers follow them in that write until they pass this size, so neither queue can starve the other.
 const BULK_PER_WRITE: usize = Frame::PIECE;
+/// A bulk answer up to this size may go in datagrams too. Wallets, merchants and reads wait for such lookups.
+const SHORT_LOOKUP: usize = 8 << 10;
 
 /// Which queue an answer takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +98,8 @@ impl Answers {
     }
 
     pub fn push(&self, priority: Priority, frame: Frame, room: Room) {
+        let is_short = frame.size() <= SHORT_LOOKUP;
+        let frame = frame.urgent_if(priority == Priority::Urgent || is_short);
         match priority {
             Priority::Urgent => self.queues.lock().urgent.push_back((frame, room)),
             Priority::Bulk => self.queues.lock().bulk.push_back((frame, room)),
@@ -114,6 +118,16 @@ impl Answers {
             let write = self.take();
             if !write.frames.is_empty() {
                 return write;
+            }
+            self.filled.notified().await;
+        }
+    }
+
+    /// As [`Self::next`], for one urgent answer. The connection's own limit takes the place of its room.
+    pub async fn next_urgent(&self) -> Frame {
+        loop {
+            if let Some((frame, _)) = self.queues.lock().urgent.pop_front() {
+                return frame;
             }
             self.filled.notified().await;
         }

@@ -8,10 +8,12 @@
 //! - **Lookups** covers an answer from the disk, from before it is read until it is sent. It is apart because a
 //!   waiting lookup holds traffic, and waiting for more of the same budget could deadlock.
 //!
+//! A known key also has a [`Share`] for its datagrams, over all of its connections and our link to it.
+//!
 //! Keys that the validator knows each have room of their own. Only strangers compete, by address.
 
 use crate::Config;
-use lantern_net::{Budget, Identity};
+use lantern_net::{Budget, Counts, Identity, Share, Shares};
 use lantern_protocol::{Network, ValidatorId, wire::MAX_FRAME};
 use lantern_validator_rules::Source;
 
@@ -56,6 +58,8 @@ pub(crate) struct Budgets {
     /// room, since a gateway can repeat such a message.
     relayed: Class,
     strangers: Class,
+    gateways_shares: Vec<Share>,
+    peers_shares: Vec<Share>,
 }
 
 impl Class {
@@ -82,6 +86,7 @@ impl Budgets {
         let gateways = config.gateways.len();
         let gateway_traffic =
             (GATEWAYS_TRAFFIC / gateways.max(1)).clamp(LEAST_TRAFFIC, MOST_TRAFFIC);
+        let shares = Shares::default();
         let strangers = || Budget::new(STRANGERS, ONE_STRANGER);
         Self {
             gateways: Class::reserved(gateways, gateway_traffic, GATEWAY_LOOKUPS),
@@ -91,7 +96,31 @@ impl Budgets {
                 traffic: strangers(),
                 lookups: strangers(),
             },
+            gateways_shares: (0..gateways).map(|_| shares.for_gateway()).collect(),
+            peers_shares: network.validators().map(|_| shares.for_peer()).collect(),
         }
+    }
+
+    /// A stranger has none, and so no datagrams.
+    pub fn share(&self, source: Source) -> Option<&Share> {
+        match source {
+            Source::Gateway(index) => self.gateways_shares.get(index as usize),
+            Source::Validator(id) => self.peers_shares.get(usize::from(id)),
+            Source::Stranger(_) => None,
+        }
+    }
+
+    /// What each known key's connections have done about lost packets, and its class.
+    pub fn counts(&self) -> impl Iterator<Item = (String, Counts)> {
+        let classes = [
+            ("gateway", &self.gateways_shares),
+            ("peer", &self.peers_shares),
+        ];
+        classes.into_iter().flat_map(|(class, shares)| {
+            shares
+                .iter()
+                .map(move |share| (class.to_owned(), share.counts()))
+        })
     }
 
     pub fn payer(&self, source: Source, identity: Identity) -> Payer {

@@ -12,11 +12,11 @@ use crate::{
     verify::{Inbound, Origin},
 };
 use lantern_net::{
-    Connection, Dialer, Error, Frame, Grant, HEARTBEAT_AFTER, Identity, Link, LinkEvent,
-    LinkLimits, Place, Reader, Received, Writer,
+    Connection, Dialer, Error, Grant, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
+    Received, Writer,
 };
 use lantern_protocol::ValidatorId;
-use lantern_validator_rules::Caller;
+use lantern_validator_rules::{Caller, Source};
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
@@ -128,15 +128,9 @@ async fn send(
         lookups,
     } = &connected.payer;
     loop {
-        let write = timeout(HEARTBEAT_AFTER, connected.answers.next())
-            .await
-            .unwrap_or_default();
-        let heartbeat = [Frame::HEARTBEAT];
-        let written = in_time(writer.write(if write.frames.is_empty() {
-            &heartbeat
-        } else {
-            &write.frames
-        }));
+        let answers = &connected.answers;
+        let write = writer.wait_for(answers.next()).await.unwrap_or_default();
+        let written = in_time(writer.write_passed_by(&write.frames, || answers.next_urgent()));
         if connected.lane.class != Class::Stranger {
             written.await?;
             continue;
@@ -167,6 +161,8 @@ pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
         connection: u64::MAX,
     };
     let inbound = Inbound::new(lane, Origin::Callee(peer));
+    let share = hub.budgets.share(Source::Validator(peer));
+    let dialer = dialer.with_datagrams(share.expect("it is in the committee").clone());
     let (mut up, mut warned) = (false, false);
     Link::spawn(dialer, LinkLimits::default(), move |event| match event {
         LinkEvent::Received(Received { bytes, share }) => inbound.receive(&hub, bytes, share),

@@ -1,6 +1,7 @@
 //! What the engine reports of itself and of the network.
 
 use lantern_gateway_rules::{Gateway, Meter};
+use lantern_net::{Counts, Link};
 use lantern_protocol::{
     Build, DoubleVote, Millis, Network,
     api::{Code, GatewayView, NetworkStatus},
@@ -20,6 +21,8 @@ pub struct Snapshot {
     pub status: NetworkStatus,
     pub meter: Meter,
     pub has_backlog: bool,
+    /// By validator.
+    pub links: Vec<Counts>,
     /// How many transfers have been let go, by reason.
     pub unconfirmed: HashMap<Code, u64>,
 }
@@ -76,7 +79,7 @@ impl Watch {
         }
     }
 
-    pub fn snapshot(&self, now: Instant, gateway: &Gateway) -> Snapshot {
+    pub fn snapshot(&self, now: Instant, gateway: &Gateway, links: &[Link]) -> Snapshot {
         let validators = gateway.validators();
         let meter = gateway.meter().clone();
         let quorum = self.network.quorum() as u16;
@@ -101,6 +104,7 @@ impl Watch {
             meter,
             unconfirmed: self.unconfirmed.clone(),
             has_backlog: gateway.has_backlog(),
+            links: links.iter().map(Link::counts).collect(),
         }
     }
 

@@ -38,6 +38,17 @@ impl Request {
         matches!(self, Self::Report { .. } | Self::ReportInDoubt { .. })
     }
 
+    /// Whether a payment or a read waits for it. A link keeps those in order, and does not let a lost packet hold them up.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            // A long list is sent again with every poll.
+            Self::Payments { accounts, .. } => accounts.len() <= 128,
+            Self::Notices { recipients, .. } => recipients.len() <= 512,
+            Self::Vouch(_) | Self::Finish(_) | Self::Follow { .. } | Self::Fetch(_) => true,
+            _ => matches!(self.purpose(), Purpose::Payment | Purpose::Read),
+        }
+    }
+
     /// The group that it belongs to.
     pub fn purpose(&self) -> Purpose {
         match self {
