@@ -309,7 +309,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z381](Z381-the-simulator-misjudged-snapshots-and-twins.md) |  | The simulator misjudged a resumed snapshot, and a twin | Fixed |
 | [Z490](Z490-an-id-that-is-dated-ahead.md) |  | An id that is dated ahead can be paid in two lanes | Open |
 | [Z491](Z491-a-stamp-hid-a-date.md) |  | A stamp hid the date of its id | Fixed |
-| [Z492](Z492-a-write-off-hides-who-was-paid.md) |  | After a write-off, a payout that an unseen transfer paid is paid again | Open |
+| [Z492](Z492-a-write-off-hides-who-was-paid.md) |  | After a write-off, a payout that an unseen transfer paid is paid again | Fixed |
 | [Z493](Z493-a-row-voided-between-runs.md) |  | A row that became void during a payout was paid twice | Fixed |
 | [Z340](Z340-paid-without-a-receipt.md) |  | A payout whose slot a rival had taken was called paid, once the receipt was pruned | Fixed |
 | [Z420](Z420-a-gateway-hid-a-frozen-recipient.md) |  | One gateway could hide that a recipient was frozen | Fixed |

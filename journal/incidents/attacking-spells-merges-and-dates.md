@@ -7,7 +7,7 @@ A model that wrote none of these rules attacked them. Its verdicts are model-lab
 | Rule | Verdict |
 |---|---|
 | Dated ids (Z360) | [Z490](../bugs/Z490-an-id-that-is-dated-ahead.md) is open. [Z491](../bugs/Z491-a-stamp-hid-a-date.md) and [Z493](../bugs/Z493-a-row-voided-between-runs.md) are fixed. |
-| Write-offs (Z341) | [Z492](../bugs/Z492-a-write-off-hides-who-was-paid.md) is open. Twins that each write off were not examined. |
+| Write-offs (Z341) | [Z492](../bugs/Z492-a-write-off-hides-who-was-paid.md) is fixed. |
 | Spells (Z301) | They hold. Each load draws a new one, and only a doubter that kept its fence carries one over. A liar spoils only its own span. A validator that recovers does get a new spell at each checkpoint that it loads, which costs a doubter more polls. |
 | The two heaviest payments (Z321) | They hold. A lock that has dropped anything has two rivals, and so refuses every vote. No merge lowers the second heaviest, which bounds all that was dropped. A receipt settles whatever the lock holds, and reads are flagged. |
 | Roll calls (Z302) | No second vote was found, beyond Z400 to Z402. |

@@ -27,6 +27,10 @@ use utoipa::ToSchema;
 /// The first bytes of every payout's id. One random reference in four billion has them too, and cannot be paid to.
 const ID_PREFIX: [u8; 4] = [0x9a, 0x70, 0x07, 0x1d];
 
+/// The problem of a payout in doubt that had not been approved. The word that it was not paid is no approval.
+const UNAPPROVED: &str = "a transfer that was written off may have paid it, and a second key must say whether it did, \
+    before it can be approved";
+
 /// Why money leaves the account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
@@ -224,7 +228,7 @@ impl Payout {
         self.status == PayoutStatus::Signed && self.written_off_at.is_some()
     }
 
-    /// That slot: its own, or else a rival's.
+    /// That slot: its own, or else the last that may have paid it.
     pub(crate) fn slot_in_doubt(&self) -> Option<u64> {
         let slot = self.sequence.or(self.resolved_below);
         slot.filter(|_| self.is_in_doubt())
@@ -279,13 +283,22 @@ impl Payout {
             PayoutKind::Discovered | PayoutKind::Upkeep => {
                 self.unsigned().moved_to(PayoutStatus::Cancelled)
             }
+            _ if self.problem.as_deref() == Some(UNAPPROVED) => (self.unsigned()).held_in(
+                PayoutStatus::AwaitingApproval,
+                "it awaited approval before the write-off",
+            ),
             _ => self.unsigned(),
         }
     }
 
     /// A copy that is in doubt from `now` on.
     pub(crate) fn written_off(&self, now: Millis) -> Self {
-        let problem = "its slot was written off, and a second key must say whether it was paid";
+        let problem = match self.status {
+            PayoutStatus::AwaitingApproval => UNAPPROVED,
+            _ => {
+                "a transfer that was written off may have paid it, and a second key must say whether it did"
+            }
+        };
         Self {
             written_off_at: Some(now),
             ..self.held_in(PayoutStatus::Signed, problem)

@@ -292,7 +292,7 @@ impl PayoutWrite<'_> {
 
     /// Adds to the rivals, and drops those that are not `alive` or whose slots the books have the winners of. No gateway
     /// can make them forget one. Gives them, and says whether they have changed.
-    pub(super) async fn update_rivals(
+    async fn update_rivals(
         &mut self,
         shown: &[SignedTransfer],
         alive: impl Fn(&Transfer) -> bool,

@@ -3,6 +3,9 @@
 //! Only a receipt says which transfer has a slot: a rival of the same amount leaves the same sums. So **a write-off
 //! counts the money, and decides no payout.** One that may have had such a slot stays `signed`, and is neither sent
 //! again nor cancelled, until its receipt turns up or an operator vouches for it (`vouching.rs`).
+//!
+//! Another copy of the service may have signed what these books never saw. So that is every payout which is older than the
+//! write-off, and which its sum could have paid.
 
 use super::{
     Books,
@@ -11,9 +14,12 @@ use super::{
     sql,
 };
 use crate::{Error, Payout, PayoutKind, PayoutStatus, records::OutboxRow};
-use lantern_protocol::{LaneCounters, Transfer};
+use lantern_protocol::LaneCounters;
 use lantern_wallet_rules::Row;
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
 const UNPROVED: &str = "its slot has settled, and no gateway or indexer has shown the receipt";
 
@@ -69,8 +75,8 @@ impl Books {
             return Err(Error::CatchingUp);
         }
 
-        write.list(&settled, network.paid.saturating_sub(write.treasury.spent));
-        write.put_in_doubt(&signed, &settled).await?;
+        let line = write.list(&settled, network.paid.saturating_sub(write.treasury.spent));
+        write.put_in_doubt(&signed, &line).await?;
         // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
         if network.next > write.treasury.remembered_below && !standing.is_keyless() {
             write.note_possible_loss().await?;
@@ -99,7 +105,7 @@ impl PayoutWrite<'_> {
     }
 
     /// Records `sum` as the line that stands for the slots that have `settled`.
-    fn list(&mut self, settled: &[Range<u64>], sum: u128) {
+    fn list(&mut self, settled: &[Range<u64>], sum: u128) -> Payout {
         let name = |slots: &Range<u64>| format!("{} to {}", slots.start, slots.end - 1);
         let slots = settled.iter().map(name).collect::<Vec<_>>().join(", ");
         let (kind, now) = (PayoutKind::WrittenOff, self.inner.now);
@@ -114,52 +120,83 @@ impl PayoutWrite<'_> {
         line.status = PayoutStatus::Confirmed;
         line.confirmed_at = Some(now);
         line.metadata.0.insert(SEQUENCES.into(), slots);
-        self.save(None, line);
+        self.save(None, line.clone());
+        line
     }
 
-    /// Marks the payouts that were `signed` for the slots that have `settled`, and those that a rival there would pay.
-    async fn put_in_doubt(
-        &mut self,
-        signed: &[Payout],
-        settled: &[Range<u64>],
-    ) -> Result<(), Error> {
+    /// Marks the payouts that were `signed` for the slots of `line`, and the unsigned ones that it may have paid.
+    async fn put_in_doubt(&mut self, signed: &[Payout], line: &Payout) -> Result<(), Error> {
         for payout in signed {
             self.save(Some(payout), payout.written_off(self.inner.now));
         }
 
-        let (mut rivals, _) = self.update_rivals(&[], |_| true).await?;
-        rivals.retain(|rival| settled.iter().any(|slots| slots.contains(&rival.sequence)));
-        let references: Vec<_> = rivals.iter().map(|rival| rival.reference).collect();
-        let column = format!("{PENDING} AND reference");
-        let alike: Vec<Payout> = sql::find(&mut self.inner.db, &column, &references).await?;
-        for payout in alike.iter().filter(|payout| payout.is_cancellable()) {
-            let may_pay = |rival: &&Transfer| {
-                payout.is_paid_by(rival) && Some(rival.sequence) >= payout.resolved_below
-            };
-            if let Some(rival) = rivals.iter().find(may_pay) {
-                // Another payout may hold that slot.
-                let doubted = Payout {
-                    resolved_below: Some(rival.sequence),
-                    ..payout.written_off(self.inner.now)
-                };
-                self.save(Some(payout), doubted);
-            }
+        let clause = format!("WHERE {PENDING}");
+        for payout in sql::select::<Payout>(&mut self.inner.db, &clause, &[]).await? {
+            self.doubt_by(line, &payout);
         }
 
         let slots: Vec<_> = signed.iter().flat_map(|payout| payout.sequence).collect();
         Ok(sql::delete::<OutboxRow>(&mut self.inner.db, &slots).await?)
     }
+
+    /// Marks the payouts that lose their slots in this write, if a write-off passed over them because they were signed.
+    pub(super) async fn doubt_the_released(&mut self) -> Result<(), Error> {
+        let released = self.released();
+        if released.is_empty() {
+            return Ok(());
+        }
+        let mut lines = self.written_off_lines().await?;
+        let is_line = |it: &&Payout| it.kind == PayoutKind::WrittenOff;
+        lines.extend(self.changed().filter(is_line).cloned());
+        lines.sort_by_key(|line| line.position);
+        for payout in released {
+            let may_have_paid = |line: &&Payout| {
+                payout.position <= line.position && slot_that_may_pay(line, &payout).is_some()
+            };
+            if let Some(line) = lines.iter().rfind(may_have_paid) {
+                self.doubt_by(line, &payout);
+            }
+        }
+        Ok(())
+    }
+
+    fn doubt_by(&mut self, line: &Payout, payout: &Payout) {
+        if let Some(slot) = slot_that_may_pay(line, payout) {
+            // Another payout may hold that slot.
+            let doubted = Payout {
+                resolved_below: Some(slot),
+                vouched_as: None,
+                vouched_by: None,
+                ..payout.written_off(self.inner.now)
+            };
+            self.save(Some(payout), doubted);
+        }
+    }
+}
+
+/// The last slot of `line` that may have paid `payout`, if that is unsigned.
+fn slot_that_may_pay(line: &Payout, payout: &Payout) -> Option<u64> {
+    let is_owed = payout.is_cancellable() && payout.kind != PayoutKind::Upkeep;
+    // A word covers no lower lane, since a slot there may have settled after it was given.
+    let is_ruled_out = |slot: u64| {
+        (payout.resolved_below).is_some_and(|end| lane_of(end) == lane_of(slot) && slot < end)
+    };
+    let lasts = slots_of(line).map(|slots| *slots.end());
+    let last = lasts.filter(|&slot| !is_ruled_out(slot)).max();
+    last.filter(|_| is_owed && payout.amount <= line.amount)
+}
+
+/// The slots whose sum is `line`, lane by lane.
+fn slots_of(line: &Payout) -> impl Iterator<Item = RangeInclusive<u64>> {
+    let slots = |name: &str| {
+        let (first, last) = name.split_once(" to ")?;
+        Some(first.parse().ok()?..=last.parse().ok()?)
+    };
+    let names = line.metadata.0.get(SEQUENCES).map_or("", String::as_str);
+    names.split(", ").filter_map(slots)
 }
 
 /// Whether `slot` is among those whose sum is `line`.
 pub(super) fn stands_for(line: &Payout, slot: u64) -> bool {
-    let slots = |name: &str| {
-        let (first, last) = name.split_once(" to ")?;
-        Some(first.parse::<u64>().ok()?..=last.parse().ok()?)
-    };
-    let names = line.metadata.0.get(SEQUENCES).map_or("", String::as_str);
-    names
-        .split(", ")
-        .filter_map(slots)
-        .any(|slots| slots.contains(&slot))
+    slots_of(line).any(|slots| slots.contains(&slot))
 }

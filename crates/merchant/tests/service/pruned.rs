@@ -5,7 +5,7 @@ use crate::{
     shop::{NO_REFERENCE, Shop, eventually},
 };
 use lantern_client::Wallet;
-use lantern_merchant::Scope;
+use lantern_merchant::{Scope, records::Amount};
 use lantern_protocol::Transfer;
 use serde_json::{Value, json};
 use std::{sync::atomic::Ordering, time::Duration};
@@ -363,11 +363,8 @@ async fn a_write_off_does_not_free_a_payout_that_a_rival_may_have_paid() {
     assert_eq!(shop.sent(), [100, 1, 1, 200]);
 }
 
-/// Bug Z492. Another copy of the service paid it, and neither its signature nor its receipt is left.
-#[tokio::test]
-#[should_panic(expected = "paid twice")]
-async fn a_write_off_does_not_free_a_payout_that_an_unseen_transfer_paid() {
-    let mut shop = Shop::funded(1_000).await;
+/// Another copy of the service pays a payout of 1.00, and neither its signature nor its receipt is left. Gives its path.
+async fn pay_unseen(shop: &mut Shop) -> String {
     shop.insist("/v1/treasury/halt", "k", json!({})).await;
     let path = shop.withdraw("a", 100).await;
     shop.stop().await;
@@ -379,12 +376,93 @@ async fn a_write_off_does_not_free_a_payout_that_an_unseen_transfer_paid() {
         reference: path.rsplit('/').next().unwrap().parse().unwrap(),
     };
     shop.committee.certify(unseen, now());
-    prune_first_slot(&shop);
+    prune_first_slot(shop);
     shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
     shop.start().await;
+    path
+}
+
+/// Bug Z492.
+#[tokio::test]
+async fn a_write_off_does_not_free_a_payout_that_an_unseen_transfer_paid() {
+    let (mut shop, approver) = with_an_approver().await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let too_large = shop.withdraw("large", 101).await;
+    let path = pay_unseen(&mut shop).await;
 
     write_off(&shop).await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.once(&too_large, "status", "confirmed").await;
     shop.paid("b", 200).await;
-    assert_eq!(shop.sent(), [100, 200], "paid twice");
+    assert_eq!(shop.sent(), [100, 101, 200], "paid twice");
+    assert_in_doubt(&shop, &path).await;
+    assert_eq!(
+        resolve(&shop, &approver, &path, true).await["status"],
+        "confirmed"
+    );
+    shop.assert_balanced().await;
+}
+
+/// Books that share a log, and each write the same slot off.
+#[tokio::test]
+async fn a_second_write_off_keeps_the_word_about_an_unsigned_payout() {
+    for (paid, sent) in [(true, &[100, 200][..]), (false, &[100, 100, 200])] {
+        let (mut shop, approver) = with_an_approver().await;
+        let backup = shop.back_up().await;
+        let path = pay_unseen(&mut shop).await;
+        write_off(&shop).await;
+        let vouched = resolve(&shop, &approver, &path, paid).await;
+
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        write_off_again(&shop).await;
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        let payout = shop.once(&path, "status", "confirmed").await;
+        assert_eq!(payout["vouched_as"], vouched["vouched_as"]);
+        shop.paid("b", 200).await;
+        assert_eq!(shop.sent(), sent);
+        shop.assert_balanced().await;
+    }
+}
+
+/// Books that share a log, of which one has the operator's word and the other finds the receipt.
+#[tokio::test]
+async fn a_payout_that_was_vouched_for_is_not_counted_again_by_its_receipt() {
+    let (mut shop, approver) = with_an_approver().await;
+    let backup = shop.back_up().await;
+    let path = pay_unseen(&mut shop).await;
+    let later = Transfer {
+        sender: shop.config.account,
+        sequence: 1,
+        recipient: key(7).address(),
+        amount: 50,
+        reference: Default::default(),
+    };
+    shop.stop().await;
+    shop.committee.certify(later, now());
+    shop.committee.pruned_below.send_replace(2);
+    shop.start().await;
+    write_off(&shop).await;
+    resolve(&shop, &approver, &path, true).await;
+
+    shop.go_back_to(backup).await;
+    shop.committee.pruned_below.send_replace(0);
+    shop.start().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    assert_eq!(shop.get(&path).await["sequence"], 0);
+    shop.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn the_word_that_a_payout_was_not_paid_does_not_approve_it() {
+    let (mut shop, approver) = with_an_approver().await;
+    shop.config.limits.per_payout = Some(Amount(50));
+    shop.restart().await;
+    let path = pay_unseen(&mut shop).await;
+    write_off(&shop).await;
+    assert_in_doubt(&shop, &path).await;
+    assert_eq!(
+        resolve(&shop, &approver, &path, false).await["status"],
+        "awaiting_approval"
+    );
 }
