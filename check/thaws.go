@@ -121,15 +121,14 @@ func (s *Scene) payUnnamed(o *Owner, device string) bool {
 	})
 }
 
-// payDated pays a version 7 UUID from the fastest clock that is allowed, which saves waiting a minute.
+// payDated asks for a version 7 UUID from a minute hence, which is in as much doubt as any other id.
 func (s *Scene) payDated(rng *rand.Rand, o *Owner, device string) bool {
-	i := intend("wallet", fmt.Sprintf("%012x70008%015x", time.Now().Add(time.Minute).UnixMilli(), rng.Uint64()>>4))
-	return s.insist(rng, "thawed-pay", i.Key, append(s.order(o, i, device), "--id", i.Key)...)
+	return s.payUndated(rng, o, device, fmt.Sprintf("%012x70008%015x", time.Now().Add(time.Minute).UnixMilli(), rng.Uint64()>>4))
 }
 
 // payUndated asks for an id that, for all this device can know, the other has signed in the closed lane. Then it gives its word.
-func (s *Scene) payUndated(rng *rand.Rand, o *Owner, device string) bool {
-	i := intend("wallet", device+"-undated")
+func (s *Scene) payUndated(rng *rand.Rand, o *Owner, device, id string) bool {
+	i := intend("wallet", id)
 	command := append(s.order(o, i, device), "--id", i.Key)
 	first := Command{What: "undated", Key: i.Key}
 	s.lantern(&first, comeback, command...)
@@ -201,7 +200,7 @@ func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan Sign
 			s.insist(second, "thawed-pay", "", "thaw", "--wallet", o.devices[1])
 		},
 	}, func(run func()) { run() })
-	if !paidAgain || !s.payUnnamed(o, o.devices[1]) || !s.payDated(rng, o, o.devices[0]) || !s.payUndated(rng, o, o.devices[1]) {
+	if !paidAgain || !s.payUnnamed(o, o.devices[1]) || !s.payDated(rng, o, o.devices[0]) || !s.payUndated(rng, o, o.devices[1], o.devices[1]+"-undated") {
 		return
 	}
 	repeat := func(i int) {

@@ -307,7 +307,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z360](Z360-an-id-paid-in-two-lanes.md) |  | An id could be paid in a closed lane and in the new one | Fixed |
 | [Z380](Z380-clocks-set-as-validators-lose-each-other.md) |  | Slow clocks that were set as validators lost each other stopped payments | Fixed |
 | [Z381](Z381-the-simulator-misjudged-snapshots-and-twins.md) |  | The simulator misjudged a resumed snapshot, and a twin | Fixed |
-| [Z490](Z490-an-id-that-is-dated-ahead.md) |  | An id that is dated ahead can be paid in two lanes | Open |
+| [Z490](Z490-an-id-that-is-dated-ahead.md) |  | An id that is dated ahead can be paid in two lanes | Fixed |
 | [Z491](Z491-a-stamp-hid-a-date.md) |  | A stamp hid the date of its id | Fixed |
 | [Z492](Z492-a-write-off-hides-who-was-paid.md) |  | After a write-off, a payout that an unseen transfer paid is paid again | Fixed |
 | [Z493](Z493-a-row-voided-between-runs.md) |  | A row that became void during a payout was paid twice | Fixed |
@@ -316,3 +316,5 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Fixed |
 | [Z430](Z430-an-old-read-frees-a-held-payout.md) |  | A read from before a second thaw freed a held payout, which could be paid twice | Fixed |
 | [Z431](Z431-a-slow-opening-is-followed-by-another.md) |  | An opening that settled late was followed by another | Fixed |
+| [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
+| [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |

@@ -17,6 +17,8 @@ In each, all that is paid twice fits within what the lane holds.
 
 ## The fix
 
+Its exception for dated ids was unsound, and [has been removed](../decisions/ids-across-lanes.md), with the tests of dates.
+
 All four ways end alike: one device signs an id in the new lane while the closed lane can afford it. So that step is now refused, whatever gateways show ([`ids.rs`](../../crates/wallet-rules/src/ids.rs)). No validator's rule changes.
 
 A true deadlock never ends, so by itself that would need `--not-paid-before` for every small invoice, for ever. But an id that was made after the lane closed cannot be in it.

@@ -1,6 +1,6 @@
 # Z490: An id that is dated ahead can be paid in two lanes
 
-> 2027-01-08, `ce679565`. **Open.**
+> 2027-01-08, `ce679565`. **Fixed.**
 
 ## How it showed
 
@@ -11,10 +11,10 @@ Ten minutes later a second device takes the order for a new one, and pays. The c
 
 The payee chooses the date, and is otherwise trusted for nothing. A wallet whose clock was slow when it first saw the lane closed does the same harm, and keeps that time for good.
 
-## Why it is open
+## The fix
 
-A signature has no time, so the second device sees just what it would if the order were new. It can refuse both or neither. To refuse both closes this bug, but then every small invoice needs its payer's word for as long as a deadlock lasts.
+Dates are gone, and an invoice's id is 128 random bits again. [The decision](../decisions/ids-across-lanes.md) has the argument, the other designs and the price.
 
 ## Tests
 
-`an_order_that_its_shop_dated_ahead_is_paid_once`, in [`left_behind.rs`](../../crates/client/tests/sdk/left_behind.rs), is expected to fail.
+`an_order_that_its_shop_dated_ahead_is_paid_once`, in [`left_behind.rs`](../../crates/client/tests/sdk/left_behind.rs), was expected to fail.

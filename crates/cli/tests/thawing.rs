@@ -9,9 +9,9 @@ use harness::{
     eventually,
     votes::{votes_for, votes_on},
 };
-use lantern_client::{Payment, Wallet, dated_reference};
+use lantern_client::{Payment, Wallet};
 use lantern_protocol::{Certificate, InclusionBuilder, MAX_RUN, Receipt, Vote};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 const LANE: u64 = 1 << 40;
 const RESERVE: u64 = 10;
@@ -80,11 +80,11 @@ async fn two_devices_that_split_the_votes_both_pay_again_and_only_the_larger_riv
         }
     });
     for (count, folder) in (1..).zip([PHONE, LAPTOP]) {
-        let doubted = net.run(&format!("pay {bob} 1 --id undated --wallet {folder}"));
+        let doubted = net.run(&format!("pay {bob} 1 --id small-{count} --wallet {folder}"));
         assert_eq!(doubted.fails("--not-paid-before")["code"], "unsure");
-        let in_a_minute = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 60_000;
-        let id = dated_reference(in_a_minute, [count as u8; 16]);
-        let receipt = net.run(&format!("pay {bob} 1 --id {id} --wallet {folder}"));
+        let receipt = net.run(&format!(
+            "pay {bob} 1 --id small-{count} --not-paid-before --wallet {folder}"
+        ));
         assert_eq!(
             receipt.ok()["inclusion"]["transfer"]["sequence"],
             LANE + count

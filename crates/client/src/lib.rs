@@ -16,7 +16,7 @@ pub use client::{
     gateway_rank,
 };
 pub use error::{Error, Hint};
-pub use lantern_wallet_rules::{Hold, dated_reference};
+pub use lantern_wallet_rules::Hold;
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{

@@ -17,7 +17,6 @@ mod thaw;
 pub use call_off::{CALL_OFF, CallOff, Sending, Till, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
 pub use gateways::gateway_rank;
-pub use ids::{CLOCK_SLACK, Dates, date_of, dated_reference};
 pub use known::Known;
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};

@@ -167,44 +167,16 @@ fn standings() -> Vec<Value> {
 
 #[rustfmt::skip]
 fn hidden_ids() -> Vec<Value> {
-    let (closed_by, now) = (1_000_000, 2_000_000);
-    let case = |name: &str, row: Row, amount: u64, made, may_hide: bool| {
-        let dates = Dates { made, closed_by, now };
-        assert_eq!(rules().may_hide(&row, amount, dates), may_hide, "{name}");
-        json!({ "name": name, "row": row, "amount": amount, "dates": dates, "may_hide": may_hide })
+    let case = |name: &str, row: Row, amount: u64, may_hide: bool| {
+        assert_eq!(rules().may_hide(&row, amount), may_hide, "{name}");
+        json!({ "name": name, "row": row, "amount": amount, "may_hide": may_hide })
     };
     let held = row(3, 100, 135);
     vec![
-        case("the lane can afford it", held, 30, None, true),
-        case("the lane cannot afford it", held, 31, None, false),
-        case("a spent lane hides nothing", row(4, 130, 135), 1, None, false),
-        case("it is older than the closing", held, 30, Some(closed_by - 1), true),
-        case("its maker's clock may be ahead", held, 30, Some(closed_by + 59_999), true),
-        case("it is younger than the closing", held, 30, Some(closed_by + 60_000), false),
-        case("it was made just now, by a fast clock", held, 30, Some(now + 60_000), false),
-        case("a date in the future is no date", held, 30, Some(now + 60_001), true),
+        case("the lane can afford it", held, 30, true),
+        case("the lane cannot afford it", held, 31, false),
+        case("a spent lane hides nothing", row(4, 130, 135), 1, false),
     ]
-}
-
-fn dates() -> Vec<Value> {
-    // The example of RFC 9562.
-    let (uuid, made) = ("017F22E2-79B0-7CC3-98C4-DC0C0C07398F", 1_645_557_742_000);
-    let of_key = |key: &str| date_of(Reference::default(), key);
-    let keys = [uuid, &format!("payout/{uuid}/7"), "rent"];
-    assert_eq!(keys.map(of_key), [Some(made), Some(made), None]);
-
-    let case = |(reference, date): (Reference, Option<u64>)| {
-        assert_eq!(date_of(reference, ""), date);
-        json!({ "reference": reference, "date": date })
-    };
-    let parse = |text: &str| text.parse().unwrap();
-    let cases = [
-        (parse("017f22e279b07cc398c4dc0c0c07398f"), Some(made)),
-        (parse("017f22e279b04cc398c4dc0c0c07398f"), None),
-        (parse("017f22e279b07cc3d8c4dc0c0c07398f"), None),
-        (dated_reference(made, [0xff; 16]), Some(made)),
-    ];
-    cases.map(case).into()
 }
 
 fn agreements() -> Vec<Value> {
@@ -296,7 +268,6 @@ fn the_rules_give_each_recorded_answer() {
         ("closed", closed_lanes()),
         ("standings", standings()),
         ("hidden_ids", hidden_ids()),
-        ("dates", dates()),
         ("agreements", agreements()),
         ("slots_used", used_slots()),
         ("tills", tills()),

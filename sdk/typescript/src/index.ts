@@ -14,7 +14,6 @@ export { Network, type Genesis, type Stake } from "./network.ts";
 export type { Store } from "./outbox.ts";
 export type { Balance, Undecided } from "./read.ts";
 export { verifyBundle, verifyReceipt, type Bundle, type Receipt } from "./receipt.ts";
-export { datedReference } from "./reference.ts";
 export type { Hold } from "./rules.ts";
 export { askInvoice, checkShop, isSignedBy, SHOP_KEYS_PATH, signLink } from "./shop.ts";
 export type { Invoice, ShopClaim, ShopKeys } from "./shop.ts";

@@ -72,8 +72,6 @@ export class Outbox {
   readonly #withdrawn: Folder<true>;
   /** The claims at a till whose call has failed, by sequence. */
   readonly #lapsed: Folder<true>;
-  /** When this wallet had first read that each lane was closed. */
-  readonly #closings: Folder<number>;
 
   constructor(store: Store, network: string, account: string) {
     const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
@@ -83,7 +81,6 @@ export class Outbox {
     this.#upkeep = folder("upkeep");
     this.#withdrawn = folder("withdrawn");
     this.#lapsed = folder("lapsed");
-    this.#closings = folder("closings");
   }
 
   /** Whether `transfer` got its slot. */
@@ -118,12 +115,6 @@ export class Outbox {
 
   async hasLapsed(sequence: number): Promise<boolean> {
     return (await this.#lapsed.read(sequence)) === true;
-  }
-
-  /** Notes that a read has shown `lane` closed. Returns when one first had, in milliseconds since the Unix epoch. */
-  async closedBy(lane: number): Promise<number> {
-    if ((await this.#closings.read(lane)) === undefined) await this.#closings.create(lane, Date.now());
-    return (await this.#closings.read(lane))!;
   }
 
   /** Keeps transfers that the network has shown, whose signatures have been checked. */

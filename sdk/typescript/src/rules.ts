@@ -25,8 +25,6 @@ export const PATIENCE_MS = 2000;
 const TRIES = 2;
 /** How far above its row any account may open a lane. */
 const WINDOW = 8;
-/** How far the clock that dates a reference may be ahead of the wallet's. Too much only leaves more orders in doubt. */
-export const CLOCK_SLACK_MS = 60_000;
 
 const weight = (transfer: Transfer) => baseOf(transfer) ?? BigInt(transfer.amount);
 const greater = (a: bigint, b: bigint) => (a > b ? a : b);
@@ -127,15 +125,6 @@ export function agreed(witnesses: Row[], faults: number): Row | undefined {
   return witnesses.filter((row) => alike(row).length > faults).sort((a, b) => b.next - a.next)[0];
 }
 
-/** The times that can show an order to be younger than a lane's closing, in milliseconds since the Unix epoch. */
-export interface Dates {
-  /** When its reference was made, if that says. */
-  made?: number;
-  /** When this wallet had first read that the lane was closed. */
-  closedBy: number;
-  now: number;
-}
-
 export class Rules {
   readonly #owner: Address;
   readonly #reserve: bigint;
@@ -219,10 +208,8 @@ export class Rules {
    * Whether a closed `row` may yet pay a transfer that another copy of the key signed for an order of `amount`. Nobody can
    * show all that was signed there, so what is known counts for nothing.
    */
-  mayHide(row: Row, amount: bigint, { made = 0, closedBy, now }: Dates): boolean {
-    // One random reference in 64 has the form of a dated one. Its date is then almost never between these two.
-    const isYounger = made >= closedBy + CLOCK_SLACK_MS && made <= now + CLOCK_SLACK_MS;
-    return this.spare(row) >= amount && !isYounger;
+  mayHide(row: Row, amount: bigint): boolean {
+    return this.spare(row) >= amount;
   }
 
   /** What `row` shows of a `transfer` in its lane. If its slot has `settled`, only a receipt says with which transfer. */

@@ -152,7 +152,6 @@ export class View {
       // A lane that has been used, and has only its reserve, never changes again.
       if (row && row.next > firstOf(lane) && this.#rules.spare(row) === 0n) continue;
       this.closed.set(lane, await client.row(this.#address, lane));
-      await this.#outbox.closedBy(lane);
     }
     if (highest === 0) return;
 

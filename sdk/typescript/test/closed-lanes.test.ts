@@ -6,20 +6,11 @@ import { test, type TestContext } from "node:test";
 import { addressBytes } from "../src/address.ts";
 import { bool, decimal, hex, join, u16, u32, u64 } from "../src/bytes.ts";
 import { hash } from "../src/crypto.ts";
-import {
-  Client,
-  datedReference,
-  Network,
-  signTransfer,
-  Wallet,
-  type SignedTransfer,
-  type Transfer,
-} from "../src/index.ts";
+import { Client, Network, signTransfer, Wallet, type SignedTransfer, type Transfer } from "../src/index.ts";
 import { firstOf } from "../src/lane.ts";
 import { fileStore } from "../src/node.ts";
 import { Outbox } from "../src/outbox.ts";
 import type { Query } from "../src/read.ts";
-import { CLOCK_SLACK_MS } from "../src/rules.ts";
 import { NO_REFERENCE } from "../src/transfer.ts";
 import { certify, OPENING } from "./support/fake.ts";
 import { scratch, serve } from "./support/harness.ts";
@@ -119,14 +110,14 @@ test("an order is paid once a refund has shown that no lock was hidden", async (
 
 const rival = (amount: number): Transfer => ({ ...order(amount), amount: `${amount}`, sender, sequence: 0 });
 
-test("beside a deadlock, only an old order that the lane can afford needs consent", async (t) => {
+test("beside a deadlock, only an order that the lane can afford needs consent", async (t) => {
   const { settled, wallet, reopen } = await restored(t, true, [rival(200), rival(Number(HELD))]);
-  const dated = (ahead: number) => ({ ...order(150), reference: datedReference(Date.now() + ahead) });
-  for (const old of [dated(0), order(150)]) await assert.rejects(wallet.pay(old), { code: "unsure" });
+  await assert.rejects(wallet.pay(order(150)), { code: "unsure" });
+  // Bug Z490: a version 7 UUID from a minute hence.
+  const reference = `${(Date.now() + 60_000).toString(16).padStart(12, "0")}70008000000000000000`;
+  await assert.rejects(reopen().pay({ ...order(150), reference }), { code: "unsure" });
   assert.equal(settled.length, 1);
 
-  // The store remembers when it saw the lane closed.
-  await reopen().pay(dated(CLOCK_SLACK_MS));
   await wallet.pay({ ...order(150), reference: undefined });
   await wallet.pay(order(Number(HELD) + 1));
   await wallet.pay({ ...order(150), notPaidBefore: true });

@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { datedReference, dateOf } from "../src/reference.ts";
 import { gatewayRank } from "../src/retry.ts";
 import { agreed, Known, Rules, sending } from "../src/rules.ts";
 
@@ -45,17 +44,8 @@ each("standings", ({ transfer, row, is_closed, standing }) => {
   assert.equal(rules.standing(transfer, row, is_closed), standing);
 });
 
-each("hidden_ids", ({ name, row, amount, dates: { made, closed_by: closedBy, now }, may_hide }) => {
-  assert.equal(
-    rules.mayHide(row, BigInt(amount), { made: made ?? undefined, closedBy, now }),
-    may_hide,
-    name,
-  );
-});
-
-each("dates", ({ reference, date }) => {
-  assert.equal(dateOf(reference) ?? null, date);
-  if (date) assert.equal(dateOf(datedReference(date)), date);
+each("hidden_ids", ({ name, row, amount, may_hide }) => {
+  assert.equal(rules.mayHide(row, BigInt(amount)), may_hide, name);
 });
 
 each("agreements", (one) => assert.deepEqual(agreed(one.witnesses, one.faults) ?? null, one.agreed));

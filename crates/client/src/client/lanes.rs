@@ -85,6 +85,17 @@ impl Client {
             return Ok(Rows { top, closed });
         }
 
+        let client = self.since(self.began());
+        loop {
+            if let Some(rows) = client.rows_if_whole(account, earlier).await? {
+                return Ok(rows);
+            }
+        }
+    }
+
+    /// Each lane has a read of its own. If an opening settles between two, one may show the row that it cut, and the other
+    /// not yet its own. They then hold less than the first read said, and this returns nothing.
+    async fn rows_if_whole(&self, account: Address, earlier: &Rows) -> Result<Option<Rows>, Error> {
         let rules = self.rules(account);
         let mut closed = earlier.closed.clone();
         closed.retain(|row| rules.spare(row) == 0);
@@ -101,7 +112,10 @@ impl Client {
 
         closed.extend(rows.into_iter().flatten());
         closed.sort_by_key(Row::lane);
-        Ok(Rows { top, closed })
+        let held: u128 = closed.iter().map(|row| rules.spare(row)).sum();
+        let is_whole =
+            closed.len() == usize::from(top.lane()) || held >= balance.counters.held.into();
+        Ok(is_whole.then_some(Rows { top, closed }))
     }
 
     /// The row of a lane below the highest, unless that lane is not open. It reads until witnesses agree.

@@ -39,8 +39,8 @@ impl Wallet {
     pub async fn pay(&self, payment: Payment) -> Result<Verified<Receipt>, Error> {
         let wallet = self.timed(1);
         let payments = slice::from_ref(&payment);
-        let synced = wallet.vet(payments, self.opened_at).await?;
-        let (signed, new) = wallet.sign_first(1, payments, synced).await?;
+        let vet = || wallet.vet(payments, self.opened_at);
+        let (signed, new) = wallet.vet_and_sign(payments, vet).await?;
         let sequence = signed[0].transfer.sequence;
         if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
             wallet.check_lane().await?;
@@ -185,7 +185,7 @@ impl Wallet {
         let open = self.open_keys(payments).await?;
         let synced = self.vet(payments, self.opened_at).await?;
         let vetted = synced.as_ref().map(|synced| synced.tally);
-        self.sign_first(0, payments, synced).await?;
+        self.check_signable(payments, synced).await?;
         let tally = self.transact(|books| Ok(books.tally()?)).await?;
         let mut vetted = vetted.or(tally).unwrap_or_default().next;
 
@@ -196,12 +196,15 @@ impl Wallet {
             vetted = self
                 .transact(move |books| Ok(books.past_own(vetted)?))
                 .await?;
-            let synced = self.vet_from(vetted, run, self.opened_at).await?;
             // The first review passed over these, and the transfer that made one void may be that very row.
             let passed_over = run.iter().filter(|it| open.contains(&it.key));
             let passed_over: Vec<_> = passed_over.cloned().collect();
-            self.vet(&passed_over, self.opened_at).await?;
-            let (signed, count) = self.sign_first(run.len(), run, synced).await?;
+            let vet = || async {
+                let synced = self.vet_from(vetted, run, self.opened_at).await?;
+                self.vet(&passed_over, self.opened_at).await?;
+                Ok(synced)
+            };
+            let (signed, count) = self.vet_and_sign(run, vet).await?;
             *new += count;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);
             self.send_through(sequences.clone().max().unwrap_or(0))

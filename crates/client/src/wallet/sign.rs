@@ -18,8 +18,9 @@ impl Wallet {
     /// transfer for each payment. Sends nothing new. Fails if a [review](Self::review) leaves a doubt.
     pub async fn sign(&self, payments: &[Payment]) -> Result<Vec<SignedTransfer>, Error> {
         let wallet = self.timed(payments.len());
-        let synced = wallet.vet(payments, 0).await?;
-        let (signed, _) = wallet.sign_first(payments.len(), payments, synced).await?;
+        let (signed, _) = wallet
+            .vet_and_sign(payments, || wallet.vet(payments, 0))
+            .await?;
         Ok(signed)
     }
 
@@ -37,21 +38,44 @@ impl Wallet {
         Ok(lantern_protocol::Digest::of(&[&signature.0]))
     }
 
-    /// Signs the first `count` of `payments`, but only if all of them could settle. Also says how many were new.
+    /// Signs `payments` once `vet` has found them unpaid. Also says how many were new.
+    ///
+    /// A review passes over a row that is pending or held. If any process makes one void meanwhile, it is made again, since
+    /// the transfer that did so may be that very payment.
+    pub(super) async fn vet_and_sign<F: Future<Output = Result<Option<Synced>, Error>>>(
+        &self,
+        payments: &[Payment],
+        vet: impl Fn() -> F,
+    ) -> Result<(Vec<SignedTransfer>, usize), Error> {
+        loop {
+            let voids = self.transact(|books| Ok(books.voids()?)).await?;
+            let synced = vet().await?;
+            let is_stale = move |books: &Transaction<'_>| Ok(books.voids()? != voids);
+            let (signed, new) = self
+                .sign_unless(payments.len(), payments, synced, is_stale)
+                .await?;
+            if signed.len() == payments.len() {
+                return Ok((signed, new));
+            }
+        }
+    }
+
+    /// Fails if any of `payments` could not settle, and signs nothing.
+    pub(super) async fn check_signable(
+        &self,
+        payments: &[Payment],
+        synced: Option<Synced>,
+    ) -> Result<(), Error> {
+        self.sign_unless(0, payments, synced, |_| Ok(false))
+            .await
+            .map(drop)
+    }
+
+    /// Signs the first `count` of `payments`, but only if all of them could settle. Also says how many were new. It returns
+    /// no transfers if `is_stale`, which is asked under the outbox's lock.
     ///
     /// `synced` is the read after which the caller found them unpaid. Any time may have passed since, so nothing is
     /// signed if another task or process has meanwhile moved the outbox past a transfer from elsewhere.
-    pub(crate) async fn sign_first(
-        &self,
-        count: usize,
-        payments: &[Payment],
-        synced: Option<Synced>,
-    ) -> Result<(Vec<SignedTransfer>, usize), Error> {
-        self.sign_unless(count, payments, synced, |_| Ok(false))
-            .await
-    }
-
-    /// As [`Self::sign_first`], but returns no transfers if `is_stale`, which is asked under the outbox's lock.
     async fn sign_unless(
         &self,
         count: usize,

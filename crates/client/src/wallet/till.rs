@@ -5,7 +5,7 @@
 
 use super::{Fate, Payment, Sent, Wallet, send::held, thaw::unfinished};
 use crate::{Error, format_money};
-use lantern_protocol::{Millis, Receipt, SignedTransfer, Transfer, Verified};
+use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
 use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, calls_off};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::time::sleep;
@@ -220,8 +220,4 @@ fn since_epoch() -> Duration {
 
 fn now() -> u64 {
     since_epoch().as_secs()
-}
-
-pub(super) fn now_ms() -> Millis {
-    since_epoch().as_millis() as Millis
 }

@@ -117,6 +117,8 @@ pub struct Ledger {
     pub withheld: Vec<Transfer>,
     /// Transfers that settle just before the next that a gateway is sent.
     pub rivals: Vec<Transfer>,
+    /// An opening that settles once its lane has been read. Reads of the lane below wait for that.
+    pub opens_once_read: Option<Transfer>,
     /// The query of every subscription.
     pub subscriptions: Vec<String>,
 }

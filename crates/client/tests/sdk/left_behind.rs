@@ -5,11 +5,14 @@ use crate::{
     thawing::{left_behind, settle},
     wallet::{Scene, payment},
 };
-use lantern_client::{Cancellation, Error, Payment, Thaw, Wallet, dated_reference};
+use futures_util::future::{join_all, maybe_done};
+use lantern_client::{Cancellation, Error, Payment, Thaw, Wallet};
 use lantern_protocol::{Reference, SignedTransfer, Transfer};
-use lantern_wallet_rules::{CLOCK_SLACK, date_of};
 use std::{
-    iter, slice,
+    future::poll_fn,
+    pin::pin,
+    slice,
+    task::Poll,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -213,18 +216,9 @@ async fn an_id_behind_the_rival_of_a_refund_is_paid_once() {
 }
 
 #[tokio::test]
-async fn beside_a_deadlock_only_an_old_id_that_the_lane_can_afford_needs_consent() {
+async fn beside_a_deadlock_only_an_id_that_the_lane_can_afford_needs_consent() {
     let scene = Scene::thawing();
     deadlock(&scene, scene.elsewhere(0, 20));
-    let invoice = |ahead| {
-        let now = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        let reference = dated_reference(now + ahead, rand::random());
-        Payment {
-            reference,
-            ..payment(15, &format!("order {reference}"))
-        }
-    };
-    let old = invoice(0);
     let wallet = scene.open(&[Honest]).await;
     let unnamed = Payment {
         key: None,
@@ -233,48 +227,20 @@ async fn beside_a_deadlock_only_an_old_id_that_the_lane_can_afford_needs_consent
     wallet.pay(unnamed).await.unwrap();
     wallet.pay(payment(101, "large")).await.unwrap();
 
-    // The folder remembers when it saw the lane closed.
-    let (new, uuid) = (invoice(CLOCK_SLACK), invoice(CLOCK_SLACK).reference);
-    let wallet = scene.open(&[Honest]).await;
-    wallet.pay(new).await.unwrap();
-    wallet.pay(payment(15, &uuid.to_string())).await.unwrap();
-    for doubted in [old, payment(99, "small")] {
-        let refused = wallet.pay(doubted.clone()).await;
-        assert!(matches!(refused, Err(Error::MayBeHeld(0))), "{refused:?}");
-        wallet.not_paid_before().pay(doubted).await.unwrap();
-    }
-}
-
-/// The latest date that a wallet believes just now.
-fn dated_ahead() -> Reference {
-    let now = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    dated_reference(now + CLOCK_SLACK, rand::random())
-}
-
-/// Bug Z491.
-#[tokio::test]
-async fn a_stamp_that_looks_dated_does_not_hide_the_date_of_its_id() {
-    let scene = Scene::thawing();
-    deadlock(&scene, scene.elsewhere(0, 20));
-    let wallet = scene.open(&[Honest]).await;
-    wallet.thaw(Thaw::default()).await.unwrap();
-
-    let stamped = || payment(15, &dated_ahead().to_string()).stamped(scene.fake.sender);
-    let unlucky = iter::repeat_with(stamped).find(|it| date_of(it.reference, "").is_some());
-    let unlucky = unlucky.unwrap();
-    // Under another id, the same reference is no stamp, and its date counts.
-    let control = Payment {
-        key: stamped().key,
-        ..unlucky.clone()
-    };
-    let refused = wallet.pay(control).await;
+    let doubted = payment(99, "small");
+    let refused = wallet.pay(doubted.clone()).await;
     assert!(matches!(refused, Err(Error::MayBeHeld(0))), "{refused:?}");
-    wallet.pay(unlucky).await.unwrap();
+    wallet.not_paid_before().pay(doubted).await.unwrap();
+}
+
+/// A version 7 UUID from a minute hence.
+fn dated_ahead() -> Reference {
+    let date = UNIX_EPOCH.elapsed().unwrap().as_millis() + 60_000;
+    format!("{date:012x}70008000000000000000").parse().unwrap()
 }
 
 /// Bug Z490. A signature has no time, so this one stands for one from before the thaw, of an order that was dated too late.
 #[tokio::test]
-#[should_panic(expected = "paid in both lanes")]
 async fn an_order_that_its_shop_dated_ahead_is_paid_once() {
     let scene = Scene::thawing();
     deadlock(&scene, scene.elsewhere(0, 20));
@@ -316,4 +282,56 @@ async fn a_row_that_becomes_void_between_two_runs_is_paid_once() {
     let paying = wallet.pay_all(&list, |_| settle(&scene, theirs.transfer));
     let outcome = paying.await.map(drop);
     assert_eq!(times_paid(&scene, &rent(&scene)), 1, "{outcome:?}");
+}
+
+/// Bug Z560. One process stands still at each of its first waits in turn, while another makes its held row void.
+#[tokio::test]
+async fn a_row_that_another_process_makes_void_is_paid_once() {
+    let stop_after = async |waits: usize| {
+        let scene = Scene::thawing();
+        let wallet = scene.open(&[Honest]).await;
+        let queue = [payment(20, "a"), payment(11, "b"), rent(&scene)];
+        let queue = wallet.sign(&queue).await.unwrap();
+        let theirs = scene.sign(Transfer {
+            sequence: 0,
+            ..queue[2].transfer
+        });
+        scene.fake.ledger().locks = vec![queue[0], theirs];
+        scene.fake.ledger().contests = Contests::Deadlock;
+        wallet.thaw(Thaw::default()).await.unwrap();
+
+        let mut paying = pin!(maybe_done(wallet.pay(rent(&scene))));
+        let mut left = 0..waits;
+        poll_fn(|context| match paying.as_mut().poll(context) {
+            Poll::Pending if left.next().is_some() => Poll::Pending,
+            _ => Poll::Ready(()),
+        })
+        .await;
+        settle(&scene, theirs.transfer);
+        scene
+            .open(&[Honest])
+            .await
+            .thaw(Thaw::default())
+            .await
+            .unwrap();
+        paying.await;
+        assert_eq!(times_paid(&scene, &rent(&scene)), 1, "after {waits} waits");
+    };
+    join_all((0..4).map(stop_after)).await;
+}
+
+/// Bug Z561. Lanes 0, 1 and 3 are open. Lane 2 opens after its own read, and before that of lane 1, which it cuts.
+#[tokio::test]
+async fn an_opening_that_settles_between_two_reads_hides_no_hold() {
+    let scene = Scene::thawing();
+    let account = scene.fake.sender;
+    let opening = |lane, base| Transfer::opening(account.lane(lane), base);
+    settle(&scene, opening(1, 50));
+    settle(&scene, opening(3, 300));
+    scene.fake.ledger().opens_once_read = Some(opening(2, 100));
+
+    let client = scene.fake.client(&[Honest]).await;
+    let rows = client.rows(account, &Default::default()).await.unwrap();
+    let ends: Vec<_> = rows.closed.iter().map(|row| row.credited).collect();
+    assert_eq!(ends, [50, 100, 300]);
 }

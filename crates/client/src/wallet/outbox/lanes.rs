@@ -4,8 +4,8 @@
 //! the network has shown, rivals too, and the openings, refunds and call-offs that this folder has signed.
 
 use super::{Transaction, column};
-use crate::{Rows, Sent, wallet::till::now_ms};
-use lantern_protocol::{Millis, SignedTransfer, Transfer, encode};
+use crate::{Rows, Sent};
+use lantern_protocol::{SignedTransfer, Transfer, encode};
 use lantern_wallet_rules::{Known, Row, Rules, Standing, Till};
 use rusqlite::{OptionalExtension as _, Result, params};
 use std::ops::Range;
@@ -22,9 +22,8 @@ pub const LANES: &str = "
     CREATE TABLE IF NOT EXISTS tills (sequence INTEGER PRIMARY KEY, unasked_until INTEGER NOT NULL, expires INTEGER);
     CREATE INDEX IF NOT EXISTS held ON sent (sequence) WHERE fate = 'held';";
 
-/// When this folder had first read that each lane was closed. Not every outbox of version 7 has this.
-pub const CLOSINGS: &str =
-    "CREATE TABLE IF NOT EXISTS closings (lane INTEGER PRIMARY KEY, closed_by INTEGER NOT NULL);";
+/// Not every outbox of version 7 has this.
+pub const VOIDS: &str = "CREATE INDEX IF NOT EXISTS voids ON sent (sequence) WHERE fate = 'void';";
 
 impl Transaction<'_> {
     /// Adds a transfer, whose signature has been checked, to what is known.
@@ -70,11 +69,11 @@ impl Transaction<'_> {
         Ok(rows.optional()?.unwrap_or_default())
     }
 
-    /// A time by which the lane of a closed `row` was closed.
-    pub fn closed_by(&self, row: &Row) -> Result<Millis> {
-        let select = "SELECT closed_by FROM closings WHERE lane = ?";
-        let time = self.0.query_row(select, [row.lane()], |row| row.get(0));
-        Ok(time.optional()?.unwrap_or_else(now_ms))
+    /// How many rows are void. Each has freed its key.
+    pub fn voids(&self) -> Result<u64> {
+        self.0
+            .prepare_cached("SELECT count(*) FROM sent WHERE fate = 'void'")?
+            .query_row([], |row| row.get(0))
     }
 
     /// Takes in a read of every row, and what that shows of the payments in closed lanes. Says whether the slot of any of
@@ -102,9 +101,6 @@ impl Transaction<'_> {
 
         let mut has_settled = false;
         for row in &rows.closed {
-            self.0
-                .prepare_cached("INSERT OR IGNORE INTO closings VALUES (?, ?)")?
-                .execute(params![row.lane(), now_ms()])?;
             self.hold_before(row.sequences().end)?;
             // A release that knew nothing of lanes took every slot below the highest for settled.
             self.0

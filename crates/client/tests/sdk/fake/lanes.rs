@@ -116,8 +116,16 @@ pub(super) async fn read(
     Json(query): Json<LaneQuery>,
 ) -> Json<LaneProof> {
     fake.pass_read().await;
+    let is_above = |it: Transfer| it.lane().number == query.lane + 1;
+    while fake.ledger().opens_once_read.is_some_and(is_above) {
+        tokio::task::yield_now().await;
+    }
     let mut rows = fake.rows(query.account);
     let lane = query.account.lane(query.lane);
+    let opening = (fake.ledger().opens_once_read).take_if(|it| it.lane() == lane);
+    fake.ledger()
+        .settled
+        .extend(opening.map(|it| (it.slot(), it)));
     let row = rows.iter().find(|row| row.lane() == lane).copied();
     let top = rows.pop().unwrap();
     let counters = LaneCounters {
