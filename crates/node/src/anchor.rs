@@ -7,6 +7,7 @@ use crate::{
     Error,
     database::{Database, Problem},
     fair::Lane,
+    home,
     hub::{Hub, Work, spawn},
     trouble::Trouble,
     writer,
@@ -79,6 +80,12 @@ impl Line {
         let testimony = hub.witness.lock().testimony();
         let mut anchoring =
             Anchoring::new(testimony, hub.config.trust_disk, is_reload, rand::random());
+        if home::is_copy(&hub.config.store)? {
+            tracing::warn!(
+                "the store's files are copies, so this validator asks its peers before it votes"
+            );
+            anchoring.doubt_copy();
+        }
         let mut swap = None;
         loop {
             let Some((row, versions)) = self.ask(swap) else {
@@ -110,7 +117,10 @@ impl Line {
                     log.sync()?;
                     swap = Some(next);
                 }
-                Step::Hold(held) => return Ok(*held),
+                Step::Hold(held) => {
+                    home::mark(&hub.config.store)?;
+                    return Ok(*held);
+                }
                 Step::Left => return Err(Problem::Left.into()),
                 // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
                 Step::Yield => {

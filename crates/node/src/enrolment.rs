@@ -8,6 +8,7 @@ use crate::{
     database::{Database, Problem},
     disk::mend,
     files::{Files, declare_old, declare_unanchored, record},
+    home,
 };
 use lantern_net::KeyFile;
 use lantern_protocol::{Position, decode};
@@ -100,7 +101,12 @@ pub(crate) async fn may_found(config: &Config, files: &Files) -> Result<Option<D
 }
 
 /// Vouches for a store that is known to be whole. Returns the end of its log.
-pub(crate) async fn found(store: &Store, database: &mut Database) -> Result<u64, Error> {
+pub(crate) async fn found(
+    config: &Config,
+    store: &Store,
+    database: &mut Database,
+) -> Result<u64, Error> {
+    home::mark(&config.store)?;
     let mark = Mark::enrolling(rand::random());
     let end = record(store, &Record::Anchor(mark))?;
     (database.overwrite(Row::Held(mark.head_at(LogIndex(end)), 0))).await?;
@@ -137,7 +143,7 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     KeyFile::set_anchor(&config.key, Some(&name))?;
 
     if row.head().is_none() && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
-        witness.keep(Testimony::Word(found(&store, &mut database).await?));
+        witness.keep(Testimony::Word(found(config, &store, &mut database).await?));
         return Ok((name, Enrolled::Whole));
     }
     if end.is_some() {

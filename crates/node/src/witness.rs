@@ -262,7 +262,7 @@ fn is_ours(path: &Path) -> io::Result<bool> {
 }
 
 /// What tells a file from its copies. A deleted file's number is soon used again, so its time of birth counts too, if that is kept.
-fn identity(about: &Metadata) -> Vec<u8> {
+pub(crate) fn identity(about: &Metadata) -> Vec<u8> {
     let born = (about.created().ok()).and_then(|born| born.duration_since(UNIX_EPOCH).ok());
     encode(&(about.ino(), born.unwrap_or_default().as_nanos()))
 }

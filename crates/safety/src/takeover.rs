@@ -18,7 +18,7 @@
 //! A refusal proves nothing, so a liar's counts only as silence. Those of `f + 1` peers include an honest one, and begin a recovery.
 //! A peer need not vote in order to answer, and a payment needs as many peers. So a roll call holds up no payment for long.
 //!
-//! A successor on a whole copy of the store takes no fence, and so leaves no such trace. It cannot be told from a reboot.
+//! A successor on an exact clone of the disk takes no fence, and so leaves no such trace. It cannot be told from a reboot.
 
 use crate::{Record, Safety, WallTime};
 use lantern_protocol::{

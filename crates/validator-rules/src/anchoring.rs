@@ -88,6 +88,11 @@ impl Anchoring {
         }
     }
 
+    /// The store's files are copies. It claims the row and takes a fence, so that peers can stop the original.
+    pub fn doubt_copy(&mut self) {
+        self.standing = self.standing.max(Standing::Doubted);
+    }
+
     /// The worst that the anchor has shown of the log, so far.
     pub fn standing(&self) -> Standing {
         self.standing

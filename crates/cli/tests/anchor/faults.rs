@@ -296,10 +296,22 @@ async fn a_network_outlives_its_anchor_being_restored_and_then_emptied() {
 /// No peer ever dials the standby, so none holds a position that it signed.
 #[tokio::test]
 async fn a_row_that_is_restored_after_a_takeover_gives_no_second_receipt() {
+    restore_the_row_after_a_successor(false).await;
+}
+
+/// Bug Z400.
+#[tokio::test]
+async fn a_row_that_is_restored_after_a_move_gives_no_second_receipt() {
+    restore_the_row_after_a_successor(true).await;
+}
+
+async fn restore_the_row_after_a_successor(has_store: bool) {
     let (mut cluster, postgres) = anchored().await;
     cluster.signal(0, Signal::STOP);
     let _ports = cluster.copy_to_twin();
-    std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
+    if !has_store {
+        std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
+    }
     let key = Digest(key_file(0).key().address().0);
     postgres.sql(&format!(
         "CREATE TABLE backup AS SELECT * FROM lantern_anchors WHERE validator = '{key}'"

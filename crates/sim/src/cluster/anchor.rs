@@ -150,7 +150,10 @@ impl Cluster {
         let host = self.host_mut(validator);
         let is_reload = !matches!(loaded.load, Load::Start);
         let entropy = loaded.identity.entropy;
-        let anchoring = Anchoring::new(host.testimony, host.trusts_disk, is_reload, entropy);
+        let mut anchoring = Anchoring::new(host.testimony, host.trusts_disk, is_reload, entropy);
+        if host.is_copy {
+            anchoring.doubt_copy();
+        }
 
         // A snapshot of memory believes that it still holds the row.
         let believed = (loaded.restore.head()).filter(|_| matches!(loaded.load, Load::Memory(_)));
@@ -266,6 +269,7 @@ impl Cluster {
                 self.after(validator, self.conditions.sync, AnchorTask::Ask(Some(swap)));
             }
             Step::Hold(held) => {
+                host.is_copy = false;
                 let running = Hold::Running {
                     holder: held.holder,
                     is_asking: false,

@@ -259,16 +259,30 @@ fn a_break_during_a_recovery_begins_it_again_after_a_whole_quarantine() {
     joins(&mut cluster, 0);
 }
 
-/// Bug Z400. To the others, the copy's start was a reboot, and so is the sleeper's return.
+/// Bug Z400.
+#[test]
+fn a_restored_row_does_not_vouch_for_a_store_whose_copied_files_have_voted() {
+    wake_after_a_copy(Cluster::copy_files);
+}
+
+/// The limit that is left of Z400. To the others, an exact clone's start was a reboot, and so is the sleeper's return.
 #[test]
 #[should_panic(expected = "a second vote")]
 fn a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted() {
+    wake_after_a_copy(|_, _| {});
+}
+
+fn wake_after_a_copy(prepare: fn(&mut Cluster, Party)) {
     let mut cluster = anchored();
     let sleeper = Sleeper::new(&mut cluster);
     let copy = cluster.add_twin(0);
     cluster.roll_back(copy, cluster.disk(0).clone(), false);
+    prepare(&mut cluster, copy);
     cluster.cut(copy, 2);
     cluster.start(copy);
+    if !cluster.run_until(30_000, |it| it.count(copy, Event::Joined) > 0) {
+        cluster.mend(copy, 2);
+    }
     joins(&mut cluster, copy);
     cluster.divert(cluster.client(), copy);
     cluster.isolate(copy);

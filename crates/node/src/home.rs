@@ -1,0 +1,41 @@
+//! The file that tells an anchored store from a copy of its files. It holds its own [`identity`], which copying cannot keep.
+//!
+//! A copy must take a fence before it votes. Otherwise a restored row would vouch for the original, and no peer would object.
+
+use crate::witness::identity;
+use lantern_store::Error;
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write as _},
+    path::Path,
+};
+
+const NAME: &str = "home";
+
+/// Whether `store` was copied from one that had been [marked](mark).
+pub(crate) fn is_copy(store: &Path) -> Result<bool, Error> {
+    Ok(is_own(&store.join(NAME))? == Some(false))
+}
+
+/// Marks `store` as no copy. If it was one, its log now keeps it in doubt. A crash leaves at worst another doubt.
+pub(crate) fn mark(store: &Path) -> Result<(), Error> {
+    let path = store.join(NAME);
+    if is_own(&path)? == Some(true) {
+        return Ok(());
+    }
+    let write = || {
+        let mut file = File::create(&path)?;
+        file.write_all(&identity(&file.metadata()?))?;
+        file.sync_all()?;
+        File::open(store)?.sync_all()
+    };
+    write().map_err(|error| Error::of(&path, error))
+}
+
+/// Whether the file at `path` holds its own identity, if there is one.
+fn is_own(path: &Path) -> Result<Option<bool>, Error> {
+    match fs::read(path).and_then(|held| Ok(held == identity(&fs::metadata(path)?))) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        is_own => is_own.map(Some).map_err(|error| Error::of(path, error)),
+    }
+}
