@@ -20,6 +20,8 @@ Take A, B, C and a liar L. A enrols and restarts while C is dark, which must pay
 
 So peers could close it where all are upgraded and keep their disks, and it is not shown to be impossible. They would need a signed statement of enrolment, and another of leaving, which `lantern anchor leave --lost` must be able to give from this very key file. Neither is built.
 
+A plain mark at each peer is not enough. One that was dark while the key left its anchor would keep the mark, and refuse that key's next recovery from an empty disk. So the statement of leaving must be passed on.
+
 ## Tests
 
 `a_key_file_and_settings_from_before_enrolment_give_no_second_receipt`, in `cli/tests/anchor/faults.rs`, is expected to fail.

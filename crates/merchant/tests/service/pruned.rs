@@ -466,3 +466,30 @@ async fn the_word_that_a_payout_was_not_paid_does_not_approve_it() {
         "awaiting_approval"
     );
 }
+
+/// These books signed it for slot 1. Another copy paid it in slot 0, which left the lane nothing for ours.
+#[tokio::test]
+async fn a_payout_that_a_written_off_slot_made_void_is_not_signed_again() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    shop.committee.holds_transfers.send_replace(true);
+    // They wait for funds, and so are signed as one run.
+    for key in ["a", "b"] {
+        shop.withdraw(key, 20_000).await;
+    }
+    shop.pay(NO_REFERENCE, 1_000_000);
+    let seen = || shop.committee.seen.borrow().clone();
+    let own = eventually(async || seen().into_iter().find(|it| it.sequence == 1)).await;
+    shop.stop().await;
+    shop.committee
+        .certify(Transfer { sequence: 0, ..own }, now());
+    open_lane(&shop, 20_000);
+    prune_first_slot(&shop);
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    shop.start().await;
+
+    write_off(&shop).await;
+    // Transfers stay held, since this committee would certify the stopped run, funded or not.
+    let path = format!("/v1/payouts/{}", own.reference);
+    eventually(async || shop.get(&path).await.get("sequence")?.as_null()).await;
+    assert_in_doubt(&shop, &path).await;
+}
