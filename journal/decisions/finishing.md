@@ -1,7 +1,7 @@
 # Who finishes a stuck transfer
 
-> 2027-01-01, `7472f8a`. **Partly holds.** Two validators still finish stuck transfers in rotation, and are now called collectors. Their period is 200
-> ms, and [reads now go first](../incidents/what-senders-leave-behind.md).
+> 2027-01-01, `7472f8a`. **Partly holds.** Two validators still finish stuck transfers in rotation, and are now called collectors. [Their period is 100
+> ms](reads-under-attack.md), and [reads now go first](../incidents/what-senders-leave-behind.md).
 
 ## The problem
 With 1% of senders crashing, 1,500 transfers a second are left with locks at about 40 validators. As few as one of those

@@ -1,7 +1,7 @@
 //! Being a gateway by hand: a test chooses each batch, and who sees it.
 //!
 //! Time passes only while an answer is awaited, a few milliseconds as a rule. Validators finish a lock that
-//! stays open for 700 ms, so [isolate](Cluster::isolate) them to keep one open for longer.
+//! stays open for 350 to 700 ms, so [isolate](Cluster::isolate) them to keep one open for longer.
 
 use super::{Cluster, Party};
 use lantern_protocol::{
