@@ -149,14 +149,12 @@ impl Round {
         };
         if let Reply::Rejected(rejection @ (RequestError::Busy | RequestError::NotReady)) = reply {
             self.awaited[index].has_declined = true;
-            if rejection == RequestError::NotReady {
+            if self.quorum_at.is_none() && context.now >= self.issued + tuning::BUSY_BEFORE_RELAY {
+                // It may need a checkpoint to free its disk, or a seal to join. All who sign one must hear each other.
+                relay::offer(context, context.peers.up().collect());
+            } else if rejection == RequestError::NotReady {
                 // It may be waiting to hear from peers that it cannot reach.
                 relay::offer(context, vec![from]);
-            } else if self.quorum_at.is_none()
-                && context.now >= self.issued + tuning::BUSY_BEFORE_RELAY
-            {
-                // Its disk may be full. Only a checkpoint frees that, and all its signers must hear each other.
-                relay::offer(context, context.peers.up().collect());
             }
             return;
         }

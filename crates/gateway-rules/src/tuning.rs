@@ -215,8 +215,8 @@ pub mod round {
     use super::Duration;
     use lantern_core::Backoff;
 
-    /// If a batch has no quorum after this long, and a validator is still busy, all are offered a relay. One that only sheds
-    /// load is seldom busy for so long.
+    /// If a batch has no quorum after this long, and a validator is still busy or joining, all are offered a relay. One that only
+    /// sheds load is seldom busy for so long.
     pub const BUSY_BEFORE_RELAY: Duration = Duration(2_000);
 
     /// Votes count for this long. Validators keep a batch a little longer, for its certificate.

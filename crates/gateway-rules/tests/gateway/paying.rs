@@ -445,3 +445,14 @@ fn everyone_is_offered_a_relay_while_busy_validators_leave_no_quorum() {
     assert_eq!(offered(1), None);
     assert_eq!(offered(2), Some(vec![0, 1, 2, 3]));
 }
+
+/// They may need a seal in order to join, and its maker is one that votes.
+#[test]
+fn everyone_is_offered_a_relay_while_joining_validators_leave_no_quorum() {
+    let mut world = World::new(4, 20);
+    world.cast(0..2, Role::Joining);
+    world.submit(0, 1, many(&world, 1));
+    world.run(5_000);
+    let mut requests = world.requests();
+    assert!(requests.any(|(to, ask)| matches!(ask, Request::OfferToRelay(_)) && to.contains(&3)));
+}
