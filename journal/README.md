@@ -57,6 +57,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 |---|---|---|
 | [Telling a torn tail from damage](decisions/torn-or-damaged.md) | Why the write-ahead log is our own, and not a library's. | Holds |
 | [The gate](decisions/the-gate.md) | News that few validators hold is limited, and the rest get it bare, in seals. | Holds |
+| [One scheduler for fetches](decisions/one-fetch-scheduler.md) | Entries, blobs and pages of logs are asked for by one pure rule, which takes late answers. | Holds |
 | [A spent disk budget](decisions/spent-budget.md) | A validator that is out of room waits or overdraws, and never exits. | Holds |
 | [Who goes first on a busy validator](decisions/fair-queues.md) | Fair queueing by measured processor time. | Partly holds |
 | [Whoever causes work or holds memory pays for it](decisions/budgets.md) | Memory, connections and relayed messages are all charged to whoever causes them. | Holds |

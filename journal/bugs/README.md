@@ -260,7 +260,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z180](Z180-copies-make-a-disk-seem-full.md) |  | A liar's copies of one entry make a disk seem fuller than it is | Fixed |
 | [Z181](Z181-a-certificate-brings-its-batch.md) |  | A certificate or a receipt overruns the room by a whole batch | Fixed |
 | [Z182](Z182-requests-that-never-arrive.md) |  | A link that loses large requests keeps a validator behind | Fixed |
-| [Z183](Z183-requests-that-trickle.md) |  | A link that is very slow only towards the peer keeps a validator behind | Open |
+| [Z183](Z183-requests-that-trickle.md) |  | A link that is very slow only towards the peer keeps a validator behind | Fixed |
 | [Z185](Z185-a-loss-from-a-strangers-place.md) |  | A loss was recorded from a stranger's place, and the cursor skipped a payment | Fixed |
 | [Z186](Z186-a-lock-that-one-validator-holds.md) |  | A restored wallet missed a lock that one validator held, and froze its account | Partly fixed: the account thaws, where accounts can |
 | [Z191](Z191-no-way-back-one-release.md) |  | A validator cannot go back one release with its store | Open |
@@ -269,7 +269,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z194](Z194-every-gateway-hides-a-payment.md) |  | If every gateway hides a payment from a busy shop, its invoice expires | Fixed |
 | [Z200](Z200-power-cuts-in-quick-succession.md) |  | Power cuts in quick succession leave no time to pay | Fixed with anchors; a stated limit without |
 | [Z201](Z201-each-install-begins-the-doubt-again.md) |  | With checkpoints every few seconds, a rebooted validator may never vote | Fixed |
-| [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Partly fixed |
+| [Z205](Z205-a-link-that-closes-at-long-requests.md) |  | A link that is closed at each longer request keeps a validator behind | Fixed |
 | [Z217](Z217-tests-that-look-too-soon.md) |  | Tests of the demo and of the browser wallet looked too soon | Fixed |
 | [Z222](Z222-tests-that-failed-now-and-then.md) |  | Some tests' set-ups could fail now and then | Fixed |
 | [Z223](Z223-a-test-that-needed-a-fast-disk.md) |  | The test of an overtaken download needed a fast disk | Fixed |
@@ -281,7 +281,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Fixed |
 | [Z252](Z252-a-report-that-needs-a-checkpoint.md) |  | Two old disks did without a report that needed a checkpoint | Fixed |
 | [Z470](Z470-a-stock-with-no-padding.md) |  | A stock of certificates with no padding puts off checkpoints | Open |
-| [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Open |
+| [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Fixed |
 | [Z258](Z258-an-opening-time-that-is-yet-to-come.md) |  | An `opened_at` that was yet to come let a paid invoice expire | Fixed |
 | [Z261](Z261-a-download-that-was-put-off.md) |  | A download that was put off let two old disks spend twice | Fixed |
 | [Z262](Z262-a-prompt-report-that-cannot-be-followed.md) |  | Two old disks do without a prompt report whose feed they cannot follow | Fixed |

@@ -1,6 +1,6 @@
 # Z183: A link that is very slow only towards the peer keeps a validator behind
 
-> 2027-01-02, `d5ddf6d`. **Open.**
+> 2027-01-02, `d5ddf6d`. **Fixed** by [one scheduler for fetches](../decisions/one-fetch-scheduler.md), in the simulator. This page tells of the time before.
 
 ## How it showed
 
@@ -33,7 +33,7 @@ Nothing was changed.
 
 ## Tests
 
-`a_laggard_turns_to_a_gateway_even_if_its_trickling_links_are_open`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. The one before it passes, with the same links not counted as open.
+`a_laggard_turns_to_a_gateway_even_if_its_trickling_links_are_open`, in [`starved.rs`](../../crates/sim/tests/starved.rs), now passes. The one before it passes, with the same links not counted as open.
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # Z205: A link that is closed at each longer request keeps a validator behind
 
-> 2027-01-03, `3287250`. **Partly fixed.**
+> 2027-01-03, `3287250`. **Fixed** by [one scheduler for fetches](../decisions/one-fetch-scheduler.md), in the simulator. This page tells of the time before.
 
 ## How it showed
 
@@ -48,7 +48,7 @@ After a fetch is lost, as in a peer's crash, the next one to that peer may be re
 ## Tests
 
 In [`starved.rs`](../../crates/sim/tests/starved.rs), `a_laggard_turns_to_a_gateway_even_if_only_its_longer_requests_are_lost` and `it_catches_up_through_that_gateway_and_then_lets_it_go` fail without the fix.
-`no_fetch_is_relayed_to_a_peer_that_answers_fetches_late` guards Z14's. `a_laggard_turns_to_a_gateway_even_if_its_shortest_fetches_arrive` shows what is left, and is expected to fail.
+`no_fetch_is_relayed_to_a_peer_that_answers_fetches_late` guards Z14's. `a_laggard_turns_to_a_gateway_even_if_its_shortest_fetches_arrive` shows what is left, and now passes.
 
 ## The independent attack
 

@@ -1,6 +1,6 @@
 # Z255: A validator stays behind while every fetch takes over ten seconds
 
-> 2027-01-03, `a746bd6`. **Open.**
+> 2027-01-03, `a746bd6`. **Fixed** by [one scheduler for fetches](../decisions/one-fetch-scheduler.md), in the simulator. This page tells of the time before.
 
 ## How it showed
 
@@ -11,7 +11,7 @@ It kept up if fetches took 9 s, and caught up if polls were as late as fetches. 
 
 ## The cause
 
-Only the answer to the latest fetch from a peer is taken ([`fetcher.rs`](../../crates/validator-rules/src/follow/fetcher.rs)). A fetch is given 2 s, and the next leaves at most 8 s later. So each answer comes too late, and is dropped.
+Only the answer to the latest fetch from a peer is taken (`follow/fetcher.rs`). A fetch is given 2 s, and the next leaves at most 8 s later. So each answer comes too late, and is dropped.
 It still shows that the link carries fetches, so no gateway is asked. One would not help if the peer's disk is what is slow.
 
 ## The fix
@@ -25,7 +25,7 @@ Nothing was changed.
 
 ## Tests
 
-`a_laggard_catches_up_though_every_fetch_takes_fifteen_seconds`, in [`starved.rs`](../../crates/sim/tests/starved.rs), is expected to fail. The one before it passes, with fetches that take 9 s.
+`a_laggard_catches_up_though_every_fetch_takes_fifteen_seconds`, in [`starved.rs`](../../crates/sim/tests/starved.rs), now passes. The one before it passes, with fetches that take 9 s.
 
 ## The independent attack
 

@@ -50,3 +50,21 @@ Each ran once. `.` is a checkpoint, `-` a liar's turn, and `!` a lost honest tur
 | 10, with liars that list everything | `!!!-.-!!.-!!.!!-.-` | 2.3 MiB | 5.1 s |
 
 Four outages that each left 21 MiB of news took 3.6, 1.8, 3.9 and 3.1 s, with the gate and without it.
+
+Among 31, with one stranger and no liars' feeds, all twelve turns made a checkpoint. **Among 100 the same scene failed its test.** No vote stopped, and the peak log was 1.8 MiB. But no checkpoint came in eight turns, no payment was finished, and no read worked for three minutes afterwards.
+By arithmetic, a 160th of a core needs over 400 s to verify what the others had let in. We did not trace it.
+
+On real processes, four validators ran on a busy machine, with
+
+    lantern-lab bench --validators 4 --faulty 1:dark --wallets 100000 --rate 4000 --reads 2 --seconds 182 \
+        --checkpoint-turn-ms 3000 --checkpoint-kib 8192 --disk-budget-mib 512 --abuse siege
+
+| Validators of | Turns | Checkpoints | Times that each stopped voting | Payments' p99 | Reads' p99 |
+|---|---|---|---|---|---|
+| `f2658f26`, for 60 s | 20 | 3 | 6 | 25,952 ms | 22,544 ms |
+| `21e04bab` | 60 | 36 | 0 | 112 ms | 1,557 ms |
+
+Each of the three took 1.3 GiB of the stock in that second run. The checker found no violation in either.
+
+For honest recovery, `lantern-lab bench --validators 4 --wallets 400000 --rate 40000 --seconds 23 --outage 9` ran alternately on eight cores. `catch_up_s` was 1.02, 0.91, 1.14 on `f2658f26`, and 0.78, 0.98, 1.03 with the gate and [the fetch scheduler](one-fetch-scheduler.md).
+With `--seals`, seeds 1000 to 1389 had no violation beside hoarders, beside reboots and cramped disks, or beside lanes and sluggish readers.

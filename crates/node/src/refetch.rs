@@ -5,21 +5,19 @@
 //! after any install. No peer is trusted: a quorum signs a checkpoint, and a blob is named by its hash.
 
 use crate::Error;
-use futures_util::{StreamExt as _, future::join_all, stream::FuturesUnordered};
-use lantern_net::{Dialer, Frame, Reader, SendQueue};
+use futures_util::future::join_all;
+use lantern_net::{Connection, Dialer, Frame, SendQueue};
 use lantern_protocol::{
-    Checkpoint, Digest, Manifest, Network, Verify as _, decode, encode,
+    Checkpoint, Digest, Manifest, Network, ValidatorId, Verify as _, decode, encode,
+    time::Instant,
     wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use lantern_store::Store;
-use lantern_validator_rules::Snapshot;
-use rand::seq::IndexedRandom as _;
-use std::{
-    cell::RefCell,
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use lantern_validator_rules::{Asked, Need, Scheduler, Snapshot, Wants, choose_blob};
+use rand::seq::{IndexedRandom as _, SliceRandom as _};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::{
+    sync::mpsc,
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -42,11 +40,12 @@ pub(crate) async fn refetch(
     loop {
         let greetings = peers
             .iter()
-            .map(|peer| timeout(GREETING, Source::greet(peer, network)));
+            .map(|peer| timeout(GREETING, greet(peer, network)));
         let greeted = join_all(greetings).await.into_iter().flatten().flatten();
-        let (mut sources, shown): (Vec<_>, Vec<_>) = greeted.unzip();
+        let (connections, shown): (Vec<_>, Vec<_>) = greeted.unzip();
 
         if let Some(chosen) = choose(&ours.checkpoint, &shown, network.faults()) {
+            let mut sources = Sources::new(connections);
             let attempt = fetch_state(
                 store,
                 &mut sources,
@@ -89,7 +88,7 @@ fn choose<'a>(
 /// Returns whether the store now has the whole state. `fetched` names the chunks that earlier attempts asked for.
 async fn fetch_state(
     store: &Store,
-    sources: &mut [Source],
+    sources: &mut Sources,
     manifest: Digest,
     fetched: &mut BTreeSet<Digest>,
 ) -> Result<bool, Error> {
@@ -104,95 +103,144 @@ async fn fetch_state(
     // The disk has no room for a part of each checkpoint that has come and gone.
     let chunks = BTreeSet::from_iter(chunks);
     blobs.retain(|name| chunks.contains(name) || !fetched.contains(name))?;
-    let mut missing = VecDeque::new();
+    let mut missing = BTreeSet::new();
     for name in chunks {
         if blobs.get(&name)?.is_none() {
-            missing.push_back(name);
+            missing.insert(name);
         }
     }
     fetched.extend(&missing);
     fetch_blobs(store, sources, missing).await
 }
 
-/// Returns whether all came. A blob stays in the queue until it has, so a source that stalls holds up nothing.
+/// Returns whether all came, before every source had refused or hung up.
 async fn fetch_blobs(
     store: &Store,
-    sources: &mut [Source],
-    missing: VecDeque<Digest>,
+    sources: &mut Sources,
+    missing: BTreeSet<Digest>,
 ) -> Result<bool, Error> {
-    let missing = RefCell::new(missing);
-    let next = || {
-        let mut missing = missing.borrow_mut();
-        let name = missing.pop_front()?;
-        missing.push_back(name);
-        Some(name)
-    };
-    let draw_on = async |source: &mut Source| {
-        while let Some(name) = next()
-            && let Some(Reply::Blob(bytes)) = source.ask(Request::Blob(name)).await
-            && Digest::of(&[&bytes]) == name
-        {
-            store.blobs().put(&name, &bytes)?;
-            missing.borrow_mut().retain(|other| *other != name);
-        }
-        Ok::<_, Error>(())
-    };
+    let mut scheduler = Scheduler::new(sources.outboxes.len());
+    let began = std::time::Instant::now();
+    let now = || Instant(began.elapsed().as_millis() as u64);
+    sources.missing = missing;
 
-    let mut drawing: FuturesUnordered<_> = sources.iter_mut().map(draw_on).collect();
-    while !missing.borrow().is_empty()
-        && let Some(outcome) = drawing.next().await
-    {
-        outcome?;
-    }
-    Ok(missing.borrow().is_empty())
-}
-
-/// A connection to one peer.
-struct Source {
-    reader: Reader,
-    outbox: SendQueue,
-    asked: u64,
-    /// Stops the writer when dropped.
-    _writer: JoinSet<()>,
-}
-
-impl Source {
-    /// Connects, and learns the peer's checkpoint.
-    async fn greet(peer: &Dialer, network: &Network) -> Option<(Self, Option<Checkpoint>)> {
-        let connection = peer.connect().await.ok()?;
-        let (outbox, mut writer) = (SendQueue::new(1 << 16), JoinSet::new());
-        let queue = outbox.clone();
-        writer.spawn(async move { _ = connection.writer.drain(&queue).await });
-        let mut source = Self {
-            reader: connection.reader,
-            outbox,
-            asked: 0,
-            _writer: writer,
+    while !sources.missing.is_empty() && sources.outboxes.iter().any(Option::is_some) {
+        scheduler.expire(now(), false, |_, _| false);
+        scheduler.plan(now(), now(), Scheduler::places(false), sources);
+        let Ok(Some((peer, answer))) = timeout(PAUSE / 10, sources.answers.recv()).await else {
+            continue;
         };
-        let Reply::Checkpoint(shown) = source.ask(Request::Checkpoint).await? else {
-            return None;
+        let outbox = &mut sources.outboxes[usize::from(peer)];
+        let Some(ReplyFrame { id, reply }) = answer else {
+            *outbox = None;
+            continue;
         };
-        Some((source, shown.filter(|shown| shown.verify(network).is_ok())))
-    }
+        let Some(fetch) = scheduler.on_answer(peer, id) else {
+            continue;
+        };
 
-    async fn ask(&mut self, request: Request) -> Option<Reply> {
-        loop {
-            self.asked += 1;
-            let (id, request) = (self.asked, request.clone());
-            self.outbox.send(Frame::new(&RequestFrame { id, request }));
-
-            // An earlier question may have been given up, and be answered only now.
-            let reply = loop {
-                let answer: ReplyFrame = decode(&self.reader.next().await.ok()?).ok()?;
-                if answer.id == id {
-                    break answer.reply;
+        let name = fetch.names()[0];
+        match reply {
+            Reply::Blob(bytes) if Digest::of(&[&bytes]) == name => {
+                if sources.missing.remove(&name) {
+                    store.blobs().put(&name, &bytes)?;
                 }
-            };
-            match reply {
-                Reply::Rejected(RequestError::Busy) => sleep(PAUSE).await,
-                reply => return Some(reply),
+                scheduler.on_delivered(peer, &fetch, 1, now());
             }
+            Reply::Rejected(RequestError::Busy) => scheduler.on_delivered(peer, &fetch, 0, now()),
+            _ => *outbox = None,
         }
+    }
+    Ok(sources.missing.is_empty())
+}
+
+/// Connects, and learns the peer's checkpoint.
+async fn greet(peer: &Dialer, network: &Network) -> Option<(Connection, Option<Checkpoint>)> {
+    let mut connection = peer.connect().await.ok()?;
+    loop {
+        let (id, request) = (0, Request::Checkpoint);
+        connection
+            .writer
+            .write(&[Frame::new(&RequestFrame { id, request })])
+            .await
+            .ok()?;
+        let answer: ReplyFrame = decode(&connection.reader.next().await.ok()?).ok()?;
+        match answer.reply {
+            Reply::Rejected(RequestError::Busy) => sleep(PAUSE).await,
+            Reply::Checkpoint(shown) => {
+                return Some((
+                    connection,
+                    shown.filter(|shown| shown.verify(network).is_ok()),
+                ));
+            }
+            _ => return None,
+        }
+    }
+}
+
+/// The peers that have been greeted, by their places in that list, and the blobs that are wanted of them.
+struct Sources {
+    /// There is none for a peer that has refused or hung up.
+    outboxes: Vec<Option<SendQueue>>,
+    /// Each peer's last is `None`.
+    answers: mpsc::Receiver<(ValidatorId, Option<ReplyFrame>)>,
+    last_id: u64,
+    missing: BTreeSet<Digest>,
+    /// Hangs up when dropped.
+    _tasks: JoinSet<()>,
+}
+
+impl Sources {
+    fn new(connections: Vec<Connection>) -> Self {
+        let (sender, answers) = mpsc::channel(1);
+        let (mut outboxes, mut tasks) = (Vec::new(), JoinSet::new());
+        for (
+            Connection {
+                mut reader, writer, ..
+            },
+            peer,
+        ) in connections.into_iter().zip(0..)
+        {
+            let (outbox, sender) = (SendQueue::new(1 << 16), sender.clone());
+            outboxes.push(Some(outbox.clone()));
+            tasks.spawn(async move { _ = writer.drain(&outbox).await });
+            tasks.spawn(async move {
+                while let Ok(Ok(answer)) = reader.next().await.map(|bytes| decode(&bytes)) {
+                    _ = sender.send((peer, Some(answer))).await;
+                }
+                _ = sender.send((peer, None)).await;
+            });
+        }
+        Self {
+            outboxes,
+            answers,
+            last_id: 0,
+            missing: BTreeSet::new(),
+            _tasks: tasks,
+        }
+    }
+}
+
+impl Wants for Sources {
+    fn need(&self, peer: ValidatorId) -> Option<Need> {
+        self.outboxes[usize::from(peer)]
+            .as_ref()
+            .map(|_| Need::Much)
+    }
+
+    fn shuffle(&self, mut peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
+        peers.shuffle(&mut rand::rng());
+        peers
+    }
+
+    /// Nothing else is going on, so no peer is left idle.
+    fn ask(&mut self, peer: ValidatorId, _: usize, claimed: &BTreeSet<Digest>) -> Option<Asked> {
+        self.last_id += 1;
+        let name = choose_blob(self.missing.iter(), claimed, Some(self.last_id as usize))?;
+        let (id, request) = (self.last_id, Request::Blob(name));
+        (self.outboxes[usize::from(peer)].as_ref()?)
+            .send(Frame::new(&RequestFrame { id, request }));
+        Some(Asked::one(id, name))
     }
 }
 

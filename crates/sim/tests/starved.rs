@@ -311,8 +311,8 @@ impl Machine for Trickle {
     }
 }
 
-/// Checks that a laggard whose requests only trickle out catches up, or else turns to a gateway.
-fn turns_to_a_gateway(are_links_open: bool) {
+/// A laggard that has missed 400 payments, and whose requests only trickle out.
+fn trickling(are_links_open: bool) -> Cluster {
     let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
     cluster.list(cluster.client());
     cluster.isolate(LAGGARD);
@@ -337,7 +337,18 @@ fn turns_to_a_gateway(are_links_open: bool) {
     }
     cluster.heal();
     cluster.run(3_000);
+    cluster
+}
 
+#[test]
+fn a_laggard_whose_open_links_trickle_catches_up_through_a_gateway() {
+    let mut cluster = trickling(true);
+    catches_up_by_relay(&mut cluster, 400, 27_000);
+}
+
+/// Checks that such a laggard catches up, or else turns to a gateway.
+fn turns_to_a_gateway(are_links_open: bool) {
+    let mut cluster = trickling(are_links_open);
     offer_relays_for(&mut cluster, 30_000);
     let settled = cluster.validator(LAGGARD).status().settled;
     assert!(
@@ -351,9 +362,8 @@ fn a_laggard_whose_requests_trickle_out_turns_to_a_gateway() {
     turns_to_a_gateway(false);
 }
 
-/// Bug Z183, which is open. Heartbeats still come, so the links count as open.
+/// Bug Z183. Heartbeats still come, so the links count as open.
 #[test]
-#[should_panic(expected = "it asked no gateway")]
 fn a_laggard_turns_to_a_gateway_even_if_its_trickling_links_are_open() {
     turns_to_a_gateway(true);
 }
@@ -414,9 +424,8 @@ fn a_laggard_turns_to_a_gateway_even_if_only_its_longer_requests_are_lost() {
     catches_up_through_a_sieve(90);
 }
 
-/// What is left of Z205. Its shortest fetches arrive, and each of those is followed by a longer one that does not.
+/// Z205. Its shortest fetches arrive, and each of those is followed by a longer one that does not.
 #[test]
-#[should_panic(expected = "it asked no gateway")]
 fn a_laggard_turns_to_a_gateway_even_if_its_shortest_fetches_arrive() {
     let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
     cluster.list(cluster.client());
@@ -439,6 +448,23 @@ fn a_laggard_turns_to_a_gateway_even_if_its_shortest_fetches_arrive() {
     );
 }
 
+/// Plays a gateway that relays, until the laggard has `settled` so many. That must take less than `span`.
+fn catches_up_by_relay(cluster: &mut Cluster, settled: u64, span: Millis) {
+    let gateway = cluster.client();
+    let end = cluster.now() + span;
+    let mut ids = vec![];
+    while cluster.validator(LAGGARD).status().settled < settled {
+        assert!(cluster.now() < end, "it is still behind");
+        ids.push(cluster.tell(gateway, [LAGGARD], cluster.offer_to_relay()));
+        for id in ids.clone() {
+            while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(id, cluster.now()) {
+                ids.push(cluster.tell(gateway, [relayed.statement.to], Request::Relayed(relayed)));
+            }
+        }
+        cluster.run(100);
+    }
+}
+
 /// Only the first 40 entries need a gateway. Once its links carry fetches again, it asks none.
 #[test]
 fn it_catches_up_through_that_gateway_and_then_lets_it_go() {
@@ -455,18 +481,7 @@ fn it_catches_up_through_that_gateway_and_then_lets_it_go() {
     cluster.heal();
     cluster.run(3_000);
 
-    let end = cluster.now() + 20_000;
-    let mut ids = vec![];
-    while cluster.validator(LAGGARD).status().settled < 40 {
-        assert!(cluster.now() < end, "it is still behind");
-        ids.push(cluster.tell(gateway, [LAGGARD], cluster.offer_to_relay()));
-        for id in ids.clone() {
-            while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(id, cluster.now()) {
-                ids.push(cluster.tell(gateway, [relayed.statement.to], Request::Relayed(relayed)));
-            }
-        }
-        cluster.run(100);
-    }
+    catches_up_by_relay(&mut cluster, 40, 20_000);
 
     for peer in 1..4 {
         cluster.crash(peer);
@@ -545,9 +560,8 @@ fn a_laggard_catches_up_though_every_fetch_takes_nine_seconds() {
     catches_up_from_fetches_that_take(9_000);
 }
 
-/// Bug Z255, which is open. Each answer comes after the next fetch has left, and is dropped.
+/// Bug Z255. Each answer comes after the next fetch has left.
 #[test]
-#[should_panic(expected = "it is still behind")]
 fn a_laggard_catches_up_though_every_fetch_takes_fifteen_seconds() {
     catches_up_from_fetches_that_take(15_000);
 }

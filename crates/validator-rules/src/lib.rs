@@ -15,7 +15,7 @@
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
-//! | `jobs`, `room`, `budget` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. |
+//! | `jobs`, `room`, `budget`, `fetching` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. Whom to ask for what. |
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
 //! | `caller`, `disk`, `event`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
 
@@ -26,6 +26,7 @@ mod checkpoint;
 mod continuity;
 mod disk;
 mod event;
+mod fetching;
 mod finish;
 mod follow;
 mod interface;
@@ -49,6 +50,7 @@ pub use caller::{Caller, Connection, Source};
 pub use continuity::{Continuity, RowVersions};
 pub use disk::{Disk, DiskPressure, Snapshot, VotingReserve, read_entry};
 pub use event::Event;
+pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};
 pub use jobs::{Done, Job};
 pub use lantern_core::Time;
@@ -120,7 +122,7 @@ impl Machine for Validator {
             }
             Input::Reply(peer, answer) => {
                 let now = self.replica.now().steady;
-                self.net.on_heard(peer, &answer.reply, now);
+                self.net.on_heard(peer, answer.id, now);
                 self.on_answer(peer, answer.into_inner());
             }
             Input::Synced(index) => {

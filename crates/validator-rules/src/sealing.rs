@@ -19,7 +19,7 @@ use super::{
     jobs::{Gathered, Job, WantedLeaves},
     net::Net,
     replica::Replica,
-    tuning::{follow::FETCH_TIMEOUT, gate::SEALED_PER_MILLI},
+    tuning::{fetching::FETCH_TIMEOUT, gate::SEALED_PER_MILLI},
 };
 use lantern_protocol::{
     Entry, EntryId, Seal, SealClaim, SealOffer, Signature, Signed, Transfer, ValidatorId,

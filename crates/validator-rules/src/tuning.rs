@@ -170,10 +170,41 @@ pub mod net {
     pub const SHOWN_BURST: Duration = Duration(3_000);
 }
 
+/// Asking peers for entries, blobs and pages of their logs.
+pub mod fetching {
+    use super::Duration;
+    use lantern_core::Backoff;
+
+    /// So many fetches at once fill far links, and still leave time for votes. As many late ones are waited for at each peer.
+    pub const MAX_FETCHES: usize = 8;
+
+    /// A validator that is not voting has nothing better to do, and runs this many times as many fetches at once.
+    pub const IDLE_FETCH_FACTOR: usize = 3;
+
+    /// After this long, a fetch no longer counts towards the number under way, so stalling peers cannot take every place.
+    pub const SLOW_FETCH: Duration = Duration(500);
+
+    /// After this long, what a fetch asked for may be asked of another peer. A late answer is still taken.
+    pub const FETCH_TIMEOUT: Duration = Duration(2_000);
+
+    /// Or after this long, while the answer waits in our own queue. It has a limit since a Byzantine peer can lengthen its
+    /// own answers' wait, by sending much else.
+    pub const UNREAD_TIMEOUT: Duration = Duration(10_000);
+
+    /// How long a peer that delivered nothing is left alone.
+    pub const FETCH_BACKOFF: Backoff = Backoff {
+        first: Duration(500),
+        longest: Duration(8_000),
+    };
+
+    /// How many entries one fetch asks for. A peer starts at the least, so that a stall holds up little, and doubles it
+    /// by delivering.
+    pub const FETCH_WINDOW: std::ops::RangeInclusive<usize> = 4..=256;
+}
+
 /// Following peers' feeds.
 pub mod follow {
     use super::Duration;
-    use lantern_core::Backoff;
     use lantern_protocol::Millis;
 
     /// How often each feed is polled as a rule. Nearly every entry is in every feed, so in a large committee it is
@@ -206,41 +237,9 @@ pub mod follow {
     /// Senders can make certificates slow, and must not be able to delay catching up by more than this.
     pub const MAX_FETCH_DELAY: Duration = Duration(1_000);
 
-    /// So many fetches at once fill far links, and still leave time for votes.
-    pub const MAX_FETCHES: usize = 8;
-
-    /// A validator that is not voting has nothing better to do, and runs this many times as many fetches at once.
-    pub const IDLE_FETCH_FACTOR: usize = 3;
-
-    /// After this long, a fetch no longer counts towards the number under way, so stalling peers cannot take every place.
-    pub const SLOW_FETCH: Duration = Duration(500);
-
-    /// After this long, what a fetch asked for may be asked of another peer. A late answer is still taken.
-    pub const FETCH_TIMEOUT: Duration = Duration(2_000);
-
-    /// Or after this long, while the answer waits in our own queue. It has a limit since a Byzantine peer can lengthen its
-    /// own answers' wait, by sending much else.
-    pub const UNREAD_TIMEOUT: Duration = Duration(10_000);
-
-    /// That longer timeout holds only while answers keep us busy: while many wait, and for this long after a slow one has
+    /// An unread answer's longer timeout holds only while answers keep us busy: while many wait, and for this long after a slow one has
     /// brought news. On a starved machine, the next may take seconds.
     pub const BUSY_AFTER_ANSWER: Duration = Duration(5_000);
-
-    /// A hedge that is answered and read within this time shows that we are not starved. It is over a round trip across the world.
-    pub const PROMPT_HEDGE: Duration = Duration(1_000);
-
-    /// How long a peer that delivered nothing is left alone.
-    pub const FETCH_BACKOFF: Backoff = Backoff {
-        first: Duration(500),
-        longest: Duration(8_000),
-    };
-
-    /// Failures are counted only until the backoff is at its longest, so that four deliveries clear any record.
-    pub const MAX_FAILURES: u32 = 4;
-
-    /// How many entries one fetch asks for. A peer starts at the least, so that a stall holds up little, and doubles it
-    /// by delivering.
-    pub const FETCH_WINDOW: std::ops::RangeInclusive<usize> = 4..=256;
 
     /// The bytes a millisecond of fetched entries with no news that are remembered: once for all peers in common, and
     /// once again in equal parts. As many bytes of certified sets are, in equal parts. It bounds the memory that they take.
@@ -528,9 +527,6 @@ pub mod checkpoint {
     /// How many shards a build may fall behind its pace before it stops yielding the processor to votes.
     pub const BUILD_SLACK_SHARDS: usize = 32;
 
-    /// How many blobs are downloaded at once. Each is over a megabyte, so these fill far links.
-    pub const MAX_DOWNLOADS: usize = 12;
-
     /// With no new blob for this long, look for another checkpoint. It is three fetches' timeouts.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration(6_000);
 
@@ -549,9 +545,6 @@ pub mod checkpoint {
 
     /// So many missing receipts earn their peer, and that wait, another millisecond.
     pub const BACKFILL_PER_MILLI: u64 = 5;
-
-    /// How often an archive asks a peer for its log in vain, before it installs a checkpoint without that.
-    pub const BACKFILL_ASKS: u8 = 3;
 
     /// For how many turns we hope to make a checkpoint of our own, before we download one for want of a few peers' feeds.
     pub const TURNS_BEFORE_DOWNLOAD: u64 = 4;

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, fs, path::Path};
 const LAYERS: &[&[&str]] = &[
     &["caller", "disk", "event", "tuning", "weight", "witness"],
     &["replica"],
-    &["jobs", "room", "budget"],
+    &["jobs", "room", "budget", "fetching"],
     &["interface"],
     &["net"],
     &["follow"],

@@ -16,6 +16,8 @@ struct Siege {
     turn: Millis,
     turns: u64,
     allowance: u64,
+    /// Answers are read with one core in so many.
+    slowdown: u64,
     /// How many batches each liar keeps listed for each victim, and how many strangers each deliver one in a second.
     listed: usize,
     strangers: usize,
@@ -30,6 +32,7 @@ const AMONG_FOUR: Siege = Siege {
     turn: 6_000,
     turns: 60,
     allowance: 512 << 10,
+    slowdown: 160,
     listed: 4,
     strangers: 8,
     flatters: false,
@@ -56,7 +59,9 @@ impl Siege {
         scene.cluster.conditions.latency = 300;
         scene.cluster.conditions.budget = Some(BUDGET);
         scene.cluster.conditions.file_system = Some(BUDGET + BUDGET / 7);
-        honest.iter().for_each(|&id| scene.cluster.starve(id, 160));
+        honest
+            .iter()
+            .for_each(|&id| scene.cluster.starve(id, self.slowdown));
         let start = scene.wall().next_multiple_of(turn) + turn - 1_000;
         scene.cluster.run(start - scene.wall());
 
@@ -186,6 +191,22 @@ fn a_siege_of_thirty_one_stops_no_vote() {
 
 #[test]
 #[ignore = "it takes minutes"]
+fn a_siege_of_a_hundred_with_twice_the_processor_stops_no_vote() {
+    Siege {
+        validators: 100,
+        turn: 30_000,
+        turns: 8,
+        allowance: 400 << 10,
+        slowdown: 80,
+        listed: 0,
+        strangers: 1,
+        ..AMONG_FOUR
+    }
+    .lay();
+}
+
+#[test]
+#[ignore = "it takes minutes, and fails: see journal/decisions/the-gate.md"]
 fn a_siege_of_a_hundred_stops_no_vote() {
     Siege {
         validators: 100,

@@ -10,24 +10,21 @@
 
 use crate::{
     disk::DiskPressure,
+    fetching::{Asked, Need, Scheduler, Wants},
     follow::Follower,
     net::Net,
     replica::Replica,
     room::Room,
-    tuning::{
-        checkpoint::{
-            BACKFILL_ASKS, BACKFILL_PER_MILLI, FIRST_TRY, LONGEST_BACKFILL, LONGEST_HOLD_BACK,
-            LONGEST_TURN,
-        },
-        follow::FETCH_TIMEOUT,
+    tuning::checkpoint::{
+        BACKFILL_PER_MILLI, FIRST_TRY, LONGEST_BACKFILL, LONGEST_HOLD_BACK, LONGEST_TURN,
     },
 };
 use lantern_protocol::{
-    Address, Position, ValidatorId,
+    Address, Digest, Position, ValidatorId, encode,
     wire::{Export, Request},
 };
 use lantern_safety::{Duration, Instant};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Debug, Default)]
 pub(super) struct Backfill {
@@ -42,6 +39,7 @@ struct Round {
     /// The peers that may have more.
     peers: VecDeque<Source>,
     turn: Option<Turn>,
+    scheduler: Scheduler,
     /// When a checkpoint waits no longer for room.
     ends: Instant,
     /// While a checkpoint waits for this round: until when it may.
@@ -53,8 +51,6 @@ struct Round {
 #[derive(Clone, Copy, Debug)]
 struct Source {
     peer: ValidatorId,
-    /// How often it has not answered.
-    misses: u8,
     turn_length: Duration,
 }
 
@@ -64,8 +60,8 @@ struct Turn {
     ends: Instant,
     /// Where its log ended at first.
     goal: Option<Position>,
-    /// The id of the request under way, and when it was sent. There is none once it has sent all.
-    asked: Option<(u64, Instant)>,
+    /// Whether it has sent all, or all that there is room for.
+    is_done: bool,
 }
 
 impl Backfill {
@@ -128,18 +124,21 @@ impl Backfill {
             round.wait_for_room(now);
         }
 
+        let stalled = round
+            .scheduler
+            .expire(now, true, |peer, id| net.is_unread(peer, id));
         if let Some(turn) = &round.turn {
-            if let Some((id, asked_at)) = turn.asked {
+            if !turn.is_done {
                 let mut source = turn.source;
-                let patience = FETCH_TIMEOUT * (1 << source.misses);
-                if now >= asked_at + patience && !net.is_unread(source.peer, id) {
-                    let is_kept = round.holds_until.is_none() || source.misses + 1 < BACKFILL_ASKS;
-                    source.misses = (source.misses + 1).min(BACKFILL_ASKS);
+                if stalled.contains(&source.peer) {
+                    let is_kept =
+                        round.holds_until.is_none() || !round.scheduler.keeps_failing(source.peer);
                     round.peers.extend(is_kept.then_some(source));
                 } else if now >= turn.ends || round.is_out_of_time(now) {
                     source.turn_length = (source.turn_length * 2).min(LONGEST_TURN);
                     round.peers.push_back(source);
                 } else {
+                    self.ask(replica, net);
                     return false;
                 }
             }
@@ -155,8 +154,9 @@ impl Backfill {
             }
             return round.is_comparing;
         }
-        let next =
-            (round.peers.iter()).position(|source| !is_full && net.reaches(source.peer, now));
+        let is_ready =
+            |peer| !is_full && net.reaches(peer, now) && round.scheduler.is_free(peer, now);
+        let next = round.peers.iter().position(|source| is_ready(source.peer));
         if let Some(source) = next.and_then(|place| round.peers.remove(place)) {
             let from = self.cursor(replica, follower, source.peer);
             self.exported.insert(source.peer, from);
@@ -164,8 +164,9 @@ impl Backfill {
                 source,
                 ends: now + source.turn_length,
                 goal: None,
-                asked: Some(ask(replica, net, source.peer, from)),
+                is_done: false,
             });
+            self.ask(replica, net);
         }
         false
     }
@@ -179,37 +180,79 @@ impl Backfill {
         id: u64,
         page: Export,
     ) {
-        let is_awaited = |turn: &&mut Turn| {
-            turn.source.peer == peer && turn.asked.is_some_and(|asked| asked.0 == id)
-        };
+        let now = replica.now().steady;
         let Some(round) = &mut self.round else {
             return;
         };
-        let Some(turn) = round.turn.as_mut().filter(is_awaited) else {
+        let Some(fetch) = round.scheduler.on_answer(peer, id) else {
             return;
         };
+        round.scheduler.on_delivered(peer, &fetch, 1, now);
+
+        // A late page counts even once its peer's turn has ended, unless another copy has come first.
+        let from = self.exported[&peer];
+        if fetch.names() != [name_of_page(peer, from)] {
+            return self.ask(replica, net);
+        }
+        let turn = round
+            .turn
+            .as_mut()
+            .filter(|turn| turn.source.peer == peer && !turn.is_done);
+
         let mut found = 0;
         for entry in page.entries {
             if replica.disk_pressure() == DiskPressure::Full || !room.admits(replica, &entry) {
                 // That is not the peer's fault, so it is asked for this page again.
-                round.peers.push_back(turn.source);
-                turn.asked = None;
-                return round.wait_for_room(replica.now().steady);
+                if let Some(turn) = turn {
+                    round.peers.push_back(turn.source);
+                    turn.is_done = true;
+                }
+                return round.wait_for_room(now);
             }
             let toll = replica.toll_on_usual_traffic();
             if replica.admit_fetched(peer, &entry, toll).is_err() {
-                // Its news will come in a seal or in the checkpoint. The request stays open, to time out and be made again.
-                return;
+                // Its news will come in a seal or in the checkpoint. Until then we back off.
+                return round.scheduler.on_delivered(peer, &fetch, 0, now);
             }
             found += replica.learn_late(entry, peer);
         }
-        let earned = Duration(found / BACKFILL_PER_MILLI);
-        (turn.ends, round.ends) = (turn.ends + earned, round.ends + earned);
+        self.exported.insert(peer, page.until);
 
-        let from = self.exported.insert(peer, page.until);
-        let goal = *turn.goal.get_or_insert(page.end);
-        let has_more = from != Some(page.until) && !page.until.has_reached(goal);
-        turn.asked = has_more.then(|| ask(replica, net, peer, page.until));
+        let earned = Duration(found / BACKFILL_PER_MILLI);
+        round.ends = round.ends + earned;
+        let is_last = |goal| from == page.until || page.until.has_reached(goal);
+        if let Some(turn) = turn {
+            turn.ends = turn.ends + earned;
+            turn.is_done = is_last(*turn.goal.get_or_insert(page.end));
+            self.ask(replica, net);
+        } else if is_last(page.end) {
+            round.peers.retain(|source| source.peer != peer);
+        }
+    }
+
+    /// Asks the peer whose turn it is for its next page, if it may be asked.
+    fn ask(&mut self, replica: &Replica, net: &mut Net) {
+        if let Some(Round {
+            turn: Some(turn),
+            scheduler,
+            ..
+        }) = &mut self.round
+            && !turn.is_done
+        {
+            let (peer, now) = (turn.source.peer, replica.now().steady);
+            let from = self.exported[&peer];
+            scheduler.plan(
+                now,
+                now,
+                1,
+                &mut WantedPage {
+                    replica,
+                    net,
+                    peer,
+                    from,
+                },
+            );
+        }
     }
 }
 
@@ -217,13 +260,13 @@ impl Round {
     fn new(replica: &Replica) -> Self {
         let source = |peer| Source {
             peer,
-            misses: 0,
             turn_length: FIRST_TRY,
         };
         let peers = replica.shuffle(replica.others()).into_iter();
         Self {
             peers: peers.map(source).collect(),
             turn: None,
+            scheduler: Scheduler::new(replica.network().size()),
             ends: replica.now().steady + LONGEST_BACKFILL,
             holds_until: None,
             is_comparing: false,
@@ -249,8 +292,30 @@ impl Round {
     }
 }
 
-fn ask(replica: &Replica, net: &mut Net, peer: ValidatorId, from: Position) -> (u64, Instant) {
-    let id = net.new_id();
-    net.ask_at_once(replica, peer, id, Request::Export(from));
-    (id, replica.now().steady)
+struct WantedPage<'a> {
+    replica: &'a Replica,
+    net: &'a mut Net,
+    peer: ValidatorId,
+    from: Position,
+}
+
+impl Wants for WantedPage<'_> {
+    fn need(&self, peer: ValidatorId) -> Option<Need> {
+        (peer == self.peer).then_some(Need::Urgent)
+    }
+
+    fn shuffle(&self, peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
+        peers
+    }
+
+    fn ask(&mut self, peer: ValidatorId, _: usize, _: &BTreeSet<Digest>) -> Option<Asked> {
+        let id = self.net.new_id();
+        self.net
+            .ask_at_once(self.replica, peer, id, Request::Export(self.from));
+        Some(Asked::one(id, name_of_page(peer, self.from)))
+    }
+}
+
+fn name_of_page(peer: ValidatorId, from: Position) -> Digest {
+    Digest::of(&[&encode(&(peer, from))])
 }

@@ -6,18 +6,16 @@
 use super::choice::{Try, on_show};
 use crate::{
     event::Event,
-    follow::{Fetcher, Follower, fetches_at_once},
+    fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob},
+    follow::Follower,
     jobs::{Job, Stored},
     net::Net,
     replica::Replica,
-    tuning::{
-        checkpoint::{DOWNLOAD_TIMEOUT, MAX_DOWNLOADS},
-        follow::FETCH_TIMEOUT,
-    },
+    tuning::{checkpoint::DOWNLOAD_TIMEOUT, fetching::FETCH_TIMEOUT},
 };
 use lantern_protocol::{Checkpoint, Digest, ValidatorId, wire::Request};
 use lantern_safety::Instant;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug)]
 pub(super) struct Download {
@@ -29,10 +27,10 @@ pub(super) struct Download {
     /// The blobs still to fetch: the manifest, and then its chunks.
     missing: BTreeSet<Digest>,
     /// Those of them that are being checked and written.
-    storing: BTreeSet<Digest>,
+    storing: BTreeMap<Digest, Fetch>,
     /// How many chunks there are, once the manifest has come.
     chunks: Option<usize>,
-    fetchers: Vec<Fetcher>,
+    scheduler: Scheduler,
     progressed_at: Instant,
 }
 
@@ -43,13 +41,9 @@ impl Download {
             checkpoint,
             as_try,
             refusers: BTreeSet::new(),
-            storing: BTreeSet::new(),
+            storing: BTreeMap::new(),
             chunks: None,
-            fetchers: replica
-                .network()
-                .validators()
-                .map(|_| Fetcher::default())
-                .collect(),
+            scheduler: Scheduler::new(replica.network().size()),
             progressed_at: replica.now().steady,
         }
     }
@@ -101,14 +95,14 @@ impl Download {
     pub fn fetch_blobs(&mut self, replica: &mut Replica, net: &mut Net, follower: &Follower) {
         let now = replica.now().steady;
 
-        // A peer can keep its own answer unread. That is our doing only while other blobs keep us busy.
         let is_busy = now < self.progressed_at + FETCH_TIMEOUT
             || !self.storing.is_empty()
             || net.is_backed_up(replica);
-        for (fetcher, peer) in self.fetchers.iter_mut().zip(0..) {
-            if fetcher.expire(now, |id| is_busy && net.is_unread(peer, id)) {
-                replica.count(Event::Stalled);
-            }
+        for _ in self
+            .scheduler
+            .expire(now, is_busy, |peer, id| net.is_unread(peer, id))
+        {
+            replica.count(Event::Stalled);
         }
 
         // It can be dropped only while no blob is being stored, so a steady trickle must not keep one there.
@@ -116,54 +110,24 @@ impl Download {
             return;
         }
 
-        let prompt = self
-            .fetchers
-            .iter()
-            .filter(|fetcher| fetcher.is_prompt(now));
-        let free_fetches = fetches_at_once(replica, MAX_DOWNLOADS)
-            .saturating_sub(prompt.count() + self.storing.len());
-        let claimed: BTreeSet<_> = self.fetchers.iter().flat_map(Fetcher::claimed).collect();
-        let is_unclaimed = |name: &&Digest| !claimed.contains(name) && !self.storing.contains(name);
-        let holders = (self.as_try.as_ref()).map_or(&[][..], |under_way| &under_way.holders);
-        let mut wanted: Vec<_> = self
-            .missing
-            .iter()
-            .filter(is_unclaimed)
-            .take(free_fetches + holders.len())
-            .copied()
-            .collect();
-        let mut spare = wanted.split_off(free_fetches.min(wanted.len()));
-        let unstored = self.missing.difference(&self.storing).next().copied();
-
-        // Byzantine holders can claim the manifest or the last chunks in turn, until the download is given up and begun again.
-        // So once nothing has come for a while, the free places are for blobs that are claimed already.
-        if !is_busy && wanted.len() < free_fetches {
-            let again = self
-                .missing
-                .iter()
-                .cycle()
-                .take(free_fetches - wanted.len());
-            wanted.splice(..0, again.copied());
-        }
-
-        for peer in replica.shuffle(replica.others()) {
-            // A holder is never left idle in its try, even if others sit on every place and every blob.
-            let for_holder = || holders.contains(&peer).then(|| spare.pop().or(unstored))?;
-
-            // A peer with a newer checkpoint may still have this one, since it keeps that until it starts on the next.
-            let theirs = follower
-                .checkpoint_of(peer)
-                .map(|theirs| theirs.claim.state.transfers);
-            let fetcher = &mut self.fetchers[usize::from(peer)];
-            if theirs >= Some(self.checkpoint.claim.state.transfers)
-                && fetcher.is_free(now)
-                && let Some(name) = wanted.pop().or_else(for_holder)
-            {
-                let id = net.new_id();
-                fetcher.begin(id, vec![name], now);
-                net.ask_at_once(replica, peer, id, Request::Blob(name));
-            }
-        }
+        // A blob is about two thirds of the longest answer with entries.
+        let places = Scheduler::places(replica.rejects_batches().is_none()) * 3 / 2;
+        let mut wants = WantedBlobs {
+            replica,
+            net,
+            follower,
+            transfers: self.checkpoint.claim.state.transfers,
+            holders: (self.as_try.as_ref()).map_or(&[], |under_way| &under_way.holders),
+            missing: &self.missing,
+            storing: &self.storing,
+            is_busy,
+        };
+        self.scheduler.plan(
+            now,
+            now,
+            places.saturating_sub(self.storing.len()),
+            &mut wants,
+        );
     }
 
     /// Takes a peer's answer to a request for a blob: its bytes, or nothing if it refused. Returns whether a blob came.
@@ -175,18 +139,20 @@ impl Download {
         id: u64,
         bytes: Option<Vec<u8>>,
     ) -> bool {
-        let fetcher = &mut self.fetchers[usize::from(peer)];
-        let Some(&[name]) = fetcher.answered(id).as_deref() else {
+        let Some(fetch) = self.scheduler.on_answer(peer, id) else {
             return false;
         };
         let Some(bytes) = bytes else {
-            fetcher.record_delivery(1, 0, replica.now().steady);
+            self.scheduler
+                .on_delivered(peer, &fetch, 0, replica.now().steady);
             self.refusers.insert(peer);
             return false;
         };
         self.refusers.remove(&peer);
 
-        if self.missing.contains(&name) && self.storing.insert(name) {
+        let name = fetch.names()[0];
+        if self.missing.contains(&name) && !self.storing.contains_key(&name) {
+            self.storing.insert(name, fetch);
             let job = match self.chunks {
                 None => Job::store_manifest(peer, name, bytes, replica.snapshot_state().manifest),
                 Some(_) => Job::store_chunk(peer, name, bytes),
@@ -204,12 +170,13 @@ impl Download {
         name: Digest,
         stored: Stored,
     ) -> bool {
-        if !self.storing.remove(&name) {
+        let Some(fetch) = self.storing.remove(&name) else {
             return false;
-        }
+        };
 
         let is_right = !matches!(stored, Stored::Wrong);
-        self.fetchers[usize::from(peer)].record_delivery(1, is_right.into(), now);
+        self.scheduler
+            .on_delivered(peer, &fetch, is_right.into(), now);
         if is_right {
             self.missing.remove(&name);
             self.progressed_at = now;
@@ -220,5 +187,50 @@ impl Download {
             self.missing = missing.into_iter().collect();
         }
         true
+    }
+}
+
+struct WantedBlobs<'a> {
+    replica: &'a Replica,
+    net: &'a mut Net,
+    follower: &'a Follower,
+    /// How many the checkpoint has.
+    transfers: u64,
+    /// In a try, the peers that showed it.
+    holders: &'a [ValidatorId],
+    missing: &'a BTreeSet<Digest>,
+    storing: &'a BTreeMap<Digest, Fetch>,
+    /// Whether blobs are coming.
+    is_busy: bool,
+}
+
+impl Wants for WantedBlobs<'_> {
+    fn need(&self, peer: ValidatorId) -> Option<Need> {
+        // A peer with a newer checkpoint may still have this one, since it keeps that until it starts on the next.
+        let theirs = self.follower.checkpoint_of(peer)?.claim.state.transfers;
+        // A holder is never left idle in its try.
+        let need = if self.holders.contains(&peer) {
+            Need::Urgent
+        } else {
+            Need::Much
+        };
+        (theirs >= self.transfers).then_some(need)
+    }
+
+    fn shuffle(&self, peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
+        self.replica.shuffle(peers.into_iter())
+    }
+
+    fn ask(&mut self, peer: ValidatorId, _: usize, claimed: &BTreeSet<Digest>) -> Option<Asked> {
+        let id = self.net.new_id();
+        let unstored = self
+            .missing
+            .iter()
+            .filter(|name| !self.storing.contains_key(name));
+        let anyway = (!self.is_busy || self.holders.contains(&peer)).then_some(id as usize);
+        let name = choose_blob(unstored, claimed, anyway)?;
+        self.net
+            .ask_at_once(self.replica, peer, id, Request::Blob(name));
+        Some(Asked::one(id, name))
     }
 }

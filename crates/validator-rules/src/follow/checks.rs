@@ -3,7 +3,7 @@
 //! Most are in our notes, or have settled here lately. For the rest we fetch the entries that the offer names, from its maker,
 //! whatever the gate will say of them.
 
-use super::Notes;
+use super::notes::Notes;
 use crate::replica::Replica;
 use lantern_protocol::{Entry, EntryId, Millis, SealOffer, Slot, Transfer};
 use lantern_safety::Proven;

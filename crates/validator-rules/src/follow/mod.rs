@@ -24,29 +24,27 @@
 //! An entry that few peers list must pass the gate (`replica/gate.rs`). If it cannot, it is only noted (`notes.rs`), and stays lacking.
 
 mod checks;
-mod fetcher;
 mod listers;
 mod notes;
 mod peer;
+mod wanted;
 
-pub(super) use fetcher::{Fetcher, fetches_at_once};
+pub(super) use wanted::FetchPolicy;
 
 use super::{
     disk::DiskPressure,
     event::Event,
+    fetching::Scheduler,
     interface::Audience,
     net::Net,
     replica::Replica,
-    tuning::follow::{
-        BUSY_AFTER_ANSWER, CROWDING_PAUSE, FEW_LACKING, MAX_FETCHES, SAVE_CURSORS_INTERVAL,
-        SEARCHED_PER_MILLI, SLOW_FETCH, WASTE_PER_MILLI,
-    },
+    tuning::follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
 };
 use crate::weight::entry_weight;
 use checks::Check;
 use lantern_core::RateLimit;
 use lantern_protocol::{
-    CertifiedSet, Checkpoint, Digest, Entry, EntryId, Position, SealOffer, Signed, ValidatorId,
+    Checkpoint, Entry, Position, SealOffer, Signed, ValidatorId,
     wire::{MAX_FRAME, Page, Pushed, Request},
 };
 use lantern_safety::{Cursors, Duration, Instant};
@@ -54,17 +52,7 @@ use listers::Listers;
 use notes::Notes;
 use peer::Peer;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// What checkpoints need from fetching just now.
-#[derive(Debug)]
-pub(super) struct FetchPolicy {
-    /// A checkpoint is on its way that will make fetching entries needless.
-    pub is_paused: bool,
-    /// The peers whose entries a cut depends on.
-    pub urgent_peers: Vec<ValidatorId>,
-    /// The peers whose cuts may name an entry that we pass over now.
-    pub proposers: Vec<ValidatorId>,
-}
+use wanted::WantedEntries;
 
 #[derive(Debug)]
 pub(super) struct Follower {
@@ -76,6 +64,7 @@ pub(super) struct Follower {
     saved_transfers: u64,
     /// Until when answers count as keeping us busy.
     busy_until: Instant,
+    scheduler: Scheduler,
     listers: Listers,
     notes: Notes,
     /// Each peer's latest offer of a seal, until it is signed.
@@ -96,6 +85,7 @@ impl Follower {
             saved_at: Instant::ZERO,
             saved_transfers: 0,
             busy_until: Instant::ZERO,
+            scheduler: Scheduler::new(replica.network().size()),
             listers: Listers::new(replica.hasher().clone()),
             notes: Notes::default(),
             checks: BTreeMap::new(),
@@ -174,7 +164,7 @@ impl Follower {
 
     /// Whether a fetch with this `id` is under way from `peer`.
     pub fn awaits(&self, peer: ValidatorId, id: u64) -> bool {
-        self.peer(peer).fetcher.awaits(id)
+        self.scheduler.awaits(peer, id)
     }
 
     /// Whether `peer`'s feed is of no use to us until we have its checkpoint.
@@ -255,44 +245,38 @@ impl Follower {
     pub fn fetch_lacking(&mut self, replica: &mut Replica, net: &mut Net, policy: &FetchPolicy) {
         let now = replica.now().steady;
 
-        // A peer can keep its own answer unread. That is our doing only while other answers keep us busy.
         let is_busy = now < self.busy_until || net.is_backed_up(replica);
-        for peer in replica.others() {
-            let fetcher = &mut self.peer_mut(peer).fetcher;
-            if fetcher.expire(now, |id| is_busy && net.is_unread(peer, id)) {
-                replica.count(Event::Stalled);
-                self.peer_mut(peer).list_again();
-                self.search_again();
-            }
+        for peer in self
+            .scheduler
+            .expire(now, is_busy, |peer, id| net.is_unread(peer, id))
+        {
+            replica.count(Event::Stalled);
+            self.peer_mut(peer).list_again();
+            self.search_again();
         }
         if replica.disk_pressure() == DiskPressure::Full || policy.is_paused {
             return;
         }
 
-        for (&maker, check) in &self.checks {
-            let feed = &mut self.peers[usize::from(maker)];
-            if !check.is_complete()
-                && replica.is_seal_fresh(check.issued)
-                && feed.fetcher.is_free(now)
-            {
-                let (id, ids) = (net.new_id(), check.lacking().take(feed.fetcher.window()));
-                let ids: Vec<_> = ids.collect();
-                feed.fetching.clear();
-                feed.fetcher.begin(id, ids.clone(), now);
-                net.ask_at_once(replica, maker, id, Request::Fetch(ids));
-            }
-        }
-
-        // Byzantine peers can claim an entry in turn, and stall. That only delays catching up, but it could spoil every
-        // cut. So what a cut depends on, and is late, is asked of whoever lists it, claimed or not.
-        for &peer in &policy.urgent_peers {
-            let feed = self.peer(peer);
-            if feed.fetcher.is_free(now) && feed.is_ahead_since(now - SLOW_FETCH) {
-                self.fetch_from(replica, net, peer, &BTreeSet::new(), false);
-            }
-        }
-
-        self.fetch_unclaimed(replica, net);
+        let places = Scheduler::places(replica.rejects_batches().is_none());
+        let heard_until = replica.heard_until();
+        let Self {
+            peers,
+            listers,
+            notes,
+            checks,
+            ..
+        } = self;
+        let mut wants = WantedEntries {
+            replica,
+            net,
+            policy,
+            peers,
+            listers,
+            notes,
+            checks,
+        };
+        self.scheduler.plan(now, heard_until, places, &mut wants);
     }
 
     /// A claim has ended with something undelivered. Every peer gets the same chance at that, or Byzantine ones with short
@@ -301,136 +285,6 @@ impl Follower {
         for peer in &mut self.peers {
             peer.search_at = Instant::ZERO;
         }
-    }
-
-    fn fetch_unclaimed(&mut self, replica: &mut Replica, net: &mut Net) {
-        let now = replica.now().steady;
-        let heard_until = replica.heard_until();
-        let is_due = |peer: &Peer| {
-            now >= peer.search_at && peer.fetcher.is_free(now) && peer.is_ahead_since(heard_until)
-        };
-
-        let under_way = self
-            .peers
-            .iter()
-            .filter(|peer| peer.fetcher.is_prompt(now))
-            .count();
-        let mut free_fetches = fetches_at_once(replica, MAX_FETCHES).saturating_sub(under_way);
-        if free_fetches == 0 || !self.peers.iter().any(is_due) {
-            return;
-        }
-
-        // A Byzantine peer can sit on an entry for as long as its claim lasts, and reads wait meanwhile. So when little
-        // is lacking, only a prompt fetch keeps us from asking another peer. When much is, answers are large and slow.
-        let mut claimed: BTreeSet<_> = self.peers.iter().flat_map(Peer::claimed).copied().collect();
-        let prompt = self
-            .peers
-            .iter()
-            .filter(|peer| peer.fetcher.is_prompt(heard_until));
-        let mut claimed_promptly: BTreeSet<_> = prompt.flat_map(Peer::claimed).copied().collect();
-
-        let mut claimed_lately: Option<BTreeSet<_>> = None;
-
-        // In any fixed order, a few Byzantine peers at the front could stall in turn, and nobody else be asked.
-        for peer in replica.shuffle(replica.others()) {
-            let binding = if self.peer(peer).lacking.len() <= FEW_LACKING {
-                &claimed_promptly
-            } else {
-                &claimed
-            };
-            if !is_due(self.peer(peer)) {
-                continue;
-            }
-            if self.fetch_from(replica, net, peer, binding, false)
-                || self.hedge(replica, net, peer, &mut claimed_lately)
-            {
-                claimed.extend(self.peer(peer).claimed());
-                if let Some(lately) = &mut claimed_lately
-                    && self.peer(peer).fetcher.binds_hedges(now)
-                {
-                    lately.extend(self.peer(peer).claimed());
-                }
-                claimed_promptly.extend(self.peer(peer).claimed());
-                free_fetches -= 1;
-                if free_fetches == 0 {
-                    break;
-                }
-            }
-        }
-    }
-
-    /// Asks `peer`, which has nothing else for us, for what overdue fetches claim. Returns whether it did.
-    ///
-    /// Their answers seem to wait in our own queue, but a Byzantine peer can fake that. So we find out. A hedge is for one entry,
-    /// and more follow only while `peer`'s answers are read promptly, which shows that we have the time for them.
-    fn hedge(
-        &mut self,
-        replica: &mut Replica,
-        net: &mut Net,
-        peer: ValidatorId,
-        claimed_lately: &mut Option<BTreeSet<Digest>>,
-    ) -> bool {
-        let now = replica.now().steady;
-        let is_sat_on =
-            |peer: &Peer| peer.fetcher.is_overdue(now) && peer.claimed().next().is_some();
-        if !self.peer(peer).fetcher.may_hedge(now) || !self.peers.iter().any(is_sat_on) {
-            return false;
-        }
-        let claimed = claimed_lately.get_or_insert_with(|| {
-            let binding = self
-                .peers
-                .iter()
-                .filter(|peer| peer.fetcher.binds_hedges(now));
-            binding.flat_map(Peer::claimed).copied().collect()
-        });
-        self.fetch_from(replica, net, peer, claimed, true)
-    }
-
-    /// Asks `peer` for entries that it lists, and that are not `claimed`. Returns whether there were any.
-    fn fetch_from(
-        &mut self,
-        replica: &mut Replica,
-        net: &mut Net,
-        peer: ValidatorId,
-        claimed: &BTreeSet<Digest>,
-        is_hedge: bool,
-    ) -> bool {
-        let now = replica.now().steady;
-        let is_crowding = replica.is_crowded_by(peer);
-        let feed = &mut self.peers[usize::from(peer)];
-
-        let window = if is_crowding {
-            1
-        } else if is_hedge {
-            feed.fetcher.hedge_window(now)
-        } else {
-            feed.fetcher.window()
-        };
-        let may_fetch = |replica: &Replica, id: &EntryId| {
-            let toll = || replica.toll_if_listed_by(self.listers.count(id));
-            self.notes.may_fetch(replica, peer, id, toll)
-        };
-        let (ids, roots) = choose_entries(replica, feed, window, claimed, may_fetch);
-        if ids.is_empty() {
-            // A list that is full of what has come since would hide that little is lacking.
-            (feed.lacking).retain(|lacking| !replica.feed().knows(&lacking.id));
-            let searched = feed.lacking.len() * replica.network().size();
-            feed.search_at = now + Duration((searched / SEARCHED_PER_MILLI) as u64);
-            return false;
-        }
-
-        let id = net.new_id();
-        feed.fetching = roots;
-        feed.fetcher.begin(id, ids.clone(), now);
-        if is_hedge {
-            feed.fetcher.mark_as_hedge(now);
-            feed.search_at = Instant::ZERO;
-        }
-        if is_crowding {
-            feed.fetcher.pause_until(now + CROWDING_PAUSE);
-        }
-        net.ask_at_once(replica, peer, id, Request::Fetch(ids));
-        true
     }
 
     /// Takes in the answer to a fetch. Returns whether it was awaited, so that there is now room for another.
@@ -444,16 +298,13 @@ impl Follower {
     ) -> bool {
         let now = replica.now().steady;
         let feed = &mut self.peers[usize::from(peer)];
-        let is_overdue = feed.fetcher.is_overdue(now);
-        let is_slow = !feed.fetcher.is_prompt(now);
-        feed.fetcher.judge_hedge(id, entries.len(), now);
-        let Some(asked) = feed.fetcher.answered(id) else {
+        let Some(fetch) = self.scheduler.on_answer(peer, id) else {
             return false;
         };
         let is_in_debt = now < feed.entries_paid_at && !policy.proposers.contains(&peer);
 
         let held_before = transfers_held(replica);
-        let mut undelivered: BTreeSet<_> = asked.iter().collect();
+        let mut undelivered: BTreeSet<_> = fetch.names().iter().collect();
         let mut has_left_out = false;
         let mut delivered = 0;
         let mut wasted_bytes = 0;
@@ -509,22 +360,19 @@ impl Follower {
             }
         }
 
-        if is_slow && transfers_held(replica) > held_before {
+        if !fetch.is_prompt(now) && transfers_held(replica) > held_before {
             self.busy_until = now + BUSY_AFTER_ANSWER;
         }
 
         let paid_at = now + self.charge_waste(wasted_bytes as u64, now);
-        let feed = self.peer_mut(peer);
+        let feed = &mut self.peers[usize::from(peer)];
         feed.entries_paid_at = feed.entries_paid_at.max(paid_at);
         if is_in_debt {
             // What it wasted even so was parked here, and not settled, so it could not be stepped over.
-            feed.fetcher.pause_until(paid_at);
+            self.scheduler.pause(peer, paid_at);
         }
 
-        feed.fetcher.record_delivery(asked.len(), delivered, now);
-        if is_overdue {
-            feed.fetcher.narrow_to(delivered / 2);
-        }
+        self.scheduler.on_delivered(peer, &fetch, delivered, now);
         if delivered == 0 {
             replica.count(Event::Stalled);
             feed.list_again();
@@ -552,73 +400,4 @@ impl Follower {
 /// How many transfers have settled or are parked.
 fn transfers_held(replica: &Replica) -> u64 {
     replica.safety().ledger().transfers() + replica.safety().parked().transfers()
-}
-
-/// Chooses at most `window` entries to fetch from one `feed`. Returns their ids, and the roots of their batches.
-fn choose_entries(
-    replica: &mut Replica,
-    feed: &mut Peer,
-    window: usize,
-    claimed: &BTreeSet<Digest>,
-    may_fetch: impl Fn(&Replica, &EntryId) -> bool,
-) -> (Vec<EntryId>, BTreeSet<Digest>) {
-    let heard_until = replica.heard_until();
-    let mut ids = Vec::new();
-    let mut roots = BTreeSet::new();
-    // For each chosen batch that we do not have: its entry's place in `ids`, and how many transfers that leaves out.
-    let mut new_batches = BTreeMap::new();
-
-    for lacking in &mut feed.lacking {
-        if lacking.fetch_at > heard_until || ids.len() == window {
-            break;
-        }
-        if replica.feed().knows(&lacking.id)
-            || claimed.contains(&lacking.id)
-            || ids.contains(&lacking.id)
-            || !may_fetch(replica, &lacking.id)
-        {
-            continue;
-        }
-
-        // One peer at a time for each batch, and one entry until we have the batch to judge the others by.
-        if let Some(certified_set) = &lacking.certified_set {
-            let root = certified_set.header.root;
-            let can_judge = replica.can_judge(certified_set);
-            if claimed.contains(&root) || (!can_judge && roots.contains(&root)) {
-                continue;
-            }
-            lacking.is_redundant =
-                can_judge && (lacking.is_redundant || replica.is_redundant(certified_set));
-            if lacking.is_redundant {
-                continue;
-            }
-
-            roots.insert(root);
-            if !can_judge {
-                new_batches.insert(
-                    certified_set.header,
-                    (ids.len(), certified_set.left_out.count()),
-                );
-            }
-        }
-        ids.push(lacking.id);
-    }
-    if new_batches.is_empty() {
-        return (ids, roots);
-    }
-
-    // In a backlog a batch has several entries, and each carries all of it. Take the one that certifies most, since
-    // it may make the others redundant.
-    for lacking in &feed.lacking {
-        if let Some(CertifiedSet { header, left_out }) = &lacking.certified_set
-            && let Some((place, fewest)) = new_batches.get_mut(header)
-            && left_out.count() < *fewest
-            && !replica.feed().knows(&lacking.id)
-            && may_fetch(replica, &lacking.id)
-        {
-            ids[*place] = lacking.id;
-            *fewest = left_out.count();
-        }
-    }
-    (ids, roots)
 }

@@ -1,6 +1,5 @@
 //! One peer's feed, as far as we have read it: polling for its list of entries, and passing over those with no news.
 
-use super::Fetcher;
 use crate::{
     event::Event,
     net::Net,
@@ -12,11 +11,11 @@ use crate::{
     },
 };
 use lantern_protocol::{
-    CertifiedSet, Checkpoint, Digest, EntryId, Listing, Position, Signed, ValidatorId,
+    CertifiedSet, Checkpoint, EntryId, Listing, Position, Signed, ValidatorId,
     wire::{MAX_PAGE, PAGE_SET_BYTES, Page, Pushed, Request},
 };
 use lantern_safety::{Duration, Instant};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 /// An entry that a peer lists, and that we did not hold.
 #[derive(Debug)]
@@ -42,6 +41,8 @@ pub(super) struct Peer {
     sweep_at: Instant,
     /// Until when its list is not searched again, since it had nothing to ask for.
     pub search_at: Instant,
+    /// Until when it is asked for nothing, since its entries fill the room for parking.
+    pub crowds_until: Instant,
 
     /// The id of the poll under way. A poll that is sent again keeps it, so a slow answer still counts.
     poll: Option<u64>,
@@ -56,9 +57,6 @@ pub(super) struct Peer {
     glance: Option<u64>,
     glanced_at: Instant,
 
-    pub fetcher: Fetcher,
-    /// The roots of the batches in its latest fetch.
-    pub fetching: BTreeSet<Digest>,
     /// When the waste that we remember from it is paid for: its entries, and its certified sets.
     pub entries_paid_at: Instant,
     certified_sets_paid_at: Instant,
@@ -104,12 +102,6 @@ impl Peer {
         self.lacking
             .front()
             .is_some_and(|oldest| oldest.fetch_at <= time)
-    }
-
-    /// The entries that it is being asked for, and the roots of their batches.
-    pub fn claimed(&self) -> impl Iterator<Item = &Digest> {
-        let ids = self.fetcher.claimed();
-        ids.iter().chain(self.fetching.iter().take(ids.len()))
     }
 
     /// Drops what it listed and did not deliver. It may have pruned that, or lost its disk, and a new page will say so.

@@ -7,6 +7,7 @@
 mod effects;
 mod long_answers;
 mod relays;
+mod unanswered;
 
 use super::{
     caller::{Return, Source},
@@ -29,6 +30,7 @@ use lantern_safety::{Duration, Instant, Pending};
 pub(crate) use long_answers::LongAnswers;
 use relays::Relays;
 use std::{cell::LazyCell, collections::BTreeSet};
+use unanswered::Unanswered;
 
 /// What a [`RelayPayload`] takes beside its request or reply: a tag and an id.
 const PAYLOAD_HEADER: usize = 9;
@@ -47,8 +49,7 @@ pub(super) struct Net {
     last_id: u64,
     /// When each peer last answered on its own link.
     heard_at: Vec<Instant>,
-    /// When each peer was first asked for entries, if it has sent none on its own link since, however late.
-    fetching_since: Vec<Option<Instant>>,
+    unanswered: Vec<Unanswered>,
     /// The answers that have arrived and wait in the driver's queue, by peer and id.
     unread: Vec<(ValidatorId, u64)>,
     /// The peers whose links are open, in rising order.
@@ -67,7 +68,7 @@ impl Net {
             last_id: first_id,
             // This gives every link time to come up.
             heard_at: vec![replica.now().steady; replica.network().size()],
-            fetching_since: vec![None; replica.network().size()],
+            unanswered: vec![Unanswered::default(); replica.network().size()],
             unread: Vec::new(),
             linked: Vec::new(),
             relays: Relays::default(),
@@ -126,12 +127,10 @@ impl Net {
         self.last_id
     }
 
-    /// `peer` has sent this `reply` on its own link.
-    pub fn on_heard(&mut self, peer: ValidatorId, reply: &Reply, now: Instant) {
+    /// `peer` has answered the request with this `id` on its own link.
+    pub fn on_heard(&mut self, peer: ValidatorId, id: u64, now: Instant) {
         self.heard_at[usize::from(peer)] = now;
-        if matches!(reply, Reply::Entries(_) | Reply::SharedEntries(_)) {
-            self.fetching_since[usize::from(peer)] = None;
-        }
+        self.unanswered[usize::from(peer)].on_answer(id, now);
     }
 
     pub fn set_unread(&mut self, answers: Vec<(ValidatorId, u64)>) {
@@ -172,12 +171,6 @@ impl Net {
             silence
         };
         now >= self.heard_at[usize::from(peer)] + silence && !self.has_unread(peer)
-    }
-
-    /// Whether `peer` has long answered no fetch, whatever else it answers. A link may carry polls, and lose all that is longer.
-    fn loses_fetches(&self, peer: ValidatorId, now: Instant) -> bool {
-        let is_long = |since| now >= since + SILENCE_ON_AN_OPEN_LINK;
-        self.fetching_since[usize::from(peer)].is_some_and(is_long) && !self.has_unread(peer)
     }
 
     fn has_unread(&self, peer: ValidatorId) -> bool {
@@ -233,16 +226,21 @@ impl Net {
 
     /// Asks a peer for its data. That reveals none of ours, so it need not wait for a sync.
     pub fn ask_at_once(&mut self, replica: &Replica, peer: ValidatorId, id: u64, request: Request) {
-        let is_fetch = matches!(request, Request::Fetch(_));
-        if is_fetch {
-            self.fetching_since[usize::from(peer)].get_or_insert(replica.now().steady);
+        let mut seems_lost = false;
+        if let Request::Fetch(ids) = &request {
+            let (now, unanswered) = (
+                replica.now().steady,
+                &mut self.unanswered[usize::from(peer)],
+            );
+            seems_lost = unanswered.on_fetch(id, ids.len(), now, replica.heard_until())
+                && !self.has_unread(peer);
         }
         let audience = Audience::One(peer);
         let relays = self.choose_relays(
             replica,
             audience,
             SILENCE,
-            is_fetch,
+            seems_lost,
             &LazyCell::new(|| payload_bytes(&request)),
         );
         self.queue.send(
@@ -299,13 +297,13 @@ impl Net {
     }
 
     /// Chooses and pays relays for a request of so many `bytes`, for each of `audience` that has kept this `silence`.
-    /// A fetch is also relayed to a peer that seems to get none.
+    /// A fetch is also relayed if it `seems_lost` already.
     fn choose_relays(
         &mut self,
         replica: &Replica,
         audience: Audience,
         silence: Duration,
-        is_fetch: bool,
+        seems_lost: bool,
         bytes: &LazyCell<usize, impl FnOnce() -> usize>,
     ) -> Vec<(ValidatorId, Return)> {
         let now = replica.now().steady;
@@ -315,9 +313,7 @@ impl Net {
         };
         let silent = peers.filter(|&peer| {
             let until = replica.heard_until();
-            peer != replica.me()
-                && (self.has_kept(silence, peer, until)
-                    || (is_fetch && self.loses_fetches(peer, until)))
+            peer != replica.me() && (self.has_kept(silence, peer, until) || seems_lost)
         });
 
         // The relays' rate limits may not cover every peer, and must not always be spent on the same dead ones.
