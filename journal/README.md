@@ -127,6 +127,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Proving the books](decisions/proving-the-books.md) | The shop names its payments, and validators say which a read counted. An invoice expires only on that proof. | Holds |
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [Ids across lanes](decisions/ids-across-lanes.md) | Why a small invoice needs its payer's word beside a deadlock. | Holds |
+| [Rosters](decisions/rosters.md) | Operators switch on a version, or move a validator, by ballots that no payment waits for. | Holds |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
 | [An emulated wide area](decisions/an-emulated-wide-area.md) | The lab delays and loses real packets, and times real SDK wallets and merchants. | Holds |

@@ -292,6 +292,8 @@ pub fn requests() -> Vec<Request> {
             },
         )),
         Request::Endorse(signed(3, checkpoint().claim)),
+        Request::Rosters(roster().rank()),
+        Request::Ballot(signed(3, roster().roster.ballot(7, Step::Commit))),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
     requests.extend(sealing());
@@ -343,13 +345,11 @@ pub fn asks() -> Vec<Vec<u8>> {
 }
 
 pub fn answers() -> Vec<Vec<u8>> {
-    let Certificate { header, mut votes } = certificate(
-        batch().batch.header(),
-        &[Shortfall {
-            run: 0,
-            accepted: 0,
-        }],
-    );
+    let shortfall = Shortfall {
+        run: 0,
+        accepted: 0,
+    };
+    let Certificate { header, mut votes } = certificate(batch().batch.header(), &[shortfall]);
 
     let held = vec![ReportedLock {
         signed: proof().first,
@@ -442,7 +442,8 @@ pub fn answers() -> Vec<Vec<u8>> {
         Reply::Rejected(RequestError::Invalid(Invalid::Root)),
     ];
 
-    (replies.into_iter().chain(read_replies()))
+    let later = read_replies().into_iter().chain(roster_replies());
+    (replies.into_iter().chain(later))
         .map(|reply| encode(&ReplyFrame { id: 1, reply }))
         .collect()
 }
@@ -478,6 +479,46 @@ fn read_replies() -> Vec<Reply> {
         ),
     ];
     lane_replies().into_iter().chain(others).collect()
+}
+
+/// A bond for roster 1.
+fn roster() -> ProvedRoster {
+    let previous = NETWORK.id();
+    let moved = Descriptor::new(&NETWORK, key(1), previous, "example.org:7400");
+    let roster = Roster {
+        number: 1,
+        previous,
+        protocol: Protocol::THAWS,
+        descriptors: vec![moved.expect("it is a validator's key")],
+    };
+    let (turn, step) = (7, Step::Back);
+    let sign = |signer| {
+        let Signed {
+            signer, signature, ..
+        } = signed(signer, roster.ballot(turn, step));
+        BallotSignature { signer, signature }
+    };
+    ProvedRoster {
+        signatures: (1..4).map(sign).collect(),
+        roster,
+        turn,
+        step,
+    }
+}
+
+fn roster_replies() -> [Reply; 2] {
+    let page = RosterPage {
+        rosters: vec![roster()],
+        rank: Rank::open(2),
+        approved: Some(Digest([3; 32])),
+        newest: Protocol(4),
+        is_voting: true,
+    };
+    let empty = borsh::BorshDeserialize::deserialize(&mut [0; 256].as_slice());
+    [
+        Reply::Rosters(page.into()),
+        Reply::RosterReport(empty.expect("zeros are a report"), roster().into()),
+    ]
 }
 
 fn lane_replies() -> [Reply; 2] {

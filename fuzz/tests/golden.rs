@@ -152,7 +152,7 @@ fn requests_keep_their_bytes() {
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
         WantCheckpoint WantSealed OfferSeal SignedSeal
-        ReportInDoubt LaneRead Lanes Blocked);
+        ReportInDoubt LaneRead Lanes Blocked Rosters Ballot);
     pin_kinds(
         WIRE,
         "requests",
@@ -183,7 +183,8 @@ fn replies_keep_their_bytes() {
     let name = names!(Reply: PartBarrier PartResult PartLaneResult Pushed
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
-        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell);
+        Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell
+        Rosters RosterReport);
     pin_kinds(
         WIRE,
         "replies",
@@ -241,6 +242,11 @@ fn envelopes_keep_their_bytes() {
 fn records_keep_their_bytes() {
     let proofs = requests().filter_map(|request| match request {
         Request::Proofs(proofs) => Some(Record::Proofs(proofs)),
+        Request::Ballot(signed) => Some(Record::Ballot(signed.statement)),
+        _ => None,
+    });
+    let rosters = seeds("answer").filter_map(|answer: ReplyFrame| match answer.reply {
+        Reply::RosterReport(_, latest) => Some(Record::Roster(latest)),
         _ => None,
     });
     let receipt = seeds("record").find_map(|record| match record {
@@ -271,11 +277,11 @@ fn records_keep_their_bytes() {
         Record::Learnt(seal.unwrap().into()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot);
     pin_kinds(
         STORE,
         "records",
-        seeds("record").chain(proofs).chain(others),
+        seeds("record").chain(proofs).chain(rosters).chain(others),
         name,
     );
 

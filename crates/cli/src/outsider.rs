@@ -2,7 +2,7 @@
 //! checked.
 
 use anyhow::{Context as _, Result, bail};
-use lantern_net::{Frame, NetworkFolder, Reader, SendQueue};
+use lantern_net::{Connection, Frame, NetworkFolder, Reader, SendQueue};
 use lantern_protocol::{
     ValidatorId, Verify as _, decode,
     wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
@@ -28,17 +28,21 @@ pub struct Outsider<'a> {
 impl<'a> Outsider<'a> {
     pub async fn connect(folder: &'a NetworkFolder, validator: ValidatorId) -> Result<Self> {
         let connection = folder.dialer(validator, None).connect().await?;
+        Ok(Self::new(folder, connection))
+    }
+
+    pub fn new(folder: &'a NetworkFolder, connection: Connection) -> Self {
         let outbox = SendQueue::new(1 << 16);
         let mut writer = JoinSet::new();
         let queue = outbox.clone();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
-        Ok(Self {
+        Self {
             folder,
             reader: connection.reader,
             outbox,
             asked: 0,
             _writer: writer,
-        })
+        }
     }
 
     pub async fn ask(&mut self, request: Request) -> Result<Reply> {

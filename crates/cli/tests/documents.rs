@@ -1,15 +1,16 @@
-//! Runs the examples of the README and of `docs/wallets.md`.
+//! Runs the examples of the README, `docs/wallets.md` and `docs/rosters.md`.
 
 #[path = "../../client/examples/pay.rs"]
 #[expect(dead_code, reason = "its `main` is for people")]
 mod example;
 mod harness;
 
-use harness::Net;
+use harness::{Net, Server::*, eventually, reserve_address};
 use std::{path::Path, process::Command};
 
 const README: &str = include_str!("../../../README.md");
 const WALLETS: &str = include_str!("../../../docs/wallets.md");
+const ROSTERS: &str = include_str!("../../../docs/rosters.md");
 
 /// The reserve that `lantern localnet` gives a reader of these pages.
 const AS_LOCALNET: &str = "--reserve 0.01";
@@ -73,4 +74,46 @@ async fn the_program_pays_once() {
             .unwrap();
     }
     assert_eq!(net.balance(net.address("shop")), 101_250);
+}
+
+#[test]
+fn a_validator_moves_as_the_guide_says_and_nobody_else_restarts() {
+    let [describe, approve_twice, open, fetch] = blocks(ROSTERS, "sh\n")[..] else {
+        panic!("the guide has other examples")
+    };
+    let mut net = Net::start(AS_LOCALNET);
+    let moved = reserve_address();
+    run(
+        &net,
+        &describe.replace("127.16.0.3:13503", &moved.to_string()),
+    );
+    run(&net, approve_twice);
+    eventually("the status is as in the guide", || {
+        let status = net.command("roster status").output().unwrap().stdout;
+        let status = String::from_utf8(status).unwrap();
+        let quoted = status
+            .lines()
+            .filter(|line| ROSTERS.contains(&format!("    {line}\n")));
+        quoted.count() == 2
+    });
+    run(&net, open);
+
+    net.kill(Validator(3));
+    let path = net.path("localnet/validators/3/validator.toml");
+    let mut config: lantern_node::Config = lantern_net::read_toml(&path).unwrap();
+    config.listen = moved;
+    config.save(&path).unwrap();
+    net.launch(Validator(3));
+
+    // The gateway now needs its vote, and a read needs the other two to follow it.
+    net.kill(Validator(0));
+    net.run(&format!("pay {} 5", net.address("bob"))).ok();
+    assert_eq!(net.balance(net.address("bob")), 100_000 + 5_00);
+    let status = net.run("roster status").ok();
+    assert_eq!(status["awaited"].as_array().unwrap().len(), 1, "{status}");
+
+    net.run("roster draft seat.json").fails("describe it again");
+    run(&net, fetch);
+    let folder = lantern_net::NetworkFolder::load(&net.path("localnet/network")).unwrap();
+    assert_eq!(folder.peers.validators[3], moved.to_string());
 }

@@ -219,3 +219,75 @@ async fn a_payment_that_is_cancelled_by_its_id_moves_nothing_and_the_history_add
     net.run("cancel --id rent").fails("PAID");
     assert_eq!(net.balance(shop), FUNDS + 1_000);
 }
+
+#[tokio::test]
+async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes() {
+    let mut net = Net::prepare("--reserve 0.10");
+    net.refound_without_lanes();
+    (0..4).for_each(|id| net.launch(Validator(id)));
+    net.launch(Gateway(0));
+    let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
+    votes_on(&net, [0, 1, 2, 3], net.sign("bob", 0, shop, 2 * FUNDS)).await;
+    let withheld = split(&mut net).await;
+    net.run("thaw").fails("two");
+    let running = open(&net, LAPTOP);
+    assert!(!running.client().can_thaw().await);
+
+    let operate = |id: u16, command: &str| {
+        net.run(&format!(
+            "roster {command} --config localnet/validators/{id}/validator.toml"
+        ))
+    };
+    net.run("roster draft").fails("would change nothing");
+    net.run("roster draft --protocol 99").fails("upgrade first");
+    net.run("roster draft --bound")
+        .fails("no validator is bound");
+    operate(0, "describe --endpoint nowhere").fails("host:port");
+    operate(0, "describe --endpoint 127.0.0.1:1").ok();
+    operate(0, "approve seat.json").fails("does not hold a draft");
+    net.run("roster draft seat.json seat.json").fails("twice");
+    net.run("roster draft seat.json --out rival.json").ok();
+    let draft = net.run("roster draft --protocol 1").ok();
+
+    // Validator 3 is dark, so all of the others must agree.
+    let awaits = |reason: &str| {
+        eventually(reason, || {
+            let status = net.run("roster status").ok();
+            let awaited = &status["awaited"];
+            status["draft"] == draft["id"]
+                && (awaited[0]["validator"] == 2 && awaited[0]["reason"] == reason)
+                && awaited[1]["reason"] == "silent"
+        })
+    };
+    for (id, file) in (0..).zip(["roster", "roster", "rival"]) {
+        operate(id, &format!("approve {file}.json")).ok();
+    }
+    awaits("other_draft");
+    assert_eq!(operate(2, "revoke").ok()["revoked"], true);
+    awaits("no_approval");
+    operate(2, "approve roster.json").ok();
+    assert_eq!(net.run("roster status --until 1").ok()["protocol"], 1);
+    operate(2, "approve rival.json").fails("does not follow roster 1");
+
+    eventually("the gateway has the roster", || {
+        net.run("thaw").code == Some(0)
+    });
+    let payment = Payment {
+        recipient: bob,
+        amount: 50_000,
+        ..Payment::default()
+    };
+    let receipt = running.pay(payment).await.unwrap();
+    assert_eq!(receipt.transfer().sequence, LANE + 1);
+    net.client().deliver(&withheld).await.unwrap();
+    assert_eq!(net.balance(shop), FUNDS + 1_000);
+
+    let thaws = || {
+        lantern_net::NetworkFolder::load_genesis(&net.path("localnet/network"))
+            .unwrap()
+            .thaws()
+    };
+    assert!(!thaws());
+    net.run("roster fetch").ok();
+    assert!(thaws());
+}

@@ -33,7 +33,7 @@ impl Client {
     pub async fn stake(&self, account: Address) -> Result<Stake, Error> {
         let (mut address, mut balance) = (account.stake_address(), 0);
         let mut has_first_stake = true;
-        if self.network().thaws() {
+        if self.can_thaw().await {
             let read = self.read_lane(account.lane(0)).await?.counters;
             let lane = account.lane(0).slot(read.next).lane();
             if lane.number > 0 {

@@ -12,6 +12,7 @@
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
 //! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
+//! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
@@ -28,6 +29,7 @@ pub mod doubt;
 pub mod lanes;
 pub mod parts;
 pub mod payments;
+pub mod rosters;
 pub mod seals;
 pub mod send_log;
 pub mod takeover;
@@ -79,6 +81,7 @@ impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
 impl Searchable for doubt::Scenario {}
 impl Searchable for seals::Scenario {}
+impl Searchable for rosters::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for credits::Scenario {}
 impl Searchable for takeover::Scenario {}

@@ -2,9 +2,10 @@
 //!
 //! `genesis.json` says who the validators are, and is trusted. `peers.toml` says where they are, and
 //! need not be: a wrong address fails the handshake. `state/` holds the blobs of the opening balances.
+//! `rosters.json`, if it is there, holds the rosters that had opened when it was fetched. Each proves itself.
 
 use crate::Dialer;
-use lantern_protocol::{Genesis, Network, SecretKey, ValidatorId};
+use lantern_protocol::{Genesis, Network, Rosters, SecretKey, ValidatorId, api::RosterList};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -14,6 +15,7 @@ use std::{
 };
 
 const GENESIS: &str = "genesis.json";
+const ROSTERS: &str = "rosters.json";
 const PEERS: &str = "peers.toml";
 
 /// A file could not be read, understood or written.
@@ -47,6 +49,21 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
         path,
         &toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))?,
     )
+}
+
+/// Reads a JSON file, unless there is none.
+pub fn read_json_if_there<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
+    match fs::read(path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| FileError::new(path, error)),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(FileError::new(path, error)),
+    }
+}
+
+/// Writes a JSON file that holds no secret.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    let text = serde_json::to_string_pretty(value).map_err(|error| FileError::new(path, error))?;
+    write(path, &(text + "\n"))
 }
 
 /// Replaces the file in one step, so that a kill or a power cut leaves the old one or the new.
@@ -123,20 +140,47 @@ impl NetworkFolder {
         Ok(Self { network, peers })
     }
 
-    /// Reads only the genesis of the folder at `path`: enough to verify anything offline.
-    pub fn load_genesis(path: &Path) -> Result<Network, FileError> {
-        let path = &path.join(GENESIS);
+    /// Reads only the genesis of `folder`, which is enough to verify anything offline, and whether a saved roster lets it thaw.
+    pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
+        let path = &folder.join(GENESIS);
         let genesis: Genesis =
             serde_json::from_str(&read(path)?).map_err(|error| FileError::new(path, error))?;
-        Network::new(genesis).map_err(|error| FileError::new(path, error))
+        let network = Network::new(genesis).map_err(|error| FileError::new(path, error))?;
+        if !network.thaws() {
+            network.follow(&Self::load_rosters(folder, &network)?);
+        }
+        Ok(network)
+    }
+
+    /// Reads and verifies the rosters that are saved in `folder`.
+    pub fn load_rosters(folder: &Path, network: &Network) -> Result<Rosters, FileError> {
+        let path = &folder.join(ROSTERS);
+        let list: RosterList = read_json_if_there(path)?.unwrap_or_default();
+        let mut rosters = Rosters::new(network);
+        (rosters.extend(network, list.rosters)).map_err(|error| FileError::new(path, error))?;
+        Ok(rosters)
+    }
+
+    /// Saves the open `rosters` in `folder`, and puts the addresses of those that are new there in `peers.toml`.
+    pub fn save_rosters(&mut self, folder: &Path, rosters: &Rosters) -> Result<(), FileError> {
+        let saved = Self::load_rosters(folder, &self.network)?;
+        let before = self.peers.clone();
+        for proved in rosters.open().iter().skip(saved.open().len()) {
+            for descriptor in &proved.roster.descriptors {
+                self.peers.validators[usize::from(descriptor.seat)] = descriptor.endpoint.clone();
+            }
+        }
+        if self.peers != before {
+            write_toml(&folder.join(PEERS), &self.peers)?;
+        }
+        let rosters = rosters.open().to_vec();
+        write_json(&folder.join(ROSTERS), &RosterList { rosters })
     }
 
     /// Writes the genesis and the addresses to the folder at `path`, which is made if it is missing.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
-        let genesis =
-            serde_json::to_string_pretty(self.network.genesis()).expect("a genesis is JSON");
-        write(&path.join(GENESIS), &(genesis + "\n"))?;
+        write_json(&path.join(GENESIS), self.network.genesis())?;
         write_toml(&path.join(PEERS), &self.peers)
     }
 

@@ -84,6 +84,7 @@ struct Health {
 
 /// A connection to one validator that is dialled again whenever it breaks. Dropping it hangs up.
 pub struct Link {
+    dialer: Dialer,
     queue: SendQueue,
     health: Arc<Mutex<Health>>,
     share: Option<Share>,
@@ -106,9 +107,16 @@ impl Link {
             version: VERSIONS.writes,
         }));
         let share = dialer.share();
-        let task = keep_up(dialer, queue.clone(), budget, health.clone(), on_event);
+        let task = keep_up(
+            dialer.clone(),
+            queue.clone(),
+            budget,
+            health.clone(),
+            on_event,
+        );
         let task = tokio::spawn(task);
         Self {
+            dialer,
             queue,
             health,
             share,
@@ -146,6 +154,11 @@ impl Link {
     /// What it has done about lost packets.
     pub fn counts(&self) -> Counts {
         self.share.as_ref().map(Share::counts).unwrap_or_default()
+    }
+
+    /// What it dials with.
+    pub fn dialer(&self) -> &Dialer {
+        &self.dialer
     }
 
     /// The frames that wait.

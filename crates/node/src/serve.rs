@@ -17,7 +17,12 @@ use lantern_net::{
 };
 use lantern_protocol::ValidatorId;
 use lantern_validator_rules::{Caller, Source};
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Acquire},
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -41,14 +46,19 @@ pub(crate) async fn serve(
     place: &Place,
 ) -> Result<Infallible, Error> {
     let (connected, lookups) = Connected::new(hub, caller, identity);
-    if connected.lane.class == Class::Peer && connection.version < hub.network.oldest_validator() {
-        return Err(Error::Version);
-    }
+    let check_version = || {
+        let is_outdated = connection.version < hub.oldest_validator.load(Acquire);
+        match connected.lane.class {
+            Class::Peer if is_outdated => Err(Error::Version),
+            _ => Ok(()),
+        }
+    };
+    check_version()?;
     let _registered = hub.callers.register(connected.clone());
     let (stalls, is_stalled) = watch::channel(false);
     tokio::select! {
         ended = receive(hub, connection.reader, &connected, place, is_stalled) => ended,
-        ended = send(connection.writer, &connected, &stalls) => ended,
+        ended = send(connection.writer, &connected, &stalls, check_version) => ended,
         () = start_lookups(&connected, lookups) => Err(Error::Closed),
     }
 }
@@ -121,6 +131,7 @@ async fn send(
     mut writer: Writer,
     connected: &Connected,
     stalls: &watch::Sender<bool>,
+    check_version: impl Fn() -> Result<(), Error>,
 ) -> Result<Infallible, Error> {
     let Payer {
         identity,
@@ -130,6 +141,8 @@ async fn send(
     loop {
         let answers = &connected.answers;
         let write = writer.wait_for(answers.next()).await.unwrap_or_default();
+        // A roster may have cut this peer off meanwhile.
+        check_version()?;
         let written = in_time(writer.write_passed_by(&write.frames, || answers.next_urgent()));
         if connected.lane.class != Class::Stranger {
             written.await?;

@@ -272,3 +272,10 @@ pub struct ValidatorView {
     /// What it last said of itself.
     pub status: Option<Status>,
 }
+
+/// Open rosters, in order, each with the ballots that opened it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RosterList {
+    /// The rosters.
+    pub rosters: Vec<crate::ProvedRoster>,
+}

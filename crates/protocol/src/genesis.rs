@@ -5,13 +5,19 @@
 //! on that.
 
 use crate::{
-    Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, State, ValidatorId,
-    crypto::tag, decimal, encode, signature_cache::SignatureCache, text::Amount, verify::require,
-    wire::VERSIONS,
+    Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, Rosters, Slot, State,
+    ValidatorId, crypto::tag, decimal, encode, signature_cache::SignatureCache, text::Amount,
+    verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 use utoipa::ToSchema;
 
 /// What all validators must agree on, apart from the committee and the balances.
@@ -139,6 +145,8 @@ pub struct Network {
     committee: Committee,
     backend: Backend,
     signature_cache: Option<Arc<SignatureCache>>,
+    /// The newest version of the rules that is known to be open. Nothing that verifies depends on it.
+    known_protocol: Arc<AtomicU32>,
 }
 
 impl Network {
@@ -177,6 +185,7 @@ impl Network {
         )?;
         Ok(Self {
             id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
+            known_protocol: Arc::new(genesis.protocol().0.into()),
             genesis,
             committee,
             backend: Backend::default(),
@@ -215,15 +224,22 @@ impl Network {
         &self.genesis
     }
 
-    /// Whether validators vote for openings, so that a frozen account can thaw.
+    /// Whether validators are known to vote for openings, so that a frozen account can thaw. Where the genesis does not say so,
+    /// a client [learns](Self::follow) it from a roster. A validator never asks this: it goes by the rosters in its own log.
     pub fn thaws(&self) -> bool {
-        self.genesis.protocol() >= Protocol::THAWS
+        Protocol(self.known_protocol.load(Relaxed)) >= Protocol::THAWS
     }
 
-    /// The oldest version of the wire that a validator may speak. One that knows nothing of lanes would vote for money that
-    /// an opening has moved, so it is cut off, and never catches up far enough to vote.
-    pub fn oldest_validator(&self) -> u8 {
-        if self.thaws() { 5 } else { VERSIONS.writes }
+    /// Notes which version of the rules `rosters` have opened. Clones of this network learn it too.
+    pub fn follow(&self, rosters: &Rosters) {
+        (self.known_protocol).fetch_max(rosters.protocol().0, Relaxed);
+    }
+
+    /// Notes the `next` sequence of a verified quorum read. One in a later lane proves that the network thaws.
+    pub fn follow_read(&self, next: Slot) {
+        if next.lane().number > 0 {
+            self.known_protocol.fetch_max(Protocol::THAWS.0, Relaxed);
+        }
     }
 
     /// Whose signatures count.

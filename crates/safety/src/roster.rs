@@ -1,11 +1,187 @@
-//! Rosters: which version of the rules is open.
+//! Choosing rosters, so that they never fork (invariant 12).
+//!
+//! Operators choose each roster, by approving a draft. There is no proposer, and no payment waits for any of this. A validator
+//! signs three kinds of *ballot*, and each is dated at the start of a checkpoint turn:
+//!
+//! 1. It *backs* the draft that its operator approves, unless it holds a bond for another. A *bond* is a quorum's backings
+//!    of one draft in one turn. It logs the latest bond that it has seen.
+//! 2. It *commits* to the draft of its bond, in that bond's turn. A quorum of those makes the roster *final*.
+//! 3. Once it has logged that, it votes to *open* the roster. A quorum of those opens it, and its version then applies.
+//!
+//! Its ballots only ever rise, by turn and then by step. So it backs one draft in a turn, and commits in no turn that it has left.
+//!
+//! # Why two drafts cannot both be final
+//!
+//! Two quorums share an honest validator, so all bonds of one turn are for one draft. Let a quorum commit to draft A in turn `t`,
+//! and take the first bond that is ever made for a rival in a later turn. An honest validator signed both. It committed first,
+//! since its ballots rise. So when it backed the rival, it held a bond from `t` or later, and that was for the rival. But then
+//! ours was not the first. So no rival has a bond from `t` on, and without one it gets no honest commitment.
+//!
+//! # Across a lost disk
+//!
+//! A ballot is fenced as a vote is. So a recovered validator signs in no turn that it may have signed in, and its ballots still
+//! rise. If a forgotten commitment ever counts, then by the count in `recovery.rs` another honest validator committed in that
+//! turn, and reported. It committed before it fenced, so its report carried that bond or a later proof. The report counts
+//! only once we hold as much.
+//!
+//! # Why it cannot get stuck
+//!
+//! Everyone can back the draft of the latest bond. So once the operators of a quorum approve that, it is final within a turn.
 
-use crate::Safety;
-use lantern_protocol::Protocol;
+use crate::{Pending, Record, Safety, WallTime};
+use lantern_protocol::{
+    Ballot, BallotSignature, Protocol, ProvedRoster, Rank, Roster, Rosters, Signed, Step,
+    ValidatorId,
+    wire::{Reply, Report},
+};
+use std::collections::{BTreeMap, VecDeque};
+
+#[derive(Debug, Default)]
+pub(crate) struct Ballots {
+    /// The latest that it has signed.
+    pub last: Option<Ballot>,
+    /// Its own, which count for nothing until they could have left. So no proof holds a signature that a crash could disown.
+    unsynced: VecDeque<Pending<Signed<Ballot>>>,
+    /// The latest of each validator, for each step.
+    heard: BTreeMap<(ValidatorId, Step), Signed<Ballot>>,
+}
 
 impl Safety {
+    /// The chain of rosters, as far as it knows it.
+    pub fn rosters(&self) -> &Rosters {
+        &self.rosters
+    }
+
     /// The version of the rules that is open here. It may rise between any two inputs, and peers may be on either side of that.
     pub fn protocol(&self) -> Protocol {
-        self.network.genesis().protocol()
+        self.rosters.protocol()
+    }
+
+    /// Takes in a verified proof, and logs it if it moves the chain on. Returns whether it did.
+    pub fn learn_roster(&mut self, proved: ProvedRoster) -> bool {
+        let is_news = self.rosters.learn(proved.clone());
+        if is_news {
+            self.wal.append(Record::Roster(Box::new(proved)));
+        }
+        is_news
+    }
+
+    /// Signs the next ballot that is due, if any. `approved` is the verified draft that its operator approves.
+    pub fn sign_ballot(
+        &mut self,
+        now: WallTime,
+        approved: Option<&Roster>,
+    ) -> Option<Pending<Signed<Ballot>>> {
+        let turn = now.0 / self.network.parameters().checkpoint_turn_ms;
+        let next = self.rosters.next();
+        let can_run = |roster: &Roster| roster.protocol <= Protocol::NEWEST;
+
+        let bond = next.filter(|next| next.step == Step::Back);
+        let commit = bond.map(|bond| (&bond.roster, bond.turn, Step::Commit));
+
+        let decided = next.filter(|next| next.step == Step::Commit);
+        let open = decided.filter(|decided| can_run(&decided.roster));
+        let open = open.map(|decided| (&decided.roster, turn, Step::Open));
+
+        let is_free = |draft: &&Roster| bond.is_none_or(|bond| bond.roster == **draft);
+        let is_fit = |draft: &&Roster| self.rosters.admits(draft) && can_run(draft);
+        let back = approved.filter(|_| decided.is_none());
+        let back = back.filter(is_free).filter(is_fit);
+        let back = back.map(|draft| (draft, turn, Step::Back));
+
+        let mut due = [commit, open, back].into_iter().flatten();
+        let (roster, turn, step) = due.find(|&(_, turn, step)| self.may_sign(now, turn, step))?;
+        let ballot = roster.ballot(turn, step);
+
+        // The record names the draft. So copies of this process that back rivals have different logs, and the anchor stops one.
+        self.ballots.last = Some(ballot);
+        self.wal.append(Record::Ballot(ballot));
+        let signed = self.sign(ballot);
+        let own = self.wal.hold(signed.clone());
+        self.ballots.unsynced.push_back(own);
+        Some(self.wal.hold(signed))
+    }
+
+    fn may_sign(&self, now: WallTime, turn: u64, step: Step) -> bool {
+        let rises = |last: Ballot| (last.turn, last.step) < (turn, step);
+        self.ballots.last.is_none_or(rises) && self.check_may_vote(now, self.start_of(turn)).is_ok()
+    }
+
+    fn start_of(&self, turn: u64) -> WallTime {
+        WallTime(turn.saturating_mul(self.network.parameters().checkpoint_turn_ms))
+    }
+
+    /// One of its own ballots that has become durable, for [`Self::count_ballot`].
+    pub fn take_own_ballot(&mut self) -> Option<Signed<Ballot>> {
+        let own = (self.ballots.unsynced).pop_front_if(|own| self.wal.is_durable(own))?;
+        self.wal.release(own).ok()
+    }
+
+    /// Counts a verified ballot. If that makes a quorum, for its bond's draft or the `approved` one, it learns of that step.
+    pub fn count_ballot(
+        &mut self,
+        now: WallTime,
+        signed: Signed<Ballot>,
+        approved: Option<&Roster>,
+    ) {
+        let ballot = signed.statement;
+        let place = (signed.signer, ballot.step);
+        // One from a fast clock would shut out all that its signer signs once the clock has been set.
+        let latest = now.0.saturating_add(self.network.parameters().skew_ms);
+        let is_newer = |kept: &Signed<Ballot>| kept.statement.turn > ballot.turn;
+        if self.start_of(ballot.turn).0 > latest
+            || self.ballots.heard.get(&place).is_some_and(is_newer)
+        {
+            return;
+        }
+        self.ballots.heard.insert(place, signed);
+
+        let alike = (self.ballots.heard.values()).filter(|heard| heard.statement == ballot);
+        let signatures = Vec::from_iter(alike.map(|heard| BallotSignature {
+            signer: heard.signer,
+            signature: heard.signature,
+        }));
+        if signatures.len() < self.network.quorum() {
+            return;
+        }
+
+        let Ballot { turn, step, .. } = ballot;
+        let bound = self.rosters.next().map(|next| &next.roster);
+        let is_named = |draft: &&Roster| {
+            Rank::new(draft.number, step, turn) > self.rosters.rank() && draft.id() == ballot.roster
+        };
+        if let Some(roster) = bound.into_iter().chain(approved).find(is_named).cloned() {
+            self.learn_roster(ProvedRoster {
+                roster,
+                turn,
+                step,
+                signatures,
+            });
+        }
+    }
+
+    /// The reply that carries a page of our report. If that `is_fenced`, our latest proof goes with it.
+    ///
+    /// A build that knows nothing of rosters cannot read such a reply. So no peer can recover on one, upgrade, and have
+    /// forgotten its bond.
+    pub fn reply_with(&self, report: Pending<Report>, is_fenced: bool) -> Pending<Reply> {
+        let latest = self.rosters.latest().filter(|_| is_fenced).cloned();
+        report.map_with(latest, |report, latest| match latest {
+            Some(latest) => Reply::RosterReport(Box::new(report), Box::new(latest)),
+            None => Reply::Report(Box::new(report)),
+        })
+    }
+
+    /// Logs the chain and the last ballot again, before their records are pruned.
+    pub(crate) fn relog_rosters(&mut self) {
+        for proved in self.rosters.open().iter().chain(self.rosters.next()) {
+            self.wal.append(Record::Roster(Box::new(proved.clone())));
+        }
+        if let Some(last) = self.ballots.last {
+            self.wal.append(Record::Ballot(last));
+        }
     }
 }
+
+#[cfg(test)]
+mod tests;

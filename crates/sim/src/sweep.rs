@@ -51,6 +51,9 @@ const ANCHOR_PATHS: [&str; 8] = [
     "yielded_to_a_twin",
 ];
 
+/// Those that only [`Options::rosters`] leads to.
+const ROSTER_PATHS: [&str; 2] = ["opened_a_roster_in_a_storm", "showed_a_pocketed_roster"];
+
 /// A sweep of at least this many seeds must take every rare path.
 const THOROUGH: u64 = 400;
 
@@ -121,6 +124,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             .filter(is_expected)
             .map(|event| event.name())
             .chain(PATHS)
+            .chain(ROSTER_PATHS.into_iter().filter(|_| options.rosters))
             .chain(ANCHOR_PATHS.into_iter().filter(|_| options.anchors))
             .chain(options.takeovers.then_some("takeover_undone"))
             .chain(REBOOT_PATHS.into_iter().filter(|_| options.reboots));

@@ -14,7 +14,7 @@ use super::{
     replica::Located,
 };
 use lantern_protocol::{
-    Millis, ValidatorId, Verified,
+    Millis, Roster, ValidatorId, Verified,
     wire::{ReplyFrame, RequestFrame},
 };
 use lantern_safety::{
@@ -56,6 +56,8 @@ pub enum Input {
     /// Where the accounts are of the batch in the next input, as a copy of [`locator`](super::Validator::locator)
     /// found them. It only saves time, so a driver with one thread need never send this.
     Located(Located),
+    /// The operator now approves this draft of a roster, or none. A new validator approves none.
+    Approved(Option<Verified<Roster>>),
     /// A job ended.
     Done(Done),
     /// Time passed.

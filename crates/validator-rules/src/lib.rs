@@ -11,7 +11,7 @@
 //! | `restore` | Builds a [`Validator`] from the disk. |
 //! | `requests` | Admits each request, and hands it to a component. |
 //! | this file | Routes each input, sets the order of a tick, and carries what one component must know of another. |
-//! | `finish`, `reads`, `rejoin`, `checkpoint`, `sealing`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Seal what peers' gates keep out. Answer from the feed and the disk. |
+//! | `finish`, `reads`, `rejoin`, `checkpoint`, `sealing`, `roster`, `serve` | Get stuck transfers certified (P6). Answer quorum reads (P8). Rejoin after a start (P10). Make and install checkpoints. Seal what peers' gates keep out. Carry ballots and rosters. Answer from the feed and the disk. |
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
@@ -38,6 +38,7 @@ mod replica;
 mod requests;
 mod restore;
 mod room;
+mod roster;
 mod sealing;
 mod serve;
 mod tuning;
@@ -106,6 +107,7 @@ pub struct Validator {
     follows_break: bool,
     checkpoints: Checkpoints,
     sealer: Sealer,
+    rostering: roster::Rostering,
     room: room::Room,
 }
 
@@ -143,6 +145,7 @@ impl Machine for Validator {
             Input::Unread(answers) => self.net.set_unread(answers),
             Input::Linked(peers) => self.net.set_linked(peers),
             Input::Located(located) => self.replica.expect(located),
+            Input::Approved(draft) => self.rostering.approve(draft.map(|it| it.into_inner())),
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
@@ -173,6 +176,7 @@ impl Validator {
             follows_break,
             checkpoints: Checkpoints::new(&replica),
             sealer: Sealer::default(),
+            rostering: roster::Rostering::default(),
             room: room::Room::default(),
             net,
             replica,
@@ -191,6 +195,7 @@ impl Validator {
         self.sealer.tick(replica, net, follower);
         self.rejoin.tick(replica, net, follower);
         self.roll_call.tick(replica, net);
+        self.rostering.tick(replica, net);
 
         if replica.is_voting() {
             if let Some(period) = self.finisher.begin_period(replica) {
@@ -257,6 +262,15 @@ impl Validator {
                 self.roll_call.on_refusal(replica, peer, reason)
             }
             Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
+            Reply::RosterReport(report, latest) => {
+                let may_count = roster::on_reported(replica, net, peer, *latest);
+                // Otherwise it is asked for again, by when we may have the rosters before.
+                if may_count {
+                    let reply = Reply::Report(report);
+                    self.on_answer(peer, ReplyFrame { id, reply });
+                }
+            }
+            Reply::Rosters(page) => roster::on_page(replica, net, peer, *page),
             Reply::Status(status) => self.rejoin.on_status(replica, net, peer, id, &status),
             Reply::Spell(spell) => self.rejoin.on_spell(replica, net, peer, id, spell),
             Reply::Blob(bytes) => {

@@ -35,7 +35,7 @@ impl Validator {
         let is_ready = match (purpose, request) {
             (Purpose::Link, _) => true,
             // What these carry proves itself.
-            (_, R::Certify(_) | R::Checkpoint | R::Blob(_)) => true,
+            (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_)) => true,
             (_, R::WantSealed(_) | R::OfferSeal(_) | R::SignedSeal(_)) => true,
             (_, R::Deliver(Entry::Seal(_))) if peer.is_some() => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
@@ -212,6 +212,10 @@ impl Validator {
             Request::Endorse(endorsement) => {
                 self.checkpoints.on_endorsement(replica, net, endorsement)
             }
+
+            // Rosters.
+            Request::Rosters(rank) => self.rostering.on_request(replica, net, to, peer, rank)?,
+            Request::Ballot(ballot) => self.rostering.on_ballot(replica, ballot),
 
             // Relaying.
             Request::OfferToRelay(reaches) => net.on_relay_offer(to, reaches, now),

@@ -17,7 +17,9 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Locks(locks) => locks.iter().map(Lock::bytes).sum(),
         Record::Proofs(proofs) => size_of_val(proofs.as_slice()),
         Record::Cursors(cursors) => cursors.len() * 100,
+        Record::Roster(proved) => borsh::object_length(proved).expect("counting cannot fail"),
         Record::Recovery(_)
+        | Record::Ballot(_)
         | Record::Anchor(_)
         | Record::Unanchored
         | Record::Asked(_)

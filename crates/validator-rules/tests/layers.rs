@@ -16,6 +16,7 @@ const LAYERS: &[&[&str]] = &[
         "rejoin",
         "checkpoint",
         "sealing",
+        "roster",
         "serve",
     ],
     &["Validator"],

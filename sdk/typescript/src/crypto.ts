@@ -15,6 +15,7 @@ const TAGS = {
   stake: 8,
   stakeRetry: 9,
   credits: 10,
+  roster: 11,
 } as const;
 
 export function hash(tag: keyof typeof TAGS, ...parts: Uint8Array[]): Uint8Array {

@@ -7,6 +7,7 @@ import { addressBytes, type Address } from "./address.ts";
 import { bool, decimal, hex, join, list, text, u8, u16, u32, u64, type Decimal, type Hex } from "./bytes.ts";
 import { hash, isSigned, isWeak } from "./crypto.ts";
 import { demand, judge, LanternError } from "./errors.ts";
+import { openingBallot, rosterId, type ProvedRoster } from "./roster.ts";
 
 /** The contents of `genesis.json`. */
 export interface Genesis {
@@ -34,6 +35,8 @@ export interface Genesis {
 const BASE_DEPTH = 16;
 /** The depth beyond which a stake buys nothing. */
 const MAX_DEPTH = 4096;
+/** The version of the rules that brought in lanes. */
+const THAWS = 1;
 
 /** What an account has staked, and what that has bought. */
 export interface Stake {
@@ -57,9 +60,10 @@ export class Network {
   readonly quorum: number;
   /** How many validators may lie. */
   readonly faults: number;
-  /** Whether an account whose key has signed twice can open a new lane. The epoch's high half is the protocol's version. */
-  readonly canThaw: boolean;
   readonly #keys: Uint8Array[];
+  /** The newest roster that is known to be open. */
+  #open: { number: number; id: Hex; protocol: number };
+  #hasSeenLane = false;
 
   /** Checks `genesis` and, if `id` is given, that it is the genesis of that network. */
   constructor(genesis: Genesis, id?: Hex) {
@@ -77,9 +81,45 @@ export class Network {
       /^[A-Za-z0-9]{0,12}$/.test(genesis.asset ?? ""),
       "an asset's name is at most 12 letters and digits",
     );
-    this.canThaw = genesis.epoch >= 2 ** 32;
+    // The epoch's high half is the version of the rules.
+    this.#open = { number: 0, id: this.id, protocol: Math.floor(genesis.epoch / 2 ** 32) };
     this.faults = Math.floor((addresses.length - 1) / 3);
     this.quorum = addresses.length - this.faults;
+  }
+
+  /** Whether a frozen account is known to be able to open a new lane. `client.canThaw()` asks, if this is false. */
+  get canThaw(): boolean {
+    return this.#open.protocol >= THAWS || this.#hasSeenLane;
+  }
+
+  /** The number of the newest roster that is known to be open. The genesis is roster 0. */
+  get roster(): number {
+    return this.#open.number;
+  }
+
+  /** Verifies and takes in the `rosters` of a gateway or of `rosters.json`. Those that it has already are passed over. */
+  follow(rosters: ProvedRoster[]): void {
+    judge(() => {
+      for (const { roster, turn, step, signatures } of rosters) {
+        const { number, previous, protocol } = roster;
+        if (number <= this.roster) continue;
+        const isNext = number === this.roster + 1 && previous === this.#open.id;
+        demand(
+          isNext && protocol >= this.#open.protocol && step === "open",
+          "this is not the next open roster",
+        );
+        const id = rosterId(roster);
+        const statement = openingBallot(id, turn);
+        const claims = signatures.map(({ signer, signature }) => ({ signer, statement, signature }));
+        this.verifyQuorum("lantern/ballot", claims);
+        this.#open = { number, id, protocol };
+      }
+    });
+  }
+
+  /** Notes the `lane` that a verified quorum read found an account in. A later one proves that the network can thaw. */
+  followRead(lane: number): void {
+    this.#hasSeenLane ||= lane > 0;
   }
 
   /** What is signed for `statement`, on this network and no other. */

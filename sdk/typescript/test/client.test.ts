@@ -118,15 +118,18 @@ test("a token goes with each request to its own gateway, and to no other", async
   const client = new Client(network, [ours, theirs], { ...PATIENT, tokens: { [`${ours}/`]: "secret" } });
 
   await assert.rejects(client.balance(alice.address));
+  assert.equal(await client.canThaw(), false);
   const stop = new AbortController();
-  const onFailure = () => seen.size === 4 && stop.abort();
+  const onFailure = () => seen.size === 6 && stop.abort();
   await client.subscribe(alice.address, { signal: stop.signal, onFailure }).next();
 
   assert.deepEqual([...seen].sort(), [
     "ours payments Bearer secret",
     "ours reads Bearer secret",
+    "ours rosters?after=0 Bearer secret",
     "theirs payments undefined",
     "theirs reads undefined",
+    "theirs rosters?after=0 undefined",
   ]);
   assert.throws(() => new Client(network, [ours], { tokens: { [theirs]: "secret" } }), RangeError);
 });

@@ -39,10 +39,19 @@ impl Client {
 
     /// A quorum read of an account and one of its lanes. On a network that cannot thaw, there is only lane 0.
     pub async fn read_lane(&self, lane: Lane) -> Result<LaneBalance, Error> {
-        if self.network.thaws() {
-            return Ok(self.prove_lane(new_query(lane)).await?.0);
+        match self.read_without_lanes(lane.owner).await? {
+            Some(balance) => Ok(balance),
+            None => Ok(self.prove_lane(new_query(lane)).await?.0),
         }
-        let read = self.read(lane.owner).await?;
+    }
+
+    /// A read of the only lane that `owner` has, unless the network turns out to thaw.
+    async fn read_without_lanes(&self, owner: Address) -> Result<Option<LaneBalance>, Error> {
+        if self.network.thaws() {
+            return Ok(None);
+        }
+        let read = self.minding_rosters(self.read(owner)).await?;
+        (self.network).follow_read(owner.lane(0).slot(read.counters.next));
         let counters = LaneCounters {
             lane_next: read.counters.next,
             lane_balance: read.amount.try_into().unwrap_or(u64::MAX),
@@ -55,7 +64,7 @@ impl Client {
             undecided: read.counters.undecided,
         };
         let amount = read.amount;
-        Ok(LaneBalance { counters, amount })
+        Ok((!self.network.thaws()).then_some(LaneBalance { counters, amount }))
     }
 
     /// Whether a quorum read shows that some transfer has settled in `slot`.
@@ -79,8 +88,8 @@ impl Client {
 
     /// Reads every row of `account`. Those that were spent in an `earlier` answer are not read again.
     pub async fn rows(&self, account: Address, earlier: &Rows) -> Result<Rows, Error> {
-        if !self.network.thaws() {
-            let top = Row::top(&self.read_lane(account.lane(0)).await?.counters);
+        if let Some(balance) = self.read_without_lanes(account).await? {
+            let top = Row::top(&balance.counters);
             let closed = Vec::new();
             return Ok(Rows { top, closed });
         }
@@ -183,7 +192,10 @@ impl Client {
         if !self.network.thaws() {
             let view = self.account_info_at(&gateway, account).await?;
             let rivals = view.proof.iter().flat_map(|it| [it.first, it.second]);
-            return Ok(view.pending.iter().copied().chain(rivals).collect());
+            // A read that runs beside this may have learnt otherwise.
+            if !self.network.thaws() {
+                return Ok(view.pending.iter().copied().chain(rivals).collect());
+            }
         }
 
         let path = format!("/v1/accounts/{account}/lanes");

@@ -40,10 +40,11 @@ enum Proof {
 impl Client {
     /// Drafts `payment` for the next slot of `sender`. It needs no key.
     pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
+        let has_lanes = self.can_thaw().await;
         let shown = self.shown(sender).await?;
         let query = new_query(sender.lane(0));
         let nonce = query.nonce;
-        let (next, proof) = if self.network().thaws() {
+        let (next, proof) = if has_lanes {
             let (balance, proof) = self.prove_lane(query).await?;
             (balance.counters.next, Proof::Lanes(proof))
         } else {

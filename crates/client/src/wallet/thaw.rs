@@ -51,7 +51,7 @@ impl Signer {
 impl Wallet {
     /// Ends a contest, takes back what nothing can claim, and returns what stays held. Every payment does as much first.
     pub async fn thaw(&self, asked: Thaw) -> Result<Vec<Hold>, Error> {
-        if asked.after_lost_device && !self.client.network().thaws() {
+        if !self.client.can_thaw().await && asked.after_lost_device {
             return Err(Error::NoLanes);
         }
         let wallet = self.timed(1).after_waiting();
@@ -130,7 +130,7 @@ impl Wallet {
     /// and paid them in the next, and a closed lane still pays what it can afford.
     pub(super) async fn check_lane(&self) -> Result<(), Error> {
         let named = self.transact(|books| Ok(books.next_named(0)?));
-        if self.client.network().thaws() && named.await?.is_some() {
+        if named.await?.is_some() && self.client.can_thaw().await {
             self.survey().await.map_err(unfinished)?;
         }
         Ok(())

@@ -45,6 +45,9 @@ pub struct Args {
     /// Have validators list the gateways, and so send each other the barriers of their reads.
     #[arg(long)]
     listed: bool,
+    /// Found the network without lanes, and have operators quarrel over the rosters that switch them on.
+    #[arg(long)]
+    rosters: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -65,6 +68,7 @@ pub fn run(
         lanes,
         seals,
         listed,
+        rosters,
         narrate,
     }: Args,
     json: bool,
@@ -85,6 +89,7 @@ pub fn run(
             lanes,
             seals,
             listed,
+            rosters,
             narrate,
         },
     );

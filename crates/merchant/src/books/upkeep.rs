@@ -14,7 +14,7 @@ impl Books {
     /// Whether a run may be signed without first proving its slot. Where no lane can open, a contest costs as much anyway.
     pub fn is_slot_proved(&self) -> bool {
         let memory = self.memory();
-        !self.thaws || memory.proved_after == Some(memory.check_ins)
+        !self.network.thaws() || memory.proved_after == Some(memory.check_ins)
     }
 
     /// Has the next run prove its slot: another process may have signed meanwhile.
@@ -88,7 +88,7 @@ impl PayoutWrite<'_> {
             books.trust_slot();
         }
 
-        let by_default = books.thaws.then_some(available / PARTS_IN_FLIGHT);
+        let by_default = (books.network.thaws()).then_some(available / PARTS_IN_FLIGHT);
         let cap = books
             .config
             .max_in_flight

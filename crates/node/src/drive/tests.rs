@@ -49,6 +49,8 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         next_tick: Instant::now(),
         next_locator: Instant::now(),
         answers_room: None,
+        approved: hub.approved.subscribe(),
+        rank: None,
     };
 
     let caller = Caller {

@@ -29,6 +29,7 @@ impl Request {
             | Self::SignedSeal(_)
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
             Self::AwaitParts(_) => 5,
+            Self::Rosters(_) | Self::Ballot(_) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -47,6 +48,11 @@ impl Request {
             Self::Vouch(_) | Self::Finish(_) | Self::Follow { .. } | Self::Fetch(_) => true,
             _ => matches!(self.purpose(), Purpose::Payment | Purpose::Read),
         }
+    }
+
+    /// Whether its sender needs the answer for that, or in order to answer reads.
+    pub fn is_for_catching_up(&self) -> bool {
+        self.is_for_joining() || matches!(self, Self::Follow { .. })
     }
 
     /// The group that it belongs to.
@@ -68,6 +74,7 @@ impl Request {
             | Self::Fetch(_)
             | Self::Export(_)
             | Self::Checkpoint
+            | Self::Rosters(_)
             | Self::Blob(_) => Purpose::Sync,
             Self::Report { .. }
             | Self::ReportInDoubt { .. }
@@ -78,6 +85,7 @@ impl Request {
             | Self::WantSealed(_)
             | Self::OfferSeal(_)
             | Self::SignedSeal(_)
+            | Self::Ballot(_)
             | Self::Propose(_)
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status

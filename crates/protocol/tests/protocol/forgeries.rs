@@ -147,6 +147,29 @@ impl Forger {
         }
     }
 
+    fn roster(&mut self) -> ProvedRoster {
+        let previous = self.network.id();
+        let mut moved = Descriptor::new(&self.network, &validator(1), previous, "a:1").unwrap();
+        self.pass(&mut moved.signature);
+        let roster = Roster {
+            number: 1,
+            previous,
+            protocol: Protocol::THAWS,
+            descriptors: vec![moved],
+        };
+        let (turn, step) = (7, Step::Open);
+        let sign = |signer| BallotSignature {
+            signer,
+            signature: self.statement(signer, roster.ballot(turn, step)).signature,
+        };
+        ProvedRoster {
+            signatures: (0..4).map(sign).collect(),
+            roster,
+            turn,
+            step,
+        }
+    }
+
     fn relayed(&mut self, payload: &RelayPayload) -> Signed<RelayedMessage> {
         self.statement(
             0,
@@ -283,6 +306,11 @@ const REQUESTS: &[Sample<Request>] = &[
         Request::LaneRead(Read { queries })
     },
     |_| Request::Lanes(address(ALICE)),
+    |_| Request::Rosters(Rank::open(0)),
+    |forger| {
+        let (turn, step, roster) = (7, Step::Back, Digest::default());
+        Request::Ballot(forger.statement(0, Ballot { turn, step, roster }))
+    },
     |forger| {
         let mut hint = || Blocked {
             transfer: forger.transfer(ALICE, 0, 1),
@@ -431,6 +459,22 @@ const REPLIES: &[Sample<Reply>] = &[
         Reply::Credits(forger.statement(0, page))
     },
     |_| Reply::Rejected(RequestError::Busy),
+    |forger| {
+        Reply::Rosters(Box::new(RosterPage {
+            rosters: vec![forger.roster(), forger.roster()],
+            rank: Rank::open(1),
+            approved: None,
+            newest: Protocol::THAWS,
+            is_voting: true,
+        }))
+    },
+    |forger| {
+        let report = Report {
+            held: vec![forger.held(ALICE)],
+            ..Report::deserialize(&mut [0; 256].as_slice()).unwrap()
+        };
+        Reply::RosterReport(report.into(), forger.roster().into())
+    },
     |forger| Reply::SharedEntries([forger.entries(), forger.entries()].concat()),
     |forger| {
         Reply::LaneResult(
@@ -468,7 +512,7 @@ fn signatures_in_request(request: &Request) -> usize {
             }
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
-        Request::Propose(_) | Request::Endorse(_) => 1,
+        Request::Propose(_) | Request::Endorse(_) | Request::Ballot(_) => 1,
         Request::WantCheckpoint(_) | Request::SignedSeal(_) => 1,
         Request::WantSealed(_) | Request::OfferSeal(_) => 0,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
@@ -483,6 +527,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Payments { .. }
         | Request::Notices { .. }
         | Request::Export(_)
+        | Request::Rosters(_)
         | Request::Status
         | Request::Checkpoint
         | Request::Blob(_)
@@ -511,6 +556,10 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::PartBarrier(_) | Reply::PartResult(..) | Reply::PartLaneResult(..) => 1,
         Reply::Lanes(info) => info.locks.len(),
         Reply::Credits(_) => 1,
+        Reply::Rosters(page) => page.rosters.iter().map(signatures_in_roster).sum(),
+        Reply::RosterReport(report, latest) => {
+            signatures_in_reply(&Reply::Report(report.clone())) + signatures_in_roster(latest)
+        }
         Reply::Undecided(page) => 1 + 3 * page.statement.transfers.len(),
         Reply::Notices(_) | Reply::Timing(_) | Reply::ReadWaiting(_) | Reply::Spell(_) => 0,
         Reply::Payments(page) => page
@@ -535,6 +584,10 @@ fn signatures_in_reply(reply: &Reply) -> usize {
             .sum(),
         Reply::Delivered(_) | Reply::Status(_) | Reply::Blob(_) | Reply::Rejected(_) => 0,
     }
+}
+
+fn signatures_in_roster(proved: &ProvedRoster) -> usize {
+    proved.signatures.len() + proved.roster.descriptors.len()
 }
 
 fn signatures_in_entry(entry: &Entry) -> usize {

@@ -15,6 +15,7 @@ mod longest;
 mod merkle;
 mod reads;
 mod receipts;
+mod rosters;
 mod signatures;
 mod stakes;
 mod transfers;

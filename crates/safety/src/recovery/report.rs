@@ -3,7 +3,7 @@
 use super::{Loss, Stage};
 use crate::{Duration, Lock, Pending, Safety, WallTime};
 use lantern_protocol::{
-    Position, Signed, Slot,
+    Position, Protocol, Signed, Slot,
     wire::{MAX_REPORT, Report, RequestError},
 };
 
@@ -43,7 +43,7 @@ impl Safety {
         let page = |fence: Fence| self.locks.page_issued_by(fence.time(), after, MAX_REPORT);
         let mut held = fence.map(page).unwrap_or_default();
         // On any other network, the asker may speak less than version 5.
-        if !self.network.thaws() {
+        if self.protocol() < Protocol::THAWS {
             held = held.iter().map(Lock::in_brief).collect();
         }
 

@@ -10,6 +10,7 @@ mod budget;
 mod faults;
 mod host;
 mod reader;
+mod rosters;
 mod script;
 mod watch;
 mod wires;
@@ -132,6 +133,7 @@ pub struct Cluster {
     /// The anchors of those validators that have one.
     anchors: BTreeMap<ValidatorId, anchor::Server>,
     pub(crate) watch: watch::Watch,
+    polling: rosters::Polling,
     /// The answers that have reached clients: for whom, and from whom.
     pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<ReplyFrame>)>,
     /// How often each rare path was taken.
@@ -183,6 +185,7 @@ impl Cluster {
             wires: Default::default(),
             anchors: BTreeMap::new(),
             watch: Default::default(),
+            polling: Default::default(),
             inbox: VecDeque::new(),
             paths: BTreeMap::new(),
             narrates: false,

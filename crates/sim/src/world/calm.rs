@@ -153,6 +153,9 @@ impl Calm {
                 .then_some("Checkpoints: making one"),
             Stage::Islands | Stage::Whole if !wallets.are_idle() => Some("P5 Live: a payment"),
             Stage::Islands => None,
+            Stage::Whole if !super::operators::have_converged(scene) => {
+                Some("Rosters: opening one")
+            }
             Stage::Whole if !plots.iter().all(Plot::is_over) => {
                 Some("P6 Finishable: handing over a transfer")
             }
@@ -169,14 +172,16 @@ impl Calm {
     /// Makes the wires, machines and clocks behave, and begins or ends the truce.
     fn mend(&self, scene: &mut Scene) -> Stage {
         scene.cluster.conditions = scene.plan.conditions;
+        // Ballots count only within one turn, and turns are far shorter here than on a real network.
+        let parameters = &scene.plan.parameters;
+        let widest_skew = match scene.roster_goal {
+            Some(_) => parameters.skew_ms.min(parameters.checkpoint_turn_ms / 2),
+            None => parameters.skew_ms,
+        };
         for party in 0..scene.cluster.parties() as Party {
-            scene.cluster.skew(
-                party,
-                scene
-                    .dice
-                    .within(0..=scene.plan.parameters.skew_ms / 2)
-                    .cast_signed(),
-            );
+            scene
+                .cluster
+                .skew(party, scene.dice.within(0..=widest_skew / 2).cast_signed());
         }
 
         let recovering = recovering(scene);

@@ -18,6 +18,8 @@ pub struct Scene {
     /// Whether attackers sign openings.
     pub has_lanes: bool,
     pub lists_gateways: bool,
+    /// If operators draft rosters: the number of the one that must open in the calm.
+    pub roster_goal: Option<u16>,
     checker: Checker,
     /// The transfers that must settle, each with its recipient.
     pub owed: BTreeMap<Slot, Address>,
@@ -36,7 +38,10 @@ pub struct Scene {
 impl Scene {
     pub fn new(plan: Plan, options: Options) -> Self {
         let mut dice = plan.dice.clone();
-        let founding = Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
+        let mut founding = Founding::new(plan.validators, &plan.balances, plan.parameters.clone());
+        if options.rosters {
+            founding = founding.without_thaws();
+        }
         let setup = Setup {
             genesis: encode(founding.network.genesis()),
             liars: plan.faulty.keys().copied().collect(),
@@ -85,6 +90,7 @@ impl Scene {
             dice,
             has_lanes: options.lanes,
             lists_gateways: options.listed,
+            roster_goal: options.rosters.then_some(1),
             checker,
             owed,
             shown,

@@ -10,8 +10,8 @@ use crate::{
     tuning::net::{MAX_HELD_BYTES, MAX_HELD_MESSAGES},
 };
 use lantern_protocol::{
-    ValidatorId, encode,
-    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, RequestFrame},
+    Protocol, ValidatorId, encode,
+    wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_safety::{LogIndex, Pending};
 use std::collections::VecDeque;
@@ -109,9 +109,7 @@ impl EffectQueue {
             }
             Outgoing::Request(audience, ask, relays) => {
                 if !relays.is_empty() {
-                    let payload = encode(&match ask.request.is_for_joining()
-                        && replica.network().thaws()
-                    {
+                    let payload = encode(&match must_know_of_lanes(replica, &ask.request) {
                         true => RelayPayload::Joining(ask.clone()),
                         false => RelayPayload::Request(ask.clone()),
                     });
@@ -166,6 +164,15 @@ impl EffectQueue {
             }),
         }
     }
+}
+
+/// Whether `request` is relayed only as a [`RelayPayload::Joining`], so that a validator that knows nothing of lanes is cut off.
+/// Where a roster brought them in, such a validator may have joined already, so it must not follow either.
+pub(super) fn must_know_of_lanes(replica: &Replica, request: &Request) -> bool {
+    if replica.network().genesis().protocol() >= Protocol::THAWS {
+        return request.is_for_joining();
+    }
+    replica.safety().rosters().final_protocol() >= Protocol::THAWS && request.is_for_catching_up()
 }
 
 /// Asks a relay to pass `payload` on `to` a peer.

@@ -21,7 +21,7 @@ use super::{
         net::{SILENCE, SILENCE_BEFORE_RELAYING_BATCHES, SILENCE_ON_AN_OPEN_LINK},
     },
 };
-use effects::{EffectQueue, Outgoing, Size};
+use effects::{EffectQueue, Outgoing, Size, must_know_of_lanes};
 use lantern_protocol::{
     Signed, ValidatorId, decode,
     wire::{RelayPayload, RelayedMessage, Reply, ReplyFrame, Request, RequestError, RequestFrame},
@@ -348,11 +348,7 @@ impl Net {
 
         match decode(&relayed.statement.payload).expect("a verified relayed message decodes") {
             // Its author knows nothing of lanes, and must never come to vote here.
-            RelayPayload::Request(ask)
-                if ask.request.is_for_joining() && replica.network().thaws() =>
-            {
-                None
-            }
+            RelayPayload::Request(ask) if must_know_of_lanes(replica, &ask.request) => None,
             RelayPayload::Request(RequestFrame { id, request })
             | RelayPayload::Joining(RequestFrame { id, request }) => {
                 // An answer that could not be paid for is not worth reading from the disk.

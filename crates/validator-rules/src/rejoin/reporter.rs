@@ -83,11 +83,8 @@ impl Reporter {
         if let Some(fence) = fence {
             report = replica.log_asked(asker, fence, report);
         }
-        net.reply_pending(
-            replica,
-            to,
-            report.map(|report| Reply::Report(Box::new(report))),
-        );
+        let reply = replica.safety().reply_with(report, fence.is_some());
+        net.reply_pending(replica, to, reply);
         Ok(())
     }
 }

@@ -174,7 +174,7 @@ impl Replica {
         let payment = &hint.transfer.transfer;
         let locked = self.safety.locks().of(&payment.lane());
         let lock = locked.and_then(|locked| locked.get(payment.sequence));
-        let is_news = self.network.thaws()
+        let is_news = self.safety.protocol() >= lantern_protocol::Protocol::THAWS
             && lock.is_some_and(|lock| lock.candidates().any(|one| one.transfer == *payment))
             && !self.indexes.contests.blocked.contains_key(&payment.lane())
             && self.safety.is_blocked(&hint);

@@ -34,6 +34,7 @@ mod prefetch;
 mod pruning;
 mod query;
 mod rejoining;
+mod rostering;
 mod settling;
 mod takeover;
 mod turns;

@@ -30,6 +30,7 @@ export function showHome(account: Account): void {
     proof.textContent = vouch(account);
     trouble.textContent = account.trouble;
     lane.textContent = account.isFrozen ? "Thaw this account" : "I have lost a device";
+    lane.hidden = !account.network.canThaw;
     news.draw();
     activity.draw();
   };
@@ -49,7 +50,7 @@ export function showHome(account: Account): void {
       button("Receive", "", () => showAddress(account)),
     ),
     !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
-    account.network.canThaw && lane,
+    lane,
     alert,
   );
   show(h("div", { className: "home" }, purse, activity.element));

@@ -1,0 +1,122 @@
+//! Asking every validator for its rosters. Those prove themselves, and the rest is each one's own word.
+
+use crate::outsider::Outsider;
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use lantern_net::NetworkFolder;
+use lantern_protocol::{
+    Rank, Roster, Rosters, ValidatorId,
+    wire::{Reply, Request, RosterPage},
+};
+use std::{cell::RefCell, time::Duration};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// How long validators have to answer, and how long the rest have once a quorum has.
+const TIMEOUT: Duration = Duration::from_secs(30);
+const GRACE: Duration = Duration::from_secs(2);
+
+/// What one validator said.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Silent,
+    /// Its build knows nothing of rosters.
+    Outdated,
+    Page(RosterPage),
+}
+
+pub struct Survey {
+    /// The longest chain that any validator proved.
+    pub rosters: Rosters,
+    /// By validator.
+    pub answers: Vec<Answer>,
+}
+
+impl Survey {
+    pub async fn take(folder: &NetworkFolder) -> Result<Self> {
+        let rosters = RefCell::new(Rosters::new(&folder.network));
+        let mut answers = vec![Answer::Silent; folder.network.size()];
+        ask_the_silent(folder, &rosters, &mut answers).await;
+        // Some may have moved.
+        if rosters.borrow().number() > 0 {
+            ask_the_silent(folder, &rosters, &mut answers).await;
+        }
+
+        ensure!(
+            answers.iter().any(|answer| *answer != Answer::Silent),
+            "no validator answered; check the connection, and peers.toml"
+        );
+        let rosters = rosters.into_inner();
+        Ok(Self { rosters, answers })
+    }
+}
+
+/// Whether a validator soon says that it approves `draft`, or has opened that roster.
+pub async fn shows_approval(
+    folder: &NetworkFolder,
+    rosters: &Rosters,
+    id: ValidatorId,
+    draft: &Roster,
+) -> bool {
+    let rosters = RefCell::new(rosters.clone());
+    let watch = async {
+        while let Ok(Answer::Page(page)) = ask(folder, &rosters, id).await {
+            if page.approved == Some(draft.id()) || page.rank >= Rank::open(draft.number) {
+                return true;
+            }
+            sleep(GRACE / 20).await;
+        }
+        false
+    };
+    timeout_at(Instant::now() + GRACE, watch).await == Ok(true)
+}
+
+async fn ask_the_silent(
+    folder: &NetworkFolder,
+    rosters: &RefCell<Rosters>,
+    answers: &mut [Answer],
+) {
+    let silent = (0..)
+        .zip(&*answers)
+        .filter(|(_, it)| **it == Answer::Silent);
+    let mut asking: FuturesUnordered<_> = silent
+        .map(|(id, _)| async move { (id, ask(folder, rosters, id).await) })
+        .collect();
+
+    let mut deadline = Instant::now() + TIMEOUT;
+    loop {
+        let answered = answers.iter().filter(|it| **it != Answer::Silent);
+        if answered.count() >= folder.network.quorum() {
+            deadline = deadline.min(Instant::now() + GRACE);
+        }
+        let Ok(Some((id, answer))) = timeout_at(deadline, asking.next()).await else {
+            return;
+        };
+        answers[usize::from(id)] = answer.unwrap_or(Answer::Silent);
+    }
+}
+
+async fn ask(
+    folder: &NetworkFolder,
+    rosters: &RefCell<Rosters>,
+    id: ValidatorId,
+) -> Result<Answer> {
+    let dialer = folder.dialer(id, None);
+    dialer.follow(&rosters.borrow(), id);
+    let connection = dialer.connect().await?;
+    if connection.version < Request::Rosters(rosters.borrow().rank()).version() {
+        return Ok(Answer::Outdated);
+    }
+
+    let mut outsider = Outsider::new(folder, connection);
+    loop {
+        let asked = rosters.borrow().rank();
+        let Reply::Rosters(mut page) = outsider.ask(Request::Rosters(asked)).await? else {
+            bail!("it answered another question");
+        };
+        let mut rosters = rosters.borrow_mut();
+        rosters.learn_all(std::mem::take(&mut page.rosters));
+        if rosters.rank() >= page.rank || rosters.rank() == asked {
+            return Ok(Answer::Page(*page));
+        }
+    }
+}

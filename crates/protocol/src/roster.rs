@@ -1,0 +1,254 @@
+//! Rosters: the changes that operators make to a network after its genesis, which is roster 0.
+//!
+//! A roster can raise the [`Protocol`], and move validators. Until it is final it is a *draft*. It takes three [`Step`]s, and
+//! each needs a quorum's [`Ballot`]s from one checkpoint turn. `roster.rs` in `lantern-safety` says when those are signed.
+//!
+//! The formats have room for a seat's key to change. This build refuses such a roster.
+
+mod chain;
+
+pub use chain::Rosters;
+
+use crate::{
+    Claim, Digest, Invalid, Member, Network, Protocol, SecretKey, Signature, Statement,
+    ValidatorId, Verify,
+    claims::Claims,
+    crypto::tag,
+    encode,
+    verify::{require, verify_distinct},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// An operator's signed word on who holds a seat, and where.
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Descriptor {
+    /// The seat's index in the genesis.
+    pub seat: u16,
+    /// Who holds it.
+    pub member: Member,
+    /// Where it listens, as `host:port`.
+    pub endpoint: String,
+    /// Whatever a later version of the rules needs to know of it. This build ignores it.
+    pub extension: String,
+    /// The member's signature on all of that, and on the id of the roster before. So no later draft can use it.
+    pub signature: Signature,
+}
+
+impl Descriptor {
+    const DOMAIN: &str = "lantern/seat";
+
+    /// The longest endpoint, and the longest extension, in bytes.
+    const MAX_TEXT: usize = 512;
+
+    /// Says that the validator with `key` is at `endpoint`, for the roster that follows the one with the id `previous`.
+    pub fn new(
+        network: &Network,
+        key: &SecretKey,
+        previous: Digest,
+        endpoint: &str,
+    ) -> Result<Self, Invalid> {
+        require(Self::is_endpoint(endpoint), Invalid::Encoding)?;
+        let committee = network.committee();
+        let seat = committee.validator(&key.address()).ok_or(Invalid::Signer)?;
+        let mut descriptor = Self {
+            seat,
+            member: committee.members()[usize::from(seat)].clone(),
+            endpoint: endpoint.into(),
+            extension: String::new(),
+            signature: Signature::default(),
+        };
+        descriptor.signature = key.sign(Self::DOMAIN, &descriptor.message(network, previous));
+        Ok(descriptor)
+    }
+
+    /// Whether `text` is a `host:port`, with nothing in it that could disguise it on a terminal.
+    pub fn is_endpoint(text: &str) -> bool {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
+        let has_parts = |(host, port): (&str, &str)| {
+            !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)
+        };
+        text.len() <= Self::MAX_TEXT
+            && text.bytes().all(is_plain)
+            && text.rsplit_once(':').is_some_and(has_parts)
+    }
+
+    fn message(&self, network: &Network, previous: Digest) -> Vec<u8> {
+        let fields = (self.seat, &self.member, &self.endpoint, &self.extension);
+        encode(&(network.id(), previous, fields))
+    }
+}
+
+/// What changes from one roster to the next.
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    /// One more than its predecessor's.
+    pub number: u16,
+    /// Its predecessor's id. That of the genesis is the network's.
+    pub previous: Digest,
+    /// The version of the rules, which never falls.
+    pub protocol: Protocol,
+    /// The seats that change, in rising order.
+    pub descriptors: Vec<Descriptor>,
+}
+
+impl Roster {
+    /// The most seats that one roster changes.
+    pub const MAX_DESCRIPTORS: usize = 128;
+
+    /// Its hash.
+    pub fn id(&self) -> Digest {
+        Digest::of(&[tag::ROSTER, &encode(self)])
+    }
+
+    /// The ballot that takes it through `step` in that `turn`.
+    pub fn ballot(&self, turn: u64, step: Step) -> Ballot {
+        let roster = self.id();
+        Ballot { turn, step, roster }
+    }
+}
+
+/// This checks the descriptors. Only [`Rosters`] can tell whether it comes next.
+impl Verify for Roster {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        let descriptors = &self.descriptors;
+        require(descriptors.len() <= Self::MAX_DESCRIPTORS, Invalid::Size)?;
+        let is_in_order = descriptors.is_sorted_by(|a, b| a.seat < b.seat);
+        require(is_in_order, Invalid::Order)?;
+
+        let mut claims = Claims::default();
+        for descriptor in descriptors {
+            let holder = (network.committee().members()).get(usize::from(descriptor.seat));
+            let is_unchanged = *holder.ok_or(Invalid::Signer)? == descriptor.member;
+            require(is_unchanged, Invalid::Version)?;
+            let is_short = descriptor.extension.len() <= Descriptor::MAX_TEXT;
+            require(is_short, Invalid::Size)?;
+            let has_endpoint = Descriptor::is_endpoint(&descriptor.endpoint);
+            require(has_endpoint, Invalid::Encoding)?;
+
+            let claim = Claim {
+                signer: &descriptor.member.key,
+                message: &descriptor.message(network, self.previous),
+                signature: &descriptor.signature,
+            };
+            claims.push(Descriptor::DOMAIN, claim);
+        }
+        claims.check(network)
+    }
+}
+
+/// What a validator says of a draft, in the order in which it says them.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Its operator approves. A quorum of these is a *bond*: whoever holds that backs no other draft.
+    Back,
+    /// It holds this turn's bond. A quorum of these makes the roster *final*.
+    Commit,
+    /// It holds the final roster, and can run its version. A quorum of these *opens* the roster, which then applies.
+    Open,
+}
+
+/// One step of one draft, in one turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    /// The time of day, divided by `checkpoint_turn_ms`.
+    pub turn: u64,
+    /// The step.
+    pub step: Step,
+    /// The draft's id.
+    pub roster: Digest,
+}
+
+impl Statement for Ballot {
+    const DOMAIN: &'static str = "lantern/ballot";
+}
+
+/// One validator's signature on a ballot.
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+pub struct BallotSignature {
+    /// Who signed.
+    #[schema(value_type = u16)]
+    pub signer: ValidatorId,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// A roster, with a quorum's ballots for one step of it.
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+pub struct ProvedRoster {
+    /// The roster.
+    pub roster: Roster,
+    /// The turn of the ballots.
+    pub turn: u64,
+    /// Their step.
+    pub step: Step,
+    /// Their signatures, in rising order of signer.
+    pub signatures: Vec<BallotSignature>,
+}
+
+impl ProvedRoster {
+    /// The most that one answer lists.
+    pub const PAGE: usize = 8;
+
+    /// How far it shows the chain to have got.
+    pub fn rank(&self) -> Rank {
+        Rank::new(self.roster.number, self.step, self.turn)
+    }
+}
+
+impl Verify for ProvedRoster {
+    fn verify(&self, network: &Network) -> Result<(), Invalid> {
+        require(self.signatures.len() >= network.quorum(), Invalid::Quorum)?;
+        let ballot = self.roster.ballot(self.turn, self.step);
+        let signed = (self.signatures.iter()).map(|one| (one.signer, ballot, one.signature));
+        verify_distinct(network, signed)?;
+        self.roster.verify(network)
+    }
+}
+
+/// How far a chain of rosters has got. A proof of a higher rank supersedes one of a lower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Rank {
+    number: u16,
+    step: Step,
+    /// Only bonds are ranked by their turns.
+    turn: u64,
+}
+
+impl Rank {
+    /// The rank of a quorum's ballots for the roster with this `number`.
+    pub fn new(number: u16, step: Step, turn: u64) -> Self {
+        let turn = if step == Step::Back { turn } else { 0 };
+        Self { number, step, turn }
+    }
+
+    /// The roster with this `number` is open, and no draft after it has a bond.
+    pub fn open(number: u16) -> Self {
+        Self::new(number, Step::Open, 0)
+    }
+}

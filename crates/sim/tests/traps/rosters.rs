@@ -1,0 +1,302 @@
+//! Rosters on a network that was founded before lanes: operators who disagree, a liar who helps both sides, and lost disks.
+
+use super::*;
+use lantern_protocol::{
+    Ballot, Position, Protocol, Roster, Signed, Step, encode,
+    wire::{Delivery, RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
+};
+use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
+
+const TURN: u64 = 3_000;
+
+fn old_network() -> Cluster {
+    Cluster::new(founding_of_four().without_thaws())
+}
+
+fn rivals(cluster: &Cluster) -> [Roster; 2] {
+    [1, 2].map(|port| cluster.draft(1, port))
+}
+
+fn approve(cluster: &mut Cluster, operators: &[ValidatorId], draft: &Roster) {
+    (operators.iter()).for_each(|&id| cluster.approve(id, Some(draft)));
+}
+
+#[track_caller]
+fn opens(cluster: &mut Cluster, validators: &[ValidatorId], draft: &Roster) {
+    let id = draft.id();
+    let is_open = |cluster: &Cluster| validators.iter().all(|&it| cluster.rosters(it).id() == id);
+    assert!(cluster.run_until(20 * TURN, is_open), "the roster opens");
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+fn open_next(cluster: &mut Cluster, validators: &[ValidatorId]) -> Roster {
+    let draft = cluster.draft(validators[0], 1);
+    approve(cluster, validators, &draft);
+    opens(cluster, validators, &draft);
+    draft
+}
+
+/// For so many `turns`, the liar signs every step of `draft` for `validators`.
+fn help(cluster: &mut Cluster, validators: &[ValidatorId], draft: &Roster, turns: u64) {
+    for _ in 0..10 * turns {
+        (validators.iter()).for_each(|&id| cluster.sign_blindly(LIAR, id, draft));
+        cluster.run(TURN / 10);
+    }
+}
+
+/// Has validators 0 and 1 back `draft`. Returns the bond that only the liar can make of that.
+fn pocket_bond(cluster: &mut Cluster, draft: &Roster) -> Ballot {
+    approve(cluster, &[0, 1], draft);
+    assert!(cluster.run_until(2 * TURN, |cluster| !cluster.provable_rosters().is_empty()));
+    cluster.provable_rosters()[0]
+}
+
+fn bond(cluster: &Cluster, validator: ValidatorId) -> Option<&Roster> {
+    cluster.rosters(validator).next().map(|next| &next.roster)
+}
+
+/// A validator whose every word on rosters is lost, but for its reports.
+struct Discreet(Box<dyn Machine>);
+
+impl Machine for Discreet {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        std::iter::from_fn(|| self.0.poll()).find(|effect| {
+            !matches!(effect, Effect::Reply(_, answer) if matches!(answer.reply, Reply::Rosters(_)))
+        })
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
+fn hush(cluster: &mut Cluster, validators: &[ValidatorId]) {
+    (validators.iter()).for_each(|&id| cluster.wrap(id, |inner| Box::new(Discreet(inner))));
+}
+
+#[test]
+fn beside_a_dark_validator_operators_who_have_split_revoke_and_converge() {
+    let mut cluster = with_the_liar(old_network());
+    let [a, b] = rivals(&cluster);
+    approve(&mut cluster, &[0, 1], &a);
+    approve(&mut cluster, &[2], &b);
+    cluster.run(3 * TURN);
+    cluster.pay(cluster.founding.transfer(ALICE, 0, SHOP, 5), HONEST);
+
+    cluster.approve(0, None);
+    approve(&mut cluster, &[1], &b);
+    cluster.run(3 * TURN);
+    assert!(
+        HONEST
+            .iter()
+            .all(|&id| cluster.rosters(id).latest().is_none())
+    );
+
+    approve(&mut cluster, &[0], &b);
+    opens(&mut cluster, HONEST, &b);
+}
+
+#[test]
+fn a_bond_that_one_validator_is_shown_must_be_finished_though_operators_have_switched() {
+    let mut cluster = with_the_liar(old_network());
+    let [a, b] = rivals(&cluster);
+    let pocketed = pocket_bond(&mut cluster, &a);
+    cluster.show_roster(LIAR, 0, pocketed);
+    approve(&mut cluster, HONEST, &b);
+    help(&mut cluster, HONEST, &b, 4);
+    assert!(HONEST.iter().all(|&id| cluster.rosters(id).id() != b.id()));
+
+    approve(&mut cluster, HONEST, &a);
+    opens(&mut cluster, HONEST, &a);
+}
+
+#[test]
+fn a_validator_that_alone_holds_a_bond_gives_way_to_a_later_one() {
+    let mut cluster = with_the_liar(old_network());
+    let [a, b] = rivals(&cluster);
+    let pocketed = pocket_bond(&mut cluster, &a);
+    [1, 2].into_iter().for_each(|id| cluster.cut(0, id));
+    cluster.show_roster(LIAR, 0, pocketed);
+    approve(&mut cluster, HONEST, &b);
+    cluster.run(2 * TURN);
+    let later = *cluster.provable_rosters().last().unwrap();
+    cluster.show_roster(LIAR, 1, later);
+    cluster.run(TURN);
+    assert_eq!([0, 1].map(|id| bond(&cluster, id)), [Some(&a), Some(&b)]);
+
+    // The liar says no more, so nothing opens without validator 0.
+    cluster.heal();
+    opens(&mut cluster, HONEST, &b);
+}
+
+#[test]
+fn a_lost_disk_gets_its_bond_back_from_a_report() {
+    let mut cluster = old_network();
+    cluster.corrupt(LIAR, None);
+    joins(&mut cluster, LIAR);
+    let [a, b] = rivals(&cluster);
+    let pocketed = pocket_bond(&mut cluster, &a);
+    [0, 1]
+        .into_iter()
+        .for_each(|id| cluster.show_roster(LIAR, id, pocketed));
+    hush(&mut cluster, &[0, 1]);
+    cluster.run(100);
+    assert_eq!([0, 2].map(|id| bond(&cluster, id)), [Some(&a), None]);
+
+    cluster.wipe(0);
+    cluster.start(0);
+    approve(&mut cluster, HONEST, &b);
+    joins(&mut cluster, 0);
+    assert_eq!(bond(&cluster, 0), Some(&a));
+}
+
+#[test]
+fn a_report_does_not_count_until_the_rosters_before_its_proof_have_come() {
+    let mut cluster = old_network();
+    open_next(&mut cluster, ALL);
+    let second = open_next(&mut cluster, ALL);
+    hush(&mut cluster, &[1, 2, 3]);
+    cluster.wipe(0);
+    cluster.start(0);
+    assert!(!cluster.run_until(10 * TURN, |cluster| cluster.is_voting(0)));
+
+    cluster.crash(1);
+    cluster.start(1);
+    joins(&mut cluster, 0);
+    assert_eq!(cluster.rosters(0).id(), second.id());
+}
+
+#[test]
+fn no_crash_reboot_or_lost_disk_between_any_two_steps_makes_a_fork() {
+    let faults: [fn(&mut Cluster, lantern_sim::MemoryDisk); 4] = [
+        |cluster, _| cluster.crash(0),
+        |cluster, _| cluster.wipe(0),
+        |cluster, _| {
+            cluster.crash(0);
+            cluster.reboot(0);
+        },
+        |cluster, backup| {
+            cluster.roll_back_in_silence(0, backup);
+            cluster.reboot(0);
+        },
+    ];
+    for found in [Cluster::new, Cluster::anchored] {
+        for (fault, moment) in faults.iter().flat_map(|it| (0..6).map(move |at| (it, at))) {
+            let mut cluster = found(founding_of_four().without_thaws());
+            cluster.wrap(LIAR, |honest| honest);
+            let ([a, b], backup) = (rivals(&cluster), cluster.disk(0).clone());
+
+            // Each step is first signed, and then proved. Validator 2 hears of none.
+            cluster.isolate(2);
+            approve(&mut cluster, &[0, 1, LIAR], &a);
+            let step = [Step::Back, Step::Commit, Step::Open][moment / 2];
+            assert!(cluster.run_until(2 * TURN, |cluster| {
+                match moment % 2 {
+                    0 => cluster.provable_rosters().iter().any(|it| it.step == step),
+                    _ => cluster
+                        .rosters(0)
+                        .latest()
+                        .is_some_and(|it| it.step >= step),
+                }
+            }));
+            fault(&mut cluster, backup);
+            cluster.start(0);
+
+            approve(&mut cluster, ALL, &b);
+            cluster.heal();
+            help(&mut cluster, &[0, 2], &b, 8);
+            let winner = cluster
+                .rosters(1)
+                .latest()
+                .expect("one is backed")
+                .roster
+                .clone();
+            assert!(moment < 2 || winner == a, "the first could be proved final");
+            approve(&mut cluster, ALL, &winner);
+            opens(&mut cluster, ALL, &winner);
+            joins(&mut cluster, 0);
+        }
+    }
+}
+
+#[test]
+fn a_long_chain_outlives_pruning_and_reaches_a_validator_that_slept_or_lost_its_disk() {
+    let mut cluster = old_network();
+    cluster.crash(3);
+    let last = (0..10)
+        .map(|_| open_next(&mut cluster, HONEST))
+        .last()
+        .unwrap();
+    prune(&mut cluster, HONEST, 2);
+    HONEST.iter().for_each(|&id| cluster.crash(id));
+    HONEST.iter().for_each(|&id| cluster.start(id));
+    assert_eq!(cluster.rosters(0).id(), last.id());
+
+    cluster.start(3);
+    opens(&mut cluster, ALL, &last);
+    joins(&mut cluster, 3);
+    cluster.wipe(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert!(cluster.count(0, Event::Installed) > 0);
+    assert_eq!(cluster.rosters(0).id(), last.id());
+}
+
+#[test]
+fn an_account_that_froze_before_the_roster_thaws_though_one_validator_has_yet_to_switch() {
+    let mut cluster = old_network();
+    let founding = cluster.founding.clone();
+    scatter(&mut cluster);
+    let withheld = pocket(
+        &mut cluster,
+        &[founding.transfer(ALICE, 0, SHOP, 10)],
+        &[0, 1],
+    );
+    let rival = cluster.batch(&[founding.transfer(ALICE, 0, RIVAL, 30)]);
+    cluster.collect(&rival, &[2, LIAR], &[]);
+    hush(&mut cluster, &[1, 2, LIAR]);
+    cluster.heal();
+    cluster.isolate(0);
+
+    let opening = founding.opening(ALICE, 1, 30);
+    let is_accepted = |cluster: &mut Cluster, voter| {
+        let (_, refusals) = cluster.vote(voter, &cluster.batch(&[opening])).unwrap();
+        refusals.is_empty()
+    };
+    assert!(!is_accepted(&mut cluster, 1));
+    open_next(&mut cluster, &[1, 2, LIAR]);
+    assert!(!is_accepted(&mut cluster, 0));
+
+    let thawed = cluster.pay(opening, &[1, 2, LIAR]);
+    let payment = founding.transfer(ALICE, opening.transfer.sequence + 1, SHOP, 70);
+    let paid = cluster.pay(payment, &[1, 2, LIAR]);
+    for receipt in [thawed, paid, withheld] {
+        assert_eq!(cluster.deliver(0, receipt), Ok(Delivery::Settled));
+    }
+    assert!(cluster.rosters(0).protocol() < Protocol::THAWS);
+    cluster.heal();
+    settles(&mut cluster, ALL, SHOP, 80);
+}
+
+#[test]
+fn once_a_roster_brings_in_lanes_a_validator_that_knows_nothing_of_them_follows_no_feed() {
+    let mut cluster = with_the_liar(old_network());
+    let is_answered = |cluster: &mut Cluster, wrap: fn(RequestFrame) -> RelayPayload| {
+        let request = Request::Follow {
+            from: Position::default(),
+            checkpoint: 0,
+        };
+        let payload = encode(&wrap(RequestFrame { id: 1, request }));
+        let (network, key) = (&cluster.founding.network, &cluster.founding.keys[3]);
+        let relayed = Signed::new(network, LIAR, key, RelayedMessage { to: 0, payload });
+        cluster.ask(0, Request::Relayed(relayed)).is_some()
+    };
+    assert!(is_answered(&mut cluster, RelayPayload::Request));
+    open_next(&mut cluster, HONEST);
+    assert!(!is_answered(&mut cluster, RelayPayload::Request));
+    assert!(is_answered(&mut cluster, RelayPayload::Joining));
+}

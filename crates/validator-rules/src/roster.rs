@@ -1,0 +1,112 @@
+//! Carrying rosters between validators. The rules, and why they are safe, are in `roster.rs` of `lantern-safety`.
+//!
+//! Ballots go to every peer. Proofs are pulled: a validator tells its peers its rank when that rises, and once in each turn,
+//! and whichever of two is behind gets what it lacks. A network that has never had a draft sends nothing.
+
+use crate::{
+    caller::{Return, Source},
+    interface::Audience,
+    net::Net,
+    replica::Replica,
+};
+use lantern_protocol::{
+    Ballot, Protocol, ProvedRoster, Rank, Roster, Signed, SignedTransfer, ValidatorId,
+    wire::{Reply, Request, RequestError, RosterPage},
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Rostering {
+    /// The draft that the operator approves.
+    approved: Option<Roster>,
+    /// The rank that our peers were last told, and in which turn.
+    told: Option<(Rank, u64)>,
+}
+
+impl Rostering {
+    pub fn approve(&mut self, draft: Option<Roster>) {
+        self.approved = draft;
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) {
+        let approved = self.approved.as_ref();
+        if approved.is_none() && replica.safety().rosters().latest().is_none() {
+            return;
+        }
+
+        if let Some(ballot) = replica.sign_ballot(approved) {
+            net.broadcast_pending(replica, ballot.map(Request::Ballot));
+        }
+
+        let rank = replica.safety().rosters().rank();
+        let turn = replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms;
+        if self.told.replace((rank, turn)) != Some((rank, turn)) {
+            net.tell(replica, Audience::All, Request::Rosters(rank));
+        }
+    }
+
+    pub fn on_ballot(&self, replica: &mut Replica, ballot: Signed<Ballot>) {
+        replica.count_ballot(ballot, self.approved.as_ref());
+    }
+
+    /// Answers someone whose chain has the rank `theirs`.
+    pub fn on_request(
+        &self,
+        replica: &Replica,
+        net: &mut Net,
+        to: Return,
+        peer: Option<ValidatorId>,
+        theirs: Rank,
+    ) -> Result<(), RequestError> {
+        if let Some(peer) = peer {
+            catch_up(replica, net, peer, theirs);
+        }
+
+        let rosters = replica.safety().rosters();
+        let is_to_come = |draft: &&Roster| draft.number > rosters.number();
+        let page = RosterPage {
+            rosters: rosters.page_after(theirs),
+            rank: rosters.rank(),
+            approved: self.approved.as_ref().filter(is_to_come).map(Roster::id),
+            newest: Protocol::NEWEST,
+            is_voting: replica.is_voting(),
+        };
+        if let Source::Stranger(_) = to.source {
+            let bytes = borsh::object_length(&page).expect("counting cannot fail");
+            net.charge_for_answer(replica, to.source, bytes / size_of::<SignedTransfer>())?;
+        }
+        net.reply_at_once(replica, to, Reply::Rosters(Box::new(page)));
+        Ok(())
+    }
+}
+
+pub(super) fn on_page(replica: &mut Replica, net: &mut Net, peer: ValidatorId, page: RosterPage) {
+    let mut is_news = false;
+    for proved in page.rosters {
+        is_news |= replica.learn_roster(proved);
+    }
+    // A liar can claim any rank, so it is asked again only while it delivers.
+    if is_news {
+        catch_up(replica, net, peer, page.rank);
+    }
+}
+
+/// Takes in the `latest` proof of a peer that reports. Returns whether we now hold as much, so that its report may count.
+pub(super) fn on_reported(
+    replica: &mut Replica,
+    net: &mut Net,
+    peer: ValidatorId,
+    latest: ProvedRoster,
+) -> bool {
+    let theirs = latest.rank();
+    replica.learn_roster(latest);
+    catch_up(replica, net, peer, theirs);
+    replica.safety().rosters().rank() >= theirs
+}
+
+/// Asks `peer` for what we lack, if its rank is above ours.
+fn catch_up(replica: &Replica, net: &mut Net, peer: ValidatorId, theirs: Rank) {
+    let ours = replica.safety().rosters().rank();
+    if ours < theirs {
+        net.ask_at_once(replica, peer, 0, Request::Rosters(ours));
+    }
+}
