@@ -12,7 +12,7 @@ All waited in one line, so by arithmetic the backlog grew for as long as the run
 - **The cap is a peer's credit.** Peers let a collector ask for 2,048 transfers at once. Periods of 100 ms make that 20,000 a second. The cap now halves at a queue of 350 ms, and falls by its square beyond.
 - **A rota, in place of draws.** A draw can give one validator several turns in a row, and peers then hold its requests until it has repaid them. Each now has one turn in a lap. A dark one's turn is left empty, which saves a third of the copies.
 - **A third collector,** if neither of the two has certified what it was last handed. Our worst liars never collect, so they now cost a second try only once each. A liar that does one turn in two can still spoil its own, as it always could.
-- **A window, in place of one batch at a time.** It grows by what a quorum had time to spare for, so it needs no timer to grow back.
+- **A window, in place of one batch at a time.** It grows by what a quorum had time to spare for, so it needs no timer to grow back. At first one long run could fill it, in a batch that full validators refused for ever. A run is now cut at 1,024.
 - **Addresses with overdue locks share one allowance.** One limit for all strangers had failed, since it refused honest ones. This refuses only those that have left something.
 
 Not built: to have only a few of a lock's holders hand it over first. A collector gets up to 67 copies, which at the cap is 23 MB in one turn. But a lone holder would wait a try longer.

@@ -132,3 +132,21 @@ fn senders_who_show_each_validator_different_runs_cannot_swell_a_collectors_batc
         assert!(settled(&cluster) - before <= 1_024);
     }
 }
+
+/// A validator that is short of room refuses a longer batch, so the locks that had filled it would never be finished.
+#[test]
+fn one_long_run_cannot_swell_a_collectors_batch_though_its_window_has_grown() {
+    const RUN: u64 = 4_000;
+    let mut cluster = Cluster::new(Founding::new(4, &[10_000], Parameters::default()));
+    let settled = |cluster: &Cluster| cluster.validator(0).status().settled;
+    for first in [0, RUN] {
+        let pay = |sequence| cluster.founding.transfer(ALICE, sequence, ALICE, 1);
+        let run: Vec<_> = (first..first + RUN).map(pay).collect();
+        cluster.collect(&cluster.batch(&run), ALL, &[]);
+        while settled(&cluster) < first + RUN {
+            let before = settled(&cluster);
+            assert!(cluster.run_until(10_000, |cluster| settled(cluster) > before));
+            assert!(settled(&cluster) - before <= 1_024);
+        }
+    }
+}

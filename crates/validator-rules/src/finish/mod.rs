@@ -159,9 +159,7 @@ impl Finisher {
             return Vec::new();
         }
 
-        let stuck: Vec<_> = finishable_locks(replica, &sender)
-            .take(MAX_COLLECTED)
-            .collect();
+        let stuck: Vec<_> = finishable_locks(replica, &sender).collect();
         let next_line = if is_frozen || stuck.is_empty() {
             Line::Hopeless
         } else {

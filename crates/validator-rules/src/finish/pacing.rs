@@ -124,7 +124,8 @@ pub(super) fn frozen_per_period(replica: &Replica) -> usize {
     REFUSALS_PER_PERIOD.div_ceil(replica.network().size())
 }
 
-/// The locks that are worth a vote. Until a contested slot settles, those behind it are not.
+/// The locks that are worth a vote. Until a contested slot settles, those behind it are not. A run must also fit in one
+/// batch, since a validator that is short of room refuses a longer one.
 pub(super) fn finishable_locks(
     replica: &Replica,
     sender: &Lane,
@@ -132,7 +133,7 @@ pub(super) fn finishable_locks(
     let most = if replica.is_frozen(sender) {
         1
     } else {
-        usize::MAX
+        MAX_COLLECTED
     };
     replica.live_locks(sender).take(most)
 }
