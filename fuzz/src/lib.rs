@@ -4,6 +4,7 @@
 //! `cargo test` runs each briefly, on blind mutations of its seeds. `scripts/fuzz` runs them under
 //! libFuzzer.
 
+mod compact;
 mod datagrams;
 mod decoders;
 mod log;
@@ -11,7 +12,7 @@ mod samples;
 mod validator;
 
 pub use decoders::{answer, ask, chunk, json, link, record, stream, text};
-pub use {datagrams::datagrams, log::log, validator::validator};
+pub use {compact::compact, datagrams::datagrams, log::log, validator::validator};
 
 /// A target, with well-formed inputs to start from.
 pub struct Target {
@@ -24,7 +25,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     Target {
         name: "datagrams",
         run: datagrams,
@@ -34,6 +35,11 @@ pub const TARGETS: [Target; 11] = [
         name: "ask",
         run: ask,
         seeds: samples::asks,
+    },
+    Target {
+        name: "compact",
+        run: compact,
+        seeds: compact::seeds,
     },
     Target {
         name: "answer",

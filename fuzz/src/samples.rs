@@ -244,6 +244,7 @@ pub fn requests() -> Vec<Request> {
         Request::AwaitParts(vec![part_barrier()]),
         Request::Undecided(query(), Some(slot)),
         Request::Credits(credits_query()),
+        Request::Coverage,
         Request::Payments {
             accounts: vec![query().account],
             from: START,

@@ -145,9 +145,13 @@ fn requests_keep_their_bytes() {
         Request::Certify(certificate) => Some(Request::Vouch(certificate.votes)),
         _ => None,
     });
+    let frames = TARGETS.iter().find(|known| known.name == "compact");
+    let frames: [Vec<u8>; 4] = decode(&(frames.unwrap().seeds)()[0]).unwrap();
+    let compact = frames.map(|frame| decode::<RequestFrame>(&frame).unwrap().request);
     let padding = Request::Padding(vec![0; 3]);
 
-    let name = names!(Request: AwaitParts
+    let name = names!(Request: Coverage Compact
+        AwaitParts
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
@@ -156,7 +160,7 @@ fn requests_keep_their_bytes() {
     pin_kinds(
         WIRE,
         "requests",
-        requests().chain(vouch).chain([padding]),
+        requests().chain(vouch).chain([padding]).chain(compact),
         name,
     );
 }
@@ -178,9 +182,13 @@ fn replies_keep_their_bytes() {
         build: "1.2.3+0123456789ab".parse().unwrap(),
         ..Status::deserialize(&mut [0; 512].as_slice()).unwrap()
     };
+    let coverage = Coverage {
+        checkpoint: Some(3),
+        crowded: vec![4],
+    };
     let replies = seeds("answer").map(|answer: ReplyFrame| answer.reply);
 
-    let name = names!(Reply: PartBarrier PartResult PartLaneResult Pushed
+    let name = names!(Reply: PartBarrier PartResult PartLaneResult Pushed Coverage
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell
@@ -188,7 +196,7 @@ fn replies_keep_their_bytes() {
     pin_kinds(
         WIRE,
         "replies",
-        replies.chain([Reply::Status(status)]),
+        replies.chain([Reply::Status(status), Reply::Coverage(coverage)]),
         name,
     );
 }

@@ -51,6 +51,9 @@ pub struct Settings {
     /// How many siblings it has.
     #[serde(skip)]
     pub siblings: usize,
+    /// Where the driver may find the blobs of the genesis state.
+    #[serde(skip)]
+    pub genesis_state: Option<std::path::PathBuf>,
 }
 
 impl Settings {
@@ -79,6 +82,7 @@ impl Default for Settings {
             padding_kib: 2048,
             weights: BTreeMap::new(),
             siblings: 0,
+            genesis_state: None,
         }
     }
 }

@@ -56,6 +56,11 @@ fn add_counters(registry: &mut Registry, snapshot: &Snapshot) {
         "Certificates sent to the validators",
         meter.certificates,
     );
+    add(
+        "unexpanded_batches",
+        "Compact batches that a validator could not expand, and was sent again",
+        snapshot.packing.misses,
+    );
 
     let unconfirmed = Labelled::<1, Counter>::default();
     for (code, count) in &snapshot.unconfirmed {
@@ -102,6 +107,16 @@ fn add_gauges(registry: &mut Registry, snapshot: &Snapshot) {
         "spare_validators",
         "How many more can fail before payments stop",
         status.spare.into(),
+    );
+    add(
+        "known_accounts",
+        "About how many accounts it can send by name",
+        snapshot.packing.known_accounts as i64,
+    );
+    add(
+        "named_links",
+        "Validators to which it sends accounts by name",
+        snapshot.packing.named_links as i64,
     );
     add(
         "double_voters",

@@ -61,6 +61,7 @@ impl Server {
             .collect();
         let settings = Settings {
             weights,
+            genesis_state: key.is_some().then(|| NetworkFolder::state(&config.network)),
             ..config.tuning.clone()
         };
         let engine = Engine::start(

@@ -390,6 +390,11 @@ impl Validator {
         (shard < SHARDS).then(|| ledger.shard(shard).flatten().copied().collect())
     }
 
+    /// The addresses in one shard, if there is such a shard, `from` a place on. New accounts are added at its end.
+    pub fn addresses(&self, shard: usize, from: usize) -> Option<impl Iterator<Item = Address>> {
+        self.replica.safety().ledger().addresses(shard, from)
+    }
+
     /// The checkpoint that its log is replayed on, and how far the log may be pruned.
     pub fn snapshot(&self) -> Option<&Snapshot> {
         self.replica.snapshot()

@@ -1,5 +1,6 @@
 //! What the engine reports of itself and of the network.
 
+use lantern_compact::Totals;
 use lantern_gateway_rules::{Gateway, Meter};
 use lantern_net::{Counts, Link};
 use lantern_protocol::{
@@ -23,6 +24,7 @@ pub struct Snapshot {
     pub has_backlog: bool,
     /// By validator.
     pub links: Vec<Counts>,
+    pub packing: Totals,
     /// How many transfers have been let go, by reason.
     pub unconfirmed: HashMap<Code, u64>,
 }
@@ -79,7 +81,13 @@ impl Watch {
         }
     }
 
-    pub fn snapshot(&self, now: Instant, gateway: &Gateway, links: &[Link]) -> Snapshot {
+    pub fn snapshot(
+        &self,
+        now: Instant,
+        gateway: &Gateway,
+        links: &[Link],
+        packing: Totals,
+    ) -> Snapshot {
         let validators = gateway.validators();
         let meter = gateway.meter().clone();
         let quorum = self.network.quorum() as u16;
@@ -105,6 +113,7 @@ impl Watch {
             unconfirmed: self.unconfirmed.clone(),
             has_backlog: gateway.has_backlog(),
             links: links.iter().map(Link::counts).collect(),
+            packing,
         }
     }
 

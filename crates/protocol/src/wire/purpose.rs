@@ -30,6 +30,7 @@ impl Request {
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
             Self::AwaitParts(_) => 5,
             Self::Rosters(_) | Self::Ballot(_) => 5,
+            Self::Coverage | Self::Compact(_) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -58,7 +59,9 @@ impl Request {
     /// The group that it belongs to.
     pub fn purpose(&self) -> Purpose {
         match self {
-            Self::Vote(_) | Self::Certify(_) | Self::Deliver(_) => Purpose::Payment,
+            Self::Vote(_) | Self::Certify(_) | Self::Deliver(_) | Self::Compact(_) => {
+                Purpose::Payment
+            }
             Self::Read(_)
             | Self::LaneRead(_)
             | Self::Lanes(_)
@@ -89,6 +92,7 @@ impl Request {
             | Self::Propose(_)
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status
+            | Self::Coverage
             | Self::OfferToRelay(_)
             | Self::Relayed(_)
             | Self::Padding(_)

@@ -218,6 +218,8 @@ type Sample<T> = fn(&mut Forger) -> T;
 
 const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Vote(forger.batch()),
+    |_| Request::Coverage,
+    |_| Request::Compact(vec![0]),
     |forger| Request::Certify(forger.certificate()),
     |forger| Request::Deliver(forger.batch_entry()),
     |forger| Request::Deliver(forger.receipt().into()),
@@ -321,6 +323,7 @@ const REQUESTS: &[Sample<Request>] = &[
 ];
 
 const REPLIES: &[Sample<Reply>] = &[
+    |_| Reply::Coverage(Coverage::default()),
     |forger| Reply::Vote {
         header: batch().batch.header(),
         vote: forger.vote(0, &[(0, 0), (1, 0)]),
@@ -517,6 +520,8 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::WantSealed(_) | Request::OfferSeal(_) => 0,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,
+        // The rules refuse a compact request. They take what it expands to.
+        Request::Coverage | Request::Compact(_) => 0,
         Request::Receipt(_)
         | Request::AccountInfo(_)
         | Request::Read(_)
@@ -544,6 +549,7 @@ fn signatures_in_request(request: &Request) -> usize {
 fn signatures_in_reply(reply: &Reply) -> usize {
     let in_checkpoint = |checkpoint: &Checkpoint| checkpoint.signatures.len();
     match reply {
+        Reply::Coverage(_) => 0,
         Reply::Vote { refusals, .. } => {
             1 + refusals
                 .iter()

@@ -2,7 +2,7 @@
 //!
 //! Everything that will happen waits in one queue, in order of time, so a run is a function of its seed.
 //! `host` drives each validator as a real process would. `wires` carries messages, through the real
-//! encoding and verification, and `reader` has them wait for a slow validator. `anchor` is each operator's database. `faults` breaks things, `script` lets a test be a gateway by hand, and
+//! encoding and verification, `unpacking` expands compact ones, and `reader` has them wait for a slow validator. `anchor` is each operator's database. `faults` breaks things, `script` lets a test be a gateway by hand, and
 //! `watch` holds each honest validator to what it has signed.
 
 mod anchor;
@@ -12,6 +12,7 @@ mod host;
 mod reader;
 mod rosters;
 mod script;
+mod unpacking;
 mod watch;
 mod wires;
 
@@ -106,6 +107,9 @@ struct PartyState {
 
 enum Action {
     Request(Caller, Rc<Verified<RequestFrame>>),
+    /// A compact request, and a question that the driver answers, by its id.
+    Compact(Caller, Rc<[u8]>),
+    Coverage(Caller, u64),
     Reply(ValidatorId, Verified<ReplyFrame>),
     Task(Task),
     /// A request reaches an anchor, even if its sender has died.
@@ -321,6 +325,8 @@ impl Cluster {
             (_, Action::Request(caller, ask)) => {
                 self.handle(party, Input::Request(caller, Rc::unwrap_or_clone(ask)))
             }
+            (_, Action::Compact(caller, frame)) => self.unpack(party, caller, &frame),
+            (_, Action::Coverage(caller, id)) => self.tell_coverage(party, caller, id),
             (_, Action::Reply(from, answer)) => self.receive(party, from, answer),
             (_, Action::Task(task)) => self.do_chore(party, task),
         }

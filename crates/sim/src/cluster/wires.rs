@@ -4,7 +4,7 @@ use super::{Action, Cluster, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     Millis, ValidatorId, Verified, Verify, decode, encode,
-    wire::{MAX_FRAME, Reply, ReplyFrame, RequestFrame},
+    wire::{MAX_FRAME, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_validator_rules::{Caller, Connection, Record, Source};
 use std::{
@@ -79,8 +79,17 @@ impl Cluster {
         ask: &RequestFrame,
     ) {
         self.watch_ask(from, ask);
-        let Some(ask) = self.frame(from, ask).map(Rc::new) else {
-            return;
+        let action: Box<dyn Fn(Caller) -> Action> = match ask.request {
+            Request::Compact(_) => {
+                let frame: Rc<[u8]> = encode(ask).into();
+                self.wires.trace.write(&frame);
+                Box::new(move |caller| Action::Compact(caller, frame.clone()))
+            }
+            Request::Coverage => Box::new(|caller| Action::Coverage(caller, ask.id)),
+            _ => match self.frame(from, ask).map(Rc::new) {
+                Some(ask) => Box::new(move |caller| Action::Request(caller, ask.clone())),
+                None => return,
+            },
         };
 
         let is_listed = self.wires.listed.contains(&from);
@@ -104,7 +113,7 @@ impl Cluster {
                 .copied()
                 .unwrap_or(validator);
             for at in self.arrivals(from, to).into_iter().flatten() {
-                self.schedule(at, to, Action::Request(caller, ask.clone()));
+                self.schedule(at, to, action(caller));
             }
         }
     }

@@ -2,11 +2,12 @@
 
 use super::Scene;
 use crate::{Party, dice::Dice};
+use lantern_compact::Packer;
 use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
 use lantern_protocol::{
     Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
     api::Code,
-    wire::{ReplyFrame, Request, RequestFrame},
+    wire::{ReplyFrame, Request, RequestFrame, VERSIONS},
 };
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ enum Cheat {
 struct Process {
     party: Party,
     gateway: Gateway,
+    packer: Packer,
     cheat: Option<Cheat>,
     due: Millis,
     /// Which links it takes to be up.
@@ -80,6 +82,7 @@ impl Gateways {
                 let up = scene.cluster.is_running(validator);
                 if std::mem::replace(&mut process.links[usize::from(validator)], up) != up {
                     process.handle(scene, Input::Link { validator, up });
+                    (process.packer).set_link(validator, up.then_some(VERSIONS.reads));
                 }
             }
         }
@@ -136,7 +139,10 @@ impl Gateways {
         answer: Verified<ReplyFrame>,
     ) {
         if let Some(process) = self.0.iter_mut().find(|process| process.party == party) {
-            process.handle(scene, Input::Reply(from, answer));
+            process.due = scene.now();
+            if process.packer.hear(scene.now(), from, &answer) {
+                process.handle(scene, Input::Reply(from, answer));
+            }
         }
     }
 
@@ -158,9 +164,16 @@ impl Gateways {
                     continue;
                 }
                 match effect {
-                    Effect::Send { to, ask } => scene.cluster.send(process.party, to, &ask),
+                    Effect::Send { to, ask } => {
+                        scene.cluster.watch_ask(process.party, &ask);
+                        process.packer.send(now, to, ask)
+                    }
                     effect => told.push(effect),
                 }
+            }
+            process.packer.tick(now);
+            while let Some((to, ask)) = process.packer.poll() {
+                scene.cluster.send(process.party, to, &ask);
             }
         }
         told
@@ -180,9 +193,14 @@ impl Process {
         scene
             .cluster
             .narrate(format_args!("party {party} is a gateway: {cheat:?}"));
+        let mut packer = Packer::new(&scene.cluster.founding.network, scene.now());
+        for validator in scene.cluster.validators() {
+            packer.set_link(validator, Some(VERSIONS.reads));
+        }
         Self {
             party,
             gateway,
+            packer,
             cheat,
             due: scene.now(),
             links: vec![true; scene.plan.validators],

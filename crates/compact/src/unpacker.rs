@@ -1,0 +1,122 @@
+//! A validator's end of one gateway's connection.
+//!
+//! Frames pass through it in order, which is quick. Votes come out plain. A batch comes out with all that it refers to,
+//! so that any thread can expand it later, in any order, or not at all.
+
+use crate::{Directory, batches::Packed, kind, votes, window::Window};
+use borsh::BorshDeserialize;
+use lantern_protocol::{
+    Certificate, Header, Invalid, SignedTransfer, Vote, decode, encode,
+    wire::{Request, RequestError, RequestFrame},
+};
+use std::{ops::Deref, sync::Arc};
+
+/// A vouch is kept for its certificate only if, written plain, it takes no more than this.
+const KEPT_VOUCH_BYTES: usize = 32 << 10;
+
+/// What a validator remembers of one connection.
+#[derive(Default)]
+pub struct Unpacker(Window<(Arc<Packed>, Vec<Vote>)>);
+
+/// A frame. As bytes it is always a plain one, but of a compact batch only the start: its id, its kind and its header.
+pub struct Arrived {
+    bytes: Vec<u8>,
+    /// A compact batch, and those that came before it.
+    packed: Option<(Arc<Packed>, Vec<Arc<Packed>>)>,
+}
+
+impl Unpacker {
+    /// Takes the connection's next frame. If that cannot be read, returns its id and the reply.
+    pub fn receive(&mut self, frame: Vec<u8>) -> Result<Arrived, (u64, RequestError)> {
+        let mut rest = &frame[..];
+        let Ok((id, Request::COMPACT, length, kind)) = <(u64, u8, u32, u8)>::deserialize(&mut rest)
+        else {
+            return Ok(frame.into());
+        };
+
+        let start = frame.len() - rest.len();
+        let arrived = match kind {
+            _ if length as usize != rest.len() + 1 => Err(Invalid::Encoding.into()),
+            kind::VOTE => self.receive_batch(id, frame, start),
+            _ => (self.read_votes(id, kind, rest))
+                .map(|request| encode(&RequestFrame { id, request }).into()),
+        };
+        arrived.map_err(|error| (id, error))
+    }
+
+    fn receive_batch(
+        &mut self,
+        id: u64,
+        frame: Vec<u8>,
+        start: usize,
+    ) -> Result<Arrived, RequestError> {
+        let packed = Arc::new(Packed::new(id, frame, start)?);
+        let earlier = self.0.iter().map(|(_, (batch, _))| batch.clone()).collect();
+        let (kept, leaves) = ((packed.clone(), Vec::new()), packed.header.leaves);
+        self.0.push(packed.serial, leaves as usize, kept, |_, _| {});
+        Ok(Arrived {
+            bytes: encode(&(id, kind::VOTE, packed.header)),
+            packed: Some((packed, earlier)),
+        })
+    }
+
+    fn read_votes(&mut self, id: u64, kind: u8, mut bytes: &[u8]) -> Result<Request, RequestError> {
+        match kind {
+            kind::CERTIFY => {
+                let header = Header::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)?;
+                let kept = self.0.find(|(batch, _)| batch.header == header);
+                let votes = votes::read(bytes, kept.map_or(&[], |(_, (_, vouch))| vouch))?;
+                Ok(Request::Certify(Certificate { header, votes }))
+            }
+            kind::VOUCH => {
+                let votes = votes::read(bytes, &[])?;
+                if let Some((_, (_, vouch))) = self.0.find(|(batch, _)| batch.id == id)
+                    && vouch.is_empty()
+                    && is_worth_keeping(&votes)
+                {
+                    vouch.clone_from(&votes);
+                }
+                Ok(Request::Vouch(votes))
+            }
+            _ => Err(Invalid::Encoding.into()),
+        }
+    }
+}
+
+pub(crate) fn is_worth_keeping(vouch: &[Vote]) -> bool {
+    borsh::object_length(vouch).is_ok_and(|bytes| bytes <= KEPT_VOUCH_BYTES)
+}
+
+impl Arrived {
+    /// About how long it would be if it had come plain. Memory and time are charged by this.
+    pub fn weight(&self) -> usize {
+        let leaves = (self.packed.as_ref()).map_or(0, |(batch, _)| batch.header.leaves as usize);
+        self.bytes.len() + leaves * size_of::<SignedTransfer>()
+    }
+
+    /// Decodes it as a request. [`RequestError::NotKept`] means that it refers to something that this validator lacks.
+    pub fn request(&self, directory: &Directory) -> Result<RequestFrame, RequestError> {
+        let Some((batch, earlier)) = &self.packed else {
+            return Ok(decode(&self.bytes)?);
+        };
+        Ok(RequestFrame {
+            id: batch.id,
+            request: Request::Vote(batch.expand(directory, earlier)?),
+        })
+    }
+}
+
+impl From<Vec<u8>> for Arrived {
+    fn from(bytes: Vec<u8>) -> Self {
+        let packed = None;
+        Self { bytes, packed }
+    }
+}
+
+impl Deref for Arrived {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
