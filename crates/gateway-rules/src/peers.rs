@@ -359,7 +359,8 @@ impl Peer {
     fn time_vote(&mut self, now: Instant, wall: WallTime, issued: WallTime) {
         (self.refused, self.unvoted) = (None, None);
 
-        let took = Duration(wall.0.saturating_sub(issued.0)).min(tuning::LONGEST_VOTE);
+        // The validator chooses that date.
+        let took = Duration(wall.0.saturating_sub(issued.0)).min(MAX_BATCH_AGE);
         let smoothed = |old: Duration| Duration((3 * old.0 + took.0 + 2) / 4);
         self.vote_time = Some(self.vote_time.map_or(took, smoothed));
 

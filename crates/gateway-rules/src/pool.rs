@@ -21,7 +21,7 @@ use super::{
     queue::{Places, Queue},
     round::FailedRun,
     siblings::SiblingId,
-    tuning::pool as tuning,
+    tuning::{CHORES_AT_ONCE, flow::CALM_INTERVAL, pool as tuning},
 };
 use hashbrown::HashMap;
 use lantern_protocol::{BASE_DEPTH, Lane, MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
@@ -418,7 +418,7 @@ impl Pool {
         }
 
         for Reverse((_, address)) in
-            std::iter::from_fn(|| self.misplaced.pop()).take(tuning::MOVED_AT_ONCE)
+            std::iter::from_fn(|| self.misplaced.pop()).take(CHORES_AT_ONCE)
         {
             if let Some(sender) = self.senders.get_mut(&address)
                 && sender.is_misplaced(context)
@@ -553,7 +553,8 @@ impl Pool {
                 if has_no_verdict || !sender.gains_by_repeating(run, length) {
                     continue;
                 }
-                if !limits.may_repeat {
+                // Early runs are few. One whose repeats stopped just short of its money would take a third round trip.
+                if !(limits.may_repeat || (run.is_early && length == 1)) {
                     self.schedule.set_state(sender, State::Eager);
                     continue;
                 }
@@ -584,15 +585,16 @@ impl Pool {
         runs
     }
 
-    /// The sender's run in `round` is early. If that is its latest, it goes again as soon as it may.
+    /// The sender's run in `round` is early. If that is its latest, it soon goes again.
     pub fn mark_early(&mut self, round: RequestId, sender: &Lane) {
         if let Some(sender) = self.senders.get_mut(sender)
             && let Some(run) = sender.sent.as_mut().filter(|run| run.round == round)
         {
             run.is_early = true;
+            let until = run.at + CALM_INTERVAL;
             if sender.state == State::Waiting {
                 sender.blame_a_retry();
-                self.schedule.set_state(sender, State::Eager);
+                self.schedule.set_state(sender, State::BackingOff { until });
             }
         }
     }

@@ -6,7 +6,11 @@
 //! They are limited by their bytes, and not by their number. A receipt's votes list every run of its batch that they refused,
 //! so anyone can make receipts a hundred times their usual size, by sending unfunded transfers.
 
-use super::{Effect, Ticket, context::Context, tuning::recent as tuning};
+use super::{
+    Effect, Ticket,
+    context::Context,
+    tuning::{CHORES_AT_ONCE, recent as tuning},
+};
 use lantern_core::{BoundedMap, certificate_weight};
 use lantern_protocol::{Bundle, Slot, Transfer};
 use lantern_safety::{Hasher, Instant};
@@ -28,7 +32,7 @@ pub struct Recent {
     bundles: u64,
     /// Which receipts of each bundle each ticket waits for.
     owed: BTreeMap<(u64, Ticket), (Arc<Kept>, BTreeSet<usize>)>,
-    /// How many that is in all.
+    /// How many that is in all. It is no more than there can be receipts.
     copies: usize,
     next_answer: Instant,
 }
@@ -71,7 +75,8 @@ impl Recent {
         let Some((kept, index)) = self.receipts.get(&transfer.slot()) else {
             return false;
         };
-        if self.copies >= tuning::MAX_COPIES || kept.bundle.inclusions[*index].transfer != *transfer
+        if self.copies >= tuning::MAX_BYTES / tuning::RECEIPT_BYTES
+            || kept.bundle.inclusions[*index].transfer != *transfer
         {
             return false;
         }
@@ -90,7 +95,7 @@ impl Recent {
         let now = context.now;
         if now >= context.siblings.backlog_at().unwrap_or_default() + tuning::KEEP_FOR {
             std::iter::from_fn(|| self.receipts.pop_oldest_if(|_| true))
-                .take(tuning::FORGOTTEN_AT_ONCE)
+                .take(CHORES_AT_ONCE)
                 .for_each(drop);
         }
 

@@ -17,7 +17,12 @@
 //! would put more bytes on that network, and have most transfers voted on twice. So, as TCP does with its timeout, we
 //! allow a sibling a multiple of the longest silence that it has come back from, until the backlog is over.
 
-use super::{Effect, Failure, Ticket, clients::Owner, peers::Peers, tuning::siblings as tuning};
+use super::{
+    Effect, Failure, Ticket,
+    clients::Owner,
+    peers::Peers,
+    tuning::{peers::URGENT_POLL_INTERVAL, siblings as tuning},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{Address, Bundle, MAX_BATCH, Millis, SignedTransfer, Slot};
 use lantern_safety::{Duration, Instant};
@@ -315,7 +320,8 @@ impl Siblings {
     /// Takes the time up to `until` off each sibling's grace.
     fn count_silence(&mut self, until: Instant) {
         let until = until.max(self.counted_until);
-        let step = (until - self.counted_until).min(tuning::LONGEST_STEP);
+        // In a backlog validators are polled that often, so a longer gap in their answers may be our own.
+        let step = (until - self.counted_until).min(URGENT_POLL_INTERVAL);
         self.counted_until = until;
 
         for sibling in &mut self.all {

@@ -9,6 +9,10 @@ use lantern_safety::Duration;
 /// How often timers are checked while anything is under way.
 pub const TICK: Duration = Duration(5);
 
+/// The most senders that move between siblings in one tick, or receipts that are forgotten. To do a whole backlog's would keep
+/// the gateway from its batches for seconds, and its siblings would take it for dead.
+pub const CHORES_AT_ONCE: usize = 2_048;
+
 /// Flow control.
 pub mod flow {
     use super::Duration;
@@ -100,10 +104,6 @@ pub mod pool {
     /// long keeps its turn until the second sweep after its last receipt.
     pub const LONG_RUN: usize = 64;
 
-    /// The most senders that move between siblings in one tick. To move a whole backlog would keep the gateway from its
-    /// batches for seconds, and its siblings would take it for dead.
-    pub const MOVED_AT_ONCE: usize = 2_048;
-
     /// The most transfers of one sender. A wallet sends one longest run at a time, and replays may wait beside that.
     pub const MAX_FOR_A_SENDER: usize = 4 * MAX_RUN;
 
@@ -131,10 +131,6 @@ pub mod pool {
         longest: Duration(1_000),
     };
 
-    /// Each time that a sender's run fails, its next may be a quarter as long, down to this. Validators check every
-    /// signature of a run, even if they then refuse its first transfer.
-    pub const SHORTEST_PROBE: usize = 16;
-
     /// The most of one sender's receipts that are looked up at once, which is an eighth of the room for lookups.
     pub const MAX_LOOKUPS: usize = 1_024;
 
@@ -147,14 +143,15 @@ pub mod clients {
     use super::Duration;
     use lantern_protocol::MAX_RUN;
 
+    /// How far ahead of each of its rates a client may get. So one bad payroll shuts nobody out, and a wallet can refresh or take
+    /// over all of its accounts at once.
+    pub const BURST: Duration = Duration(1_000);
+
     /// The most stalled transfers of one client: two longest runs, so that a busy wallet may overtake its funding.
     pub const MAX_STALLED_FOR_EACH: usize = 2 * MAX_RUN;
 
     /// The most of all clients together. Addresses are cheap, so the first limit alone would bound nothing.
     pub const MAX_STALLED_IN_ALL: usize = 16 * MAX_RUN;
-
-    /// However many others have stalled, a client may keep this many: the longest run of a wallet with no stake.
-    pub const ALWAYS_STALLED: usize = 16;
 
     /// The most stalled runs a millisecond that are retried for one client. They cost validators as much as payments.
     pub const RETRIES_PER_MILLI: u64 = 4;
@@ -162,24 +159,15 @@ pub mod clients {
     /// The transfers a millisecond that a client may waste, beyond one for each that it has had confirmed.
     pub const WASTE_PER_MILLI: u64 = 1;
 
-    /// How far ahead of that rate it may get before it is refused, so that one bad payroll shuts nobody out.
-    pub const WASTE_BURST: Duration = Duration(1_000);
-
     /// Its debt stops growing here, since honest wallets may share a flooder's address.
     pub const MAX_WASTE_DEBT: Duration = Duration(5_000);
 
     /// What a client may spend on calls in a millisecond. At the costs below, that is 10,000 quorum reads a second.
     pub const CALL_COST_PER_MILLI: u64 = 10;
 
-    /// How far ahead of that rate it may get, so that a wallet can refresh all of its accounts at once.
-    pub const CALL_BURST: Duration = Duration(1_000);
-
     /// How many senders a second each share of a client may take over from other clients. A wallet needs one. With no
     /// limit, whoever sent copies of a whole backlog on a new connection would have them served ahead of older transfers.
     pub const TAKEOVERS_PER_SECOND: usize = 16;
-
-    /// How far ahead of that rate it may get, so that a wallet can take over all of its accounts at once.
-    pub const TAKEOVER_BURST: Duration = Duration(1_000);
 }
 
 /// What each call costs its client, roughly in proportion to the work that it gives the committee.
@@ -229,7 +217,7 @@ pub mod round {
         longest: LIFETIME,
     };
 
-    /// How often a round looks for such validators. That goes over the whole committee.
+    /// How often a round looks for such validators, so that they share one message.
     pub const RESEND_CHECK_INTERVAL: Duration = Duration(50);
 
     /// Whether so many `refused` runs are few enough, among `runs`, to be retried early. That adds an eighth to validators'
@@ -261,17 +249,11 @@ pub mod recent {
     /// When cores or links are short, both wait in sockets for seconds, and voting on those copies would make the shortage last.
     pub const KEEP_FOR: Duration = Duration(12_000);
 
-    /// How many are forgotten in one tick. To free them all at once would hold up a batch.
-    pub const FORGOTTEN_AT_ONCE: usize = 2_048;
-
     /// The most memory that they take. It holds about 280,000 receipts of full batches.
     pub const MAX_BYTES: usize = 192 << 20;
 
     /// About what each takes, beyond its share of its batch and its certificate.
     pub const RECEIPT_BYTES: usize = 600;
-
-    /// The most copies that wait for them.
-    pub const MAX_COPIES: usize = 1 << 18;
 
     /// Copies are answered together, this often, since each bundle carries a certificate that its client must check.
     pub const ANSWER_INTERVAL: Duration = Duration(100);
@@ -304,9 +286,6 @@ pub mod peers {
     /// wait for our own network link. If that counted as delay it would widen the window, which would lengthen that
     /// wait until the link lost packets. So they must reach back to before the backlog.
     pub const DELAY_SAMPLES: usize = 128;
-
-    /// A vote's time counts as this at most. It is reckoned from a date that the validator chooses.
-    pub const LONGEST_VOTE: Duration = Duration(60_000);
 
     /// A validator that has said nothing through several polls is unreachable, whatever its link claims.
     pub const SILENT_AFTER: Duration = Duration(4_000);
@@ -345,9 +324,6 @@ pub mod siblings {
 
     /// For this long after a withdrawal, what a sibling says of its slot may have crossed it.
     pub const LONGEST_CROSSING: Duration = Duration(2 * LONGEST_SILENCE.0);
-
-    /// In a backlog validators are polled this often. A longer gap in their answers adds no more to a sibling's silence.
-    pub const LONGEST_STEP: Duration = super::peers::URGENT_POLL_INTERVAL;
 
     /// A backlog counts for this long after it was last seen, so that routes do not flap as a queue empties.
     pub const BACKLOG_LINGERS: Duration = Duration(1_000);

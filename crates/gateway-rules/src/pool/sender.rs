@@ -14,7 +14,7 @@ use crate::{
     tuning::pool as tuning,
 };
 use lantern_protocol::{
-    Lane, MAX_RUN, SignedTransfer, Slot,
+    BASE_DEPTH, Lane, MAX_RUN, SignedTransfer, Slot,
     api::{Code, QueueCause},
 };
 use lantern_safety::{Duration, Instant};
@@ -242,10 +242,11 @@ impl Sender {
         }
     }
 
-    /// How many consecutive transfers its next run takes. The more often it has failed, the fewer.
+    /// How many consecutive transfers its next run takes. The more often it has failed, the fewer: validators check every
+    /// signature of a run, even if they then refuse its first transfer.
     pub fn run_length(&self) -> usize {
         let failures = self.stall.as_ref().map_or(0, |stall| stall.failures);
-        let probe = (MAX_RUN / 4usize.saturating_pow(failures)).max(tuning::SHORTEST_PROBE);
+        let probe = (MAX_RUN / 4usize.saturating_pow(failures)).max(BASE_DEPTH.into());
         let limit = self.depth.min(probe);
 
         let numbered = self

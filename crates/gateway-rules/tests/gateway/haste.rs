@@ -75,7 +75,7 @@ fn money_that_is_spent_just_before_it_arrives_does_not_wait_out_the_refusal() {
     world.submit(0, 1, vec![world.transfer(1, 0, 2, OPENING_BALANCE + 5)]);
     world.run(1_000);
     let waits = waits_of(&world, OPENING_BALANCE + 5);
-    assert!(matches!(waits[..], [250..=265]), "{waits:?}");
+    assert!(matches!(waits[..], [250..=275]), "{waits:?}");
     assert_eq!(world.causes, [QueueCause::NextBatch, QueueCause::Retry]);
 }
 
