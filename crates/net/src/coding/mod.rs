@@ -154,7 +154,7 @@ impl Coder {
             (Duration::from_micros(age), round_trip)
         });
         self.path.on_report(now, report, echo);
-        self.sender.on_report(report);
+        self.sender.on_report(now, report);
     }
 
     /// The next numbered frame, if it is ready.
@@ -204,7 +204,7 @@ impl Coder {
         if self.path.begins_probing(now) {
             self.owe_reports(now);
         }
-        self.sender.set_coding(self.is_coding());
+        self.sender.set_coding(now, self.is_coding());
     }
 
     fn owe_reports(&mut self, by: Instant) {

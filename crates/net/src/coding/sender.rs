@@ -2,7 +2,8 @@
 //!
 //! A frame is repaired as soon as a report shows that its last datagram has been passed, or else when it is overdue. It
 //! goes on the stream, with every unconfirmed frame before it, so the stream's numbers never leave a gap. It also goes in
-//! datagrams once more, since the stream would often lose a packet of it, and take yet another round trip.
+//! datagrams once more, since the stream would often lose a packet of it, and take yet another round trip. The
+//! stream's copy leaves a little later, or one blackout would take both.
 
 use super::{
     Share,
@@ -24,11 +25,14 @@ const COPY_AFTER: [Duration; 3] = [
     Duration::from_millis(25),
 ];
 
+/// How long the stream's copy of a frame that is reported lost waits behind its datagrams.
+const STREAM_AFTER: Duration = Duration::from_millis(50);
+
 /// Beyond a quarter of the window, repairs may be one part in so many of what is sent. A Byzantine receiver could
 /// otherwise have everything sent three times.
 const BYTES_PER_REPAIRED: usize = 10;
 
-/// A frame that is neither confirmed nor on the stream.
+/// A frame that is neither confirmed nor taken for lost.
 struct Flight {
     frame: Frame,
     since: Instant,
@@ -49,6 +53,9 @@ pub struct Sender {
     is_coding: bool,
     next: u64,
     flights: BTreeMap<u64, Flight>,
+    /// Lost frames, each with the time when it goes on the stream. Their numbers rise, and are below the flights'.
+    lost: VecDeque<(Instant, u64, Frame)>,
+    /// The bytes of both.
     flying_bytes: usize,
     stream: Vec<Frame>,
     stream_bytes: usize,
@@ -78,6 +85,7 @@ impl Sender {
             is_coding: false,
             next: 0,
             flights: BTreeMap::new(),
+            lost: VecDeque::new(),
             flying_bytes: 0,
             stream: Vec::new(),
             stream_bytes: 0,
@@ -88,7 +96,7 @@ impl Sender {
         }
     }
 
-    pub fn set_coding(&mut self, is_coding: bool) {
+    pub fn set_coding(&mut self, now: Instant, is_coding: bool) {
         match (std::mem::replace(&mut self.is_coding, is_coding), is_coding) {
             (false, true) => {
                 self.health = Health::default();
@@ -96,7 +104,8 @@ impl Sender {
                 self.next += 1;
             }
             (true, false) => {
-                self.repair_through(u64::MAX);
+                self.repair_through(u64::MAX, now);
+                self.stream_lost(now + STREAM_AFTER);
                 (self.long, self.shards_sent, self.short) = Default::default();
             }
             _ => {}
@@ -155,7 +164,7 @@ impl Sender {
         });
     }
 
-    pub fn on_report(&mut self, report: &Report) {
+    pub fn on_report(&mut self, now: Instant, report: &Report) {
         if report.newest > self.health.newest {
             (self.health.newest, self.health.unanswered_since) = (report.newest, None);
         }
@@ -168,12 +177,13 @@ impl Sender {
 
         let is_passed = |flight: &Flight| flight.last.is_some_and(|last| last <= report.newest);
         if let Some((&lost, _)) = self.flights.iter().rfind(|(_, flight)| is_passed(flight)) {
-            self.repair_through(lost);
+            self.repair_through(lost, now + STREAM_AFTER);
         }
     }
 
     pub fn overdue_at(&self, patience: Duration) -> Option<Instant> {
-        Some(self.flights.values().next()?.since + patience)
+        let overdue = || Some(self.flights.values().next()?.since + patience);
+        self.lost.front().map(|(due, ..)| *due).or_else(overdue)
     }
 
     pub fn repair_overdue(&mut self, now: Instant, patience: Duration) {
@@ -182,22 +192,29 @@ impl Sender {
         {
             let since = *self.health.unanswered_since.get_or_insert(now);
             self.health.is_blocked |= now - since > LASTING;
-            self.repair_through(number);
+            self.repair_through(number, now);
+            self.stream_lost(now + STREAM_AFTER);
         }
+        self.stream_lost(now);
     }
 
-    fn repair_through(&mut self, last: u64) {
+    fn repair_through(&mut self, last: u64, stream_at: Instant) {
         while let Some(first) = self.flights.first_entry()
             && *first.key() <= last
         {
             let (number, flight) = first.remove_entry();
-            let size = flight.frame.size();
-            self.flying_bytes -= size;
-            self.health.waste += size;
+            self.health.waste += flight.frame.size();
             self.share.count(|counts| counts.repaired += 1);
             self.queue(number, &flight, true);
-            self.send_plain(Frame::number(number, size));
-            self.send_plain(flight.frame);
+            self.lost.push_back((stream_at, number, flight.frame));
+        }
+    }
+
+    fn stream_lost(&mut self, due_by: Instant) {
+        while let Some((_, number, frame)) = self.lost.pop_front_if(|(due, ..)| *due <= due_by) {
+            self.flying_bytes -= frame.size();
+            self.send_plain(Frame::number(number, frame.size()));
+            self.send_plain(frame);
         }
     }
 

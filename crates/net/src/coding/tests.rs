@@ -257,6 +257,18 @@ fn a_new_far_link_codes_if_many_others_lose_packets_and_a_near_or_proven_one_doe
     assert!(probes(200, 1_000) && !probes(200, 50_000) && !probes(2, 1_000));
 }
 
+fn send_and_report_lost(coder: &mut Coder, now: Instant, serial: u64) {
+    coder.send(now, Frame::raw(vec![0; BATCH]).urgent_if(true));
+    let serials = std::iter::from_fn(|| coder.poll_datagram(now, &mut Vec::new()));
+    let (newest, mut body) = (serials.last().unwrap(), Vec::new());
+    Head::Report(Report {
+        newest,
+        ..Report::default()
+    })
+    .write(&mut body);
+    coder.on_datagram(now, serial, &body);
+}
+
 #[test]
 fn a_receiver_that_asks_for_everything_again_is_soon_sent_everything_once() {
     let mut world = World::coding(random(0.0));
@@ -264,18 +276,21 @@ fn a_receiver_that_asks_for_everything_again_is_soon_sent_everything_once() {
     let (coder, mut batches) = (&mut world.ends[0].coder, 0);
     while coder.is_coding() && batches < 1_000 {
         batches += 1;
-        coder.send(now, Frame::raw(vec![0; BATCH]).urgent_if(true));
-        let serials = std::iter::from_fn(|| coder.poll_datagram(now, &mut Vec::new()));
-        let (newest, mut body) = (serials.last().unwrap(), Vec::new());
-        Head::Report(Report {
-            newest,
-            ..Report::default()
-        })
-        .write(&mut body);
-        coder.on_datagram(now, 100 + batches, &body);
+        send_and_report_lost(coder, now, 100 + batches);
         coder.take_stream();
     }
     assert!(batches < 50);
+}
+
+#[test]
+fn the_two_copies_of_a_lost_frame_leave_apart() {
+    let mut world = World::coding(random(0.0));
+    let now = world.now();
+    let coder = &mut world.ends[0].coder;
+    send_and_report_lost(coder, now, 100);
+    assert!(coder.poll_datagram(now, &mut Vec::new()).is_some() && !coder.owes_stream());
+    coder.poll_datagram(now + Duration::from_millis(50), &mut Vec::new());
+    assert!(coder.owes_stream());
 }
 
 #[test]

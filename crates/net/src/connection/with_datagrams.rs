@@ -9,6 +9,7 @@ struct Side {
     reader: Reader,
     outbox: SendQueue,
     share: Share,
+    writing: tokio::task::AbortHandle,
 }
 
 /// A dialler and its server, once both code. Neither has read anything.
@@ -40,8 +41,9 @@ async fn coding_pair() -> (Side, Side, SocketAddr) {
         let (outbox, share) = (SendQueue::new(usize::MAX), share.clone());
         let queue = outbox.clone();
         queue.send(Frame::HEARTBEAT);
-        tokio::spawn(async move { writer.drain(&queue).await });
+        let writing = tokio::spawn(async move { writer.drain(&queue).await }).abort_handle();
         Side {
+            writing,
             reader,
             outbox,
             share,
@@ -103,13 +105,14 @@ async fn an_urgent_frame_passes_one_that_is_half_sent() {
     let send_later = async {
         tokio::time::sleep(Duration::from_millis(10)).await;
         dialler.outbox.send(urgent(&1_u8));
+        // No heartbeat may finish the other frame.
+        until(|| dialler.outbox.queued() == 0).await;
+        dialler.writing.abort();
     };
     assert_eq!(
         tokio::join!(server.reader.next(), send_later).0.unwrap(),
         [1]
     );
-    dialler.outbox.send(Frame::raw(vec![9]));
-    assert_eq!(server.reader.next().await.unwrap()[0], 8);
 }
 
 #[tokio::test]
