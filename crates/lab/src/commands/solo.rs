@@ -6,12 +6,13 @@ use crate::{
     line::Line,
     measure::{Clock, SECOND, Timeline, unix_ms},
     report::{Measured, Report, round},
-    solo::{BareCheck, BareTimes, Gateway, Outcome, Peers, REAL, Stage},
+    solo::{BareCheck, BareTimes, Gateway, Manner, Outcome, Peers, REAL, Stage},
     testnet::{
         Cores, Files, HOST, Host, Node, Note, PLAYED, Scratch, Shape, Spec, Usage, final_state,
         opening_ledger,
     },
     traffic::{Mix, Rows, Schedule, Shard},
+    wallets::Directory,
 };
 use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
@@ -46,12 +47,8 @@ pub struct Args {
     /// How long the load lasts.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
-    /// How many gateways the lab plays.
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..=64))]
-    gateways: u16,
-    /// How often each of them sends a batch.
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=1_000))]
-    batch_ms: u64,
+    #[command(flatten)]
+    manner: Manner,
     /// Pin the validator to this many cores, and the lab to the rest.
     #[arg(long)]
     cores: Option<usize>,
@@ -101,7 +98,7 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let bare = BareCheck::new(folder.network.clone().with_backend(backend));
     let bare_us = cores.run(|| bare.time_now())?;
 
-    let (stage, audit) = Stage::new(spec.clone(), folder.clone())?;
+    let (stage, audit) = Stage::new(spec.clone(), args.manner, folder.clone())?;
     let stage = Arc::new(stage);
     let line = Line::open(&folder, REAL);
     let peers = Peers::start(&stage).await?;
@@ -126,6 +123,7 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
     let mut more = args.figures(&played, &cores, bare_us);
     more["checkpoint_compared"] = compared.into();
+    more["stages_ms"] = stage.stages_ms();
     let start_ms = played.clock.start_ms;
     let span = args.seconds * SECOND;
     let timeline = args.timeline(&played);
@@ -153,17 +151,17 @@ impl Args {
         let validators = (0..size)
             .map(|id| if id == REAL { HOST } else { PLAYED }.into())
             .collect();
-        let gateways = vec![PLAYED.into(); self.gateways.into()];
+        let gateways = vec![PLAYED.into(); self.manner.gateways.into()];
         let spec = self.shape.clone().on(
             validators,
             gateways,
-            lantern_net::reserve_ports(2 * (size + self.gateways))?,
+            lantern_net::reserve_ports(2 * (size + self.manner.gateways))?,
             seed,
         )?;
         ensure!(spec.faulty() == 0, "the lab plays only honest validators");
 
         let of_gateway = |index| Grants::for_peaks(spec.funds, self.rows(&spec, index)?.rows);
-        let shards = (0..self.gateways).into_par_iter().map(of_gateway);
+        let shards = (0..self.manner.gateways).into_par_iter().map(of_gateway);
         let grants = shards.try_reduce(Grants::default, |some, more| Ok(some.and(more)))?;
         Ok(spec.granting(grants))
     }
@@ -173,7 +171,7 @@ impl Args {
         let mix = Mix {
             rate: self.rate,
             seconds: self.seconds,
-            crash_rate: 0.0,
+            crash_rate: self.manner.crash_rate,
             hot_sender_rate: 0,
             cheats: 0,
         };
@@ -181,7 +179,7 @@ impl Args {
             spec.funds,
             Shard {
                 index: index.into(),
-                count: self.gateways.into(),
+                count: self.manner.gateways.into(),
             },
             spec.seed,
         )
@@ -206,10 +204,15 @@ impl Args {
         network: &Network,
     ) -> Result<Vec<Gateway>> {
         eprintln!("signing ahead");
+        let list = |cache| spec.funds.list_addresses(cache);
+        let addresses = self.cache.as_deref().map(list).transpose()?;
         let arm = |index: u16| {
             let schedule = Schedule::start(
                 Arc::new(network.clone()),
-                <_>::default(),
+                addresses
+                    .as_deref()
+                    .map(Directory::open)
+                    .unwrap_or_default(),
                 self.rows(spec, index)?,
             )?;
             Ok(Gateway::arm(
@@ -219,7 +222,12 @@ impl Args {
                 PROBES_PER_SECOND / self.rate as f64,
             ))
         };
-        Ok(join_all((0..self.gateways).map(arm).collect::<Result<Vec<_>>>()?).await)
+        Ok(join_all(
+            (0..self.manner.gateways)
+                .map(arm)
+                .collect::<Result<Vec<_>>>()?,
+        )
+        .await)
     }
 
     async fn play(
@@ -236,12 +244,12 @@ impl Args {
         let (its_cores, end) = (cores.clone(), self.seconds * SECOND);
         let bare = std::thread::spawn(move || its_cores.run(|| bare.time_until(clock, end)));
 
-        let interval = self.batch_ms * 1_000;
+        let interval = self.manner.batch_ms * 1_000;
         let deadline = (self.seconds + self.patience) * SECOND;
         let play = |(gateway, nth): (Gateway, u64)| {
             tokio::spawn(gateway.play(
                 clock,
-                interval * nth / u64::from(self.gateways),
+                interval * nth / u64::from(self.manner.gateways),
                 interval,
                 deadline,
             ))
@@ -294,12 +302,15 @@ impl Args {
 
     fn timeline(&self, played: &Played) -> Timeline {
         let mut timeline = Timeline::default();
-        // Every second holds exactly the rate, whether or not the gateways got as far as taking it up.
-        (0..self.seconds).for_each(|second| timeline.at(second * SECOND).confirm.due = self.rate);
         played
             .outcomes
             .iter()
             .for_each(|outcome| timeline.merge(&outcome.timeline));
+        // Every second holds exactly the rate, whether or not the gateways got as far as taking it up.
+        for second in 0..self.seconds {
+            let second = timeline.at(second * SECOND);
+            second.confirm.due = self.rate - second.unstick.due;
+        }
         timeline
     }
 

@@ -7,15 +7,12 @@ use crate::{line::Line, testnet::add_chunk};
 use anyhow::{Context, Result, bail, ensure};
 use lantern_checker::{Comparison, Ledger};
 use lantern_protocol::{
-    Batch, Digest, Manifest, Millis, decode,
+    Digest, Manifest, Millis, Transfer, decode,
     wire::{Reply, Request},
 };
 use std::{
     collections::HashMap,
-    sync::{
-        Arc,
-        mpsc::{SyncSender, sync_channel},
-    },
+    sync::mpsc::{SyncSender, sync_channel},
     thread::JoinHandle,
 };
 
@@ -24,7 +21,7 @@ const WAITING: usize = 16_384;
 
 /// What happened next in the feed.
 pub enum Step {
-    Settle(Arc<Batch>),
+    Settle(Vec<Transfer>),
     Cut(Millis),
 }
 
@@ -49,8 +46,7 @@ impl Audit {
                 };
                 for step in steps {
                     match step {
-                        Step::Settle(batch) => batch
-                            .transfers()
+                        Step::Settle(transfers) => transfers
                             .iter()
                             .for_each(|transfer| sums.all.apply(&transfer.to_bytes())),
                         Step::Cut(time) => _ = sums.at_cuts.insert(time, sums.all.clone()),

@@ -2,7 +2,7 @@
 
 use super::audit::Step;
 use lantern_protocol::{
-    Batch, Certificate, Cut, Entry, EntryId, Listing, Millis, Position, SignedTransfer,
+    Batch, Certificate, Cut, Entry, EntryId, Listing, Millis, Position, SignedTransfer, Transfer,
     wire::{MAX_FRAME, MAX_PAGE},
 };
 use std::{
@@ -63,10 +63,11 @@ impl Feed {
         listing: Listing,
         batch: Arc<Batch>,
         certificate: Certificate,
+        news: Vec<Transfer>,
     ) {
-        let through = self.transfers() + u64::from(batch.header().leaves);
+        let through = self.transfers() + news.len() as u64;
         self.written += weight(&batch, &certificate) as u64;
-        self.audit(Step::Settle(batch.clone()));
+        self.audit(Step::Settle(news));
         self.indexes.insert(listing.id(), self.listed.len());
         self.listed.push(Listed {
             listing,

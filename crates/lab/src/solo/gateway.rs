@@ -1,31 +1,36 @@
 //! A played gateway: it batches one shard of the traffic, has the real validator vote, and certifies.
 //!
-//! Like a real one, it holds a transfer back while its sender has a batch open, or while the payment that
-//! opens its wallet does. What cannot leave yet waits, and is timed from when it was due.
+//! What cannot leave its pool yet waits, and is timed from when it was due.
 
-use super::{REAL, Stage};
+use super::{
+    REAL, Stage,
+    pool::{Chosen, Pool},
+    reads::Reads,
+};
 use crate::{
     line::lock,
     measure::{Clock, Micros, SECOND, Timeline, unix_ms},
     testnet::Node,
     traffic::{Due, Row, Schedule},
-    wallets::Wallet,
 };
 use anyhow::{Result, bail};
 use lantern_net::{Frame, Link, LinkEvent, LinkLimits, Received};
 use lantern_protocol::{
-    Batch, Certificate, Entry, Header, MAX_RUN, Millis, SignedBatch, Slot, Verify, Vote, decode,
+    Batch, Certificate, Header, MAX_QUERIES, MAX_RUN, Millis, SignedBatch, Slot, Verify, Vote,
+    decode,
     wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::{
+    mpsc::{UnboundedReceiver, unbounded_channel},
+    oneshot,
+};
 
 /// The most batches that await a vote. With the largest, this still fits in a link's queue.
 const MAX_FLIGHTS: usize = 4;
-const MAX_POOLED: usize = 4 * MAX_RUN;
 /// When to ask again for a vote that has not come, and for an account.
 const VOTE_AGAIN: Micros = 3 * SECOND;
 const LOOK_AGAIN: Micros = SECOND / 4;
@@ -45,11 +50,14 @@ pub struct Outcome {
     pub back_ms: [Option<Millis>; 2],
 }
 
-/// A batch that awaits the real validator's vote.
+/// A batch that is not yet certified.
 struct Flight {
     frame: Frame,
     batch: Arc<Batch>,
-    rows: Vec<Row>,
+    /// Its transfers, less the repeats.
+    new: Vec<Due>,
+    /// When the real validator's vote came.
+    voted_at: Option<Micros>,
     /// A quorum of the played validators' votes.
     votes: Vec<Vote>,
     again_at: Micros,
@@ -70,9 +78,11 @@ pub struct Gateway {
     schedule: Schedule,
     /// The share of transfers whose settling is timed.
     sampled: f64,
-    pool: Vec<Due>,
-    /// The wallets that an open batch spends from, or opens.
-    busy: HashSet<Wallet>,
+    pool: Pool,
+    /// What has been left to the collectors, oldest first.
+    abandoned: VecDeque<(Row, oneshot::Receiver<()>)>,
+    reads: Reads,
+    queries_begun: u64,
     flights: BTreeMap<u64, Flight>,
     probes: BTreeMap<u64, Probe>,
     last_id: u64,
@@ -93,7 +103,9 @@ impl Gateway {
         });
         schedule.filled().await;
 
-        let (pool, busy, flights, probes, last_id, outcome) = Default::default();
+        let pool = Pool::new(stage.spec.funds.wallets);
+        let (abandoned, reads, queries_begun, flights, probes, last_id, outcome) =
+            Default::default();
         Self {
             stage,
             link,
@@ -101,7 +113,9 @@ impl Gateway {
             schedule,
             sampled,
             pool,
-            busy,
+            abandoned,
+            reads,
+            queries_begun,
             flights,
             probes,
             last_id,
@@ -120,14 +134,16 @@ impl Gateway {
         let mut next = first;
         let mut is_turn = false;
         while !self.is_done() && clock.now() < deadline {
+            let certificate_due = self.next_certificate_at();
             tokio::select! {
                 biased;
                 Some(received) = self.answers.recv() => self.on_answer(clock, &received.bytes)?,
+                () = clock.reach(certificate_due.unwrap_or(next)), if certificate_due.is_some() => self.certify_oldest(clock),
                 () = clock.reach(next) => {
                     next += (clock.now().saturating_sub(next) / interval + 1) * interval;
                     is_turn = true;
                     self.outcome.turns.0 += 1;
-                    self.outcome.turns.1 += u64::from(self.flights.len() == MAX_FLIGHTS);
+                    self.outcome.turns.1 += u64::from(self.unvoted() == MAX_FLIGHTS);
                     self.ask_again(clock.now());
                 }
             }
@@ -142,8 +158,8 @@ impl Gateway {
 
     fn is_done(&self) -> bool {
         self.schedule.finished()
-            && self.pool.is_empty()
-            && self.flights.is_empty()
+            && self.pool.is_done()
+            && self.reads.is_empty()
             && self.probes.is_empty()
     }
 
@@ -152,53 +168,82 @@ impl Gateway {
         self.stage.killed_ms.load(Relaxed) > 0 && self.outcome.back_ms[1].is_none()
     }
 
+    fn unvoted(&self) -> usize {
+        let flights = self.flights.values();
+        flights.filter(|flight| flight.voted_at.is_none()).count()
+    }
+
+    fn round_trip(&self) -> Micros {
+        self.stage.manner.round_trip_ms * 1_000
+    }
+
+    /// Batches are certified in order, so that each transfer is news in the batch that first had it.
+    fn next_certificate_at(&self) -> Option<Micros> {
+        Some(self.flights.first_key_value()?.1.voted_at? + self.round_trip())
+    }
+
     /// Sends what is due: one batch, and more while full ones wait. Returns whether there was room for all.
     fn send(&mut self, clock: Clock) -> Result<bool> {
+        while let Some((row, _)) =
+            (self.abandoned).pop_front_if(|(_, finished)| finished.try_recv().is_ok())
+        {
+            self.pool.on_certified(&row);
+            let unstick = &mut self.outcome.timeline.at(row.at_us).unstick;
+            unstick.finish(clock.now() - row.at_us);
+        }
+
         let mut is_full = true;
-        while is_full && self.flights.len() < MAX_FLIGHTS {
+        while is_full && self.unvoted() < MAX_FLIGHTS {
             let now = clock.now();
-            while self.pool.len() < MAX_POOLED
+            while self.pool.has_room()
                 && let Some(due) = self.schedule.take(now)?
             {
                 self.pool.push(due);
             }
-            let chosen = self.choose();
-            is_full = chosen.len() == MAX_RUN;
-            if !chosen.is_empty() {
-                self.launch(now, &chosen)?;
+            let may_repeat = self.unvoted() < MAX_FLIGHTS / 2 && !self.is_away();
+            let mut chosen = (self.pool)
+                .choose(usize::from(may_repeat) * usize::from(self.stage.manner.repeats));
+            is_full = chosen.new.len() == MAX_RUN;
+            chosen
+                .abandoned
+                .drain(..)
+                .for_each(|due| self.abandon(&due));
+            if !chosen.new.is_empty() {
+                self.read_recipients(now, &chosen.new);
+                self.launch(now, chosen)?;
             }
         }
 
-        if self.is_away() {
-            for flight in std::mem::take(&mut self.flights).into_values() {
-                self.outcome.missed += flight.rows.len() as u64;
-                self.certify(clock, flight);
-            }
+        while self.is_away() && !self.flights.is_empty() {
+            self.certify_oldest(clock);
         }
         Ok(!is_full)
     }
 
-    /// Takes from the pool what can leave now, and keeps each sender's transfers in order.
-    fn choose(&mut self) -> Vec<Due> {
-        let funded = self.stage.spec.funds.wallets;
-        let mut held = HashSet::new();
-        let mut room = MAX_RUN;
-        let leaves = |Due { row, .. }: &mut Due| {
-            let leaves = room > 0 && !self.busy.contains(&row.from) && !held.contains(&row.from);
-            room -= usize::from(leaves);
-            held.extend(
-                (!leaves)
-                    .then_some(row.from)
-                    .into_iter()
-                    .chain(opened(row, funded)),
-            );
-            leaves
-        };
-        self.pool.extract_if(.., leaves).collect()
+    fn abandon(&mut self, due: &Due) {
+        let (tell, finished) = oneshot::channel();
+        lock(&self.stage.abandoned).push((due.signed, tell));
+        self.abandoned.push_back((due.row, finished));
+        self.outcome.timeline.at(due.row.at_us).unstick.due += 1;
     }
 
-    fn launch(&mut self, now: Micros, chosen: &[Due]) -> Result<()> {
-        let signed = SignedBatch::new(unix_ms(), chosen.iter().map(|due| due.signed).collect())?;
+    /// Begins a read of as many of those who are being `paid` as are due.
+    fn read_recipients(&mut self, now: Micros, paid: &[Due]) {
+        let manner = self.stage.manner;
+        let due = now * manner.reads / u64::from(manner.gateways) / SECOND - self.queries_begun;
+        let paid = &paid[..paid.len().min(due as usize).min(MAX_QUERIES)];
+        if !paid.is_empty() {
+            self.queries_begun += paid.len() as u64;
+            self.outcome.timeline.at(now).read.due += paid.len() as u64;
+            let id = self.new_id();
+            let accounts = paid.iter().map(|due| due.signed.transfer.recipient);
+            self.reads.begin(now, id, accounts);
+        }
+    }
+
+    fn launch(&mut self, now: Micros, Chosen { new, repeats, .. }: Chosen) -> Result<()> {
+        let transfers = new.iter().map(|due| due.signed).chain(repeats);
+        let signed = SignedBatch::new(unix_ms(), transfers.collect())?;
         let id = self.new_id();
         let batch = signed.batch.clone();
         let frame = Frame::new(&RequestFrame {
@@ -206,9 +251,6 @@ impl Gateway {
             request: Request::Vote(signed),
         });
         self.link.send(frame.clone());
-        let rows: Vec<_> = chosen.iter().map(|due| due.row).collect();
-        self.busy
-            .extend(wallets(&rows, self.stage.spec.funds.wallets));
 
         let votes = self.stage.votes(&batch.header());
         self.flights.insert(
@@ -216,7 +258,8 @@ impl Gateway {
             Flight {
                 frame,
                 batch,
-                rows,
+                new,
+                voted_at: None,
                 votes,
                 again_at: now + VOTE_AGAIN,
             },
@@ -249,7 +292,18 @@ impl Gateway {
                 }
             }
             Reply::Rejected(RequestError::Busy | RequestError::NotReady) => self.hasten(id),
-            Reply::Timing(_) => {}
+            Reply::Timing(timing) => lock(&self.stage.stages).add(&timing),
+            Reply::ReadBarrier(_) => {
+                let at = clock.now() + self.round_trip();
+                self.reads.on_barrier(&self.stage, id, at);
+            }
+            Reply::ReadResult(..) => {
+                if let Some((due, queries)) = self.reads.on_result(id) {
+                    let read = &mut self.outcome.timeline.at(due).read;
+                    (0..queries).for_each(|_| read.finish(clock.now() - due));
+                }
+            }
+            Reply::ReadWaiting(_) => {}
             other => self
                 .stage
                 .violate(format!("an honest gateway was told {other:?}")),
@@ -263,7 +317,8 @@ impl Gateway {
             self.outcome.back_ms[0].get_or_insert_with(unix_ms);
             self.outcome.back_ms[1] = is_whole.then(unix_ms);
         }
-        let Some(flight) = self.flights.get(&id) else {
+        let flight = self.flights.get_mut(&id);
+        let Some(flight) = flight.filter(|flight| flight.voted_at.is_none()) else {
             return;
         };
         if vote.voter != REAL || header != flight.batch.header() {
@@ -275,42 +330,41 @@ impl Gateway {
         if !is_whole {
             return self.hasten(id);
         }
-        let mut flight = self.flights.remove(&id).expect("it was just found");
         // The real validator's id is the lowest, so the votes stay in order.
         flight.votes[0] = vote;
-        self.certify(clock, flight);
+        flight.voted_at = Some(clock.now());
+        self.outcome.confirm(clock.now(), &flight.new);
     }
 
-    fn certify(
-        &mut self,
-        clock: Clock,
-        Flight {
-            batch, rows, votes, ..
-        }: Flight,
-    ) {
+    fn certify_oldest(&mut self, clock: Clock) {
+        let (_, flight) = self.flights.pop_first().expect("there is a batch");
+        let Flight {
+            batch,
+            new,
+            votes,
+            voted_at,
+            ..
+        } = flight;
         let certificate = Certificate {
             header: batch.header(),
             votes,
         };
-        let listing =
-            Entry::Batch(batch.clone(), certificate.clone()).listing(self.stage.network());
-        // Listed first, so that the real validator never holds what its peers do not.
-        lock(&self.stage.feed).push(unix_ms(), listing, batch.clone(), certificate.clone());
+        let news = new.iter().map(|due| due.signed.transfer).collect();
+        self.stage.list(&batch, &certificate, news);
         self.link.send(Frame::new(&RequestFrame {
             id: 0,
             request: Request::Certify(certificate),
         }));
 
         let now = clock.now();
-        let timeline = &mut self.outcome.timeline;
-        rows.iter()
-            .for_each(|row| timeline.at(row.at_us).confirm.finish(now - row.at_us));
-        timeline.at(now).receipts += rows.len() as u64;
+        if voted_at.is_none() {
+            self.outcome.missed += new.len() as u64;
+            self.outcome.confirm(now, &new);
+        }
         self.outcome.batches += 1;
-        wallets(&rows, self.stage.spec.funds.wallets)
-            .for_each(|wallet| _ = self.busy.remove(&wallet));
-        if !self.is_away() && rand::random::<f64>() < self.sampled * rows.len() as f64 {
-            let transfer = batch.transfers()[rand::random_range(0..rows.len())];
+        new.iter().for_each(|due| self.pool.on_certified(&due.row));
+        if !self.is_away() && rand::random::<f64>() < self.sampled * new.len() as f64 {
+            let transfer = new[rand::random_range(0..new.len())].signed.transfer;
             self.watch(
                 now,
                 transfer.slot(),
@@ -343,13 +397,14 @@ impl Gateway {
     }
 
     fn ask_again(&mut self, now: Micros) {
+        self.reads.send(now, &self.link);
         for flight in self
             .flights
             .values_mut()
-            .filter(|flight| flight.again_at <= now)
+            .filter(|flight| flight.voted_at.is_none() && flight.again_at <= now)
         {
             flight.again_at = now + VOTE_AGAIN;
-            self.outcome.timeline.at(now).resent += flight.rows.len() as u64;
+            self.outcome.timeline.at(now).resent += flight.new.len() as u64;
             self.link.send(flight.frame.clone());
         }
 
@@ -372,28 +427,11 @@ impl Gateway {
     }
 }
 
-impl Stage {
-    /// The votes of a quorum of the played validators, drawn afresh for each batch.
-    fn votes(&self, header: &Header) -> Vec<Vote> {
-        let network = self.network();
-        let mut voters =
-            rand::seq::index::sample(&mut rand::rng(), network.size() - 1, network.quorum())
-                .into_vec();
-        voters.sort_unstable();
-        let voters = voters.into_iter().map(|index| REAL + 1 + index as u16);
-        voters
-            .map(|voter| Vote::new(network, voter, self.key(voter), header, Vec::new()))
-            .collect()
+impl Outcome {
+    fn confirm(&mut self, now: Micros, payments: &[Due]) {
+        for Due { row, .. } in payments {
+            self.timeline.at(row.at_us).confirm.finish(now - row.at_us);
+        }
+        self.timeline.at(now).receipts += payments.len() as u64;
     }
-}
-
-/// The wallet that `row` opens, if its recipient is not one of the `funded`.
-fn opened(row: &Row, funded: u64) -> Option<Wallet> {
-    (row.to >= funded).then_some(row.to)
-}
-
-/// The wallets that can send nothing more until `rows` are certified.
-fn wallets(rows: &[Row], funded: u64) -> impl Iterator<Item = Wallet> {
-    rows.iter()
-        .flat_map(move |row| opened(row, funded).into_iter().chain([row.from]))
 }

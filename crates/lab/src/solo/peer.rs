@@ -1,10 +1,9 @@
 //! The played peers. Each has its own key, its own port and its own connection in each direction, so the
 //! real validator pays for them what it would for real ones.
 //!
-//! They answer its polls, fetches and requests for reports or the time, and they poll its feed. They hold no locks and
-//! finish no transfers, since the played gateways abandon none.
+//! They answer its polls, fetches and requests for reports or the time, and they poll its feed. They hold no locks.
 
-use super::{REAL, Stage};
+use super::{REAL, Stage, finishing::finish};
 use crate::{
     line::lock,
     testnet::{Node, played_status},
@@ -28,6 +27,9 @@ use tokio::{
 
 /// One peer speaks for all in taking up what the real validator tells everyone.
 const FIRST: ValidatorId = REAL + 1;
+
+/// How many times as often a real peer polls while reads wait for it.
+const READERS_HASTE: u32 = 6;
 
 /// The peers, who play until this is dropped.
 pub struct Peers(JoinSet<()>);
@@ -59,6 +61,10 @@ impl Peers {
             ));
             peers.0.spawn(follow(everyone.clone(), index));
         }
+        let collectors = everyone.clone();
+        let tell =
+            move |id: ValidatorId, request| collectors[usize::from(id - FIRST)].tell(request);
+        peers.0.spawn(finish(stage.clone(), tell));
         peers.0.spawn(propose(everyone));
         Ok(peers)
     }
@@ -80,7 +86,12 @@ async fn listen(everyone: Everyone, index: usize, listener: TcpListener) {
 
 async fn follow(everyone: Everyone, index: usize) {
     let peer = &everyone[index];
-    let poll = Duration::from_millis(poll_interval(everyone.len() + 1));
+    let haste = if peer.stage.manner.reads > 0 {
+        READERS_HASTE
+    } else {
+        1
+    };
+    let poll = Duration::from_millis(poll_interval(everyone.len() + 1)) / haste;
     let mut polls = interval_at(
         Instant::now() + poll * index as u32 / everyone.len() as u32,
         poll,
