@@ -1,5 +1,6 @@
 //! A validator's settings. `deploy/validator.toml` explains each to an operator.
 
+use crate::machine::{LEAST_DISK_BUDGET_MIB, default_disk_budget_mib};
 use lantern_net::{FileError, read_toml, write_toml};
 use lantern_protocol::{Address, Backend};
 use lantern_vault::VaultAddress;
@@ -30,7 +31,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where metrics, health and the account dump are served, to anyone who can reach it.
     pub admin: SocketAddr,
-    /// The most disk that the store may use.
+    /// The most disk that the store may use. A file that names none gets [`default_disk_budget_mib`].
     pub disk_budget_mib: NonZeroU32,
     /// Whether to keep the whole log for ever. The budget is then ignored.
     pub archive: bool,
@@ -65,7 +66,7 @@ impl Default for Config {
             trust_disk: false,
             listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
             admin: (Ipv4Addr::LOCALHOST, 7401).into(),
-            disk_budget_mib: const { NonZeroU32::new(17 << 10).unwrap() },
+            disk_budget_mib: LEAST_DISK_BUDGET_MIB,
             archive: false,
             vault: None,
             signatures: Backend::default(),
@@ -91,6 +92,14 @@ impl Config {
             *named = path.with_file_name("").join(&*named);
         }
         config.vault = (config.vault).map(|vault| vault.within(&path.with_file_name("")));
+
+        #[derive(Deserialize)]
+        struct Named {
+            disk_budget_mib: Option<NonZeroU32>,
+        }
+        if read_toml::<Named>(path)?.disk_budget_mib.is_none() {
+            config.disk_budget_mib = default_disk_budget_mib(&config.store);
+        }
         Ok(config)
     }
 

@@ -4,7 +4,7 @@ use crate::{
     Config, Error, archive,
     database::{Database, Problem},
     disk::mend,
-    restore,
+    machine, restore,
     witness::WitnessFile,
     writer,
 };
@@ -65,6 +65,7 @@ impl Files {
             key,
             entropy: rand::random(),
             parked_bytes: PARKED_BYTES,
+            memory_bytes: machine::memory(),
         };
         Ok(Self {
             folder,

@@ -299,6 +299,7 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
             key: crate::verify::tests::key(0),
             entropy: [0; 32],
             parked_bytes: 0,
+            memory_bytes: 0,
         };
         let (witness, _) = Restore::new(identity, None).consult(Testimony::Nothing, false);
         let storage = Arc::new(Storage {

@@ -17,7 +17,7 @@
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
 //! | `jobs`, `room`, `budget`, `fetching` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. Whom to ask for what. |
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
-//! | `caller`, `disk`, `event`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
+//! | `caller`, `disk`, `event`, `memory`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
 
 mod anchoring;
 mod budget;
@@ -31,6 +31,7 @@ mod finish;
 mod follow;
 mod interface;
 mod jobs;
+mod memory;
 mod net;
 mod reads;
 mod rejoin;

@@ -7,6 +7,7 @@ use super::{
     Validator,
     disk::{Disk, Snapshot, read_batch, read_extended},
     event::Event,
+    memory::Scale,
     replica::{Feed, Indexes, Listed, Parts, Replica},
     tuning::{
         rejoin::QUARANTINE_SKEWS,
@@ -37,6 +38,8 @@ pub struct Identity {
     pub entropy: [u8; 32],
     /// How many bytes of entries it has room for, while they wait for a predecessor or a credit.
     pub parked_bytes: usize,
+    /// How much memory it may use. That room and other caps grow with it, and are at their least with zero.
+    pub memory_bytes: u64,
 }
 
 /// The disk does not hold what it should. The store must be replaced by an empty one, and recover.
@@ -57,6 +60,7 @@ pub struct Restore {
     /// Whether it has an anchor, which this process has not held without a break since its last load.
     pub(super) follows_break: bool,
     parked_bytes: usize,
+    scale: Scale,
     snapshot: Option<Snapshot>,
 
     pub(super) replay: Replay,
@@ -91,18 +95,19 @@ impl Restore {
         let secret = |purpose: &[u8]| Digest::of(&[purpose, &identity.entropy]).0;
         let [a, b, c, d] = decode(&secret(b"tables")).expect("32 bytes are four numbers");
         let hasher = Hasher::with_seeds(a, b, c, d);
+        let state = Snapshot::state_of(snapshot.as_ref(), &identity.network);
+        let scale = Scale::new(identity.memory_bytes, state.accounts);
         let setup = Setup {
             network: identity.network.clone(),
             me: identity.me,
             key: identity.key,
-            max_pinned: PINNED_TRANSFERS,
+            max_pinned: scale.times(PINNED_TRANSFERS),
             hasher: hasher.clone(),
             secret: *secret(b"history")
                 .first_chunk()
                 .expect("a hash has 16 bytes"),
         };
 
-        let state = Snapshot::state_of(snapshot.as_ref(), &identity.network);
         let from = Snapshot::index_of(snapshot.as_ref());
         Self {
             replay: Replay::new(setup, state.accounts, from),
@@ -119,7 +124,8 @@ impl Restore {
             first_id: decode(&secret(b"asks")[..8]).expect("eight bytes are a number"),
             network: identity.network,
             me: identity.me,
-            parked_bytes: identity.parked_bytes,
+            parked_bytes: scale.times(identity.parked_bytes),
+            scale,
             hasher,
             snapshot,
         }
@@ -354,6 +360,7 @@ impl Restore {
             feed: self.feed,
             snapshot: self.snapshot,
             parked_limit: self.parked_bytes,
+            scale: self.scale,
         };
         let mut replica = Replica::new(parts, now);
         if begins_recovery {

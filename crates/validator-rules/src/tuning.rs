@@ -65,6 +65,15 @@ pub mod replica {
     /// load, in which a wallet that missed its receipt can ask again.
     pub const HISTORY_GENERATIONS: usize = 16;
 
+    /// The caps on pinned, parked, batched and undone transfers are for each so much memory beside the ledger.
+    pub const MEMORY_PER_SCALE: u64 = 5 << 30;
+
+    /// By how much those caps may be multiplied. The most is enough for two million transfers a second.
+    pub const SCALES: std::ops::RangeInclusive<u64> = 1..=8;
+
+    /// About what an account takes in memory, with its indexes.
+    pub const LEDGER_BYTES_PER_ACCOUNT: u64 = 110;
+
     /// Locks refer into the batches of this many of the latest transfers, and older locks are copied out. It is at most
     /// 42 MB, and well over a second of the full load, by when nearly every lock has settled.
     pub const PINNED_TRANSFERS: usize = 1 << 18;

@@ -33,6 +33,7 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         key: key(0),
         entropy: [0; 32],
         parked_bytes: 0,
+        memory_bytes: 0,
     };
     let mut restore = Restore::new(identity, None);
     let (witness, _) = restore.consult(Testimony::Nothing, false);

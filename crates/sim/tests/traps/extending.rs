@@ -160,6 +160,7 @@ pub fn restore_of(cluster: &Cluster, me: ValidatorId) -> Restore {
         key: cluster.founding.keys[usize::from(me)].clone(),
         entropy: [0; 32],
         parked_bytes: 0,
+        memory_bytes: 0,
     };
     Restore::new(identity, None)
 }

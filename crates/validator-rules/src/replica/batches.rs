@@ -7,6 +7,7 @@
 
 use crate::{
     Source,
+    memory::Scale,
     tuning::replica::{BATCH_OVERHEAD, KEEP_BATCH, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
 };
 use lantern_core::BoundedMap;
@@ -49,9 +50,9 @@ pub(super) struct Batches {
 }
 
 impl Batches {
-    pub fn new(hasher: Hasher) -> Self {
+    pub fn new(hasher: Hasher, scale: Scale) -> Self {
         Self {
-            by_header: BoundedMap::new(hasher, MAX_BATCHED_TRANSFERS),
+            by_header: BoundedMap::new(hasher, scale.times(MAX_BATCHED_TRANSFERS)),
             with_recent: BTreeMap::new(),
         }
     }

@@ -5,6 +5,7 @@
 //! transfers it certifies. Whoever has the batch can see from that whether the entry would settle anything. If not, the
 //! entry is *redundant*, and as good as held.
 
+use crate::memory::Scale;
 use crate::tuning::replica::{BATCH_OVERHEAD, MAX_BATCHED_TRANSFERS};
 use lantern_core::BoundedMap;
 use lantern_protocol::{Batch, CertifiedSet, Entry, EntryId, Header, Leaves, Transfer};
@@ -38,9 +39,9 @@ pub(super) struct CertifiedSets {
 }
 
 impl CertifiedSets {
-    pub fn new(hasher: Hasher) -> Self {
+    pub fn new(hasher: Hasher, scale: Scale) -> Self {
         Self {
-            batches: BoundedMap::new(hasher, MAX_BATCHED_TRANSFERS),
+            batches: BoundedMap::new(hasher, scale.times(MAX_BATCHED_TRANSFERS)),
             unfetched: VecDeque::new(),
         }
     }

@@ -57,6 +57,7 @@ use super::{
     Source,
     disk::{DiskPressure, Snapshot, VotingReserve},
     event::Event,
+    memory::Scale,
     tuning::{MAX_QUEUE_DELAY, finish::FIRST_RETRY, replica::MAX_LOCKED_WHILE_BEHIND},
     weight::record_weight,
 };
@@ -88,6 +89,7 @@ pub(super) struct Parts {
     pub feed: Feed,
     pub snapshot: Option<Snapshot>,
     pub parked_limit: usize,
+    pub scale: Scale,
 }
 
 #[derive(Debug)]
@@ -128,8 +130,8 @@ pub(super) struct Replica {
 impl Replica {
     pub fn new(parts: Parts, now: Now) -> Self {
         let mut replica = Self {
-            batches: Batches::new(parts.hasher.clone()),
-            certified_sets: CertifiedSets::new(parts.hasher.clone()),
+            batches: Batches::new(parts.hasher.clone(), parts.scale),
+            certified_sets: CertifiedSets::new(parts.hasher.clone(), parts.scale),
             gate: Gate::new(parts.network.parameters()),
             network: parts.network,
             me: parts.me,
@@ -148,7 +150,7 @@ impl Replica {
             leftovers: Leftovers::default(),
             intake: Intake::default(),
             long_runs: LongRuns::default(),
-            undo: UndoLog::default(),
+            undo: UndoLog::new(parts.scale),
             certificate_delay: CertificateDelay::default(),
             snapshot: parts.snapshot,
             events: VecDeque::new(),

@@ -97,6 +97,7 @@ fn start(accounts: &[Account], log: &[Record]) -> Replica {
         indexes,
         snapshot: None,
         parked_limit: 1 << 20,
+        scale: crate::memory::Scale::new(0, 0),
     };
     Replica::new(parts, NOW)
 }

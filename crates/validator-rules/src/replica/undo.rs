@@ -7,6 +7,7 @@
 //! that it takes, and no more, and entries that settled nothing cannot push out those that did. An entry
 //! pins its whole batch, however little of that settled, and is counted so: a lost cut is better than a full memory.
 
+use crate::memory::Scale;
 use crate::tuning::replica::MAX_UNDO_BYTES;
 use crate::weight::entry_weight;
 use lantern_protocol::{Entry, EntryId, Transfer, wire::MAX_PAGE};
@@ -37,8 +38,9 @@ impl Step {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct UndoLog {
+    max_bytes: usize,
     steps: VecDeque<Step>,
     pinned_by_steps: Pins,
     /// The entries that settled nothing, kept in case a cut names one.
@@ -49,6 +51,17 @@ pub(crate) struct UndoLog {
 }
 
 impl UndoLog {
+    pub(super) fn new(scale: Scale) -> Self {
+        Self {
+            max_bytes: scale.times(MAX_UNDO_BYTES),
+            steps: VecDeque::new(),
+            pinned_by_steps: Pins::default(),
+            idle: VecDeque::new(),
+            pinned_by_idle: Pins::default(),
+            new_steps: None,
+        }
+    }
+
     /// Takes note of an entry, and of the `leaves` that settled at once.
     pub(super) fn push(&mut self, at: Instant, indexed: &IndexedEntry, leaves: &[u16]) {
         if leaves.is_empty() {
@@ -78,13 +91,13 @@ impl UndoLog {
     pub(super) fn forget_before(&mut self, time: Instant) {
         while let Some(step) = self
             .steps
-            .pop_front_if(|step| step.at < time || self.pinned_by_steps.is_full())
+            .pop_front_if(|step| step.at < time || self.pinned_by_steps.bytes > self.max_bytes)
         {
             self.pinned_by_steps.remove(&step.entry.entry, step.bytes());
         }
         while let Some((_, indexed)) = self
             .idle
-            .pop_front_if(|(at, _)| *at < time || self.pinned_by_idle.is_full())
+            .pop_front_if(|(at, _)| *at < time || self.pinned_by_idle.bytes > self.max_bytes)
         {
             self.pinned_by_idle
                 .remove(&indexed.entry, size_of::<IndexedEntry>());
@@ -140,10 +153,6 @@ struct Pins {
 }
 
 impl Pins {
-    fn is_full(&self) -> bool {
-        self.bytes > MAX_UNDO_BYTES
-    }
-
     /// Counts a reference to `entry`, from something that takes `own_bytes` itself.
     fn add(&mut self, entry: &Arc<Entry>, own_bytes: usize) {
         self.bytes += own_bytes;
@@ -218,7 +227,7 @@ mod tests {
         )
         .unwrap();
 
-        let mut undo = UndoLog::default();
+        let mut undo = UndoLog::new(Scale::new(0, 0));
         let mut batches = Vec::new();
         for index in 0..600 {
             let batch = Arc::new(padded.clone());

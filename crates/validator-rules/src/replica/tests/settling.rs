@@ -94,6 +94,7 @@ fn a_recalled_entry_has_its_receipts_found_and_moves_no_money() {
         key: key(0),
         entropy: [7; 32],
         parked_bytes: 1 << 20,
+        memory_bytes: 0,
     };
     let state = network().genesis().state;
     let snapshot = Snapshot {
