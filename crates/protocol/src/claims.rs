@@ -6,7 +6,7 @@
 //! that it relies on, and then check that list, alone or joined with others.
 
 use crate::{
-    Address, Claim, Invalid, Network, Signature, Verified, Verify,
+    Address, Claim, Invalid, Network, ReadBarrier, Signature, Verified, Verify,
     verify::require,
     wire::{Request, RequestFrame},
 };
@@ -52,7 +52,7 @@ impl Claims {
     /// Checks every signature.
     pub fn check(&self, network: &Network) -> Result<(), Invalid> {
         let claims: Vec<_> = self.iter().collect();
-        require(network.holds(&claims), Invalid::Signature)
+        require(network.holds(&claims, 1), Invalid::Signature)
     }
 
     fn iter(&self) -> impl Iterator<Item = (&str, Claim<'_>)> {
@@ -75,11 +75,12 @@ pub struct WellFormed {
 }
 
 impl RequestFrame {
-    /// Makes all the checks of [`Verify::verify`], except that a batch's or a certificate's signatures are only listed.
+    /// Makes all the checks of [`Verify::verify`], except that the signatures of a batch, a certificate or barriers are only listed.
     pub fn well_formed(self, network: &Network) -> Result<WellFormed, Invalid> {
         let claims = match &self.request {
             Request::Vote(signed) => signed.claims(network)?,
             Request::Certify(certificate) => certificate.claims(network)?,
+            Request::AwaitBarriers(barriers) => ReadBarrier::claims(network, barriers)?,
             _ => {
                 self.verify(network)?;
                 Claims::default()
@@ -110,17 +111,29 @@ impl WellFormed {
         network: &Network,
         frames: Vec<Self>,
     ) -> Vec<Result<Verified<RequestFrame>, Invalid>> {
-        let all_hold = frames.len() > 1 && {
+        Self::verify_all_on(1, network, frames)
+    }
+
+    /// As [`Self::verify_all`], on up to so many `threads`.
+    pub fn verify_all_on(
+        threads: usize,
+        network: &Network,
+        frames: Vec<Self>,
+    ) -> Vec<Result<Verified<RequestFrame>, Invalid>> {
+        let is_alone = frames.len() == 1;
+        let all_hold = {
             let mut claims = Vec::with_capacity(frames.iter().map(Self::signatures).sum());
             for frame in &frames {
                 claims.extend(frame.claims.iter());
             }
-            network.holds(&claims)
+            network.holds(&claims, threads)
         };
 
         let verdict = |well_formed: Self| {
             if all_hold {
                 Ok(Verified(well_formed.frame))
+            } else if is_alone {
+                Err(Invalid::Signature)
             } else {
                 well_formed.verified(network)
             }
