@@ -60,7 +60,10 @@ pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoverySta
 pub use rejoin::Handover;
 pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore};
-pub use tuning::{follow::poll_interval, replica::PARKED_BYTES};
+pub use tuning::{
+    follow::{poll_interval, push_interval},
+    replica::PARKED_BYTES,
+};
 pub use weight::record_weight;
 pub use witness::{Start, Testimony, Witness};
 

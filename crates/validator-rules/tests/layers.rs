@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 /// The modules of `src`, lowest first. One may name only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
-    &["caller", "disk", "event", "tuning", "weight", "witness"],
+    &[
+        "caller", "disk", "event", "memory", "tuning", "weight", "witness",
+    ],
     &["replica"],
     &["jobs", "room", "budget", "fetching"],
     &["interface"],

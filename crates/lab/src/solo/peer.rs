@@ -12,9 +12,11 @@ use anyhow::{Context, Result};
 use lantern_net::{Acceptor, Connection, Frame, Link, LinkEvent, LinkLimits, SendQueue};
 use lantern_protocol::{
     Position, ValidatorId, decode,
-    wire::{MAX_FRAME, Page, Reply, ReplyFrame, Report, Request, RequestError, RequestFrame},
+    wire::{
+        MAX_FRAME, Page, Pushed, Reply, ReplyFrame, Report, Request, RequestError, RequestFrame,
+    },
 };
-use lantern_validator_rules::poll_interval;
+use lantern_validator_rules::{poll_interval, push_interval};
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -27,9 +29,6 @@ use tokio::{
 
 /// One peer speaks for all in taking up what the real validator tells everyone.
 const FIRST: ValidatorId = REAL + 1;
-
-/// How many times as often a real peer polls while reads wait for it.
-const READERS_HASTE: u32 = 6;
 
 /// The peers, who play until this is dropped.
 pub struct Peers(JoinSet<()>);
@@ -86,12 +85,7 @@ async fn listen(everyone: Everyone, index: usize, listener: TcpListener) {
 
 async fn follow(everyone: Everyone, index: usize) {
     let peer = &everyone[index];
-    let haste = if peer.stage.manner.reads > 0 {
-        READERS_HASTE
-    } else {
-        1
-    };
-    let poll = Duration::from_millis(poll_interval(everyone.len() + 1)) / haste;
+    let poll = Duration::from_millis(poll_interval(everyone.len() + 1));
     let mut polls = interval_at(
         Instant::now() + poll * index as u32 / everyone.len() as u32,
         poll,
@@ -122,10 +116,8 @@ impl Peer {
         let dialer = stage.folder.dialer(REAL, Some(stage.key(id)));
         let link = Link::spawn(dialer, LinkLimits::default(), move |event| {
             if let LinkEvent::Received(received) = event
-                && let Ok(ReplyFrame {
-                    reply: Reply::Page(page),
-                    ..
-                }) = decode(&received.bytes)
+                && let Ok(ReplyFrame { reply, .. }) = decode(&received.bytes)
+                && let Some(page) = page_in(&reply)
             {
                 *lock(&read) = page.until;
                 if id == FIRST
@@ -158,10 +150,18 @@ impl Peer {
             mut reader, writer, ..
         } = acceptor.accept(socket).await?;
         let outbox = SendQueue::new(2 * MAX_FRAME);
+        let listed = Mutex::new(None);
         let answer = async {
             loop {
                 let RequestFrame { id, request } = decode(&reader.next().await?)?;
+                let checkpoint = match request {
+                    Request::Follow { checkpoint, .. } => checkpoint,
+                    _ => 0,
+                };
                 if let Some(reply) = self.answer(everyone, request) {
+                    if let Some(page) = page_in(&reply) {
+                        *lock(&listed) = Some((page.until, checkpoint));
+                    }
                     outbox.send(Frame::new(&ReplyFrame { id, reply }));
                 }
             }
@@ -169,23 +169,45 @@ impl Peer {
         tokio::select! {
             Err(error) = writer.drain(&outbox) => Err(error.into()),
             ended = answer => ended,
+            () = self.push(&outbox, &listed), if self.stage.manner.reads > 0 => Ok(()),
+        }
+    }
+
+    /// Pushes the feed from where it was last `listed`, as a real peer does while it answers reads.
+    async fn push(&self, outbox: &SendQueue, listed: &Mutex<Option<(Position, u64)>>) {
+        let interval = Duration::from_millis(push_interval(self.stage.network().size()).0);
+        sleep(interval.mul_f64(rand::random())).await;
+        loop {
+            sleep(interval).await;
+            if let Some((from, checkpoint)) = &mut *lock(listed) {
+                let page = self.page(*from);
+                let pushed = Pushed {
+                    from: std::mem::replace(from, page.until),
+                    checkpoint: *checkpoint,
+                    page,
+                    barriers: Vec::new(),
+                };
+                let reply = Reply::Pushed(Box::new(pushed));
+                outbox.send(Frame::new(&ReplyFrame { id: 0, reply }));
+            }
+        }
+    }
+
+    fn page(&self, from: Position) -> Page {
+        let (entries, until) = lock(&self.stage.feed).page(from);
+        Page {
+            entries,
+            until,
+            needs: 0,
+            checkpoint: None,
+            end: Some(self.stage.sign(self.id, until)),
         }
     }
 
     fn answer(&self, everyone: &[Self], request: Request) -> Option<Reply> {
         let stage = &self.stage;
         match request {
-            Request::Follow { from, .. } => {
-                let (entries, until) = lock(&stage.feed).page(from);
-                let end = Some(stage.sign(self.id, until));
-                return Some(Reply::Page(Box::new(Page {
-                    entries,
-                    until,
-                    needs: 0,
-                    checkpoint: None,
-                    end,
-                })));
-            }
+            Request::Follow { from, .. } => return Some(Reply::Page(Box::new(self.page(from)))),
             Request::Fetch(ids) => return Some(Reply::Entries(lock(&stage.feed).fetch(&ids))),
             Request::Report { .. } => {
                 let position = lock(&stage.feed).end();
@@ -207,5 +229,13 @@ impl Peer {
             _ => {}
         }
         None
+    }
+}
+
+fn page_in(reply: &Reply) -> Option<&Page> {
+    match reply {
+        Reply::Page(page) => Some(page),
+        Reply::Pushed(pushed) => Some(&pushed.page),
+        _ => None,
     }
 }

@@ -33,6 +33,8 @@ const MARKER: &str = "lab.json";
 const CLIENTS: &str = "clients";
 /// The budget with which the scenarios were written and measured. It is below the default, so logs are pruned sooner.
 const DISK_BUDGET_MIB: NonZeroU32 = NonZeroU32::new(10 << 10).unwrap();
+/// With so many wallets a run is a measurement, and has the budget that ships.
+const FULL_SIZE: u64 = 10_000_000;
 /// How long nodes may take to load the largest state and find each other.
 const STARTUP: Duration = Duration::from_secs(300);
 
@@ -298,7 +300,10 @@ impl Files {
             disk_budget_mib: spec
                 .disk_budget_mib
                 .and_then(NonZeroU32::new)
-                .unwrap_or(DISK_BUDGET_MIB),
+                .unwrap_or_else(|| match spec.funds.wallets {
+                    FULL_SIZE.. => lantern_node::default_disk_budget_mib(&self.config(node)),
+                    _ => DISK_BUDGET_MIB,
+                }),
             gateways: spec
                 .gateways()
                 .map(|gateway| spec.key(gateway).key().address())
