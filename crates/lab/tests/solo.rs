@@ -40,3 +40,17 @@ fn it_fetches_what_it_missed_while_it_restarted() {
     assert_clean(&result, 10_000);
     assert!(result["missed"].as_u64() > Some(0));
 }
+
+#[test]
+fn it_answers_reads_and_settles_what_senders_abandon() {
+    let _machine = alone();
+    let folder = tempfile::tempdir().unwrap();
+    let result = succeed(
+        folder.path(),
+        "solo --committee 31 --wallets 5000 --rate 1000 --seconds 2 --gateways 3 --out run --reads 30 --crash-rate 0.02",
+    );
+    let count = |key: &str| result[key].as_u64().unwrap();
+    assert_clean(&result, 2_000 - count("crashed"));
+    assert!(count("crashed") > 0 && count("unstuck") == count("crashed"));
+    assert!(result["read_ms"]["max"].as_f64() > Some(200.0));
+}
