@@ -146,9 +146,11 @@ impl Gateway {
         self.submit.submit(context, by, transfers);
     }
 
-    /// The steady time before which a transfer that is submitted now would only wait for its batch.
+    /// The steady time before which a transfer that is submitted now would only wait for its batch. It is never far
+    /// off, since a batch that fills leaves early, and only checked transfers can fill it.
     pub fn next_batch(&self) -> Millis {
-        self.submit.flow().next_batch(&self.context).0
+        let soon = self.context.now.0 + self.context.settings.calm_interval();
+        soon.min(self.submit.flow().next_batch(&self.context).0)
     }
 
     /// Does all that has become possible or due.
