@@ -12,11 +12,11 @@ mod wallet;
 
 pub use amount::{AmountError, format_amount, format_money, parse_amount};
 pub use client::{
-    Client, Counted, History, HistoryPage, Paid, Payments, Rows, Totals, UndecidedList,
-    gateway_rank,
+    Client, Counted, History, HistoryPage, Paid, Payments, Rows, SilenceLimited, Totals,
+    UndecidedList, gateway_rank,
 };
 pub use error::{Error, Hint};
-pub use lantern_wallet_rules::Hold;
+pub use lantern_wallet_rules::{Condition, Hold};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{

@@ -242,6 +242,11 @@ impl Gateway {
         self.context.siblings.is_backlog(self.context.now)
     }
 
+    /// Whether no quorum answers. It keeps its queue all the same, since no other gateway may be better off.
+    pub fn is_cut_off(&self) -> bool {
+        self.context.peers.is_cut_off(self.context.now)
+    }
+
     /// How many transfers are in the pool, and how many may be out for votes.
     pub fn load(&self) -> (usize, usize) {
         (self.context.clients.held(), self.submit.flow().window())

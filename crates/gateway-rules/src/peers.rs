@@ -24,6 +24,8 @@ struct Peer {
     /// When its link last opened.
     connected: Instant,
     heard: Option<Instant>,
+    /// The newest request that it has replied to.
+    answered: RequestId,
     round_trip: Option<Duration>,
     /// When the latest poll that it answered was sent.
     polled: Instant,
@@ -63,9 +65,9 @@ pub struct Peers {
     /// The latest status polls, and when each was sent.
     polls: VecDeque<(RequestId, Instant)>,
     next_poll: Instant,
-    /// The ids of the latest batches. Only a "busy" in reply to one of those says that a validator does not vote: any
+    /// The latest batches, and when each was sent. Only a "busy" in reply to one of those says that a validator does not vote: any
     /// client can draw one with too many questions.
-    batches: VecDeque<RequestId>,
+    batches: VecDeque<(RequestId, Instant)>,
 }
 
 impl Peers {
@@ -183,6 +185,32 @@ impl Peers {
         last.unwrap_or_default()
     }
 
+    /// Whether no quorum answers, even if links are open. With `f` dark, one lost packet silences a quorum for a moment.
+    /// So a short silence counts only if nearly all share it.
+    pub fn is_cut_off(&self, now: Instant) -> bool {
+        let answering = |grace| {
+            let answers = |peer: &&Peer| !self.is_overdue(peer, now, grace);
+            self.peers.iter().filter(answers).count()
+        };
+        answering(tuning::OVERDUE_AFTER) <= self.peers.len() - self.quorum
+            || answering(tuning::PROMPT) < self.quorum
+    }
+
+    /// Whether `peer` has said nothing for `grace`, and an answer to a batch or a poll is that much later than usual.
+    fn is_overdue(&self, peer: &Peer, now: Instant, grace: Duration) -> bool {
+        let usual = peer
+            .vote_time
+            .max(peer.round_trip)
+            .unwrap_or(tuning::PROMPT);
+        let is_owed = |requests: &VecDeque<(RequestId, Instant)>| {
+            let unanswered = requests.partition_point(|(id, _)| *id > peer.answered);
+            let oldest = requests.range(..unanswered).next_back();
+            oldest.is_some_and(|&(_, sent)| now >= sent + usual + grace)
+        };
+        let is_silent = peer.heard.is_none_or(|heard| now >= heard + grace);
+        peer.down || (is_silent && (is_owed(&self.batches) || is_owed(&self.polls)))
+    }
+
     pub fn is_outage(&self, now: Instant) -> bool {
         self.no_quorum_since
             .is_some_and(|since| now >= since + tuning::OUTAGE_AFTER)
@@ -212,7 +240,7 @@ impl Peers {
             let first = peer.lately_unvoted(now).map_or(now, |(first, _)| first);
             peer.unvoted = Some((first, now));
         }
-        self.batches.push_front(id);
+        self.batches.push_front((id, now));
         self.batches.truncate(tuning::LATEST_BATCHES);
     }
 
@@ -249,11 +277,12 @@ impl Peers {
             return false;
         };
         peer.heard = Some(now);
+        peer.answered = peer.answered.max(id);
 
         match reply {
             Reply::Vote { header, .. } => peer.time_vote(now, wall, WallTime(header.issued)),
             Reply::Rejected(RequestError::Early | RequestError::Fenced) => peer.refused = Some(now),
-            Reply::Rejected(RequestError::Busy) if self.batches.contains(&id) => {
+            Reply::Rejected(RequestError::Busy) if self.batches.iter().any(|it| it.0 == id) => {
                 peer.refused = Some(now)
             }
             Reply::Status(status) => {

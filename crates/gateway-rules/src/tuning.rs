@@ -282,6 +282,9 @@ pub mod peers {
     /// A validator that is not overloaded answers within this, from anywhere in the world.
     pub const PROMPT: Duration = Duration(1_000);
 
+    /// An answer that is this much later than usual is overdue. Wallets then still have time to pay elsewhere within a second.
+    pub const OVERDUE_AFTER: Duration = Duration(150);
+
     /// A validator's delay is the least of this many samples, which take half a minute in a backlog. Samples include the
     /// wait for our own network link. If that counted as delay it would widen the window, which would lengthen that
     /// wait until the link lost packets. So they must reach back to before the backlog.

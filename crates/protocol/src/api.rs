@@ -152,6 +152,13 @@ pub enum Outcome {
     },
 }
 
+/// A gateway's word that a quorum answers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pulse {
+    /// Whether transfers are waiting for their turn, so that a copy would only add to them.
+    pub backlog: bool,
+}
+
 /// What became of a receipt that was delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Delivered {

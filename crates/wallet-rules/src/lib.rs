@@ -5,19 +5,25 @@
 //! to sign before it sends it, and then asks again: so it may be killed at any step.
 //!
 //! `docs/wallet-cases.json` records their answers, for wallets in other languages.
+//!
+//! A [`Route`] says which gateways a transfer is sent to, and when, given their [`Health`].
 
 mod call_off;
 mod closed;
 mod gateways;
+mod health;
 mod ids;
 mod known;
+mod route;
 mod row;
 mod thaw;
 
 pub use call_off::{CALL_OFF, CallOff, Sending, Till, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
 pub use gateways::gateway_rank;
+pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
 pub use known::Known;
+pub use route::{COPY_AFTER, Choices, Move, Route, Setback};
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};
 

@@ -1,5 +1,6 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
+use super::pulse::{Record, note_connection};
 use crate::{Error, Hint};
 use lantern_protocol::{
     Equivocation, Receipt, SignedTransfer,
@@ -13,6 +14,7 @@ use reqwest::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Display, sync::Arc, time::Duration};
+use tower::util::MapResponseLayer;
 
 /// The most that a gateway may send as one answer, message or event.
 pub const MAX_ANSWER: usize = 64 << 20;
@@ -58,6 +60,7 @@ pub fn keep_weightier(kept: &mut Hint, new: Hint) {
 #[derive(Clone, Debug)]
 pub struct Gateway {
     pub url: Arc<str>,
+    pub record: Record,
     http: reqwest::Client,
     /// Marked as sensitive, so that `Debug` does not show it.
     authorization: Option<HeaderValue>,
@@ -79,6 +82,7 @@ impl Gateway {
         let mut http = reqwest::Client::builder()
             .redirect(Policy::none())
             .read_timeout(LONGEST_HOLD)
+            .connector_layer(MapResponseLayer::new(note_connection))
             .http1_only();
         if urls.iter().all(|url| url.starts_with("http:")) {
             // Loading the system's roots is slow, and fails where there are none.
@@ -95,7 +99,9 @@ impl Gateway {
             .map_err(|error| Error::Url(format!("{first} ({error})")))?;
         Ok(urls
             .iter()
-            .map(|&url| Self {
+            .zip(Record::series())
+            .map(|(&url, record)| Self {
+                record,
                 url: url.into(),
                 http: http.clone(),
                 authorization: None,

@@ -65,7 +65,10 @@ impl History {
         if indexers.is_empty() {
             return Err(Error::NoIndexer);
         }
-        Client::new(network, indexers).map(Self)
+        Ok(Self(Client {
+            has_pulses: false,
+            ..Client::new(network, indexers)?
+        }))
     }
 
     /// Sets how long a request is tried before it is reported as unanswered. The default is 30 s.

@@ -1,6 +1,6 @@
 //! Hedging, for requests that no gateway queues, such as reads. Transfers follow `retry.rs` instead.
 //!
-//! One gateway is asked first. Another is asked as well whenever one fails, or when the hedging
+//! One gateway is asked first. Another is asked as well whenever one fails, when all so far ail, or when the hedging
 //! delay passes with no answer. None is cancelled until one succeeds, so a slow gateway costs that
 //! delay and no more. When two thirds of the timeout have passed, all that are left are asked.
 //! Requests that share a timeout do that after a third of it, so that together they lose no more than that.
@@ -12,7 +12,7 @@ use super::{
 use crate::Hint;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 impl Client {
     /// The first success of `attempt` at any gateway. Fails once the timeout has passed, or once no gateway
@@ -32,7 +32,8 @@ impl Client {
             (index, attempt(self.gateways[index].clone()).await)
         };
 
-        let mut waiting = (0..count).map(|turn| (first + turn) % count);
+        let mut waiting = Vec::from_iter((0..count).map(|turn| (first + turn) % count));
+        let (mut asked, mut vigil) = (Vec::new(), self.vigil());
         let mut running = FuturesUnordered::new();
         let mut hint = self.gateways[first].miss("it did not answer in time").hint;
         let last_call = match self.began {
@@ -40,18 +41,28 @@ impl Client {
             None => Instant::now() + self.last_call(),
         };
         let race = async {
+            let mut next_turn = Instant::now();
             loop {
-                let left = last_call.saturating_duration_since(Instant::now());
-                let (joining, wait) = if left.is_zero() {
-                    (count, hedge)
-                } else {
-                    (1, hedge.min(left))
+                let (now, outlook) = (Instant::now(), self.outlook());
+                waiting.sort_by_key(|&index| outlook.ails(index));
+                let has_better = asked.iter().all(|&index| outlook.ails(index))
+                    && waiting.first().is_some_and(|&index| !outlook.ails(index));
+                if now >= next_turn || has_better {
+                    let joining = if now >= last_call { count } else { 1 };
+                    for index in waiting.drain(..joining.min(waiting.len())) {
+                        asked.push(index);
+                        running.push(start(index, Duration::ZERO));
+                    }
+                    next_turn = now + hedge.min(last_call - now);
+                }
+
+                let finished = tokio::select! {
+                    biased;
+                    finished = running.next() => finished,
+                    () = sleep_until(next_turn), if !waiting.is_empty() => continue,
+                    () = vigil.watch(&asked), if !waiting.is_empty() => continue,
                 };
-                let joining = waiting.by_ref().take(joining);
-                running.extend(joining.map(|index| start(index, Duration::ZERO)));
-                let Ok(finished) = timeout(wait, running.next()).await else {
-                    continue;
-                };
+                next_turn = now;
                 match finished? {
                     (index, Ok(answer)) => {
                         self.favourite.store(index, Relaxed);

@@ -62,8 +62,12 @@ pub fn genesis() -> Genesis {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Manner {
     Honest,
-    /// Never answers.
+    /// Never answers, except to a pulse, so that it keeps its place in the order.
     Silent,
+    /// Never answers at all.
+    Hung,
+    /// Seems well until it is sent a transfer, which it keeps. It then says that it has no quorum.
+    LosesQuorum,
     /// Takes transfers on a stream and says nothing of them. It may send heartbeats.
     Holds {
         heartbeats: bool,
@@ -180,7 +184,9 @@ impl Fake {
         for (&manner, (url, listener)) in manners.iter().zip(listeners) {
             urls.push(url);
             let router = match manner {
-                Manner::Silent => Router::new().fallback(std::future::pending::<()>),
+                Manner::Silent | Manner::Hung | Manner::LosesQuorum => {
+                    Router::new().fallback(std::future::pending::<()>)
+                }
                 _ => router().with_state(Self {
                     manner,
                     ..self.clone()
@@ -191,6 +197,17 @@ impl Fake {
                 requests.send_modify(|count| *count += 1);
                 async { request }
             }));
+            let requests = self.requests.subscribe();
+            let pulse = move || async move {
+                let was_asked = *requests.borrow() > 0;
+                match manner {
+                    Manner::Hung => std::future::pending().await,
+                    Manner::LosesQuorum if was_asked => StatusCode::SERVICE_UNAVAILABLE,
+                    // This gives no distance, so a busy machine cannot change the order.
+                    _ => StatusCode::NOT_FOUND,
+                }
+            };
+            let router = router.route("/v1/pulse", get(pulse));
             tokio::spawn(axum::serve(listener, router).into_future());
         }
 

@@ -9,6 +9,7 @@ mod keys;
 mod left_behind;
 mod links;
 mod old_folders;
+mod pulses;
 mod rosters;
 mod thawing;
 mod timeouts;

@@ -12,10 +12,12 @@ use crate::{
 };
 use anyhow::Result;
 use lantern_checker::Event;
+use lantern_client::Client;
 use lantern_protocol::{
     MAX_BATCH, SignedTransfer, Transfer,
     api::{Code, StreamRequest},
 };
+use lantern_wallet_rules::PULSE_INTERVAL;
 use std::{mem::take, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
@@ -93,6 +95,8 @@ impl Driver {
 
     /// Plays `schedule` to its end. Returns what went wrong that the checker cannot see.
     pub async fn drive(mut self, mut schedule: Schedule) -> Result<Vec<String>> {
+        let sdk = Client::new(self.run.network.clone(), &self.run.gateways)?;
+        let mut next_pulse = 0;
         self.run.clock.reach(0).await;
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -104,6 +108,11 @@ impl Driver {
                 self.hear(gateway, news);
             }
             let now = self.run.clock.now();
+            if self.plan.retry == Retry::Shipped && now >= next_pulse {
+                next_pulse = now + PULSE_INTERVAL.as_micros() as Micros;
+                sdk.take_pulses();
+            }
+            self.senders.set_conditions(sdk.conditions(), now);
             while let Some(due) = schedule.take(now)? {
                 self.begin(due, now);
             }

@@ -10,6 +10,7 @@ pub use tables::BySender;
 
 use crate::{measure::Micros, traffic::Due};
 use lantern_protocol::{SignedTransfer, Slot, Transfer, api::Code};
+use lantern_wallet_rules::Condition;
 
 /// The most senders that act in one call. A crowd of retries must not hold up the rows that come due.
 const MAX_WOKEN: usize = 1024;
@@ -17,7 +18,7 @@ const MAX_WOKEN: usize = 1024;
 /// A retry policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Retry {
-    /// As the SDKs do: stay with one gateway while it lives, and add another only after five seconds.
+    /// As the SDKs do: stay with one gateway while it lives, and add another if it ails, or after five seconds.
     Shipped,
     /// The harder test: move on after a second without a receipt, and withdraw nothing.
     Impatient,
@@ -63,6 +64,9 @@ pub trait Senders: Send {
 
     /// Notes whether `gateway` answers. If it has stopped, its senders move at once.
     fn set_answering(&mut self, gateway: usize, answering: bool, now: Micros);
+
+    /// Notes what the gateways' pulses show, for a policy that heeds those.
+    fn set_conditions(&mut self, _conditions: Vec<Condition>, _now: Micros) {}
 
     /// Sends again whatever has waited long enough.
     fn wake(&mut self, now: Micros);

@@ -5,6 +5,7 @@
 
 use super::Setback;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
+use lantern_client::SilenceLimited;
 use lantern_protocol::{
     Network, SignedTransfer, Slot, Transfer, Verify,
     api::{Outcome, StreamRequest},
@@ -12,6 +13,8 @@ use lantern_protocol::{
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
     sync::mpsc,
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
@@ -95,26 +98,27 @@ pub fn open_with(
     };
     tokio::spawn(async move {
         while !connection.news.is_closed() {
-            let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
-            if let Ok(Ok((socket, _))) = timeout(
-                DEAD,
-                tokio_tungstenite::connect_async_with_config(&url, Some(config), true),
-            )
-            .await
-            {
-                // Their senders have moved on.
-                while queue.try_recv().is_ok() {}
-                let (sink, stream) = socket.split();
-                tokio::select! {
-                    _ = write(sink, &mut queue) => {}
-                    () = connection.read(stream) => {}
+            if let Ok(Some(socket)) = timeout(DEAD, dial(&url)).await {
+                match on_stall {
+                    OnStall::Wait => connection.carry(&url, socket, &mut queue).await,
+                    OnStall::Close => {
+                        let socket = SilenceLimited::new(socket);
+                        connection.carry(&url, socket, &mut queue).await
+                    }
                 }
-                connection.tell(News::Answering(false)).await;
             }
             sleep(PING).await;
         }
     });
     submits
+}
+
+async fn dial(url: &str) -> Option<TcpStream> {
+    let url = reqwest::Url::parse(url).ok()?;
+    let address = format!("{}:{}", url.host_str()?, url.port_or_known_default()?);
+    let socket = TcpStream::connect(address).await.ok()?;
+    socket.set_nodelay(true).ok()?;
+    Some(socket)
 }
 
 async fn write<S: Sink<Message> + Unpin>(
@@ -133,12 +137,36 @@ async fn write<S: Sink<Message> + Unpin>(
 }
 
 impl Connection {
+    /// Runs the stream over `socket`, until that fails.
+    async fn carry(
+        &self,
+        url: &str,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+        queue: &mut mpsc::Receiver<StreamRequest>,
+    ) {
+        let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
+        let opening = tokio_tungstenite::client_async_with_config(url, socket, Some(config));
+        let Ok(Ok((socket, _))) = timeout(DEAD, opening).await else {
+            return;
+        };
+        // Their senders have moved on.
+        while queue.try_recv().is_ok() {}
+        let (sink, stream) = socket.split();
+        tokio::select! {
+            _ = write(sink, queue) => {}
+            () = self.read(stream) => {}
+        }
+        self.tell(News::Answering(false)).await;
+    }
+
     async fn read(&self, mut stream: impl Stream<Item = tungstenite::Result<Message>> + Unpin) {
         let mut answering = false;
         loop {
-            let message = match timeout(if answering { STALL } else { DEAD }, stream.next()).await {
+            // The SDK counts silence in bytes, since one bundle can take longer than this over a new, far connection.
+            let may_stall = answering && self.on_stall == OnStall::Wait;
+            let message = match timeout(if may_stall { STALL } else { DEAD }, stream.next()).await {
                 Ok(Some(Ok(message))) => Some(message),
-                Err(_) if answering && self.on_stall == OnStall::Wait => None,
+                Err(_) if may_stall => None,
                 _ => return,
             };
             if answering != message.is_some() {

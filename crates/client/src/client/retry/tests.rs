@@ -1,8 +1,8 @@
 //! The policy's timetable, on a paused clock and with no sockets.
 
 use super::*;
-use lantern_protocol::{ChunkWriter, Genesis, Member, Network, Parameters, SecretKey};
-use std::{cell::RefCell, future::pending};
+use lantern_protocol::{ChunkWriter, Genesis, Member, Network, Parameters, SecretKey, api::Code};
+use std::{cell::RefCell, future::pending, time::Duration};
 use tokio::time::sleep;
 
 const PROTOCOL: &str = include_str!("../../../../../docs/protocol.md");
@@ -40,9 +40,11 @@ fn client() -> Client {
         state: ChunkWriter::new(1).finish(&mut |_, _| {}),
     };
     let urls: Vec<_> = vector().into_iter().rev().map(|(url, _)| url).collect();
-    Client::new(Network::new(genesis).unwrap(), &urls)
-        .unwrap()
-        .with_timeout(Duration::from_secs(60))
+    let client = Client::new(Network::new(genesis).unwrap(), &urls).unwrap();
+    Client {
+        has_pulses: false,
+        ..client.with_timeout(Duration::from_secs(60))
+    }
 }
 
 /// One request: its gateway's place in Alice's order, and when it was made, in milliseconds.

@@ -1,30 +1,13 @@
-//! The SDKs' retry policy, as `docs/protocol.md` specifies it, for a great many senders that share one stream to each gateway.
-//!
-//! A gateway queues a transfer until it is confirmed, so a sender stays with its first gateway for as long
-//! as that lives. It leaves at once a gateway that fails. Beside one that is only slow it adds another, after
-//! 5 s, 10 s more and then every 20 s, and withdraws the extra copies on a receipt.
+//! The SDK's own retry policy, [`Route`], driven for a great many senders that share one stream to each gateway.
 
 use super::{
     MAX_WOKEN, Outgoing, Senders, Setback,
     tables::{BySender, Timers},
 };
-use crate::{
-    measure::{Micros, SECOND},
-    traffic::Due,
-};
+use crate::{measure::Micros, traffic::Due};
 use lantern_protocol::{Address, Digest, MAX_RUN, Slot, Transfer, api::Code};
-use std::{collections::VecDeque, ops::RangeInclusive};
-
-/// How long a sender waits for a receipt before it asks a second gateway too. This doubles, up to the longest.
-const FIRST_HEDGE: Micros = 5 * SECOND;
-const LONGEST_HEDGE: Micros = 20 * SECOND;
-/// How long it leaves alone a gateway that has failed. This doubles, up to the longest.
-const FIRST_BACKOFF: Micros = SECOND / 10;
-const LONGEST_BACKOFF: Micros = 5 * SECOND;
-/// The least time between two requests to a gateway that says to ask again.
-const LEAST_INTERVAL: Micros = SECOND / 10;
-/// How long it leaves alone a gateway that refuses for another reason: as long as that asks, within these bounds.
-const REFUSED: RangeInclusive<Micros> = SECOND / 5..=2 * SECOND;
+use lantern_wallet_rules::{self as rules, COPY_AFTER, Choices, Condition, Move, Route};
+use std::{collections::VecDeque, time::Duration};
 
 /// The senders that still lack a receipt.
 pub struct Shipped {
@@ -37,14 +20,9 @@ pub struct Shipped {
 struct Sender {
     /// Its transfers without a receipt, in order. Never empty.
     pending: VecDeque<Due>,
-    /// The gateways that it is asking, or waiting to ask. Never empty.
+    route: Route,
+    /// What it has given the gateways of its route.
     requests: Vec<Request>,
-    /// The other gateways, in the order in which it will turn to them. Most senders never need this.
-    line: Option<VecDeque<Request>>,
-    /// When it will ask one more gateway.
-    hedge_at: Micros,
-    /// How long it waited for that.
-    hedge: Micros,
     /// The first sequence that has gone to no gateway, so that resends can be counted.
     unsent: u64,
     timer: Micros,
@@ -55,21 +33,28 @@ struct Request {
     gateway: usize,
     /// The gateway has been given the transfers below this sequence.
     sent: u64,
-    /// When it was last given any.
-    sent_at: Micros,
-    /// It is given nothing more until this time.
-    resume_at: Option<Micros>,
-    /// Whether its connection has closed, and the sender has yet to move on.
-    has_failed: bool,
-    /// How long it will be left alone if it fails, before jitter.
-    backoff: Micros,
+    state: State,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// New transfers go there as they come due.
+    Open,
+    /// It is given nothing more until the route says so.
+    Paused,
+    /// Its connection has closed, and the route has yet to hear of that.
+    Broken,
+}
+
+/// The gateways, as one sender sees them.
+struct SeenBy<'a>(Address, &'a Gateways);
 
 struct Gateways {
     urls: Vec<String>,
     near: Vec<usize>,
     far: Vec<usize>,
     answering: Vec<bool>,
+    conditions: Vec<Condition>,
     outgoing: Vec<Outgoing>,
     resent: u64,
 }
@@ -86,6 +71,7 @@ impl Shipped {
             near,
             far,
             answering: vec![false; urls.len()],
+            conditions: vec![Condition::Ready; urls.len()],
             outgoing: vec![Outgoing::default(); urls.len()],
             resent: 0,
         };
@@ -148,23 +134,26 @@ impl Senders for Shipped {
         let sender = self.senders.get_mut(&slot.sender)?;
         let transfer = sender.pending[sender.find(slot.sequence)?].signed.transfer;
         let index = sender.request_to(gateway)?;
-        let request = &mut sender.requests[index];
         // A run's transfers are refused one by one. The first refusal decides for all.
-        if slot.sequence >= request.sent {
+        if slot.sequence >= sender.requests[index].sent {
             return Some(transfer);
         }
 
-        let asked = why.retry_after_ms.map_or(0, |ms| Micros::from(ms) * 1_000);
-        match why.code {
-            Code::Pending => request.repeat(slot, request.sent_at + LEAST_INTERVAL),
-            Code::Overloaded => request.repeat(slot, now + jittered(asked.max(LEAST_INTERVAL))),
-            Code::Unavailable => sender.fail(index, slot.sender, &mut self.gateways, now),
-            // It may be a lie. The SDKs never come back after a final refusal, but the load's payments are all
-            // valid, and one that gave up would hide how long the network took.
-            _ => {
-                let come_back = now + asked.clamp(*REFUSED.start(), *REFUSED.end());
-                sender.move_on(index, slot.sender, &mut self.gateways, come_back);
-            }
+        // The SDKs never come back after a final refusal, but the load's payments are all valid, and one that gave up
+        // would hide how long the network took.
+        let why = rules::Setback {
+            code: Some(why.code),
+            retry: Some(Duration::from_millis(
+                why.retry_after_ms.unwrap_or(0).into(),
+            )),
+            jitter: rand::random(),
+        };
+        let choices = SeenBy(slot.sender, &self.gateways);
+        if sender.route.missed(time(now), gateway, why, &choices) {
+            let request = &mut sender.requests[index];
+            (request.sent, request.state) = (slot.sequence, State::Paused);
+        } else {
+            sender.close(gateway, &mut self.gateways);
         }
         sender.schedule(slot.sender, &mut self.timers);
         Some(transfer)
@@ -182,17 +171,27 @@ impl Senders for Shipped {
             };
             let request = &mut sender.requests[index];
             if request.sent > 0 {
-                *request = Request {
-                    sent: 0,
-                    has_failed: true,
-                    resume_at: Some(now),
-                    ..*request
-                };
-                sender.schedule(address, &mut self.timers);
+                (request.sent, request.state) = (0, State::Broken);
+                sender.wake_by(now, address, &mut self.timers);
             }
         }
         // Its connection has closed, and that withdrew everything.
         self.gateways.outgoing[gateway] = Outgoing::default();
+    }
+
+    fn set_conditions(&mut self, conditions: Vec<Condition>, now: Micros) {
+        use Condition::{Ailing, Ready};
+        let old = std::mem::replace(&mut self.gateways.conditions, conditions);
+        let new = &self.gateways.conditions;
+        // Early copies go only to a gateway that is ready, so a backlog's senders need not be visited.
+        if old == *new || !new.contains(&Ailing) || !old.iter().chain(new).any(|it| *it == Ready) {
+            return;
+        }
+        for (&address, sender) in self.senders.iter_mut() {
+            if sender.route.gateways().any(|it| new[it] == Ailing) {
+                sender.wake_by(now, address, &mut self.timers);
+            }
+        }
     }
 
     fn wake(&mut self, now: Micros) {
@@ -226,10 +225,8 @@ impl Sender {
     fn new(gateway: usize, now: Micros) -> Self {
         Self {
             pending: VecDeque::with_capacity(1),
-            requests: vec![Request::new(gateway)],
-            line: None,
-            hedge_at: now + FIRST_HEDGE,
-            hedge: FIRST_HEDGE,
+            route: Route::new(time(now), gateway, COPY_AFTER),
+            requests: Vec::with_capacity(1),
             unsent: 0,
             timer: Micros::MAX,
         }
@@ -247,32 +244,41 @@ impl Sender {
             .position(|request| request.gateway == gateway)
     }
 
-    /// Does all that is due: asks one more gateway, leaves those that are down, and sends to the rest.
+    /// Does all that its route says, and sends what is new to the gateways that it is asking.
     fn act(&mut self, address: Address, gateways: &mut Gateways, now: Micros) {
-        if self.hedge_at <= now {
-            let next = self.line(address, gateways).pop_front();
-            self.requests.extend(next);
-            self.hedge = (2 * self.hedge).min(LONGEST_HEDGE);
-            self.hedge_at = now + self.hedge;
+        while let Some(broken) = self.requests.iter().find(|it| it.state == State::Broken) {
+            self.fail(broken.gateway, address, gateways, now);
         }
-
+        // This ends, because a gateway that has failed is not asked again until later.
+        while let Some(step) = self.route.poll(time(now), &SeenBy(address, gateways)) {
+            match step {
+                Move::Ask(gateway) if gateways.answering[gateway] => self.open(gateway),
+                Move::Ask(gateway) => self.fail(gateway, address, gateways, now),
+                Move::Withdraw(gateway) => self.close(gateway, gateways),
+            }
+        }
         for index in 0..self.requests.len() {
-            // This ends, because a gateway that has failed is not ready again until later.
-            while self.requests[index].is_ready(now) {
-                let request = &self.requests[index];
-                if gateways.answering[request.gateway] && !request.has_failed {
-                    self.send(index, gateways, now);
-                    break;
-                }
-                self.fail(index, address, gateways, now);
+            if self.requests[index].state == State::Open {
+                self.send(index, gateways);
             }
         }
     }
 
+    fn open(&mut self, gateway: usize) {
+        let (sent, state) = (0, State::Open);
+        match self.request_to(gateway) {
+            Some(index) => self.requests[index].state = state,
+            None => self.requests.push(Request {
+                gateway,
+                sent,
+                state,
+            }),
+        }
+    }
+
     /// Gives the gateway of a request what it lacks, up to one longest run.
-    fn send(&mut self, index: usize, gateways: &mut Gateways, now: Micros) {
+    fn send(&mut self, index: usize, gateways: &mut Gateways) {
         let request = &mut self.requests[index];
-        request.resume_at = None;
         let end = self.pending.len().min(MAX_RUN);
         let start = self
             .pending
@@ -282,113 +288,65 @@ impl Sender {
                 .transfers
                 .push(due.signed);
             request.sent = due.signed.transfer.sequence + 1;
-            request.sent_at = now;
             gateways.resent += u64::from(request.sent <= self.unsent);
             self.unsent = self.unsent.max(request.sent);
         }
     }
 
-    /// Moves on from a gateway that cannot serve, and backs off from it.
-    fn fail(&mut self, index: usize, address: Address, gateways: &mut Gateways, now: Micros) {
-        let backoff = self.requests[index].backoff;
-        self.requests[index].backoff = (2 * backoff).min(LONGEST_BACKOFF);
-        self.move_on(index, address, gateways, now + jittered(backoff));
-    }
-
-    /// Sends the gateway of a request to the back of the line, until `come_back`, and takes the one at the front.
-    fn move_on(
-        &mut self,
-        index: usize,
-        address: Address,
-        gateways: &mut Gateways,
-        come_back: Micros,
-    ) {
-        self.line(address, gateways);
-        let left = self.requests.remove(index);
-        self.close(left, gateways, come_back);
-        let next = self
-            .line(address, gateways)
-            .pop_front()
-            .expect("a gateway has just joined the line");
-        self.requests.insert(index, next);
+    /// Moves on from a gateway that has no connection.
+    fn fail(&mut self, gateway: usize, address: Address, gateways: &mut Gateways, now: Micros) {
+        let why = rules::Setback {
+            code: Some(Code::Unavailable),
+            retry: None,
+            jitter: rand::random(),
+        };
+        (self.route).missed(time(now), gateway, why, &SeenBy(address, gateways));
+        self.close(gateway, gateways);
     }
 
     /// After a receipt from `gateway`, the sender's later transfers go there alone.
     fn stay_with(&mut self, gateway: usize, gateways: &mut Gateways, now: Micros) {
-        self.hedge = FIRST_HEDGE;
-        self.hedge_at = now + FIRST_HEDGE;
-        if let Some(index) = self.request_to(gateway) {
-            self.requests.swap(0, index);
-            for extra in self.requests.split_off(1) {
-                self.close(extra, gateways, now);
+        self.route.progressed(time(now));
+        if self.request_to(gateway).is_some() {
+            self.route.stay_with(gateway);
+            while let Some(extra) = self.requests.iter().find(|it| it.gateway != gateway) {
+                self.close(extra.gateway, gateways);
             }
         }
     }
 
-    /// Withdraws what the gateway of `request` still holds, and puts it at the back of the line.
-    fn close(&mut self, request: Request, gateways: &mut Gateways, come_back: Micros) {
-        let slots = self.pending.iter().map(|due| due.signed.transfer.slot());
-        let held = slots.take_while(|slot| slot.sequence < request.sent);
-        gateways.outgoing[request.gateway].withdrawn.extend(held);
-
-        let line = self
-            .line
-            .as_mut()
-            .expect("the line is made before a request is added or replaced");
-        line.push_back(Request {
-            sent: 0,
-            has_failed: false,
-            resume_at: Some(come_back),
-            ..request
-        });
-    }
-
-    fn line(&mut self, address: Address, gateways: &Gateways) -> &mut VecDeque<Request> {
-        let others = || {
-            gateways
-                .order(address)
-                .into_iter()
-                .skip(1)
-                .map(Request::new)
-                .collect()
+    /// Withdraws what `gateway` still holds.
+    fn close(&mut self, gateway: usize, gateways: &mut Gateways) {
+        let Some(index) = self.request_to(gateway) else {
+            return;
         };
-        self.line.get_or_insert_with(others)
+        let Request { sent, .. } = self.requests.remove(index);
+        let slots = self.pending.iter().map(|due| due.signed.transfer.slot());
+        let held = slots.take_while(|slot| slot.sequence < sent);
+        gateways.outgoing[gateway].withdrawn.extend(held);
     }
 
     /// Makes sure that it is looked at when it next has something to do, or sooner.
     fn schedule(&mut self, address: Address, timers: &mut Timers) {
-        let next = self
-            .requests
-            .iter()
-            .filter_map(|request| request.resume_at)
-            .fold(self.hedge_at, Micros::min);
-        if next < self.timer {
-            self.timer = next;
-            timers.push(next, address);
+        let next = self.route.deadline().as_nanos().div_ceil(1_000);
+        self.wake_by(next as Micros, address, timers);
+    }
+
+    fn wake_by(&mut self, time: Micros, address: Address, timers: &mut Timers) {
+        if time < self.timer {
+            self.timer = time;
+            timers.push(time, address);
         }
     }
 }
 
-impl Request {
-    fn new(gateway: usize) -> Self {
-        Self {
-            gateway,
-            sent: 0,
-            sent_at: 0,
-            resume_at: Some(0),
-            has_failed: false,
-            backoff: FIRST_BACKOFF,
-        }
+impl Choices for SeenBy<'_> {
+    fn order(&self) -> Vec<usize> {
+        self.1.order(self.0)
     }
 
-    fn is_ready(&self, now: Micros) -> bool {
-        self.resume_at.is_none_or(|resume_at| resume_at <= now)
-    }
-
-    /// Sends everything from `slot` on again, at `time`.
-    fn repeat(&mut self, slot: Slot, time: Micros) {
-        self.sent = slot.sequence;
-        self.resume_at.get_or_insert(time);
+    fn condition(&self, gateway: usize) -> Condition {
+        self.1.conditions[gateway]
     }
 }
 
@@ -402,18 +360,22 @@ impl Gateways {
         ])
     }
 
-    /// The order of `sender`: the near gateways by their ranks, and then the rest by theirs.
+    /// The order of `sender`: the near gateways by their ranks, and then the rest by theirs. Those that ail come last.
     fn order(&self, sender: Address) -> Vec<usize> {
         let mut order = [&self.near[..], &self.far].concat();
         let (near, far) = order.split_at_mut(self.near.len());
         for group in [near, far] {
             group.sort_by_cached_key(|&gateway| self.rank(sender, gateway));
         }
+        order.sort_by_key(|&gateway| self.conditions[gateway] == Condition::Ailing);
         order
     }
 
     /// The first in that order. It ranks no more gateways than it must, since every payment needs it.
     fn first(&self, sender: Address) -> usize {
+        if self.conditions.contains(&Condition::Ailing) {
+            return self.order(sender)[0];
+        }
         if let [only] = self.near[..] {
             return only;
         }
@@ -426,9 +388,8 @@ impl Gateways {
     }
 }
 
-/// `wait`, and up to half as much again.
-fn jittered(wait: Micros) -> Micros {
-    wait + rand::random_range(0..=wait / 2)
+fn time(now: Micros) -> Duration {
+    Duration::from_micros(now)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 use super::*;
-use crate::load::retry::due;
+use crate::{load::retry::due, measure::SECOND};
 
+const FIRST_BACKOFF: Micros = SECOND / 10;
 const GATEWAYS: usize = 3;
 
 /// A sender whose first transfer has gone to its first gateway, and that sender's order of the gateways.

@@ -1,0 +1,177 @@
+//! Takes gateways' pulses, and keeps their [`Health`], which all clones of a client share.
+//!
+//! Each pulse is a task of its own, so that a call which ends sooner still leaves the answer for the next.
+
+use super::{Client, gateway::Gateway};
+use lantern_protocol::api::Pulse;
+use lantern_wallet_rules::{COPY_AFTER, Condition, Health, Outlook, until_next_pulse};
+use reqwest::StatusCode;
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout, timeout_at},
+};
+
+tokio::task_local! {
+    /// The record of the gateway whose pulse this task takes.
+    static TAKING: Record;
+}
+
+/// Where one gateway's health is kept.
+#[derive(Clone, Debug)]
+pub struct Record {
+    health: Arc<Mutex<Health>>,
+    /// These two are the same for all of a client's gateways.
+    origin: Instant,
+    news: watch::Sender<()>,
+}
+
+/// One call's watch over the gateways that it waits for.
+pub struct Vigil<'a> {
+    client: &'a Client,
+    news: watch::Receiver<()>,
+    began: Instant,
+    next_pulse: Instant,
+    /// When silence changes what the caller last saw.
+    next_change: Option<Duration>,
+}
+
+impl Record {
+    /// Records for the gateways of one client.
+    pub fn series() -> impl Iterator<Item = Self> {
+        let (origin, news) = (Instant::now(), watch::Sender::new(()));
+        std::iter::repeat_with(move || Self {
+            health: Arc::default(),
+            origin,
+            news: news.clone(),
+        })
+    }
+
+    fn with<T>(&self, act: impl FnOnce(&mut Health, Duration) -> T) -> T {
+        let mut health = self.health.lock().expect("no holder panics");
+        act(&mut health, self.origin.elapsed())
+    }
+}
+
+/// The HTTP client calls this for each new connection, in the task that wanted it.
+pub fn note_connection<C>(connection: C) -> C {
+    _ = TAKING.try_with(|record| {
+        record.with(Health::connected);
+        record.news.send_replace(());
+    });
+    connection
+}
+
+impl Client {
+    /// Asks every gateway how it is, and does not wait. Calls do this themselves when they need to.
+    pub fn take_pulses(&self) {
+        (self.gateways.iter()).for_each(|gateway| self.begin_pulse(gateway));
+    }
+
+    /// How each gateway is, in the order given, as far as its pulses have shown.
+    pub fn conditions(&self) -> Vec<Condition> {
+        let condition = |it: &Gateway| it.record.with(|health, now| health.condition(now));
+        self.gateways.iter().map(condition).collect()
+    }
+
+    pub(super) fn outlook(&self) -> Outlook {
+        let health = |gateway: &Gateway| gateway.record.with(|health, _| *health);
+        Outlook {
+            gateways: self.gateways.iter().map(health).collect(),
+            detour: self.detour,
+            now: self.gateways[0].record.origin.elapsed(),
+        }
+    }
+
+    /// Begins a call, and measures the gateways that need it.
+    pub(super) fn vigil(&self) -> Vigil<'_> {
+        let news = self.gateways[0].record.news.subscribe();
+        for gateway in self.gateways.iter() {
+            if gateway.record.with(|health, now| health.needs_survey(now)) {
+                self.begin_pulse(gateway);
+            }
+        }
+        let began = Instant::now();
+        Vigil {
+            client: self,
+            news,
+            began,
+            next_pulse: began + until_next_pulse(Duration::ZERO),
+            next_change: self.outlook().next_change(),
+        }
+    }
+
+    fn begin_pulse(&self, gateway: &Gateway) {
+        let record = &gateway.record;
+        let has_choice = self.has_pulses && self.gateways.len() > 1;
+        if has_choice && record.with(Health::begin_pulse) {
+            let taking = self.clone().take_pulse(gateway.clone());
+            tokio::spawn(TAKING.scope(record.clone(), taking));
+            record.news.send_replace(());
+        }
+    }
+
+    /// Ends the pulse that has begun. A survey takes a second, since the first may have had to connect.
+    async fn take_pulse(self, gateway: Gateway) {
+        let record = &gateway.record;
+        let is_survey = record.with(|health, now| health.needs_survey(now));
+        let mut first = None;
+        loop {
+            let answer = timeout(COPY_AFTER, gateway.pulse()).await.ok().flatten();
+            let distance = record.with(|health, now| {
+                let took = health.end_pulse(now, answer.map(|(condition, _)| condition));
+                answer.filter(|&(_, is_own)| is_own && is_survey)?;
+                health.set_distance(now, took, first);
+                Some(took)
+            });
+            record.news.send_replace(());
+
+            let may_be_near = |took| self.outlook().may_be_near(took);
+            let goes_on = first.is_none() && distance.is_some_and(may_be_near);
+            if !goes_on || !record.with(Health::begin_pulse) {
+                return;
+            }
+            first = distance;
+        }
+    }
+}
+
+impl Vigil<'_> {
+    /// Ends when the outlook may have changed. It takes the pulses of those `asked` when that is due, and everyone's if all
+    /// those ail. Cancelling this loses nothing.
+    pub async fn watch(&mut self, asked: &[usize]) {
+        let client = self.client;
+        let origin = client.gateways[0].record.origin;
+        let change = self.next_change.map_or(self.next_pulse, |it| origin + it);
+        _ = timeout_at(change.min(self.next_pulse), self.news.changed()).await;
+
+        let outlook = client.outlook();
+        self.next_change = outlook.next_change();
+        if Instant::now() < self.next_pulse {
+            return;
+        }
+        self.next_pulse = Instant::now() + until_next_pulse(self.began.elapsed());
+        if !asked.is_empty() && asked.iter().all(|&index| outlook.ails(index)) {
+            return client.take_pulses();
+        }
+        (asked.iter()).for_each(|&index| client.begin_pulse(&client.gateways[index]));
+    }
+}
+
+impl Gateway {
+    /// How it says that it is, and whether that is a pulse. A gateway that has no such route is at least alive.
+    async fn pulse(&self) -> Option<(Condition, bool)> {
+        let response = self.respond(self.request("/v1/pulse")).await.ok()?;
+        let status = response.status();
+        let body = self.bytes(response).await.ok()?;
+        Some(match serde_json::from_slice(&body) {
+            _ if status.is_server_error() => (Condition::Ailing, false),
+            _ if status == StatusCode::TOO_MANY_REQUESTS => (Condition::Busy, false),
+            Ok(Pulse { backlog: true }) => (Condition::Busy, true),
+            pulse => (Condition::Ready, pulse.is_ok()),
+        })
+    }
+}
