@@ -5,6 +5,7 @@
 // Transfers, which gateways queue, follow retry.ts instead.
 
 import { demand, LanternError } from "./errors.ts";
+import { Pulses, type Ask } from "./health.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
 import { backoff, lastCall, sleep, within, type Stops } from "./time.ts";
@@ -112,14 +113,16 @@ export function normalUrl(url: string): string {
 }
 
 export class Gateways {
+  readonly pulses: Pulses;
   /** The one that answered last comes first. */
   #urls: string[];
 
   readonly #tokens: [gateway: string, token: string][];
 
-  constructor(urls: string[], tokens: Record<string, string> = {}) {
+  constructor(urls: string[], tokens: Record<string, string> = {}, detourMs?: number) {
     if (urls.length === 0) throw new RangeError("A client needs at least one gateway.");
     this.#urls = [...new Set(urls.map(normalUrl))];
+    this.pulses = new Pulses(this.#urls, this.#pulse, detourMs);
 
     this.#tokens = Object.entries(tokens).map(([url, token]) => [normalUrl(url), token]);
     for (const [url] of this.#tokens) {
@@ -161,9 +164,18 @@ export class Gateways {
   ): Promise<T> {
     const headStartMs = Math.min(HEAD_START_MS, lastCallMs / this.#urls.length);
     const failures = new Map<string, unknown>();
+    const { pulses } = this;
+    const urls = this.#ledBy(lead).sort((a, b) => Number(pulses.ails(a)) - Number(pulses.ails(b)));
+    /** What ends the turn of each gateway that has been asked. */
+    const turns = new Map<string, () => void>();
+    const passOverAiling = () => {
+      if (urls.findIndex((url) => !pulses.ails(url)) >= turns.size) for (const end of turns.values()) end();
+    };
 
     /** Each gateway is asked again at its own pace, so that a silent one cannot hold up another's second try. */
     const keepAsking = async (url: string, signal: AbortSignal, endTurn: () => void) => {
+      turns.set(url, endTurn);
+      passOverAiling();
       void sleep(headStartMs, signal).then(endTurn);
       for (let round = 0; !signal.aborted; round++) {
         try {
@@ -180,9 +192,10 @@ export class Gateways {
     };
 
     return within(timeoutMs, outer, async (signal) => {
-      // The next gateway's turn comes when this one fails, or has had its head start.
+      void pulses.watch(() => [...turns.keys()], passOverAiling, signal);
+      // The next gateway's turn comes when this one fails, ails, or has had its head start.
       let turn = Promise.resolve();
-      const tries = this.#ledBy(lead).map((url) => {
+      const tries = urls.map((url) => {
         const mine = turn;
         let endTurn: () => void;
         turn = new Promise((resolve) => (endTurn = resolve));
@@ -195,6 +208,18 @@ export class Gateways {
       return won.value;
     });
   }
+
+  readonly #pulse: Ask = async (url, signal) => {
+    try {
+      const { backlog } = await this.request<{ backlog?: boolean }>(`${url}/v1/pulse`, signal);
+      return { condition: backlog ? "busy" : "ready", isPulse: typeof backlog === "boolean" };
+    } catch (problem) {
+      if (!(problem instanceof Problem)) throw problem;
+      if (problem.code === "unavailable") return { condition: "ailing", isPulse: false };
+      // A gateway that has no such route is at least alive.
+      return { condition: problem.code === "overloaded" ? "busy" : "ready", isPulse: false };
+    }
+  };
 
   #ledBy(lead: string): string[] {
     return [lead, ...this.#urls.filter((url) => url !== lead)];

@@ -5,9 +5,10 @@
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
 import { bool, decimal, hex, join, list, text, u8, u16, u32, u64, type Decimal, type Hex } from "./bytes.ts";
-import { hash, isSigned, isWeak } from "./crypto.ts";
+import { hash, isWeak, underDomain } from "./crypto.ts";
 import { demand, judge, LanternError } from "./errors.ts";
 import { openingBallot, rosterId, type ProvedRoster } from "./roster.ts";
+import { Signer } from "./signer.ts";
 
 /** The contents of `genesis.json`. */
 export interface Genesis {
@@ -37,6 +38,8 @@ const BASE_DEPTH = 16;
 const MAX_DEPTH = 4096;
 /** The version of the rules that brought in lanes. */
 const THAWS = 1;
+const CHECKS_AT_ONCE = 8;
+const WRONG_SIGNATURE = "a signature is wrong, or was made for another network";
 
 /** What an account has staked, and what that has bought. */
 export interface Stake {
@@ -60,7 +63,9 @@ export class Network {
   readonly quorum: number;
   /** How many validators may lie. */
   readonly faults: number;
-  readonly #keys: Uint8Array[];
+  readonly #signers: Signer[];
+  /** The checks that `quickly` has put off, while its function runs. */
+  #putOff?: (() => Promise<boolean>)[];
   /** The newest roster that is known to be open. */
   #open: { number: number; id: Hex; protocol: number };
   #hasSeenLane = false;
@@ -72,10 +77,11 @@ export class Network {
     this.id = judge(() => bytesToHex(hash("genesis", genesisBytes(genesis))));
     demand(id === undefined || id === this.id, "this is the genesis of another network");
     const addresses = genesis.validators.map(({ key }) => key);
-    this.#keys = addresses.map(addressBytes);
+    const keys = addresses.map(addressBytes);
+    this.#signers = keys.map((key) => new Signer(key));
     demand(addresses.length >= 4 && addresses.length <= 1024, "a committee has 4 to 1,024 validators");
     demand(new Set(addresses).size === addresses.length, "a validator is listed twice");
-    demand(!this.#keys.some(isWeak), "a validator's key has small order");
+    demand(!keys.some(isWeak), "a validator's key has small order");
     demand(genesis.decimals <= 18, "amounts have at most 18 decimals");
     demand(
       /^[A-Za-z0-9]{0,12}$/.test(genesis.asset ?? ""),
@@ -139,10 +145,32 @@ export class Network {
   }
 
   verifyClaim(domain: string, { signer, statement, signature }: Claim): void {
-    const key = Number.isInteger(signer) && this.#keys[signer];
-    demand(key, "a signer is not in the committee");
-    const signed = isSigned(key, domain, this.message(statement), signature);
-    demand(signed, "a signature is wrong, or was made for another network");
+    const member = Number.isInteger(signer) && this.#signers[signer];
+    demand(member, "a signer is not in the committee");
+    const signed = [underDomain(domain, this.message(statement)), hex(signature, 64)] as const;
+    if (this.#putOff) this.#putOff.push(() => member.signedSoon(...signed));
+    else demand(member.signed(...signed), WRONG_SIGNATURE);
+  }
+
+  /**
+   * What `verify` returns, such as `() => verifyReceipt(network, receipt)`, but sooner in a browser. Validators' signatures
+   * are checked only afterwards, so **`verify` must do nothing but verify and return.**
+   */
+  async quickly<T>(verify: () => T): Promise<T> {
+    const checks: (() => Promise<boolean>)[] = [];
+    let result: T;
+    this.#putOff = checks;
+    try {
+      result = verify();
+    } finally {
+      this.#putOff = undefined;
+    }
+    // Each forged signature takes the slow check, so a liar must not get them all checked.
+    while (checks.length > 0) {
+      const verdicts = await Promise.all(checks.splice(0, CHECKS_AT_ONCE).map((check) => check()));
+      demand(verdicts.every(Boolean), WRONG_SIGNATURE);
+    }
+    return result;
   }
 
   /** The depth of an account whose stake address holds `stake`. With no reserve, depth is free. */

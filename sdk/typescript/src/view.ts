@@ -6,7 +6,7 @@ import { firstOf, laneOf, upkeepOf, type Row } from "./lane.ts";
 import type { Claim, Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
-import { sending, type Rules } from "./rules.ts";
+import { PATIENCE_MS, sending, type Rules } from "./rules.ts";
 import type { Statement } from "./statement.ts";
 import { isSame, type Transfer } from "./transfer.ts";
 
@@ -51,6 +51,8 @@ export class View {
   readonly #statement: Statement;
   /** What the closed lanes held when they were read. Whatever settles in one lowers it. */
   #held = 0n;
+  /** A read that was made for a payment that is yet to be asked for, and when it ended. */
+  #ahead?: { balance: Balance; at: number };
 
   constructor(address: Address, rules: Rules, outbox: Outbox, statement: Statement) {
     this.#address = address;
@@ -63,6 +65,7 @@ export class View {
   async read(client: Client): Promise<Balance> {
     for (;;) {
       const balance = await client.balance(this.#address);
+      this.#ahead = undefined;
       const { next, held } = balance;
       this.top = balance;
       if (next === this.next && held === this.#held && this.closed.size === laneOf(next)) return balance;
@@ -74,6 +77,32 @@ export class View {
       // The counters are separate medians, so the balance is sure to include the latest debit only in a later read.
       this.next = next;
     }
+  }
+
+  async readAhead(client: Client): Promise<void> {
+    this.#ahead = { balance: await client.balance(this.#address), at: Date.now() };
+  }
+
+  /**
+   * That read, if it can stand for a new one before paying `amount`: it has only just ended, and shows nothing to see to.
+   * It is then as safe as a read before a pause. The time of day is used, since the steady clock stops while a device sleeps.
+   */
+  async takeAhead(amount: bigint): Promise<Balance | undefined> {
+    const ahead = this.#ahead;
+    this.#ahead = undefined;
+    if (!ahead || Math.abs(Date.now() - ahead.at) > PATIENCE_MS) return undefined;
+    const { balance } = ahead;
+    const isQuiet =
+      balance.next === this.next &&
+      !balance.undecided &&
+      balance.held + this.#held === 0n &&
+      this.closed.size === laneOf(balance.next) &&
+      amount <= this.#rules.spare(balance) &&
+      !(await this.#outbox.claimAt(balance.next)) &&
+      (await this.#outbox.known()).all().every(({ sequence }) => sequence < balance.next);
+    if (!isQuiet) return undefined;
+    this.top = balance;
+    return balance;
   }
 
   /** Asks every gateway what the key has signed, from the slot `from` on and in closed lanes. */

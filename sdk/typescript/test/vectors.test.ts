@@ -4,7 +4,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { addressBytes, stakeAddress, toAddress } from "../src/address.ts";
-import { isSigned, isWeak } from "../src/crypto.ts";
+import { isSigned, isWeak, underDomain } from "../src/crypto.ts";
 import {
   Key,
   Network,
@@ -17,6 +17,7 @@ import {
 } from "../src/index.ts";
 import { decodeReceipt } from "../src/receipt-bytes.ts";
 import { verifyBundle } from "../src/receipt.ts";
+import { Signer } from "../src/signer.ts";
 import { verifyRead, verifyUndecided } from "../src/read.ts";
 import { transferBytes, verifyEquivocation } from "../src/transfer.ts";
 import { certify } from "./support/fake.ts";
@@ -49,6 +50,26 @@ test("ZIP-215", () => {
   for (const { name, key, signature, valid } of vectors.zip215) {
     assert.equal(isSigned(hexToBytes(key), domain, hexToBytes(message), signature), valid, name);
   }
+});
+
+test("Node's verifier and WebCrypto's leave each ZIP-215 verdict as it is", async () => {
+  const message = underDomain(vectors.zip215_input.domain, hexToBytes(vectors.zip215_input.message));
+  for (const { name, key, signature, valid } of vectors.zip215)
+    for (const usesWeb of [false, true])
+      assert.equal(
+        await new Signer(hexToBytes(key)).signedSoon(message, hexToBytes(signature), usesWeb),
+        valid,
+        name,
+      );
+});
+
+test("putting signatures off lets no bad receipt through", async () => {
+  for (const { name, json } of vectors.bad_receipts)
+    await assert.rejects(
+      network.quickly(() => verifyReceipt(network, json)),
+      { code: "invalid" },
+      name,
+    );
 });
 
 test("transfers", () => {

@@ -35,6 +35,7 @@ pub struct Vigil<'a> {
     news: watch::Receiver<()>,
     began: Instant,
     next_pulse: Instant,
+    has_asked_all: bool,
     /// When silence changes what the caller last saw.
     next_change: Option<Duration>,
 }
@@ -100,6 +101,7 @@ impl Client {
             news,
             began,
             next_pulse: began + until_next_pulse(Duration::ZERO),
+            has_asked_all: false,
             next_change: self.outlook().next_change(),
         }
     }
@@ -150,14 +152,16 @@ impl Vigil<'_> {
 
         let outlook = client.outlook();
         self.next_change = outlook.next_change();
-        if Instant::now() < self.next_pulse {
-            return;
+        let is_due = Instant::now() >= self.next_pulse;
+        let all_ail = !asked.is_empty() && asked.iter().all(|&index| outlook.ails(index));
+        // The others' records may be old. In an outage, each would otherwise get a copy in turn.
+        if all_ail && (!std::mem::replace(&mut self.has_asked_all, true) || is_due) {
+            client.take_pulses();
         }
-        self.next_pulse = Instant::now() + until_next_pulse(self.began.elapsed());
-        if !asked.is_empty() && asked.iter().all(|&index| outlook.ails(index)) {
-            return client.take_pulses();
+        if is_due {
+            self.next_pulse = Instant::now() + until_next_pulse(self.began.elapsed());
+            (asked.iter()).for_each(|&index| client.begin_pulse(&client.gateways[index]));
         }
-        (asked.iter()).for_each(|&index| client.begin_pulse(&client.gateways[index]));
     }
 }
 

@@ -10,8 +10,12 @@ use super::{
     sync::Synced,
 };
 use crate::{Error, Hint, format_money};
+use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
 use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
+
+/// How many recipients are read at once, to see that their accounts are open.
+const READS_AT_ONCE: usize = 16;
 
 impl Wallet {
     /// Signs each payment whose key is new, and stores it. Either all are signed, or none is. Returns the
@@ -94,10 +98,20 @@ impl Wallet {
         let credited = if new.is_empty() {
             0
         } else {
-            self.check(&new).await?;
-            match synced.or(self.recent().await?) {
-                Some(synced) => synced.credited,
-                None => self.sync_before_signing().await?.credited,
+            let syncing = async {
+                match synced.or(self.recent().await?) {
+                    Some(synced) => Ok(synced),
+                    None => self.sync_before_signing().await,
+                }
+            };
+            // Many recipients take long to read, and the account's own read must be fresh.
+            if new.len() > READS_AT_ONCE {
+                self.check(&new).await?;
+                syncing.await?.credited
+            } else {
+                tokio::try_join!(biased; self.check(&new), syncing)?
+                    .1
+                    .credited
             }
         };
 
@@ -185,8 +199,10 @@ impl Wallet {
             .filter(|new| new.amount < reserve)
             .map(|new| new.recipient)
             .collect();
-        for recipient in small {
-            if self.client.read(recipient).await?.counters.credited == 0 {
+        let read = |recipient| async move { (recipient, self.client.read(recipient).await) };
+        let mut reads = stream::iter(small).map(read).buffered(READS_AT_ONCE);
+        while let Some((recipient, read)) = reads.next().await {
+            if read?.counters.credited == 0 {
                 let reserve = format_money(reserve, network);
                 return Err(Error::RecipientUnopened { recipient, reserve });
             }

@@ -10,7 +10,14 @@ import { addressBytes } from "../../src/address.ts";
 import { bool, decimal, hex, join, u16, u32, u64 } from "../../src/bytes.ts";
 import { hash } from "../../src/crypto.ts";
 import { creditsBytes, creditsId } from "../../src/gaps.ts";
-import { transferId, type Receipt, type SignedTransfer, type Transfer } from "../../src/index.ts";
+import {
+  transferId,
+  type Key,
+  type Network,
+  type Receipt,
+  type SignedTransfer,
+  type Transfer,
+} from "../../src/index.ts";
 import type { Query, ReadProof } from "../../src/read.ts";
 import { gatewayRank } from "../../src/retry.ts";
 import type { Bundle } from "../../src/receipt.ts";
@@ -18,7 +25,9 @@ import { serve } from "./harness.ts";
 import { alice, bob, key, network } from "./vectors.ts";
 
 export const OPENING = 500_000n;
-const QUORUM = [0, 1, 2].map((id) => key(id + 1));
+const keys: Key[] = [];
+const quorumOf = ({ quorum }: Network) =>
+  Array.from({ length: quorum }, (_, id) => (keys[id] ??= key(id + 1)));
 
 export class Ledger extends EventEmitter {
   readonly seen = new Map<string, SignedTransfer>();
@@ -82,7 +91,7 @@ export class Ledger extends EventEmitter {
     return { state: "settled" };
   }
 
-  read({ nonce, account }: Query): ReadProof {
+  read({ nonce, account }: Query, on = network): ReadProof {
     const counters = this.counters(account);
     const numbers = join(
       u64(counters.next),
@@ -92,8 +101,8 @@ export class Ledger extends EventEmitter {
     );
     const root = hash("leaf", hex(nonce, 16), addressBytes(account), numbers);
     this.#reads.set(bytesToHex(root), this.receipts.length);
-    const readout = network.message(join(u32(1), root));
-    const witnesses = QUORUM.map((key, signer) => ({
+    const readout = on.message(join(u32(1), root));
+    const witnesses = quorumOf(on).map((key, signer) => ({
       signer,
       counters,
       path: [],
@@ -114,7 +123,7 @@ export class Ledger extends EventEmitter {
       places,
     };
     const message = network.message(creditsBytes(statement));
-    return QUORUM.map((key, signer) => ({
+    return quorumOf(network).map((key, signer) => ({
       signer,
       statement,
       signature: key.sign("lantern/credits", message),
@@ -143,7 +152,7 @@ export function certifyRun(run: Transfer[], on = network): Bundle {
 
   const [root, seal, issued, leaves] = [level[0]!, new Uint8Array(32), Date.now(), run.length];
   const ballot = join(u64(on.genesis.epoch), u64(issued), u32(leaves), root, seal, u32(0));
-  const votes = QUORUM.map((key, voter) => ({
+  const votes = quorumOf(on).map((key, voter) => ({
     voter,
     shortfalls: [],
     signature: key.sign("lantern/vote", on.message(ballot)),
@@ -164,6 +173,8 @@ export function gateway(t: TestContext, ledger: Ledger, twist: Twist = (answer) 
     response.setHeader("access-control-allow-origin", "*").setHeader("access-control-allow-headers", "*");
     const url = new URL(request.url!.replace(/^\/salt\d+/, ""), "http://gateway");
     if (request.method === "OPTIONS") return response.end();
+    // This gives no distance, so each keeps its place in the order, however it behaves.
+    if (url.pathname === "/v1/pulse") return response.end("{}");
     if (url.pathname.endsWith("/payments")) return feed(ledger, url, response, twist);
     const answer = await twist(await route(ledger, url.pathname, request), url.pathname);
     if (typeof answer !== "string") return response.end(JSON.stringify(answer));

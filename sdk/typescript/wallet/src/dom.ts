@@ -18,13 +18,19 @@ export function h<T extends keyof Elements>(
   return element;
 }
 
+/** Its signal, which `show` returns, aborts when the screen is replaced. */
+let onShow = new AbortController();
+
 /** Replaces the screen, and moves the focus to it. */
-export function show(screen: HTMLElement): void {
+export function show(screen: HTMLElement): AbortSignal {
+  onShow.abort();
+  onShow = new AbortController();
   document.querySelector("main")!.replaceChildren(screen);
   (
     screen.querySelector<HTMLElement>("input:not([hidden], .optional), textarea") ??
     screen.querySelector("h1")
   )?.focus();
+  return onShow.signal;
 }
 
 /** Tells whether the screen that is on show now still is. Whatever takes time must ask before it replaces that. */

@@ -1,0 +1,78 @@
+// Gateways that hang or lose their quorum, and the copies that must not follow.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Pulses, type Condition } from "../src/health.ts";
+import { Client, NO_REFERENCE, signTransfer } from "../src/index.ts";
+import { sendWithRetries } from "../src/retry.ts";
+import { sleep } from "../src/time.ts";
+import { gateway, inOrderFor, Ledger } from "./support/fake.ts";
+import { serve } from "./support/harness.ts";
+import { alice, bob, network } from "./support/vectors.ts";
+
+const urls = inOrderFor(alice.address, ["https://a.example", "https://b.example", "https://c.example"]);
+
+/** What happens in four seconds on a mock clock, if no gateway confirms. A `pulse` gives a condition, and how long it takes. */
+async function requests(t: TestContext, pulse: (place: number, now: number) => [Condition, number]) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  const clock = t.mock.method(performance, "now", () => now);
+  const pulses = new Pulses(urls, async (url, signal) => {
+    const [condition, ms] = pulse(urls.indexOf(url), now);
+    await sleep(ms, signal);
+    signal.throwIfAborted();
+    return { condition, isPulse: true };
+  });
+  const events: string[] = [];
+  const hold = async (url: string, signal: AbortSignal) => {
+    events.push(`ask ${urls.indexOf(url)}`);
+    await sleep(60_000, signal);
+    events.push(`withdraw ${urls.indexOf(url)}`);
+    signal.throwIfAborted();
+  };
+  void sendWithRetries(alice.address, urls, 60_000, hold, undefined, undefined, pulses);
+  for (; now < 4000; now += 5, t.mock.timers.tick(5)) await new Promise(setImmediate);
+  t.mock.timers.reset();
+  clock.mock.restore();
+  return events.join(", ");
+}
+
+test("a transfer goes to the first of the near gateways, not to the nearest", async (t) => {
+  assert.equal(await requests(t, (place) => ["ready", [220, 30, 5][place]!]), "ask 1");
+});
+
+test("a gateway that hangs or loses its quorum is soon joined by one other", async (t) => {
+  const fails = (place: number, now: number) => place === 0 && now > 100;
+  assert.equal(await requests(t, (...it) => ["ready", fails(...it) ? 9000 : 10]), "ask 0, ask 1");
+  assert.equal(await requests(t, (...it) => [fails(...it) ? "ailing" : "ready", 10]), "ask 0, ask 1");
+});
+
+test("no early copy joins a backlog, and none stays in an outage", async (t) => {
+  assert.equal(
+    await requests(t, (place, now) => [place === 0 && now > 100 ? "ailing" : "busy", 10]),
+    "ask 0",
+  );
+  assert.equal(
+    await requests(t, (_, now) => [now > 100 ? "ailing" : "ready", 10]),
+    "ask 0, ask 1, withdraw 1",
+  );
+});
+
+test("a client remembers a gateway that has no quorum", async (t) => {
+  const asked: string[] = [];
+  const cutOff = await serve(t, async ({ url }, response) => {
+    asked.push(url!.replace(/.*\//, ""));
+    if (url!.endsWith("/pulse")) response.writeHead(503).end();
+  });
+  const client = new Client(network, inOrderFor(alice.address, [cutOff, await gateway(t, new Ledger())]));
+  await client.balance(alice.address);
+  const transfer = {
+    sender: alice.address,
+    sequence: 0,
+    recipient: bob.address,
+    amount: "1",
+    reference: NO_REFERENCE,
+  };
+  await client.submit(signTransfer(network, alice, transfer));
+  assert.ok(asked.includes("pulse") && !asked.includes("transfers"));
+});
