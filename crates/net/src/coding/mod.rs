@@ -104,7 +104,7 @@ impl Coder {
 
     /// Takes what the kernel says of the stream. Samples must be at least a round trip apart.
     pub fn on_sample(&mut self, now: Instant, sample: StreamSample) {
-        self.path.on_sample(sample);
+        self.path.on_sample(now, sample);
         self.follow_path(now);
     }
 

@@ -142,7 +142,7 @@ impl Path {
         (self.lossy_for, self.young_for, self.is_lossy_there) = (0, 0, false);
     }
 
-    pub fn on_sample(&mut self, sample: StreamSample) {
+    pub fn on_sample(&mut self, now: Instant, sample: StreamSample) {
         let before = std::mem::replace(&mut self.sample, sample);
         let rise = |from: u32, to: u32| (to.wrapping_sub(from) as i32).max(0) as u32;
         let packets = rise(before.packets, sample.packets).into();
@@ -155,6 +155,11 @@ impl Path {
         if self.is_stream_congested() && !self.is_coding() {
             self.judged = sample.resent;
             self.forget_losses();
+            // A link that overflows without parity has no room for it, however calm it is between bursts.
+            if self.strain.is_over() {
+                let until = now + REST.longest;
+                (self.mode, self.is_unanswered) = (Mode::Resting { until }, false);
+            }
         }
     }
 

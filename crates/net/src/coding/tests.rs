@@ -294,6 +294,13 @@ fn the_two_copies_of_a_lost_frame_leave_apart() {
 }
 
 #[test]
+fn a_stream_that_has_overflowed_gets_no_datagrams_in_the_calm_that_follows() {
+    let mut world = World::new(|_| Box::new(|_, _| panic!("a datagram was sent")));
+    world.ends[0].sample.resent = 100;
+    world.run(10);
+}
+
+#[test]
 fn random_losses_cost_no_round_trip_and_a_third_more_bytes() {
     let mut world = World::coding(random(0.01));
     let [gateway, validator] = world.run(60);
