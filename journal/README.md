@@ -63,6 +63,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Whoever causes work or holds memory pays for it](decisions/budgets.md) | Memory, connections and relayed messages are all charged to whoever causes them. | Holds |
 | [Links](decisions/links.md) | One key for votes and TLS, heartbeats, and the kernel's receive window. | Partly holds |
 | [Links that lose packets](decisions/links-that-lose-packets.md) | TCP with BBR, restarted before it pauses. QUIC was built too, and lost. | Holds |
+| [Coded datagrams beside TCP](decisions/coded-datagrams.md) | Where packets are lost, urgent frames go in UDP with parity, under keys from the TLS session. | Holds |
 | [A cheaper rules' thread](decisions/the-rules-thread.md) | The first attempt at a cheaper validator: it waits for memory. | Partly holds |
 | [Fewer cache misses in the rules](decisions/fewer-misses.md) | The second: locks that refer into their batches. | Partly holds |
 | [Cheap validators: fewer waits for memory, and fewer wake-ups](decisions/cheap-validators.md) | The third: accounts are found on other threads, and threads wake less often. | Holds |

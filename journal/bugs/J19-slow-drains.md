@@ -26,7 +26,7 @@ With `f` validators dark, every batch needs every other link, so it waits for wh
 
 ## The fix
 
-There is none, and the limits stay as they are.
+Lost packets are mended by [coded datagrams](../decisions/coded-datagrams.md), in `9be55c77`. For the drain there is none, and the limits stay as they are.
 
 **We tried a wider window:** four times as large at first, and growing eight times as fast. In virtual time the short backlog then drained at 83% and not 81%, and one at 40,000 a second at 91% and not 87%.
 But six tests of fairness failed, among them `a_flood_from_a_few_addresses_starves_no_honest_payment`. What is out for votes can no longer give way to an honest payment. So it was not kept.
@@ -41,4 +41,4 @@ Nothing.
 
 In `crates/gateway-rules/tests/gateway/draining.rs`, `a_short_backlog_drains_at_nine_tenths_of_capacity` is expected to fail, at the scenarios' limit of 90%. Its load is 15% of capacity. A long backlog passes beside it.
 
-Lost packets have no such test. Their cost is in the kernel's TCP, which neither simulator has. The simulator's `loss` drops whole messages, which TCP never does, so a test with it would fail for another reason.
+For lost packets, see `random_losses_cost_no_round_trip_and_a_third_more_bytes` in `crates/net/src/coding/tests.rs`.

@@ -1,6 +1,6 @@
 # Links that lose packets
 
-> 2027-01-02, `897e406`. **Holds.**
+> 2027-01-02, `897e406`. **Holds.** Urgent frames now also have [coded datagrams](coded-datagrams.md).
 
 ## The problem
 
