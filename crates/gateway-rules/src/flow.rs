@@ -107,10 +107,11 @@ impl Flow {
         let fallen = self.standing_queue * 3 / 4;
         self.standing_queue = waits.min().unwrap_or_default().max(fallen);
 
-        // Each receipt pays for one repeat, and for far less once the queue has begun to hold batches back.
+        // Receipts pay for repeats, and for far fewer once validators have a queue.
+        let earned = tuning::repeats_earned(receipts, context.network.quorum());
         let calm = tuning::CALM_INTERVAL.0;
         let queue = self.standing_queue.0.max(calm);
-        self.last_refund = tuning::FREE_REPEAT.0 * receipts as u64 * calm.pow(2) / queue.pow(2);
+        self.last_refund = tuning::FREE_REPEAT.0 * earned * calm.pow(2) / queue.pow(2);
         self.repeats.refund(self.last_refund);
     }
 

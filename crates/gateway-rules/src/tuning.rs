@@ -55,6 +55,12 @@ pub mod flow {
     /// A guess at a wide-area round trip, until one has been timed.
     pub const FIRST_ROUND_TRIP: Duration = Duration(250);
 
+    /// How many repeats so many `receipts` pay for, with the `votes` of their certificate. Repeats then add a small part to what
+    /// a batch costs anyway.
+    pub fn repeats_earned(receipts: usize, votes: usize) -> u64 {
+        receipts.min(receipts / 16 + 3 * votes) as u64
+    }
+
     /// Even with no receipts, one transfer may be repeated this often, so that a quiet gateway can too.
     pub const FREE_REPEAT: Duration = Duration(4);
 }

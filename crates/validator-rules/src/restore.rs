@@ -109,9 +109,11 @@ impl Restore {
         };
 
         let from = Snapshot::index_of(snapshot.as_ref());
+        let mut indexes = Indexes::new(hasher.clone());
+        indexes.allow_history(scale);
         Self {
             replay: Replay::new(setup, state.accounts, from),
-            indexes: Indexes::new(hasher.clone()),
+            indexes,
             feed: Feed::new(hasher.clone(), from, state.transfers),
             cursors: Cursors::new(),
             batches: CachedBatches::default(),

@@ -61,8 +61,7 @@ pub mod replica {
     use super::Duration;
     use lantern_protocol::Transfer;
 
-    /// How many generations of settled slots are remembered, of up to 700,000 each. That is over a minute of the full
-    /// load, in which a wallet that missed its receipt can ask again.
+    /// How many generations of settled slots are always remembered, of up to 700,000 each. They take 340 MB.
     pub const HISTORY_GENERATIONS: usize = 16;
 
     /// The caps on pinned, parked, batched and undone transfers are for each so much memory beside the ledger.
@@ -73,6 +72,10 @@ pub mod replica {
 
     /// About what an account takes in memory, with its indexes.
     pub const LEDGER_BYTES_PER_ACCOUNT: u64 = 110;
+
+    /// If there is memory, a slot is also remembered for this long. A wallet that missed its receipt asks again after 5, 15, 35
+    /// and 55 s.
+    pub const KEEP_HISTORY: Duration = Duration(60_000);
 
     /// Locks refer into the batches of this many of the latest transfers, and older locks are copied out. It is at most
     /// 42 MB, and well over a second of the full load, by when nearly every lock has settled.

@@ -1,12 +1,13 @@
 //! The latest few million settled slots: where each one's entry is in the log, and the permit to vote in it again.
 //!
 //! It lets a resent transfer get a new vote, or its old receipt. Forgetting is always safe: the validator
-//! then only says that the slot is settled.
+//! then only says that the slot is settled. Under a heavy load it grows, as far as memory allows, to outlast wallets' retries.
 //!
 //! Slots are numbered from one as they enter, and a slot's number is its *place* (`reads/credits.rs`).
 
+use crate::{memory::Scale, tuning::replica::KEEP_HISTORY};
 use lantern_protocol::Slot;
-use lantern_safety::{Hasher, Index, LogIndex, Permit};
+use lantern_safety::{Hasher, Index, Instant, LogIndex, Permit};
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 /// Each generation is twice the size of the last, up to the largest, so that a small network's history is small.
@@ -32,6 +33,8 @@ struct Generation {
     size: usize,
     /// The place of its first slot.
     first: u64,
+    /// When it was first seen to be full.
+    full_at: Option<Instant>,
 }
 
 impl Generation {
@@ -41,6 +44,7 @@ impl Generation {
             index: Index::new(size),
             size,
             first,
+            full_at: None,
         }
     }
 
@@ -80,15 +84,34 @@ pub(super) struct History {
     hasher: Hasher,
     /// Newest first. Only the newest has room.
     generations: VecDeque<Generation>,
-    max_generations: usize,
+    /// How many are kept however old they are, and how many however new.
+    fewest: usize,
+    most: usize,
 }
 
 impl History {
-    pub fn new(hasher: Hasher, max_generations: usize) -> Self {
+    pub fn new(hasher: Hasher, generations: usize) -> Self {
         Self {
             hasher,
             generations: [Generation::new(FIRST_GENERATION, 1)].into(),
-            max_generations,
+            fewest: generations,
+            most: generations,
+        }
+    }
+
+    /// Lets it grow by this `scale`, for slots that have just settled.
+    pub fn allow(&mut self, scale: Scale) {
+        self.most = scale.times(self.fewest);
+    }
+
+    /// Forgets the oldest generation, if it is one too many and nobody should still ask about it.
+    pub fn forget_old(&mut self, now: Instant) {
+        for full in self.generations.range_mut(1..) {
+            full.full_at.get_or_insert(now);
+        }
+        if self.generations.len() > self.fewest {
+            (self.generations)
+                .pop_back_if(|oldest| oldest.full_at.is_some_and(|at| at + KEEP_HISTORY <= now));
         }
     }
 
@@ -103,7 +126,7 @@ impl History {
         if self.generations[0].is_full() {
             let size = LARGEST_GENERATION.min(2 * self.generations[0].size);
             let first = self.generations[0].end();
-            self.generations.truncate(self.max_generations - 1);
+            self.generations.truncate(self.most - 1);
             self.generations.push_front(Generation::new(size, first));
         }
     }

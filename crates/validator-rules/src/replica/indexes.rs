@@ -37,6 +37,10 @@ impl Indexes {
         }
     }
 
+    pub fn allow_history(&mut self, scale: crate::memory::Scale) {
+        self.caches.history.allow(scale);
+    }
+
     /// Notes where the receipts are for an `entry` that the checkpoint already holds.
     pub fn recall(&mut self, network: &Network, index: LogIndex, entry: &Entry) {
         self.unreceipted.strike(network, entry);

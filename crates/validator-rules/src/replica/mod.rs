@@ -312,6 +312,7 @@ impl Replica {
     pub fn forget_old(&mut self) {
         self.overdue.end_first_tries(self.now.steady);
         self.sweep_leftovers();
+        self.indexes.caches.history.forget_old(self.now.steady);
         self.indexes.unreceipted.forget_unless_archive();
         for slot in self.batches.forget(self.now.steady) {
             if self.safety.locks().has(slot) {

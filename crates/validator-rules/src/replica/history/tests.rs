@@ -51,3 +51,27 @@ fn generations_double_and_the_oldest_is_forgotten() {
     let is_placed = |place: u64| history.place(slot(place as usize - 1)) == Some(place);
     assert!(places.into_iter().all(is_placed));
 }
+
+#[test]
+fn with_memory_to_spare_a_slot_is_kept_until_wallets_have_retried_and_no_longer() {
+    let slot = |sequence| lantern_protocol::Slot {
+        sender: lantern_protocol::Address([1; 32]),
+        sequence,
+    };
+    let scale = Scale::new(31 << 30, 40_000_000);
+    let most = scale.times(crate::tuning::replica::HISTORY_GENERATIONS);
+    assert!(
+        (most - 1) * LARGEST_GENERATION >= 55_000_000,
+        "four retries at a million a second"
+    );
+
+    let mut history = History::new(Hasher::with_seeds(1, 2, 3, 4), 2);
+    history.allow(scale);
+    (0..4 * FIRST_GENERATION as u64).for_each(|nth| history.push(slot(nth), LogIndex(0), None));
+
+    let oldest_places = [1_000, 60_999, 61_000, 900_000].map(|now| {
+        history.forget_old(Instant(now));
+        *history.places().start() as usize - 1
+    });
+    assert_eq!(oldest_places, [0, 0, FIRST_GENERATION, FIRST_GENERATION]);
+}
