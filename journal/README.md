@@ -44,6 +44,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Paying for locks](decisions/paying-for-locks.md) | Why a long run of transfers needs a stake, and why a receipt holds its whole run. | Holds |
 | [Agreeing on a state without an order](decisions/checkpoint-cuts.md) | Checkpoints without consensus: each signer undoes its last few seconds. | Holds |
 | [Who finishes a stuck transfer](decisions/finishing.md) | Two validators at a time finish everyone's abandoned transfers. | Partly holds |
+| [Compact batches](decisions/compact-batches.md) | Accounts go as prefixes with a checksum, and repeats as references. | Partly holds |
 | [Reads and finishing under attack](decisions/reads-under-attack.md) | Callers' locks take turns, each query of a read is answered by itself, and barriers go from peer to peer. | Holds |
 | [Voting again for what has settled](decisions/settled-resends.md) | A validator remembers 11 million settled slots, so that it can vote again for a resent transfer. | Holds |
 | [Sparing the slowest validator](decisions/vouching.md) | A validator that is behind trusts `f + 1` votes for the senders' signatures. | Holds |

@@ -26,7 +26,10 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 }
 
 fn network() -> Network {
-    let (name, key) = ("only".into(), SecretKey::from_seed(&[1; 32]).address());
+    let member = |id: u8| Member {
+        name: id.to_string(),
+        key: SecretKey::from_seed(&[id; 32]).address(),
+    };
     let genesis = Genesis {
         version: Genesis::VERSION,
         name: "costs".into(),
@@ -34,7 +37,7 @@ fn network() -> Network {
         decimals: 0,
         asset: String::new(),
         epoch: 0,
-        validators: vec![Member { name, key }],
+        validators: (0..4).map(member).collect(),
         parameters: Parameters::default(),
         supply: 0,
         state: ChunkWriter::new(1).finish(&mut |_, _| {}),
