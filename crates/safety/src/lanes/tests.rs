@@ -239,6 +239,7 @@ fn a_network_that_does_not_thaw_refuses_openings_and_still_settles_them() {
         ..network().genesis().clone()
     };
     node.safety.network = Arc::new(Network::new(genesis).unwrap());
+    node.safety.rosters = lantern_protocol::Rosters::new(&node.safety.network);
     let refusal = node.refusal(&[opening(1, RESERVE)]);
     assert_eq!(refusal, Some((0, VoteRefusal::Gap { next: 0 })));
 
