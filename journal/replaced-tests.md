@@ -1332,3 +1332,16 @@ But a vote that was kept as the lock's *second* transfer was called forgotten, a
 | `05ab5e58`: four write-offs leave a payout in doubt, where they guessed | Decided, and stricter. Each keeps its list of what was sent. A count of payouts became an exact balance. |
 | `f01bb1e7`: losses in quick succession are no gap | Stricter, with the same workload. |
 | `21e04bab`: four tests of L2, Z10 and Z12 are no longer expected to fail. `pleas.rs` and `parts.rs` use the new messages | Stricter. The older scenes keep their sizes, and every assertion stays. The budget tests that `d1814197` moved were not read. |
+
+## An audit of rosters, dated ids and copied stores
+
+A model that wrote none of these changes judged them. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `30e74f8b`: the TypeScript test of tokens expects six requests | As strict. It asks for the rosters itself, so does not show that a read does. |
+| `30e74f8b`: with rosters, the calm's skew is at most a quarter turn. A planted bug follows its text | No older mode changed. Nothing shows that rosters open with more skew. |
+| `17b87f9d`, `2607165a`: the tests of Z492 and Z490 must now pass | Stricter. |
+| `2607165a`: the cases of dates are deleted, and a dated order must be refused | Right, since the feature is gone. Every refusal stays. |
+| `2607165a`: the outside check's dated id must be refused, and is then paid with the flag | Right: the old demand was Z490. It is weaker on availability, since no small id is now paid by default. |
+| `e1304725`: two tests share their bodies with new ones. A cut is mended if the copy has not joined in 30 s | As strict. The expected failure keeps its message. |

@@ -318,3 +318,5 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z431](Z431-a-slow-opening-is-followed-by-another.md) |  | An opening that settled late was followed by another | Fixed |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
+| [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |
+| [Z461](Z461-bonds-put-by.md) |  | Bonds that liars put by can block rosters for ever | Fixed |

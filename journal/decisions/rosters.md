@@ -21,7 +21,7 @@ Only a new genesis could switch on thawing, so every network that `8cf3c353` had
 
 | The plan | What was built | Why |
 |---|---|---|
-| A bond is logged only in its own turn, and a later one merely frees a validator to back its draft | Everyone logs the latest bond that they see | One rule serves ballots, catching up and reports. The price: liars can show an old bond late, and force a draft that a quorum once backed. They could do that within its turn anyway. |
+| A bond is logged only in its own turn, and a later one merely frees a validator to back its draft | Everyone logs the latest bond that they see | One rule serves ballots, catching up and reports. The price: liars can show an old bond late, and force a draft that a quorum once backed. It also let them block every roster, and [was undone](../bugs/Z461-bonds-put-by.md). |
 | Three rules on what may be signed in which turn | Ballots only rise, by turn and step | It is one comparison. |
 | A new kind of request for reports, and a refusal of the old | A new kind of reply, which an old build cannot read | It has the same effect, through relays too, and needs no agreement on versions. |
 | A report carries a bond and a final roster | It carries one proof, and counts once the asker has that rank | A bond for one roster shows that the one before is open. |

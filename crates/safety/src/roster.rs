@@ -4,7 +4,7 @@
 //! signs three kinds of *ballot*, and each is dated at the start of a checkpoint turn:
 //!
 //! 1. It *backs* the draft that its operator approves, unless it holds a bond for another. A *bond* is a quorum's backings
-//!    of one draft in one turn. It logs the latest bond that it has seen.
+//!    of one draft in one turn. It logs the latest bond that it is given.
 //! 2. It *commits* to the draft of its bond, in that bond's turn. A quorum of those makes the roster *final*.
 //! 3. Once it has logged that, it votes to *open* the roster. A quorum of those opens it, and its version then applies.
 //!
@@ -27,6 +27,7 @@
 //! # Why it cannot get stuck
 //!
 //! Everyone can back the draft of the latest bond. So once the operators of a quorum approve that, it is final within a turn.
+//! Liars may have put a later one by. So the caller passes over a past turn's bond that would only bind, unless a report has it.
 
 use crate::{Pending, Record, Safety, WallTime};
 use lantern_protocol::{

@@ -274,7 +274,7 @@ impl Validator {
                     self.on_answer(peer, ReplyFrame { id, reply });
                 }
             }
-            Reply::Rosters(page) => roster::on_page(replica, net, peer, *page),
+            Reply::Rosters(page) => self.rostering.on_page(replica, net, peer, *page),
             Reply::Status(status) => self.rejoin.on_status(replica, net, peer, id, &status),
             Reply::Spell(spell) => self.rejoin.on_spell(replica, net, peer, id, spell),
             Reply::Blob(bytes) => {

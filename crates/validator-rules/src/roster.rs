@@ -10,7 +10,7 @@ use crate::{
     replica::Replica,
 };
 use lantern_protocol::{
-    Ballot, Protocol, ProvedRoster, Rank, Roster, Signed, SignedTransfer, ValidatorId,
+    Ballot, Protocol, ProvedRoster, Rank, Roster, Signed, SignedTransfer, Step, ValidatorId,
     wire::{Reply, Request, RequestError, RosterPage},
 };
 
@@ -38,7 +38,7 @@ impl Rostering {
         }
 
         let rank = replica.safety().rosters().rank();
-        let turn = replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms;
+        let turn = turn(replica);
         if self.told.replace((rank, turn)) != Some((rank, turn)) {
             net.tell(replica, Audience::All, Request::Rosters(rank));
         }
@@ -77,17 +77,37 @@ impl Rostering {
         net.reply_at_once(replica, to, Reply::Rosters(Box::new(page)));
         Ok(())
     }
+
+    pub fn on_page(
+        &self,
+        replica: &mut Replica,
+        net: &mut Net,
+        peer: ValidatorId,
+        page: RosterPage,
+    ) {
+        let mut is_news = false;
+        for proved in page.rosters {
+            is_news |= self.wants(replica, &proved) && replica.learn_roster(proved);
+        }
+        // A liar can claim any rank, so it is asked again only while it delivers.
+        if is_news {
+            catch_up(replica, net, peer, page.rank);
+        }
+    }
+
+    /// A bond from a past turn is taken only if it frees us to back the approved draft. Liars can put bonds by, and would
+    /// otherwise always have one with which to bind us to the draft that operators have just left.
+    fn wants(&self, replica: &Replica, proved: &ProvedRoster) -> bool {
+        let is_stale = proved.step == Step::Back && proved.turn < turn(replica);
+        let held = replica.safety().rosters().next();
+        let frees = self.approved.as_ref() == Some(&proved.roster)
+            && held.is_some_and(|held| held.roster != proved.roster);
+        !is_stale || frees
+    }
 }
 
-pub(super) fn on_page(replica: &mut Replica, net: &mut Net, peer: ValidatorId, page: RosterPage) {
-    let mut is_news = false;
-    for proved in page.rosters {
-        is_news |= replica.learn_roster(proved);
-    }
-    // A liar can claim any rank, so it is asked again only while it delivers.
-    if is_news {
-        catch_up(replica, net, peer, page.rank);
-    }
+fn turn(replica: &Replica) -> u64 {
+    replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms
 }
 
 /// Takes in the `latest` proof of a peer that reports. Returns whether we now hold as much, so that its report may count.
@@ -98,7 +118,10 @@ pub(super) fn on_reported(
     latest: ProvedRoster,
 ) -> bool {
     let theirs = latest.rank();
-    replica.learn_roster(latest);
+    // A liar can send a report unasked.
+    if replica.safety().fence_to_request().is_some() {
+        replica.learn_roster(latest);
+    }
     catch_up(replica, net, peer, theirs);
     replica.safety().rosters().rank() >= theirs
 }

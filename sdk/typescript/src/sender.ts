@@ -75,7 +75,7 @@ export class Sender {
   /** What becomes of `transfer`, which the caller asks for now. It fails if that is still open. */
   async finish(client: Client, transfer: Transfer, { isNew = false } = {}): Promise<Sent> {
     // Another copy may since have closed an order's lane, and paid it in the next with its user's consent.
-    const mustRead = !isNew && transfer.reference !== NO_REFERENCE && (await client.canThaw());
+    const mustRead = !isNew && transfer.reference !== NO_REFERENCE;
     for (let hasRead = false; ; hasRead = true) {
       const [sent] = (await this.#view.states([transfer])) as [Sent];
       if (sent.state !== "pending" && sent.state !== "unproved") return sent;

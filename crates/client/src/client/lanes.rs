@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use lantern_protocol::{
     Address, Equivocation, Lane, LaneBalance, LaneCounters, LaneProof, LaneQuery, MAX_RUN, Nonce,
-    SignedTransfer, Slot, api::LanesView,
+    Query, SignedTransfer, Slot, api::LanesView,
 };
 use lantern_wallet_rules::{Hold, Row, Rules};
 
@@ -45,12 +45,21 @@ impl Client {
         }
     }
 
+    /// Whether the network thaws. If `owner` has opened a lane, no gateway can hide that.
+    pub(crate) async fn thaws_for(&self, owner: Address) -> Result<bool, Error> {
+        Ok(self.read_without_lanes(owner).await?.is_none())
+    }
+
     /// A read of the only lane that `owner` has, unless the network turns out to thaw.
     async fn read_without_lanes(&self, owner: Address) -> Result<Option<LaneBalance>, Error> {
         if self.network.thaws() {
             return Ok(None);
         }
-        let read = self.minding_rosters(self.read(owner)).await?;
+        let query = Query {
+            nonce: Nonce::knowing_lanes(rand::random()),
+            account: owner,
+        };
+        let (read, _) = self.minding_rosters(self.prove(query)).await?;
         (self.network).follow_read(owner.lane(0).slot(read.counters.next));
         let counters = LaneCounters {
             lane_next: read.counters.next,

@@ -40,7 +40,7 @@ enum Proof {
 impl Client {
     /// Drafts `payment` for the next slot of `sender`. It needs no key.
     pub async fn draft(&self, sender: Address, payment: &Payment) -> Result<Draft, Error> {
-        let has_lanes = self.can_thaw().await;
+        let has_lanes = self.thaws_for(sender).await?;
         let shown = self.shown(sender).await?;
         let query = new_query(sender.lane(0));
         let nonce = query.nonce;

@@ -130,7 +130,8 @@ impl Wallet {
     /// and paid them in the next, and a closed lane still pays what it can afford.
     pub(super) async fn check_lane(&self) -> Result<(), Error> {
         let named = self.transact(|books| Ok(books.next_named(0)?));
-        if named.await?.is_some() && self.client.can_thaw().await {
+        let thaws = self.client.thaws_for(self.address());
+        if named.await?.is_some() && thaws.await.map_err(unfinished)? {
             self.survey().await.map_err(unfinished)?;
         }
         Ok(())

@@ -170,6 +170,11 @@ impl Fake {
 
     /// A client with one new gateway for each of `manners`.
     pub async fn client(&self, manners: &[Manner]) -> Client {
+        self.client_knowing(self.network.clone(), manners).await
+    }
+
+    /// The same, with its own view of the `network`.
+    pub async fn client_knowing(&self, network: Network, manners: &[Manner]) -> Client {
         let mut listeners = Vec::new();
         for _ in manners {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -212,7 +217,7 @@ impl Fake {
         }
 
         let hedge = Duration::from_millis(50);
-        Client::new(self.network.clone(), &urls)
+        Client::new(network, &urls)
             .unwrap()
             .with_hedge(hedge)
             .with_copy_after(hedge)
@@ -472,7 +477,14 @@ async fn read(State(fake): State<Fake>, Json(mut query): Json<Query>) -> Json<Re
         query.nonce = Nonce::default();
     }
 
-    let counters = fake.counters(query.account);
+    let mut counters = fake.counters(query.account);
+    if fake.network.thaws()
+        && let [closed, .., top] = &fake.rows(query.account)[..]
+    {
+        let is_shown = closed.balance > RESERVE && !query.nonce.knows_lanes();
+        counters.next = if is_shown { closed.next } else { top.next };
+        counters.debited = top.debited;
+    }
     let read_result = ReadResult {
         leaves: 1,
         root: Read {

@@ -335,3 +335,41 @@ async fn an_opening_that_settles_between_two_reads_hides_no_hold() {
     let ends: Vec<_> = rows.closed.iter().map(|row| row.credited).collect();
     assert_eq!(ends, [50, 100, 300]);
 }
+
+/// Bug Z460. The device may have signed it already.
+#[tokio::test]
+async fn a_device_that_is_shown_no_roster_does_not_repeat_a_payment_in_a_closed_lane() {
+    for has_signed in [false, true] {
+        let scene = Scene::new();
+        let uninformed = lantern_protocol::Network::new(crate::fake::genesis()).unwrap();
+        let client = scene.fake.client_knowing(uninformed, &[Honest]).await;
+        let open = || Wallet::open(scene.folder.path(), client.clone()).unwrap();
+        if has_signed {
+            open().sign(&[rent(&scene)]).await.unwrap();
+        }
+
+        let opening = Transfer::opening(scene.fake.sender.lane(1), 100);
+        scene.fake.network.follow_read(opening.slot());
+        settle(&scene, opening);
+        let Payment {
+            recipient,
+            amount,
+            reference,
+            ..
+        } = rent(&scene);
+        let sequence = opening.sequence + 1;
+        settle(
+            &scene,
+            Transfer {
+                sequence,
+                recipient,
+                amount,
+                reference,
+                ..opening
+            },
+        );
+
+        let outcome = open().pay(rent(&scene)).await;
+        assert_eq!(times_paid(&scene, &rent(&scene)), 1, "{outcome:?}");
+    }
+}

@@ -153,8 +153,19 @@ impl Cluster {
         wallet: usize,
         validators: &[ValidatorId],
     ) -> Option<(Query, ReadProof)> {
+        let nonce = Nonce(self.dice.bytes());
+        self.prove_with(nonce, wallet, validators)
+    }
+
+    /// The same, with the caller's `nonce`.
+    pub fn prove_with(
+        &mut self,
+        nonce: Nonce,
+        wallet: usize,
+        validators: &[ValidatorId],
+    ) -> Option<(Query, ReadProof)> {
         let query = Query {
-            nonce: Nonce(self.dice.bytes()),
+            nonce,
             account: self.founding.address(wallet),
         };
         let request = Request::Read(Read {

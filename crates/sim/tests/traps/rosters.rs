@@ -2,7 +2,7 @@
 
 use super::*;
 use lantern_protocol::{
-    Ballot, Position, Protocol, Roster, Signed, Step, encode,
+    Ballot, Nonce, Position, Protocol, Roster, Signed, Step, encode,
     wire::{Delivery, RelayPayload, RelayedMessage, Reply, Request, RequestFrame},
 };
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
@@ -299,4 +299,71 @@ fn once_a_roster_brings_in_lanes_a_validator_that_knows_nothing_of_them_follows_
     open_next(&mut cluster, HONEST);
     assert!(!is_answered(&mut cluster, RelayPayload::Request));
     assert!(is_answered(&mut cluster, RelayPayload::Joining));
+}
+
+/// Bug Z461. Operators always turn to the draft of the latest bond. Before the last has, the liar shows one for its rival.
+#[test]
+fn bonds_that_a_liar_has_put_by_do_not_keep_operators_switching_for_ever() {
+    let mut cluster = with_the_liar(old_network());
+    let [a, b] = rivals(&cluster);
+    pocket_bond(&mut cluster, &a);
+    for _ in 0..8 {
+        let held = HONEST.iter().filter_map(|&id| cluster.rosters(id).latest());
+        let latest = held.max_by_key(|proved| proved.rank());
+        let goal = latest.map_or(&b, |proved| &proved.roster).clone();
+        approve(&mut cluster, &[0, 1], &goal);
+        cluster.run(2 * TURN);
+
+        let is_rival = |it: &Ballot| it.step == Step::Back && it.roster != goal.id();
+        let rival = cluster.provable_rosters().into_iter().rfind(is_rival);
+        (HONEST.iter()).for_each(|&id| cluster.show_roster(LIAR, id, rival.unwrap()));
+        cluster.run(100);
+        approve(&mut cluster, &[2], &goal);
+        cluster.run(2 * TURN);
+    }
+    assert!(HONEST.iter().all(|&id| cluster.rosters(id).number() == 1));
+    assert_eq!(cluster.violations(), [""; 0]);
+}
+
+#[test]
+fn a_liar_that_never_stops_asking_for_fences_holds_up_no_roster() {
+    let founding = Founding::new(4, &[100], Parameters::default()).without_thaws();
+    let parameters = Parameters::default();
+    let mut cluster = with_the_liar(Cluster::new(founding));
+    cluster.skew(0, 1_900);
+    let draft = cluster.draft(1, 1);
+    for step in 0..2 * parameters.checkpoint_turn_ms / 100 {
+        for &id in HONEST {
+            let request = Request::Report {
+                through: cluster.time(id).wall - parameters.fence_age(),
+                fence: true,
+                after: None,
+            };
+            cluster.tell(LIAR, [id], request);
+        }
+        cluster.run(100);
+        if step == 100 {
+            approve(&mut cluster, HONEST, &draft);
+        }
+    }
+    for &id in HONEST {
+        let fence = cluster.validator(id).safety().fence().0;
+        assert!(cluster.time(id).wall - fence < parameters.fence_age() + 500);
+        assert_eq!(cluster.rosters(id).id(), draft.id());
+    }
+}
+
+/// Bug Z460.
+#[test]
+fn a_plain_read_shows_a_later_lane_only_to_a_reader_that_knows_of_lanes() {
+    let mut cluster = old_network();
+    open_next(&mut cluster, ALL);
+    let opening = cluster.founding.opening(ALICE, 1, 30);
+    cluster.pay(opening, ALL);
+    let next = [Nonce([7; 16]), Nonce::knowing_lanes([7; 16])].map(|nonce| {
+        let (query, proof) = cluster.prove_with(nonce, ALICE, HONEST).unwrap();
+        let read = proof.verify(&cluster.founding.network, &query).unwrap();
+        read.counters.next
+    });
+    assert_eq!(next, [0, opening.transfer.sequence + 1]);
 }

@@ -45,6 +45,7 @@ pub(super) fn of_accounts(
     let count = |(query, index): (&Query, u16)| {
         let highest = ledger.get(&query.account).copied().unwrap_or_default();
         let closed = ledger.unspent(query.account).next();
+        let closed = closed.filter(|_| !query.nonce.knows_lanes());
         Counters {
             next: closed.unwrap_or(&highest).next,
             credited: highest.credited(),
