@@ -181,6 +181,7 @@ These are in order of time.
 | [Reviewing the merchant](incidents/reviewing-the-merchant.md) | A payout was called paid without a receipt, and late money could go back twice. | Holds |
 | [Attacking the last changes](incidents/attacking-the-last-changes.md) | Eleven holes, of which three stopped reads. Why a gateway hung up on browsers. | Holds |
 | [Attacking rosters](incidents/attacking-rosters.md) | No fork, but liars could block rosters, and a hidden one could pay twice. | Partly holds |
+| [Attacking the speed-ups](incidents/attacking-the-speed-ups.md) | Six holes in compact batches, pushed feeds and datagrams. Two are open. | Partly holds |
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
 | [Attacking spells, merges and dated ids](incidents/attacking-spells-merges-and-dates.md) | The validators' rules held. Wallets and the treasury had three ways to pay twice. | Partly holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |

@@ -316,6 +316,12 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z341](Z341-a-write-off-trusts-the-sum.md) |  | A write-off confirms a payout whose rival had the same amount | Fixed |
 | [Z430](Z430-an-old-read-frees-a-held-payout.md) |  | A read from before a second thaw freed a held payout, which could be paid twice | Fixed |
 | [Z431](Z431-a-slow-opening-is-followed-by-another.md) |  | An opening that settled late was followed by another | Fixed |
+| [Z580](Z580-a-replay-moves-a-link.md) |  | A replayed datagram moved a link to another port | Fixed |
+| [Z581](Z581-a-push-left-no-proof.md) |  | A push moved a cursor, and left no proof of an old disk | Fixed |
+| [Z582](Z582-compact-votes-expand-for-free.md) |  | Compact votes expand 246-fold, and nobody is charged | Open |
+| [Z583](Z583-a-lost-vouch-loses-its-certificate.md) |  | A lost vouch loses its certificate too | Open |
+| [Z584](Z584-a-late-miss-lost-a-vote.md) |  | A validator that was late to say `NotKept` was never sent the batch again | Fixed |
+| [Z585](Z585-a-push-ended-the-rest.md) |  | Each push made a validator search that feed again | Fixed |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
 | [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |

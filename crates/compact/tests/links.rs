@@ -148,7 +148,10 @@ impl World {
         let validator =
             Some(&mut self.validators[usize::from(id)]).filter(|to| !to.loses_frames)?;
         validator.bytes += encode(ask).len();
-        let arrived = validator.unpacker.receive(encode(ask)).unwrap();
+        let arrived = match validator.unpacker.receive(encode(ask)) {
+            Ok(arrived) => arrived,
+            Err((_, why)) => return Some(Reply::Rejected(why)),
+        };
         Some(
             match arrived.request(&validator.directory).map(|ask| ask.request) {
                 Err(why) => Reply::Rejected(why),
@@ -422,4 +425,49 @@ fn a_certificate_repeats_neither_shortfalls_nor_its_vouch() {
         world.send(&[0, 1, 2, 3], certify),
         [4_549, 2_311, 2_311, 4_549]
     );
+}
+
+/// Bug Z582.
+#[test]
+#[should_panic(expected = "times as long")]
+fn a_vouch_for_no_batch_is_not_expanded_a_hundredfold() {
+    // One vote with 8,000 shortfalls, and 249 that have the same.
+    let mut bytes = vec![22, 1];
+    varint::write_varint(&mut bytes, 8_000);
+    bytes.extend([0; 2 * 8_000 + 64]);
+    for _ in 0..249 {
+        bytes.push(2);
+        bytes.extend([0; 1 + 64]);
+    }
+    let request = Request::Compact(bytes);
+    let frame = encode(&RequestFrame { id: 1, request });
+
+    let arrived = Unpacker::default().receive(frame.clone());
+    let growth = arrived.map_or(0, |plain| plain.len()) / frame.len();
+    assert!(growth < 100, "it became {growth} times as long");
+}
+
+/// Bug Z583.
+#[test]
+#[should_panic(expected = "the certificate never arrived")]
+fn a_certificate_arrives_though_its_vouch_was_lost() {
+    let mut world = World::new();
+    let run = world.run(1);
+    world.batch(&run);
+    let header = SignedBatch::new(world.now, run).unwrap().batch.header();
+    let votes = Vec::from_iter((0..3).map(|voter| Vote {
+        voter,
+        shortfalls: Default::default(),
+        signature: Signature([7; 64]),
+    }));
+    world.validators[3].loses_frames = true;
+    world.send(&[3], Request::Vouch(votes[..2].into()));
+    world.validators[3].loses_frames = false;
+
+    let certify = Request::Certify(Certificate { header, votes });
+    let (id, request) = (world.id, certify.clone());
+    (world.packer).send(world.now, vec![3], RequestFrame { id, request });
+    world.deliver();
+    let got = &world.validators[3].got;
+    assert!(got.contains(&certify), "the certificate never arrived");
 }

@@ -147,7 +147,10 @@ impl Round {
         else {
             return;
         };
-        if let Reply::Rejected(rejection @ (RequestError::Busy | RequestError::NotReady)) = reply {
+        if let Reply::Rejected(
+            rejection @ (RequestError::Busy | RequestError::NotReady | RequestError::NotKept),
+        ) = reply
+        {
             self.awaited[index].has_declined = true;
             if self.quorum_at.is_none() && context.now >= self.issued + tuning::BUSY_BEFORE_RELAY {
                 // It may need a checkpoint to free its disk, or a seal to join. All who sign one must hear each other.

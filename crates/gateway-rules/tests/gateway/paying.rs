@@ -144,6 +144,22 @@ fn a_batch_that_is_lost_is_sent_again() {
     );
 }
 
+/// Bug Z584.
+#[test]
+fn a_batch_that_a_needed_validator_could_not_expand_is_sent_again() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Forgetful);
+    world.cast(1..2, Role::Dark);
+    world.submit(0, 1, many(&world, 5));
+    world.run(100);
+    world.cast(0..1, Role::Honest);
+    world.run(3_000);
+    assert_eq!(
+        (world.confirmed.len(), world.gateways[0].meter().batches),
+        (5, 1)
+    );
+}
+
 #[test]
 fn without_a_quorum_of_links_it_says_so_and_holds_the_transfer_for_their_return() {
     for outage in [8_000, 31_000] {

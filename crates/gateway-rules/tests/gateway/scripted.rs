@@ -15,6 +15,8 @@ pub enum Role {
     Dark,
     /// Sheds every batch.
     Busy,
+    /// It can expand no batch.
+    Forgetful,
     /// Has just started, and cannot vote until it hears from its peers.
     Joining,
     /// Accepts one transfer of each run, and says that the sender has no more depth.
@@ -149,6 +151,9 @@ impl Scripted {
         match request {
             _ if self.role == Role::Dark => None,
             Request::Vote(_) if self.role == Role::Busy => busy,
+            Request::Vote(_) if self.role == Role::Forgetful => {
+                Some(Reply::Rejected(RequestError::NotKept))
+            }
             _ if !self.may_show(&request) => busy,
             Request::Vote(_) if self.role == Role::Joining => not_ready,
             Request::Vote(batch)

@@ -30,6 +30,8 @@ pub struct Courier {
     pub peer: SocketAddr,
     /// A server learns its caller's port from these. A dialler has none.
     pub calls: Option<mpsc::Receiver<Call>>,
+    /// The highest serial that has been opened.
+    pub newest: u64,
 }
 
 impl Courier {
@@ -76,12 +78,18 @@ impl Courier {
         Port::open(local, peer, self.shared.share.bytes()).ok()
     }
 
-    /// Returns whether the other side sent it.
+    /// Returns whether it is the newest that the other side sent. Anyone on the path can send an older one again.
     fn receive(&mut self, datagram: &mut [u8]) -> bool {
         let opened = self.opening.open(datagram);
         self.shared.with(|coder, now| {
             self.shared.share.charge(now, 1);
-            (opened.map(|(serial, body)| coder.on_datagram(now, serial, body))).is_some()
+            let Some((serial, body)) = opened else {
+                return false;
+            };
+            coder.on_datagram(now, serial, body);
+            let is_newest = serial > self.newest;
+            self.newest = self.newest.max(serial);
+            is_newest
         })
     }
 
@@ -129,4 +137,34 @@ async fn or_never<T>(step: Option<impl Future<Output = T>>) -> T {
         Some(step) => step.await,
         None => pending().await,
     }
+}
+
+/// Bug Z580.
+#[tokio::test]
+async fn only_a_callers_newest_datagram_moves_its_link_to_another_port() {
+    let secrets = super::Secrets::for_test();
+    let ([mut callers, _], [sealing, opening]) = (secrets.keys(true), secrets.keys(false));
+    let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+    let first = crate::reserve_ports(2).unwrap();
+    let (own, other) = (address(first), address(first + 1));
+    let mut courier = Courier {
+        shared: Arc::new(Shared::new(&crate::Shares::default().for_peer(), false)),
+        sealing,
+        opening,
+        local: address(0),
+        peer: own,
+        calls: None,
+        newest: 0,
+    };
+
+    let mut port = None;
+    let mut call = |serial, from| {
+        let mut datagram = vec![0; HEADER + TAG];
+        callers.seal(serial, &mut datagram);
+        courier.answer((datagram, from), &mut port);
+        port.as_ref().unwrap().peer
+    };
+    assert_eq!([call(1, own), call(2, own)], [own; 2]);
+    assert_eq!([call(1, other), call(2, other)], [own; 2], "replays");
+    assert_eq!([call(4, other), call(3, own)], [other; 2]);
 }

@@ -43,6 +43,7 @@ impl Datagrams {
             opening,
             local: ends.local,
             peer: ends.peer,
+            newest: 0,
         };
         let task = tokio::spawn(courier.run());
         Arc::new(Self { shared, task })

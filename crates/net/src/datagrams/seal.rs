@@ -33,6 +33,11 @@ impl Secrets {
         Self(exported.expect("the handshake is over").into())
     }
 
+    #[cfg(test)]
+    pub fn for_test() -> Self {
+        Self(std::array::from_fn(|at| at as u8).into())
+    }
+
     /// The keys with which this side sends, and those with which it receives.
     pub fn keys(&self, is_dialler: bool) -> [Keys; 2] {
         let (id, secrets) = self.0.split_first_chunk().expect("it is longer");

@@ -231,10 +231,7 @@ impl Peer {
             page.entries.len() == MAX_PAGE || page.certified_set_bytes() >= PAGE_SET_BYTES;
 
         let is_signed = page.end.is_some();
-        let position = |end: &Option<Signed<Position>>| end.as_ref().map(|end| end.statement);
-        if position(&page.end) > position(&self.end) {
-            self.end = page.end;
-        }
+        self.keep_end(page.end);
 
         // The entries of a glance do not follow on from our list.
         self.checkpoint = page.checkpoint;
@@ -266,6 +263,8 @@ impl Peer {
         self.listed = page.until;
         self.listed_at = self.polled_at;
         self.is_urgent |= is_full;
+        // A push does not do this, since the peer chooses how often those come.
+        self.search_at = Instant::ZERO;
         self.list(replica, page.entries, on_lacking);
     }
 
@@ -280,6 +279,7 @@ impl Peer {
         let follows_on =
             from.incarnation == page.until.incarnation && (from..page.until).contains(&self.listed);
         let is_signed = matches!((&page.end, self.unsigned_from), (Some(_), None));
+        self.keep_end(page.end);
 
         // The page leaves out what a checkpoint of either size holds.
         let has_checkpoint =
@@ -290,6 +290,14 @@ impl Peer {
         }
     }
 
+    /// Keeps the latest position that it has signed. If its disk goes back behind our cursor, only that can prove it.
+    fn keep_end(&mut self, end: Option<Signed<Position>>) {
+        let position = |end: &Option<Signed<Position>>| end.as_ref().map(|end| end.statement);
+        if position(&end) > position(&self.end) {
+            self.end = end;
+        }
+    }
+
     /// Notes those of a page's `entries` that we lack.
     fn list(
         &mut self,
@@ -297,8 +305,6 @@ impl Peer {
         entries: Vec<(u64, Listing)>,
         mut on_lacking: impl FnMut(EntryId),
     ) {
-        self.search_at = Instant::ZERO;
-
         let delay = replica.certificate_delay().average();
         let fetch_at = replica.now().steady + delay.clamp(MIN_FETCH_DELAY, MAX_FETCH_DELAY);
 
@@ -367,5 +373,58 @@ impl Peer {
         // Each peer has an equal part of the rate.
         let cost = Duration((remembered_bytes * replica.network().size()) as u64 / WASTE_PER_MILLI);
         self.certified_sets_paid_at = self.certified_sets_paid_at.max(now + cost);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::tests::voting;
+    use lantern_protocol::Signature;
+
+    /// Pushes a page with no entries, which ends at `index`.
+    fn push(peer: &mut Peer, index: u64) {
+        let until = Position {
+            index,
+            ..peer.listed
+        };
+        let page = Page {
+            entries: Vec::new(),
+            until,
+            needs: 0,
+            checkpoint: None,
+            end: Some(Signed {
+                signer: 1,
+                statement: until,
+                signature: Signature([0; 64]),
+            }),
+        };
+        let pushed = Pushed {
+            from: peer.listed,
+            checkpoint: 0,
+            page,
+            barriers: Vec::new(),
+        };
+        peer.on_pushed(&voting(), pushed, |_| ());
+        assert_eq!(peer.sure_cursor(), until);
+    }
+
+    /// Bug Z581.
+    #[test]
+    fn a_push_leaves_proof_of_the_position_that_it_brought_us_to() {
+        let mut peer = Peer::default();
+        push(&mut peer, 7);
+        assert_eq!(peer.end.map(|end| end.statement.index), Some(7));
+    }
+
+    /// Bug Z585.
+    #[test]
+    fn a_push_does_not_end_the_rest_after_a_vain_search() {
+        let mut peer = Peer {
+            search_at: Instant(900),
+            ..Peer::default()
+        };
+        push(&mut peer, 7);
+        assert_eq!(peer.search_at, Instant(900));
     }
 }
