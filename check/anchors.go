@@ -116,7 +116,7 @@ func (s *Scene) oldMemory() {
 	twin := &Node{name: x.name + "-copy", dir: x.dir + "-copy", listen: s.address(), admin: s.address(), id: x.id, key: x.key, program: x.program}
 	must(os.RemoveAll(twin.dir))
 	x.copy(".", filepath.Join("..", twin.name))
-	twin.write("validator.toml", "%s", strings.NewReplacer(x.listen, twin.listen, x.admin, twin.admin).Replace(string(need(os.ReadFile(x.path("validator.toml"))))))
+	twin.write("validator.toml", "%s", strings.NewReplacer(x.address(), twin.listen, x.admin, twin.admin).Replace(string(need(os.ReadFile(x.path("validator.toml"))))))
 	twin.start()
 	if !await(comeback, twin.ready) {
 		record.Wrong("D6/hung", "a whole copy of %v did not vote, though nothing else ran with its key", x)

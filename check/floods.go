@@ -122,7 +122,7 @@ func (s *Scene) dials() {
 	for range threads {
 		flood.Go(func() {
 			for due := at; now() < at+lasts; time.Sleep(due - now()) {
-				if conn, err := dialer.Dial("tcp", s.x.listen); err == nil {
+				if conn, err := dialer.Dial("tcp", s.x.address()); err == nil {
 					conn.Write([]byte{recordHandshake})
 					conn.Close()
 				}

@@ -27,11 +27,16 @@ import (
 // Mischief answers a request to a hostile gateway, or says that it leaves this one to a real gateway.
 type Mischief func(http.ResponseWriter, *http.Request) (answered bool)
 
+func proxyTo(g *Node) *httputil.ReverseProxy {
+	proxy := httputil.NewSingleHostReverseProxy(need(url.Parse(g.url())))
+	proxy.FlushInterval, proxy.ErrorLog = -1, log.New(io.Discard, "", 0)
+	return proxy
+}
+
 // lineUp starts the hostile gateways and an honest one, at addresses that a sender tries in that order. It returns the
 // wallet's options that name them.
 func (s *Scene) lineUp(sender Address, hostile ...Mischief) (options []string) {
-	proxy := httputil.NewSingleHostReverseProxy(need(url.Parse(s.Gateways[2].url())))
-	proxy.FlushInterval, proxy.ErrorLog = -1, log.New(io.Discard, "", 0)
+	proxy := proxyTo(s.Gateways[2])
 	var addresses []string
 	for range len(hostile) + 1 {
 		addresses = append(addresses, s.address())

@@ -288,10 +288,12 @@ func (t Transfer) String() string {
 
 // beforeTheEnd are the checks that still mean something if the network stopped, so that there are no last reads.
 var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit", "D6/hung", "D17/slow-read", "D23/blackout",
-	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory", "D102/reboot", "D105/goes-on", "D106/pays-again"}
+	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory", "D102/reboot", "D105/goes-on", "D106/pays-again",
+	"D118/opens", "D120/moved", "D120/found"}
 
 // ofNamedActs are the checks that the default timetable does not put to the test.
-var ofNamedActs = []string{"D86/delivered", "D113/signs-again"}
+var ofNamedActs = []string{"D86/delivered", "D113/signs-again",
+	"D118/too-few", "D118/opens", "D120/moved", "D120/found", "D120/payments", "D122/left-late"}
 
 // Report judges a record, prints the verdict, and returns the exit code.
 func Report(path string) int {

@@ -30,7 +30,7 @@ type (
 		Command
 		Own, Other Transfer
 	}
-	// Undated is the first command for a new id with no date, after a thaw.
+	// Undated is the first command for a new, small id after a thaw. No date in an id counts.
 	Undated struct {
 		Command
 		Amount, Held uint64 // Held is what the closed lane still held afterwards.
