@@ -26,6 +26,7 @@ var attackActs = []Act{
 	{"replaying-gateway", 0, true, (*Scene).replayingGateway},
 	{"babbling-gateway", 0, true, (*Scene).babblingGateway},
 	{"false-delivery", 0, true, (*Scene).falseDelivery},
+	{"flicker", 0, true, (*Scene).flicker},
 }
 
 // Some acts need a table or a vault, and some show nothing with small disks and frequent checkpoints. They set these flags, unless those were given.
@@ -267,4 +268,28 @@ func (w *Network) slow(which func(*Link) bool, by Time) (quicken func()) {
 	}
 	set(by)
 	return func() { set(0) }
+}
+
+// flicker leaves transfers with one validator while the other honest ones are down. Those then run for 3 s in every 8.
+func (s *Scene) flicker() {
+	others := without(s.Honest, s.x)
+	down := func(meanwhile func()) {
+		back, at := s.Away(others...), now()
+		each(others, (*Node).kill)
+		meanwhile()
+		each(others, func(v *Node) { s.note(at, s.name, v, nil); v.start() })
+		back()
+	}
+	down(func() {
+		for range 16 {
+			s.abandon(batchOf(s.sign(s.spare(), s.spare().Address, 1)), []*Node{s.x})
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(15 * time.Second)
+	})
+	for range 12 {
+		next := time.After(8 * time.Second)
+		time.Sleep(3 * time.Second)
+		down(func() { <-next })
+	}
 }
