@@ -322,6 +322,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z583](Z583-a-lost-vouch-loses-its-certificate.md) |  | A lost vouch loses its certificate too | Open |
 | [Z584](Z584-a-late-miss-lost-a-vote.md) |  | A validator that was late to say `NotKept` was never sent the batch again | Fixed |
 | [Z585](Z585-a-push-ended-the-rest.md) |  | Each push made a validator search that feed again | Fixed |
+| [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Open |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
 | [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |
