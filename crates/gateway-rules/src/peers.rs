@@ -5,7 +5,10 @@
 
 use super::{
     context::RequestId,
-    tuning::{peers as tuning, round::LIFETIME},
+    tuning::{
+        peers as tuning,
+        round::{LIFETIME, are_few},
+    },
 };
 use lantern_core::{MAX_BATCH_AGE, RelayLimit};
 use lantern_protocol::{
@@ -35,6 +38,8 @@ struct Peer {
     last_vote_time: Option<Duration>,
     /// When that vote came, and how much longer than its delay it took.
     waited: Option<(Instant, Duration)>,
+    /// Whether that vote covered nearly all of its batch.
+    was_useful: bool,
     /// How long its votes took apart from its queue, at each of the latest polls.
     delays: VecDeque<Duration>,
     /// The quickest that it has answered a poll. No vote takes less.
@@ -146,12 +151,18 @@ impl Peers {
     }
 
     /// The least wait in validators' queues that a quorum stayed within, by their latest votes `since` that time.
+    ///
+    /// Useful votes alone count, if there are enough. Otherwise liars could hide an honest queue by refusing at once.
     pub fn quorums_wait(&self, since: Instant) -> Duration {
-        let votes = self.peers.iter().filter_map(|peer| peer.waited);
-        let mut waits: Vec<_> =
-            (votes.filter_map(|(at, wait)| (at >= since).then_some(wait))).collect();
-        waits.sort_unstable();
-        waits.get(self.quorum - 1).copied().unwrap_or_default()
+        let among = |counts: fn(&&Peer) -> bool| {
+            let votes = (self.peers.iter().filter(counts)).filter_map(|peer| peer.waited);
+            let mut waits: Vec<_> =
+                (votes.filter_map(|(at, wait)| (at >= since).then_some(wait))).collect();
+            waits.sort_unstable();
+            waits.get(self.quorum - 1).copied()
+        };
+        let wait = among(|peer| peer.was_useful).or_else(|| among(|_| true));
+        wait.unwrap_or_default()
     }
 
     /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
@@ -280,7 +291,10 @@ impl Peers {
         peer.answered = peer.answered.max(id);
 
         match reply {
-            Reply::Vote { header, .. } => peer.time_vote(now, wall, WallTime(header.issued)),
+            Reply::Vote { header, vote, .. } => {
+                peer.was_useful = are_few(vote.shortfalls.len(), header.leaves as usize);
+                peer.time_vote(now, wall, WallTime(header.issued))
+            }
             Reply::Rejected(RequestError::Early | RequestError::Fenced) => peer.refused = Some(now),
             Reply::Rejected(RequestError::Busy) if self.batches.iter().any(|it| it.0 == id) => {
                 peer.refused = Some(now)

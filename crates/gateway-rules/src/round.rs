@@ -18,7 +18,7 @@ use super::{
     context::{Context, RequestId},
     relay,
     tally::Tally,
-    tuning::round as tuning,
+    tuning::{flow::LONGEST_SPAN, round as tuning},
     verdict::Verdict,
 };
 use lantern_protocol::{
@@ -360,13 +360,17 @@ impl Round {
     }
 
     /// While runs wait, sends the batch again to each validator that lost it or could not take it.
-    pub fn resend(&mut self, context: &mut Context) {
+    ///
+    /// A liar can seem to lack every batch, and a copy goes plain. In a backlog, such copies would fill the gateway's link and
+    /// so prolong the backlog. So only a new connection gets one before the batch is late by the usual `round_trip`.
+    pub fn resend(&mut self, context: &mut Context, round_trip: Duration) {
         let now = context.now;
         if self.waiting == 0 || now < self.next_resend_check {
             return;
         }
         self.next_resend_check = now + tuning::RESEND_CHECK_INTERVAL;
 
+        let is_late = now >= self.issued + (round_trip * 2).min(LONGEST_SPAN);
         let mut lacking = Vec::new();
         for Awaited {
             validator,
@@ -376,7 +380,8 @@ impl Round {
         {
             let is_due = now >= *sent + tuning::RESEND_BACKOFF.limit((*sent - self.issued) / 2);
             let lacks_it = *has_declined || context.peers.has_lost(*validator, *sent);
-            if is_due && lacks_it && context.peers.is_up(*validator) {
+            let is_believed = is_late || context.peers.has_reconnected(*validator, *sent);
+            if is_due && lacks_it && is_believed && context.peers.is_up(*validator) {
                 *sent = now;
                 *has_declined = false;
                 lacking.push(*validator);

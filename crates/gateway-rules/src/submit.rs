@@ -351,7 +351,7 @@ impl Submit {
                 self.send_back(context, round, overdue);
                 self.measure(context, round);
             }
-            round.resend(context);
+            round.resend(context, self.flow.round_trip());
             !round.is_over(context) && (round.is_waiting() || !is_crowded)
         });
         self.rounds = rounds;

@@ -9,6 +9,7 @@ use crate::{
 use lantern_protocol::{
     Millis,
     api::{Code, QueueCause},
+    wire::Request,
 };
 use std::ops::Range;
 
@@ -114,4 +115,38 @@ fn a_queue_that_is_never_empty_but_moves_quickly_is_no_backlog() {
     }
     let (held, window) = world.gateways[0].load();
     assert!(held > window + 500, "{held} and {window}");
+}
+
+/// Has so `many` pay in each step of 10 ms, for two seconds. Returns the size of each batch's audience in a third.
+fn audiences(world: &mut World, many: u64) -> Vec<usize> {
+    for step in 0..300 {
+        if step == 200 {
+            world.effects.clear();
+        }
+        world.submit(0, 1, pay(world, many * (step + 9)..many * (step + 10), 1));
+        world.run(10);
+    }
+    let batches = (world.requests()).filter(|(_, request)| matches!(request, Request::Vote(_)));
+    batches.map(|(to, _)| to.len()).collect()
+}
+
+#[test]
+fn liars_that_refuse_at_once_do_not_hide_an_honest_queue() {
+    let batches = |role| {
+        let mut world = World::new(7, 100);
+        world.submit(0, 1, pay(&world, 0..1, 1));
+        world.run(2_000);
+        world.cast(0..2, role);
+        (world.round_trips[6], world.standing) = (250, (6, 150));
+        audiences(&mut world, 20).len()
+    };
+    let (dark, refusing) = (batches(Role::Dark), batches(Role::Nibbler));
+    assert!(refusing <= dark * 5 / 4, "{refusing} against {dark}");
+}
+
+#[test]
+fn a_liar_that_declines_every_batch_gets_no_copies_of_those_that_are_only_slow() {
+    let mut world = World::new(4, 900);
+    world.cast(0..1, Role::Busy);
+    assert_eq!(audiences(&mut world, 1).iter().min(), Some(&4));
 }
