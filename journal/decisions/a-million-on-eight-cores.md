@@ -1,6 +1,6 @@
 # Towards a million transfers a second on eight cores
 
-> 2027-01-08, `5f437f7b`. **Partly holds.** The changes are in, but none has had its gain measured.
+> 2027-01-08, `5f437f7b`. **Partly holds.** No change has had its gain measured. Splitting among cores and waiting for vouches have been removed.
 
 ## The roofline
 These are single short runs of `8cf3c353`, on a busy virtual Xeon with IFMA.
@@ -38,6 +38,9 @@ verifying. It was probably compacting memory for huge pages, since the machine h
 
 We first meant gateways to name their checkers. A rule at each validator needs no message, and never leaves a core idle. So we expect it to escape the collapse of
 [checking fewer](checking-fewer.md). **That is only argued.** Our runs beside dark, slow and worst validators, with and without it, all passed their time limits and gave no figures.
+
+**So that rule was removed, untried.** `51eb45a6` has its code. By reading, a batch that was put off also held up every later certificate and read of its connection.
+Splitting went with it, since nothing showed a gain: [beside 33 attackers](../runs/small-batches-at-full-size.md), verifying took a mean of 52 ms in a build with both, and 36 in an older one with neither.
 
 ## Not built: another way to commit
 A scratch benchmark on the same machine's ext4 took 200 turns of each. All raise the watermark with a second sync.

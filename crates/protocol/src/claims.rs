@@ -52,7 +52,7 @@ impl Claims {
     /// Checks every signature.
     pub fn check(&self, network: &Network) -> Result<(), Invalid> {
         let claims: Vec<_> = self.iter().collect();
-        require(network.holds(&claims, 1), Invalid::Signature)
+        require(network.holds(&claims), Invalid::Signature)
     }
 
     fn iter(&self) -> impl Iterator<Item = (&str, Claim<'_>)> {
@@ -111,29 +111,17 @@ impl WellFormed {
         network: &Network,
         frames: Vec<Self>,
     ) -> Vec<Result<Verified<RequestFrame>, Invalid>> {
-        Self::verify_all_on(1, network, frames)
-    }
-
-    /// As [`Self::verify_all`], on up to so many `threads`.
-    pub fn verify_all_on(
-        threads: usize,
-        network: &Network,
-        frames: Vec<Self>,
-    ) -> Vec<Result<Verified<RequestFrame>, Invalid>> {
-        let is_alone = frames.len() == 1;
-        let all_hold = {
+        let all_hold = frames.len() > 1 && {
             let mut claims = Vec::with_capacity(frames.iter().map(Self::signatures).sum());
             for frame in &frames {
                 claims.extend(frame.claims.iter());
             }
-            network.holds(&claims, threads)
+            network.holds(&claims)
         };
 
         let verdict = |well_formed: Self| {
             if all_hold {
                 Ok(Verified(well_formed.frame))
-            } else if is_alone {
-                Err(Invalid::Signature)
             } else {
                 well_formed.verified(network)
             }

@@ -20,7 +20,6 @@ use std::{
     fmt,
     hash::{Hash, Hasher},
     str::FromStr,
-    thread,
 };
 use zeroize::Zeroizing;
 
@@ -269,32 +268,6 @@ impl Backend {
     pub fn verify(self, domain: &str, claims: &[Claim<'_>]) -> bool {
         let claims: Vec<_> = claims.iter().map(|claim| (domain, *claim)).collect();
         self.verify_mixed(&claims)
-    }
-
-    /// As [`Self::verify_mixed`], on up to so many `threads`, of which this is one.
-    pub(crate) fn verify_on(self, threads: usize, claims: &[(&str, Claim<'_>)]) -> bool {
-        /// A shorter part saves less than its thread and its own equation cost.
-        const LEAST_PART: usize = 256;
-        let threads = threads.min(claims.len() / LEAST_PART);
-        if threads <= 1 {
-            return self.verify_mixed(claims);
-        }
-
-        let (ours, rest) = claims.split_at(claims.len().div_ceil(threads));
-        thread::scope(|scope| {
-            let begin = |part| {
-                (
-                    part,
-                    thread::Builder::new().spawn_scoped(scope, move || self.verify_mixed(part)),
-                )
-            };
-            let others: Vec<_> = rest.chunks(ours.len()).map(begin).collect();
-            self.verify_mixed(ours)
-                && others.into_iter().all(|(part, thread)| match thread {
-                    Ok(thread) => thread.join().expect("checking does not panic"),
-                    Err(_) => self.verify_mixed(part),
-                })
-        })
     }
 
     /// Whether every one of `claims` holds, each under its own domain.

@@ -207,10 +207,10 @@ impl Network {
     }
 
     /// Whether every one of `claims` holds, each under its own domain.
-    pub(crate) fn holds(&self, claims: &[(&str, Claim<'_>)], threads: usize) -> bool {
+    pub(crate) fn holds(&self, claims: &[(&str, Claim<'_>)]) -> bool {
         match &self.signature_cache {
-            Some(signature_cache) => signature_cache.verify(self.backend, claims, threads),
-            None => self.backend.verify_on(threads, claims),
+            Some(signature_cache) => signature_cache.verify(self.backend, claims),
+            None => self.backend.verify_mixed(claims),
         }
     }
 

@@ -30,7 +30,7 @@ impl SignatureCache {
     }
 
     /// Gives the same verdict as `backend` does.
-    pub fn verify(&self, backend: Backend, claims: &[(&str, Claim<'_>)], threads: usize) -> bool {
+    pub fn verify(&self, backend: Backend, claims: &[(&str, Claim<'_>)]) -> bool {
         let fingerprints: Vec<_> = claims
             .iter()
             .map(|(domain, claim)| self.fingerprint(domain, claim))
@@ -49,7 +49,7 @@ impl SignatureCache {
             }
         }
 
-        let holds = backend.verify_on(threads, &new);
+        let holds = backend.verify_mixed(&new);
         if holds {
             for (cell, fingerprint) in fingerprints {
                 cell.store(fingerprint, Relaxed);

@@ -136,30 +136,3 @@ fn asks_that_are_checked_together_get_the_verdicts_that_they_would_alone() {
         }
     }
 }
-
-#[test]
-fn a_forgery_is_found_in_any_part_of_a_batch_that_threads_share() {
-    let (network, key) = (network(), SecretKey::from_public_seed(&[9; 32]));
-    let sender = key.address();
-    let transfer = |sequence| Transfer {
-        sender,
-        sequence,
-        ..batch().get(0).transfer
-    };
-    let first = transfer(0);
-    let good = Vec::from_iter(
-        (0..770).map(|sequence| Transfer { sequence, ..first }.sign(&network, &key)),
-    );
-
-    for forged in [0, 256, 257, 513, 514, 769]
-        .map(Some)
-        .into_iter()
-        .chain([None])
-    {
-        let mut signed = good.clone();
-        forged.inspect(|&leaf| signed[leaf].signature.0[40] ^= 1);
-        let frame = ask(SignedBatch::new(ISSUED, signed).unwrap()).well_formed(&network);
-        let verdicts = WellFormed::verify_all_on(3, &network, vec![frame.unwrap()]);
-        assert_eq!(verdicts[0].is_ok(), forged.is_none(), "{forged:?}");
-    }
-}
