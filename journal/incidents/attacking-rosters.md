@@ -9,4 +9,4 @@
 | Can a hidden roster make a wallet pay twice? | It could: [Z460](../bugs/Z460-a-hidden-roster.md). |
 | Endpoints, floods of pages, cutting off old validators, and old locks with `has_more` | Reading the code showed no hole. None was tried. |
 
-Two of those seeds failed, with rosters, anchors and takeovers, and neither is explained yet. In 4613390 the simulator asks for a validator that is not running. In 4614531 a recovery does not end, and payments stop.
+Two of those seeds failed, with rosters, anchors and takeovers. Both come from anchors: 4613390 is [Z462](../bugs/Z462-restores-look-like-a-twin.md), and 4614531 is [Z463](../bugs/Z463-a-split-roll-call.md).

@@ -221,7 +221,14 @@ impl Scene {
 
     pub fn judge(mut self, calm: Millis) -> Outcome {
         self.record_sightings();
-        for validator in self.plan.honest.clone() {
+        let (running, stopped): (Vec<ValidatorId>, Vec<ValidatorId>) =
+            (self.plan.honest.iter()).partition(|&&id| self.cluster.is_running(id));
+        for id in stopped {
+            self.violate(format!(
+                "P9 Catch-up: validator {id} is not running at the end"
+            ));
+        }
+        for &validator in &running {
             self.check_depths(validator);
         }
 
@@ -238,17 +245,15 @@ impl Scene {
             .flat_map(encode)
             .collect();
 
-        let finals: Vec<_> = self
-            .plan
-            .honest
+        let finals: Vec<_> = running
             .iter()
             .map(|&id| (id, ledger(&self.accounts(id))))
             .collect();
         for id in self.cluster.validators() {
-            self.cluster.narrate(format_args!(
-                "validator {id}: {:?}",
-                self.cluster.validator(id).status()
-            ));
+            if self.cluster.is_running(id) {
+                let status = self.cluster.validator(id).status();
+                (self.cluster).narrate(format_args!("validator {id}: {status:?}"));
+            }
         }
 
         let mut violations = self

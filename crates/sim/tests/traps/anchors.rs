@@ -430,3 +430,28 @@ fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
     cluster.set_anchor_down(0, false);
     joins(&mut cluster, 1);
 }
+
+/// Bug Z462.
+#[test]
+#[should_panic(expected = "it gave way to nobody")]
+fn a_row_that_is_restored_again_and_again_is_not_taken_for_a_twins() {
+    let mut cluster = anchored();
+    let backups = [(); 8].map(|()| {
+        let row = cluster.anchor_row(0);
+        bob_pays(&mut cluster, HONEST);
+        cluster.run(1_000);
+        row
+    });
+    bob_pays(&mut cluster, HONEST);
+    for row in backups {
+        cluster.set_anchor_row(0, row);
+        cluster.run(2_000);
+    }
+    let has_yielded = cluster.has_yielded(0);
+
+    // A restart brings it back.
+    cluster.crash(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert!(!has_yielded, "it gave way to nobody");
+}

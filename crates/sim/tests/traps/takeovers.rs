@@ -315,3 +315,39 @@ fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
     sleeper.wakes(&mut cluster, standby, &[3, 4, 5, 6]);
     refuses_the_rival(&mut cluster, 10_000);
 }
+
+/// Of seven, only 1 and 2 were asked for the standby's fence, and 6 is dark. So two peers object, and three consent.
+fn after_half_a_takeover() -> Cluster {
+    let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
+    let mut cluster = Cluster::anchored(founding);
+    cluster.run(10_000);
+    let sleeper = Sleeper::new(&mut cluster);
+    let standby = cluster.add_twin(0);
+    cluster.wipe(standby);
+    (3..7).for_each(|peer| cluster.cut(standby, peer));
+    cluster.start(standby);
+    let have_fenced = |it: &Cluster| [1, 2].iter().all(|&id| it.count(id, Event::Fenced) > 0);
+    assert!(cluster.run_until(60_000, have_fenced));
+    cluster.crash(6);
+    sleeper.wakes(&mut cluster, standby, &[1, 2, 3, 4, 5]);
+    cluster.run(60_000);
+    cluster
+}
+
+/// Bug Z463.
+#[test]
+#[should_panic(expected = "it neither votes nor recovers")]
+fn a_process_whose_successor_reached_few_peers_votes_again_beside_a_dark_one() {
+    let mut cluster = after_half_a_takeover();
+    let votes = votes_for(&mut cluster, 0, SHOP);
+    assert!(votes, "it neither votes nor recovers");
+}
+
+#[test]
+fn a_declared_recovery_ends_a_split_roll_call() {
+    let mut cluster = after_half_a_takeover();
+    cluster.roll_back(0, cluster.disk(0).clone(), true);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    assert!(votes_for(&mut cluster, 0, SHOP));
+}
