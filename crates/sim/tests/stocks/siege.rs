@@ -97,6 +97,10 @@ impl Siege {
                 (false, true) => '!',
                 (false, false) => '-',
             });
+            let events = [Event::Fetched, Event::Noted, Event::Sealed, Event::Stalled];
+            let counts = events.map(|event| (event, scene.cluster.count(0, event)));
+            let answered = scene.cluster.answered_bytes(0) >> 20;
+            println!("{marks}: validator 0 was sent {answered} MiB, {counts:?}");
         }
 
         let (ended, paid) = (scene.cluster.now(), scene.cluster.account(0, 0).next);
