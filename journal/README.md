@@ -57,7 +57,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | Page | What was decided | Status |
 |---|---|---|
 | [Telling a torn tail from damage](decisions/torn-or-damaged.md) | Why the write-ahead log is our own, and not a library's. | Holds |
-| [The gate](decisions/the-gate.md) | News that few validators hold is limited, and the rest get it bare, in seals. | Holds |
+| [The gate](decisions/the-gate.md) | News that few validators hold is limited, and the rest get it bare, in seals. It is off. | Partly holds |
 | [One scheduler for fetches](decisions/one-fetch-scheduler.md) | Entries, blobs and pages of logs are asked for by one pure rule, which takes late answers. | Holds |
 | [A spent disk budget](decisions/spent-budget.md) | A validator that is out of room waits or overdraws, and never exits. | Holds |
 | [Who goes first on a busy validator](decisions/fair-queues.md) | Fair queueing by measured processor time. | Partly holds |
@@ -183,6 +183,7 @@ These are in order of time.
 | [Attacking rosters](incidents/attacking-rosters.md) | No fork, but liars could block rosters, and a hidden one could pay twice. | Partly holds |
 | [Attacking the speed-ups](incidents/attacking-the-speed-ups.md) | Six holes in compact batches, pushed feeds and datagrams. Two are open. | Partly holds |
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
+| [Attacking the gate](incidents/attacking-the-gate.md) | One liar could erase honest receipts, so the gate is off. | Holds |
 | [Attacking spells, merges and dated ids](incidents/attacking-spells-merges-and-dates.md) | The validators' rules held. Wallets and the treasury had three ways to pay twice. | Partly holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |
 

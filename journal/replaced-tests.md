@@ -1345,3 +1345,19 @@ A model that wrote none of these changes judged them. The verdicts are model-lab
 | `2607165a`: the cases of dates are deleted, and a dated order must be refused | Right, since the feature is gone. Every refusal stays. |
 | `2607165a`: the outside check's dated id must be refused, and is then paid with the flag | Right: the old demand was Z490. It is weaker on availability, since no small id is now paid by default. |
 | `e1304725`: two tests share their bodies with new ones. A cut is mended if the copy has not joined in 30 s | As strict. The expected failure keeps its message. |
+
+## The scheduler, reads and the gate
+
+A model that wrote none of these changes read their diffs. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `ef447faa`: the tests of Z183, Z205 and Z255 are no longer expected to fail, and two set-ups are shared | Stricter. The limits are the same. |
+| `7e6ff937`: the scripted validator speaks in parts, and needs a quorum of barriers for each query | Stricter. Its liars still give no result. |
+| `7e6ff937`: in `hostile.rs`, a liar's `ReadWaiting` became a `PartBarrier` | A little weaker. It names one wild index, where it named none to three, and no liar there sends the old hint. |
+| `7e6ff937`: `to_thaw_early_costs_nothing…` cuts the rival's holder off until the payment settles | The old test was wrong, since an even split is rightful. The assertions stay, but the scene is easier: the two rivals no longer race. |
+| `d1814197` and `ef447faa` move four unit tests | As strict, by their assertions. The scheduler's now says by other numbers which answer is unread. |
+| `7e6ff937`: `a_collector_in_debt…` drives a window | As strict, with the same assertions. |
+| `7882e699`: `a_read_outlasts` parts the validators while barriers are gathered | As strict. Otherwise the read would end before the flood. |
+
+Nobody else has checked this model's own change. When [the gate was switched off](incidents/attacking-the-gate.md), its tests began to ask for it, in the same networks. L2, Z10 and Z12 each regained an expected failure without it.

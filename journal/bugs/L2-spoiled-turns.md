@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `8379158`. **Fixed** by [the gate](../decisions/the-gate.md), but for [Z470](Z470-a-stock-with-no-padding.md). This page tells of the time before.
+> 2027-01-02, `8379158`. **Open.** [The gate](../decisions/the-gate.md) bounds it, but is off because of [Z471](Z471-a-seal-erases-a-receipt.md).
 
 ## How it showed
 

@@ -30,7 +30,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [N2](N2-sockets-pile-up.md) | 1 | A stranger with no money kills a validator with sockets | Fixed |
 | [V5](V5-overtaken-download.md) | 1 | A laggard downloads a deleted checkpoint for ever | Fixed |
 | [K8](K8-full-validator-waits.md) | 1 | One full validator stops every payment for four turns | Fixed |
-| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Fixed |
+| [L2](L2-spoiled-turns.md) | 2 | Byzantine validators spoil every checkpoint, until disks fill and nobody votes | Open |
 | [L3](L3-attackers-take-the-processor.md) | 2 | Attackers take two thirds of a validator, and the backlog grows without bound | Fixed |
 | [L4](L4-indebted-by-liars.md) | 2 | Liars cut an honest validator off with its own debts | Fixed |
 | [R1](R1-starved-laggard.md) | 2 | A laggard takes its peers for silent, and stays behind for minutes | Fixed |
@@ -140,7 +140,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z7](Z7-a-base-older-than-its-log.md) |  | A copy of a running store could recover without a confirmed payment | Fixed |
 | [Z8](Z8-a-feed-in-doubt.md) |  | The feed of an old disk in doubt passed for the one that it had lost | Fixed |
 | [Z9](Z9-back-from-the-wrong-disk.md) |  | A copy's feed passed for the whole disk's, once that was put back | Fixed |
-| [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Fixed |
+| [Z10](Z10-no-room-to-catch-up.md) |  | Deliveries leave full validators no room to catch up, and the network halts for good | Partly fixed |
 | [Z11](Z11-replay-by-the-square.md) |  | A short log could take a restart hundreds of times as long to replay | Fixed |
 | [Z12](Z12-leeway-beyond-the-budget.md) |  | A validator votes beyond its disk budget, by up to another budget | Partly fixed |
 | [Z13](Z13-newcomers-behind-a-flood.md) |  | One stranger kept newcomers out of a validator that was short of processor time | Fixed |
@@ -281,6 +281,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z248](Z248-a-silent-gateway-made-a-wallet-forget-a-lock.md) |  | A silent gateway made a restored wallet forget a lock that another had shown | Fixed |
 | [Z252](Z252-a-report-that-needs-a-checkpoint.md) |  | Two old disks did without a report that needed a checkpoint | Fixed |
 | [Z470](Z470-a-stock-with-no-padding.md) |  | A stock of certificates with no padding puts off checkpoints | Open |
+| [Z471](Z471-a-seal-erases-a-receipt.md) |  | A liar's seal erases an honest payment's receipt, so the gate is off | Open |
+| [Z472](Z472-seals-before-the-switch.md) |  | Seals were signed in networks that had not switched them on | Fixed |
 | [Z255](Z255-fetches-that-take-over-ten-seconds.md) |  | A validator stays behind while every fetch takes over ten seconds | Fixed |
 | [Z258](Z258-an-opening-time-that-is-yet-to-come.md) |  | An `opened_at` that was yet to come let a paid invoice expire | Fixed |
 | [Z261](Z261-a-download-that-was-put-off.md) |  | A download that was put off let two old disks spend twice | Fixed |

@@ -1,6 +1,6 @@
 # The gate, and seals
 
-> 2027-01-08, `d1814197`. **Holds.**
+> 2027-01-08, `d1814197`. **Partly holds.** [An attack](../incidents/attacking-the-gate.md) showed that seals lose receipts, so only the simulator runs it.
 
 ## The problem
 

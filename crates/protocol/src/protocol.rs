@@ -30,8 +30,11 @@ impl Protocol {
     /// Validators vote for openings, so that a frozen account can thaw.
     pub const THAWS: Self = Self(1);
 
-    /// Every validator signs seals, so each may limit the news that it lets in. It came with the same release.
-    pub const SEALS: Self = Self::THAWS;
+    /// Every validator signs seals, so each may limit the news that it lets in.
+    ///
+    /// That ends attacks with padded certificates (L2, Z10), but lets one liar erase honest payments' receipts (Z471). So no
+    /// network can reach it. Give it the next number once that is mended: see `journal/incidents/attacking-the-gate.md`.
+    pub const SEALS: Self = Self(u32::MAX);
 
     /// The newest that this build can run. A new network begins with it.
     pub const NEWEST: Self = Self::THAWS;

@@ -324,6 +324,11 @@ impl Validator {
             .resume(&mut self.replica, &mut self.net, handover);
     }
 
+    /// Switches on the gate and seals, for the simulator. `Protocol::SEALS` says why no network has them.
+    pub fn try_gate(&mut self) {
+        self.replica.try_gate();
+    }
+
     /// Makes it an archive, which fetches a checkpoint's receipts from its peers' logs rather than skip them.
     pub fn keep_every_receipt(&mut self) {
         self.checkpoints.keep_every_receipt();

@@ -108,6 +108,9 @@ impl Sealer {
         peer: ValidatorId,
         entries: Vec<(EntryId, Vec<u16>)>,
     ) {
+        if !replica.is_gated() {
+            return;
+        }
         let listed = entries.into_iter().filter_map(|(id, mut leaves)| {
             leaves.sort_unstable();
             Some((replica.feed().record_of(&id)?, (id, leaves)))
@@ -225,7 +228,7 @@ impl Sealer {
         maker: ValidatorId,
         offer: SealOffer,
     ) {
-        if !replica.is_seal_fresh(offer.issued) {
+        if !replica.is_gated() || !replica.is_seal_fresh(offer.issued) {
             return;
         }
         match self.signed.get(&maker).map(|last| &last.signed) {

@@ -65,6 +65,8 @@ pub struct Conditions {
     pub file_system: Option<u64>,
     /// Whether a validator that starts fetches the receipts of a checkpoint, as an archive does.
     pub archives: bool,
+    /// Whether a validator that starts has the gate, and signs seals.
+    pub gate: bool,
     /// The gate's allowances at a validator that starts, for what it fetches and what it is brought, if not the usual.
     pub allowances: Option<(u64, u64)>,
 }
@@ -90,6 +92,7 @@ impl Default for Conditions {
             scale: 1,
             file_system: None,
             archives: false,
+            gate: false,
             allowances: None,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The liars vote for nothing and sign no state, so a checkpoint takes every honest validator. Turns are the usual 30 s.
 //!
-//! Without the gate, those with many batches succeed. That was bug L2: see `journal/bugs/L2-spoiled-turns.md`.
+//! Without the gate, those with many batches succeed. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
 
 mod siege;
 
@@ -119,6 +119,21 @@ impl Scene {
         padding: u64,
         allowance: Option<u64>,
     ) -> Self {
+        let conditions = Conditions {
+            gate: true,
+            allowances: allowance.zip(allowance),
+            ..Conditions::default()
+        };
+        Self::under(conditions, validators, turn, wallets, padding)
+    }
+
+    fn under(
+        conditions: Conditions,
+        validators: usize,
+        turn: Millis,
+        wallets: usize,
+        padding: u64,
+    ) -> Self {
         let parameters = Parameters {
             checkpoint_turn_ms: turn,
             checkpoint_bytes: 1_000,
@@ -127,10 +142,6 @@ impl Scene {
         };
         let mut balances = vec![100; wallets];
         balances[1..3].fill(0);
-        let conditions = Conditions {
-            allowances: allowance.zip(allowance),
-            ..Conditions::default()
-        };
         let founding = Founding::new(validators, &balances, parameters);
         let mut cluster = Cluster::stopped(founding, conditions, 0).started();
         cluster.conditions.tick = 50;
@@ -342,7 +353,11 @@ fn a_certificate_delivered_in_parts_stops_no_checkpoints() {
 #[test]
 fn padded_batches_from_a_stranger_stop_no_checkpoints() {
     let _stage = take_the_stage();
-    Scene::new(4).play(MOST, |scene, left| {
+    deliver_padded_batches(Scene::new(4));
+}
+
+fn deliver_padded_batches(scene: Scene) {
+    scene.play(MOST, |scene, left| {
         for _ in 0..if left == 4 { 40 } else { 0 } {
             let (client, signer) = (scene.cluster.client(), scene.signer());
             let entry = scene.take_from_stock();
@@ -378,4 +393,19 @@ fn a_gateway_that_shows_fresh_votes_in_parts_stops_no_checkpoints() {
             }
         }
     });
+}
+
+/// Bug L2, in the rules that ship.
+#[test]
+#[should_panic(expected = "no checkpoint in 6 turns")]
+fn padded_batches_stop_no_checkpoints_without_the_gate() {
+    let _stage = take_the_stage();
+    let padding = MAX_BATCH as u64 - 512;
+    deliver_padded_batches(Scene::under(
+        Conditions::default(),
+        4,
+        TURN,
+        WALLETS,
+        padding,
+    ));
 }

@@ -65,6 +65,7 @@ impl Heard {
 fn gated(archives: bool) -> (Cluster, Heard) {
     let allowances = Some((0, 64 << 10));
     let conditions = Conditions {
+        gate: true,
         allowances,
         archives,
         ..Conditions::default()
@@ -85,8 +86,8 @@ fn stock(cluster: &Cluster, transfers: &[SignedTransfer]) -> Entry {
     Entry::Batch(batch, lantern_protocol::Certificate { header, votes })
 }
 
-/// The liar offers `transfer` as being of `entry`. Returns how many sign.
-fn signers(cluster: &mut Cluster, heard: &Heard, entry: &Entry, transfer: Transfer) -> usize {
+/// The liar offers `transfer` as being of `entry`.
+fn offer(cluster: &mut Cluster, entry: &Entry, transfer: Transfer) {
     let offer = SealOffer {
         issued: cluster.time(LIAR).wall,
         parts: vec![(entry.id(&cluster.founding.network), vec![transfer])],
@@ -94,6 +95,11 @@ fn signers(cluster: &mut Cluster, heard: &Heard, entry: &Entry, transfer: Transf
     let entries = vec![entry.clone()];
     cluster.wrap(LIAR, |inner| Box::new(Server(inner, entries, Vec::new())));
     cluster.tell(LIAR, 0..3, Request::OfferSeal(offer));
+}
+
+/// How many sign such an offer.
+fn signers(cluster: &mut Cluster, heard: &Heard, entry: &Entry, transfer: Transfer) -> usize {
+    offer(cluster, entry, transfer);
     cluster.run(500);
     heard.take_signatures().len()
 }
@@ -246,4 +252,100 @@ fn a_seal_is_made_though_its_maker_restarts_and_a_signer_has_forgotten_the_trans
     }
     cluster.heal();
     settles(&mut cluster, HONEST, SHOP, 7);
+}
+
+/// The liar has everyone fetch Bob's payments to himself, until not even the least entry of its own is let in.
+fn spend_the_liars_allowance(cluster: &mut Cluster) {
+    let first = cluster.founding.transfer(BOB, 0, BOB, 1).transfer;
+    for length in [8_192, 1_024, 128, 16, 1] {
+        for _ in 0..40 {
+            let next = cluster.account(0, BOB).next;
+            let run = (next..next + length).map(|sequence| Transfer { sequence, ..first });
+            let batch = lantern_protocol::Batch::new(1, run.collect(), Default::default()).unwrap();
+            let header = batch.header();
+            let votes = (1..4)
+                .map(|id| cluster.founding.blind_vote(id, &header))
+                .collect();
+            let entry = Entry::Batch(
+                batch.into(),
+                lantern_protocol::Certificate { header, votes },
+            );
+
+            // A false offer has its entry fetched, and leaves no signature outstanding.
+            offer(cluster, &entry, Transfer { amount: 2, ..first });
+            cluster.run(100);
+            if cluster.account(0, BOB).next == next {
+                break;
+            }
+        }
+    }
+}
+
+/// Alice pays the shop honestly. The liar collects the votes too, has her payment sealed, and sends the seal ahead of her certificate.
+fn a_receipt_outlasts_a_liars_seal(gate: bool) {
+    let conditions = Conditions {
+        gate,
+        archives: true,
+        ..Conditions::default()
+    };
+    let founding = Founding::new(4, &[100, 100, 0, 0], Parameters::default());
+    let mut cluster = Cluster::stopped(founding, conditions, 0).started();
+    let (heard, founding) = (overhear(&mut cluster), cluster.founding.clone());
+    spend_the_liars_allowance(&mut cluster);
+    let paid = founding.transfer(ALICE, 0, SHOP, 7);
+    let batch = cluster.batch(&[paid]);
+    let entry = Entry::Batch(batch.batch.clone(), cluster.collect(&batch, HONEST, &[]));
+
+    let (issued, transfers) = (cluster.time(LIAR).wall, vec![paid.transfer]);
+    offer(&mut cluster, &entry, paid.transfer);
+    let mut signatures = std::collections::BTreeMap::new();
+    for _ in 0..50 {
+        cluster.run(10);
+        signatures.extend(
+            heard
+                .take_signatures()
+                .iter()
+                .map(|one| (one.signer, one.signature)),
+        );
+        assert!(gate || signatures.is_empty(), "a seal was signed");
+        if signatures.len() == HONEST.len() {
+            let signatures = signatures.into_iter().collect();
+            let seal = Box::new(Seal {
+                issued,
+                transfers,
+                signatures,
+            });
+            cluster.tell(LIAR, 0..3, Request::Deliver(Entry::Seal(seal)));
+            break;
+        }
+    }
+    cluster.run(50);
+
+    for &id in HONEST {
+        cluster.deliver(id, entry.clone()).unwrap();
+    }
+    cluster.run(5_000);
+    settles(&mut cluster, HONEST, SHOP, 7);
+    let shows_it = |&id| {
+        let (accounts, from) = (vec![founding.address(SHOP)], Position::default());
+        let page = cluster.ask(id, Request::Payments { accounts, from });
+        matches!(page, Some(Reply::Payments(page)) if !page.bundles.is_empty())
+    };
+    assert!(
+        HONEST.iter().any(shows_it),
+        "no honest validator has the receipt"
+    );
+}
+
+/// Bug Z472: seals were signed even where the gate was off.
+#[test]
+fn a_liar_erases_no_receipt_under_the_rules_that_ship() {
+    a_receipt_outlasts_a_liars_seal(false);
+}
+
+/// Bug Z471, which keeps the gate off.
+#[test]
+#[should_panic(expected = "no honest validator has the receipt")]
+fn a_liar_erases_no_receipt_where_seals_are_signed() {
+    a_receipt_outlasts_a_liars_seal(true);
 }

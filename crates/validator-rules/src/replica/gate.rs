@@ -51,6 +51,8 @@ impl Bulk {
 /// Each way in has its own allowance, so that strangers' deliveries can stop neither finishing nor catching up.
 #[derive(Debug)]
 pub(super) struct Gate {
+    /// Whether the simulator has switched it on, whatever the protocol.
+    is_on_trial: bool,
     certificates: Allowance,
     deliveries: Allowance,
     fetches: Allowance,
@@ -59,6 +61,7 @@ pub(super) struct Gate {
 impl Gate {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
+            is_on_trial: false,
             certificates: Allowance::new(parameters),
             deliveries: Allowance::new(parameters),
             fetches: Allowance::new(parameters),
@@ -69,8 +72,8 @@ impl Gate {
 /// How overdue a checkpoint is.
 impl Replica {
     /// Whether every validator signs seals. Until then the gate stands open, or what it kept out could never reach us.
-    fn is_gated(&self) -> bool {
-        self.safety.protocol() >= Protocol::SEALS
+    pub fn is_gated(&self) -> bool {
+        self.gate.is_on_trial || self.safety.protocol() >= Protocol::SEALS
     }
 
     /// For how many whole turns a checkpoint has been due with a quorum in reach, less one.
@@ -100,10 +103,15 @@ impl Replica {
             certificates,
             deliveries,
             fetches,
+            ..
         } = &mut self.gate;
         for allowance in [certificates, deliveries, fetches] {
             allowance.renew(self.network.parameters(), self.now.wall, turns);
         }
+    }
+
+    pub fn try_gate(&mut self) {
+        self.gate.is_on_trial = true;
     }
 
     /// Replaces the usual allowances, for what is `fetched` and for what callers have `brought`.
