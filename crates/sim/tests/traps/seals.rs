@@ -257,8 +257,8 @@ fn a_seal_is_made_though_its_maker_restarts_and_a_signer_has_forgotten_the_trans
 /// The liar has everyone fetch Bob's payments to himself, until not even the least entry of its own is let in.
 fn spend_the_liars_allowance(cluster: &mut Cluster) {
     let first = cluster.founding.transfer(BOB, 0, BOB, 1).transfer;
-    for length in [8_192, 1_024, 128, 16, 1] {
-        for _ in 0..40 {
+    for length in [lantern_protocol::MAX_RUN as u64, 128, 16, 1] {
+        for _ in 0..320 {
             let next = cluster.account(0, BOB).next;
             let run = (next..next + length).map(|sequence| Transfer { sequence, ..first });
             let batch = lantern_protocol::Batch::new(1, run.collect(), Default::default()).unwrap();
