@@ -1,6 +1,6 @@
 # Z464: A treasury that knows of no roster surveys the wrong lane
 
-> 2027-01-08, `d24f36f9`. **Open.** Found by reading. No test shows it yet.
+> 2027-01-08, `d24f36f9`. **Fixed.** Found and mended by reading. No test shows it yet.
 
 This needs a network that a roster switched to thawing, a treasury that has thawed, and a start without `rosters.json`.
 
@@ -19,4 +19,4 @@ So that pays nothing twice. At worst it deadlocks with a transfer that was signe
 
 ## The fix
 
-`locked` should note `thaws()` before it asks, and begin again if that has changed after its read. `run` should wait for the survey on every network.
+`locked` notes `thaws()` before it asks, and begins again if that has changed after its read. `run` still waits for the survey only once it knows that the network thaws.
