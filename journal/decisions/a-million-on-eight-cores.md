@@ -40,7 +40,7 @@ We first meant gateways to name their checkers. A rule at each validator needs n
 [checking fewer](checking-fewer.md). **That is only argued.** Our runs beside dark, slow and worst validators, with and without it, all passed their time limits and gave no figures.
 
 **So that rule was removed, untried.** `51eb45a6` has its code. By reading, a batch that was put off also held up every later certificate and read of its connection.
-Splitting went with it, since nothing showed a gain: [beside 33 attackers](../runs/small-batches-at-full-size.md), verifying took a mean of 52 ms in a build with both, and 36 in an older one with neither.
+Splitting went with it, since nothing showed a gain: [beside 33 attackers](../runs/small-batches-at-full-size.md), verifying took a mean of 54 ms with both, and with neither.
 
 ## Not built: another way to commit
 A scratch benchmark on the same machine's ext4 took 200 turns of each. All raise the watermark with a second sync.
