@@ -327,6 +327,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Open |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
+| [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Open |
 | [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |
 | [Z461](Z461-bonds-put-by.md) |  | Bonds that liars put by can block rosters for ever | Fixed |
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Open |
