@@ -1361,3 +1361,29 @@ A model that wrote none of these changes read their diffs. The verdicts are mode
 | `7882e699`: `a_read_outlasts` parts the validators while barriers are gathered | As strict. Otherwise the read would end before the flood. |
 
 Nobody else has checked this model's own change. When [the gate was switched off](incidents/attacking-the-gate.md), its tests began to ask for it, in the same networks. L2, Z10 and Z12 each regained an expected failure without it.
+
+## Flow, links, wallets and the earlier judges' own changes
+
+A model that wrote none of these changes read their diffs, up to `f5c17e28`. The verdicts are model-labelled. It ran only [the outside check](runs/checking-rosters-and-quicker-links.md), and no Rust or TypeScript test.
+
+| Change | Verdict |
+|---|---|
+| `9a8d13cc`: the outside check's `thaw` no longer pays a small id by default | The old act was wrong, since D47 cannot hold beside it. The new one is stricter on safety, and **weaker on availability.** It narrowed D106 with no mark, so that is now W26. No small id races the thaw any more, and a mere `unanswered` passes for the refusal. |
+| `3a088c37`: the simulator's P2 check | Right. It excuses what `Lock::keep` can drop, and only in a lock that then refuses every vote. Against `f2658f26` it is stricter for openings, and **looser for payments,** which the new rule forces. |
+| `291eea42`: the gate's tests ask for it | As strict, with the same networks and limits. But **they no longer test what ships.** Of the attacks in `stocks`, only a stranger's padded batches are played with no gate. `a_certificate_delivered_in_parts_stops_no_checkpoints`, for one, is not. |
+| `ef447faa`: the siege of 100 failed, and gained a twin with twice the processor | The twin is **easier, and no replacement.** The first is kept, and says that it fails. CI runs neither. |
+| `95b182c2`: the liar's runs are shorter, and eight times as many | A set-up that could not run. No assertion changed. |
+| `be9cf1f8`: a lab run of 10 million wallets that names no budget has the one that ships, and not 10 GiB | **Easier,** for `target.toml` and such runs by hand. They are no longer the runs that were recorded. `full-size`, `absence` and `withheld` name their own. |
+| `cd62de71`: the lab's `shipped` wallets run the SDK's route, take pulses, and count silence in bytes | **Another workload,** in at least 15 scenarios, with the same limits. It is fair, since it is the wallet that ships. It is kinder beside a hung gateway or a slow stream, so a pass says nothing of older wallets. `impatient` is unchanged. |
+| `cd62de71`, `3a9c9732`: fake gateways answer pulses, and the timetable's client takes none | As strict. A silent fake would otherwise lose its place. |
+| `3a9c9732`: the test of tokens passes over a pulse with the right token | As strict. A leaked or missing token still fails it. |
+| `182fbc00`: a batch every 25 ms, and not 80 | Not a fault test. It pins the new default as exactly. |
+| `186f365c`: the simulator's gateways run the packer | No limit changed, but every seed is another run. Seed 68 with `--seals --reboots --cramped` failed on the way, and its author's notes show no replay after `59b9aa2f`. |
+| `7e6ff937` and `55e50b09`: the tests of `holdups.rs`, `crew.rs` and split verifying went with their code | Right. Nobody had listed the first. J9's tests stay. |
+| `d2d0c66c`: the harness of compact links answers a refusal, where it panicked | A little weaker. Arrival is still asserted, but a needless refusal that a plain copy mends no longer fails by itself. |
+| `d24f36f9`: the SDK's fake reads a thawed account as validators do. `ee93bb87`: a test's rosters follow its network | As strict. No assertion changed. |
+| `d2214456`: a stopped honest validator is a violation, and not a panic | As strict. The seed still fails. |
+| `33b30032`, `3cc73cdc`, `40913f88`: new fields in fixtures, and a printed line | Mechanical. None lost an assertion. |
+| `bd9f2fe7`: `solo` has new defaults | Not a fault test. Its figures do not compare with older ones. This row is from its author's note. |
+
+Nobody else has checked this model's own change. The outside check's hostile gateway refused two requests in three, and so most pulses, which could send it to the back of a wallet's order. It now answers each pulse as ready.
