@@ -1370,7 +1370,7 @@ A model that wrote none of these changes read their diffs, up to `f5c17e28`. The
 |---|---|
 | `9a8d13cc`: the outside check's `thaw` no longer pays a small id by default | The old act was wrong, since D47 cannot hold beside it. The new one is stricter on safety, and **weaker on availability.** It narrowed D106 with no mark, so that is now W26. No small id races the thaw any more, and a mere `unanswered` passes for the refusal. |
 | `3a088c37`: the simulator's P2 check | Right. It excuses what `Lock::keep` can drop, and only in a lock that then refuses every vote. Against `f2658f26` it is stricter for openings, and **looser for payments,** which the new rule forces. |
-| `291eea42`: the gate's tests ask for it | As strict, with the same networks and limits. But **they no longer test what ships.** Of the attacks in `stocks`, only a stranger's padded batches are played with no gate. `a_certificate_delivered_in_parts_stops_no_checkpoints`, for one, is not. |
+| `291eea42`: the gate's tests ask for it | The networks and limits are the same, but it is **weaker for what ships.** Three tests in `stocks` passed before there was a gate, and now run only with one: `with_no_attack…`, `a_certificate_delivered_in_parts…` and `a_gateway_that_shows_fresh_votes_in_parts…`. They should also run with none. Of L2's two expected failures, only one is back. |
 | `ef447faa`: the siege of 100 failed, and gained a twin with twice the processor | The twin is **easier, and no replacement.** The first is kept, and says that it fails. CI runs neither. |
 | `95b182c2`: the liar's runs are shorter, and eight times as many | A set-up that could not run. No assertion changed. |
 | `be9cf1f8`: a lab run of 10 million wallets that names no budget has the one that ships, and not 10 GiB | **Easier,** for `target.toml` and such runs by hand. They are no longer the runs that were recorded. `full-size`, `absence` and `withheld` name their own. |
