@@ -298,6 +298,11 @@ pub fn requests() -> Vec<Request> {
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
     requests.extend(sealing());
+    requests.push(Request::Unseen(lantern_protocol::wire::Unseen {
+        account: slot.sender,
+        lanes: true,
+        seen: vec![Digest::default()],
+    }));
     requests.push(Request::WantCheckpoint(signed(
         3,
         CheckpointRequest { time: 7 },

@@ -151,7 +151,7 @@ fn requests_keep_their_bytes() {
     let padding = Request::Padding(vec![0; 3]);
 
     let name = names!(Request: Coverage Compact
-        AwaitParts
+        AwaitParts Unseen
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices

@@ -262,7 +262,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z182](Z182-requests-that-never-arrive.md) |  | A link that loses large requests keeps a validator behind | Fixed |
 | [Z183](Z183-requests-that-trickle.md) |  | A link that is very slow only towards the peer keeps a validator behind | Fixed |
 | [Z185](Z185-a-loss-from-a-strangers-place.md) |  | A loss was recorded from a stranger's place, and the cursor skipped a payment | Fixed |
-| [Z186](Z186-a-lock-that-one-validator-holds.md) |  | A restored wallet missed a lock that one validator held, and froze its account | Partly fixed: the account thaws, where accounts can |
+| [Z186](Z186-a-lock-that-one-validator-holds.md) |  | A restored wallet missed a lock that one validator held, and froze its account | Fixed, but for a stated limit |
 | [Z191](Z191-no-way-back-one-release.md) |  | A validator cannot go back one release with its store | Open |
 | [Z192](Z192-a-reboot-halts-the-treasury.md) |  | After a reboot, the merchant service sends nothing until its operator resumes it | Fixed |
 | [Z193](Z193-an-instance-that-returns-alone.md) |  | A merchant instance that returns alone does not take over | Fixed |

@@ -1,6 +1,6 @@
 # Z186: A restored wallet missed a lock that one validator held, and froze its account
 
-> 2027-01-03, `ab8ca85`. **Partly fixed.** The account now thaws, on a network that can: see [the last section](#closed-by-thawing).
+> 2027-01-03, `ab8ca85`. **Fixed,** but for a stated limit: see [the last section](#the-three-early-stops).
 
 ## How it showed
 
@@ -115,3 +115,25 @@ So a wallet must choose, and these were weighed by argument:
 
 A model that wrote none of the argument checked it, by reading. **That no wallet can see a paused holder's lock is proved,** and is now a stated limit.
 The second argument holds for wallets under today's rules, and not for every design: it needs an opening to cost a reserve for good. The gateway's three other misses can be mended, so they stay a known issue.
+
+## The three early stops
+
+2027-01-08. All three had one cause. To hear a validator meant to fetch all its locks, so the gateway let long answers from some stand in for the rest.
+
+It now waits for every prompt validator, whatever the others have shown. Once it has a long answer, it asks the rest with [`Unseen`](../../crates/protocol/src/wire/unseen.rs), which names by their hashes the stretches of 64 slots that it has.
+A validator leaves those out, and the gateway [drops](../../crates/gateway-rules/src/seen.rs) any that come twice. A hash covers the very transfers, so a liar's old or rival transfers hide nothing.
+In a turn, a validator that says it is busy has the whole turn of 1.5 s, and a silent one has 500 ms, as outside a turn. No tuning constant was added.
+
+| Option | Why it lost, by argument |
+|---|---|
+| Fetch every whole answer | 64 MB and 400,000 signatures for one question, at worst. |
+| Name a range of slots to leave out | It would hide a heavier rival, which an opening's base must cover. |
+| One hash of all that was seen | A validator with one lock more or fewer would send everything. |
+| Wait a turn for a busy validator outside turns too | One liar would make every question take 1.5 s, where it can cost 0.5 s. So a holder that is busy for 500 ms, while at most `f` are, counts as slow. |
+
+**The cost.** In the scripted world of 100, with the farthest 300 ms away, a long answer takes under 400 ms, as a short one does. It took under 100.
+Every validator's allowance is charged for it, where seven were. A liar that says it is busy can make each turn about account information last its 1.5 s.
+Whole answers are still fetched from validators of wire 4, when the first five answers are short, and at the start of a turn, as before.
+
+**Tests.** The three expected failures pass with their bodies unchanged. Two tests demanded an answer within 100 ms from a committee whose farthest member is 300 ms away, which is the bug itself:
+the gateway hears the same by then in `ninety_nine_long_answers_hide_no_far_lock`. They now allow 400 ms, and demand that only seven are asked for a whole answer.

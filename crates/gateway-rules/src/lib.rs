@@ -32,6 +32,7 @@ mod reads;
 mod recent;
 mod relay;
 mod round;
+mod seen;
 mod siblings;
 mod submit;
 mod tally;

@@ -70,6 +70,11 @@ impl LongTurns {
         }
     }
 
+    /// The question that was last given a turn, if that has not been ended.
+    pub fn current(&self) -> Option<RequestId> {
+        self.current.map(|(id, ..)| id)
+    }
+
     /// Has a question wait for a turn.
     pub fn push(&mut self, id: RequestId) {
         self.waiting.insert(id);

@@ -14,6 +14,7 @@ use super::{
     deliveries::Deliveries,
     lanes,
     long_turns::{Kind, LongTurns, Question, Subject},
+    seen::Seen,
     tuning::quorum_calls as tuning,
 };
 use lantern_protocol::{
@@ -42,11 +43,18 @@ struct QuorumCall {
     /// Who has said that it is busy, since it was last asked. And whether more than `f` ever have.
     busy: BTreeSet<ValidatorId>,
     is_long: bool,
+    /// When its last turn began, and who has said since that it is busy.
+    turn: Option<(Instant, BTreeSet<ValidatorId>)>,
     /// Whether it asks a large committee for account information, and has so far been put only to the nearest.
     is_narrow: bool,
     /// How often it has been asked again.
     repeats: u32,
     replies: BTreeMap<ValidatorId, Reply>,
+    /// The locks in those replies. Only the first that shows a stretch keeps it.
+    seen: Seen,
+    /// How long each reply was when it came, unless it was asked to leave locks out.
+    lengths: BTreeMap<ValidatorId, usize>,
+    abridged: BTreeSet<ValidatorId>,
     /// What it is charged for its request and its replies.
     bytes: usize,
 }
@@ -177,8 +185,12 @@ impl QuorumCalls {
             first_sent,
             busy: BTreeSet::new(),
             is_long: false,
+            turn: None,
             repeats: 0,
             replies: BTreeMap::new(),
+            seen: Seen::default(),
+            lengths: BTreeMap::new(),
+            abridged: BTreeSet::new(),
         };
         self.bytes += call.bytes;
         self.open.insert(id, call);
@@ -186,7 +198,13 @@ impl QuorumCalls {
         id
     }
 
-    pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
+    pub fn hear(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        id: RequestId,
+        mut reply: Reply,
+    ) {
         if reply == Reply::Rejected(RequestError::Busy) {
             return self.hear_busy(context, from, id);
         }
@@ -198,6 +216,10 @@ impl QuorumCalls {
         else {
             return;
         };
+        if !call.abridged.contains(&from) {
+            call.lengths.insert(from, size(&reply));
+        }
+        call.seen.abridge(&mut reply);
         let added = size(&reply);
         let replaced = call
             .replies
@@ -206,9 +228,7 @@ impl QuorumCalls {
         call.bytes = call.bytes + added - replaced;
         self.bytes = self.bytes + added - replaced;
 
-        // While every reply is long, the last of the nearest may yet spare the rest.
-        let replies = call.replies.len();
-        if replies >= tuning::ACCOUNT_INFO_REPLIES_NEEDED && call.long_replies() < replies {
+        if call.replies.len() >= tuning::ACCOUNT_INFO_REPLIES_NEEDED {
             call.widen(context, id);
         }
         self.finish_if_ready(context, id);
@@ -221,6 +241,9 @@ impl QuorumCalls {
             return;
         };
         call.busy.insert(from);
+        if let Some((_, busy)) = &mut call.turn {
+            busy.insert(from);
+        }
         if call.busy.len() > context.network.faults() {
             call.is_long = true;
             if !std::mem::replace(&mut call.is_queued, true) {
@@ -231,6 +254,11 @@ impl QuorumCalls {
 
     /// Puts the long question whose turn it is to those who have yet to answer it.
     fn take_long_turn(&mut self, context: &mut Context) {
+        // Its wait for the last holders ends with no reply to mark that.
+        if let Some(id) = self.long_turns.current().filter(|&id| self.awaits(id)) {
+            self.finish_if_ready(context, id);
+        }
+
         let long = self.open.values().filter(|call| call.is_long);
         self.long_turns
             .set_long(long.filter_map(QuorumCall::question));
@@ -252,12 +280,13 @@ impl QuorumCalls {
             .get_mut(&id)
             .expect("only an open call has a turn");
         if has_begun {
+            call.turn = Some((context.now, BTreeSet::new()));
             call.ask_the_silent(context, id);
         } else if context.now >= call.asked_at + tuning::ASK_THE_BUSY_AFTER {
             call.repeats += 1;
             call.asked_at = context.now;
             let busy = std::mem::take(&mut call.busy).into_iter().collect();
-            context.ask_again(id, busy, call.request.clone());
+            call.ask(context, id, busy);
             self.finish_if_ready(context, id);
         }
     }
@@ -416,9 +445,9 @@ impl QuorumCall {
         Some((self.client, subject(&self.request)?))
     }
 
-    /// The length of its replies, of which it has at least one. A few liars cannot choose it.
+    /// The length of its whole replies, of which it has at least one. A few liars cannot choose it.
     fn median_reply(&self) -> usize {
-        let mut sizes: Vec<_> = self.replies.values().map(size).collect();
+        let mut sizes: Vec<_> = self.lengths.values().copied().collect();
         sizes.sort_unstable();
         sizes[sizes.len() / 2]
     }
@@ -438,7 +467,18 @@ impl QuorumCall {
             .up()
             .filter(|peer| !self.replies.contains_key(peer))
             .collect();
-        context.ask_again(id, silent, self.request.clone());
+        self.ask(context, id, silent);
+    }
+
+    /// Those that can leave out the locks that it has seen are asked to.
+    fn ask(&mut self, context: &mut Context, id: RequestId, mut to: Vec<ValidatorId>) {
+        if let Some(shorter) = self.seen.shorter(&self.request) {
+            let is_able = |peer: &mut _| context.peers.speaks(*peer, shorter.version());
+            let able: Vec<_> = to.extract_if(.., is_able).collect();
+            self.abridged.extend(&able);
+            context.ask_again(id, able, shorter);
+        }
+        context.ask_again(id, to, self.request.clone());
     }
 
     /// Answers the caller, if there is one and there are replies enough. Returns whether it did.
@@ -457,6 +497,8 @@ impl QuorumCall {
     /// could send a true answer to some other question.
     fn fits(&self, from: ValidatorId, reply: &Reply) -> bool {
         match (&self.request, reply) {
+            // Others have left out what its first reply showed, so it may not take that back.
+            (request, _) if is_look(request) && self.replies.contains_key(&from) => false,
             (Request::Deliver(_), Reply::Delivered(_)) => true,
             (Request::AccountInfo(address), Reply::AccountInfo(info)) => {
                 info.account
@@ -482,49 +524,35 @@ impl QuorumCall {
         }
     }
 
-    /// How many of its replies are account information of a length that validators ration.
-    fn long_replies(&self) -> usize {
-        let is_long = |reply: &&Reply| match reply {
-            Reply::AccountInfo(info) => info.locks.len() > BASE_DEPTH as usize,
-            Reply::Lanes(info) => info.locks.len() > BASE_DEPTH as usize,
-            _ => false,
-        };
-        self.replies.values().filter(is_long).count()
-    }
-
-    /// Whether more than `f` have shown long account information, or all of the nearest. To fetch that from all of a large
-    /// committee could take 64 MB. Fewer prove nothing, since a liar can show the account's old transfers.
-    fn is_shown_long(&self, context: &Context) -> bool {
-        let long = self.long_replies();
-        long > context.network.faults() || (self.is_narrow && long >= tuning::ACCOUNT_INFO_FANOUT)
-    }
-
-    /// Asks the rest of a large committee for account information, unless the nearest have shown that it is long.
-    /// Returns whether it did.
+    /// Asks the rest of a large committee for account information, if only the nearest have been. Returns whether it did.
     fn widen(&mut self, context: &mut Context, id: RequestId) -> bool {
-        let is_due = self.is_narrow && !self.is_queued && !self.is_shown_long(context);
+        let is_due = self.is_narrow && !self.is_queued;
         if is_due {
             self.ask_the_silent(context, id);
         }
         is_due
     }
 
-    /// Whether a prompt validator has yet to give its account information. It alone may hold a lock, and a restored wallet
-    /// that is not shown that signs a rival.
+    /// Whether a prompt validator has yet to give its account information, and still has time. It alone may hold a lock, and
+    /// a restored wallet that is not shown that signs a rival. No other's answer can stand in for it, however long.
+    ///
+    /// One that is silent has until the first retry. In a turn, one that is busy has the whole turn, in which an honest
+    /// validator's allowance recovers.
     fn awaits_a_holder(&self, context: &Context) -> bool {
-        let is_silent = |peer| !self.replies.contains_key(peer);
-        !self.is_queued
-            && (is_small(context) || !self.is_shown_long(context))
-            && context.peers.prompt(context.now).iter().any(is_silent)
+        let has_time = |peer| match &self.turn {
+            None => self.is_queued || self.repeats == 0,
+            Some((began, busy)) if busy.contains(peer) => context.now < *began + tuning::LONG_TURN,
+            Some((began, _)) => context.now < *began + tuning::RETRY_BACKOFF.first,
+        };
+        let prompt = context.peers.prompt(context.now);
+        (prompt.iter()).any(|peer| !self.replies.contains_key(peer) && has_time(peer))
     }
 
     /// Whether a request for account information can be answered.
     fn has_seen_enough(&self, context: &Context) -> bool {
         let enough = tuning::ACCOUNT_INFO_REPLIES_NEEDED.min(context.network.quorum());
-        match self.repeats {
-            0 => self.replies.len() >= enough && !self.awaits_a_holder(context),
-            _ => !self.replies.is_empty(),
-        }
+        let least = if self.repeats == 0 { enough } else { 1 };
+        self.replies.len() >= least && !self.awaits_a_holder(context)
     }
 
     /// The answer, if there are enough replies. After a retry it stops waiting for a better one:

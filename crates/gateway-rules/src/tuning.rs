@@ -482,8 +482,8 @@ pub mod quorum_calls {
     /// How many replies make account information. The median of five withstands two false ones.
     pub const ACCOUNT_INFO_REPLIES_NEEDED: usize = 5;
 
-    /// How many validators are asked for it at first, to learn whether it is long. If it is not, the rest are asked
-    /// too, and the answer waits for each that is prompt, until the first retry.
+    /// How many validators are asked for it at first, so that the rest can leave out the locks that these show.
+    /// Those are asked next, and the answer waits for each that is prompt, until the first retry.
     pub const ACCOUNT_INFO_FANOUT: usize = 7;
 }
 

@@ -129,8 +129,11 @@ impl Validator {
 
             // What this validator holds.
             Request::Receipt(slot) => serve::on_receipt(replica, net, to, slot)?,
-            Request::AccountInfo(address) => serve::on_account_info(replica, net, to, &address)?,
-            Request::Lanes(address) => serve::on_lanes(replica, net, to, address)?,
+            Request::AccountInfo(address) => {
+                serve::on_account_info(replica, net, to, &address, &[])?
+            }
+            Request::Lanes(address) => serve::on_lanes(replica, net, to, address, &[])?,
+            Request::Unseen(unseen) => serve::on_unseen(replica, net, to, &unseen)?,
             Request::Payments { accounts, from } => {
                 serve::on_scan(replica, net, to, from, |stretch| {
                     Lookup::Payments(accounts, stretch)

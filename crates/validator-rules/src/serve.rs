@@ -14,8 +14,8 @@ use super::{
     replica::{Finding, Replica, candidates},
 };
 use lantern_protocol::{
-    Account, Address, EntryId, Lane, Position, Slot,
-    wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError},
+    Account, Address, Digest, EntryId, Lane, Position, Slot,
+    wire::{AccountInfo, LanesInfo, MAX_PAGE, Page, Reply, RequestError, Unseen},
 };
 use lantern_safety::LogIndex;
 
@@ -47,6 +47,7 @@ pub(super) fn on_account_info(
     net: &mut Net,
     to: Return,
     address: &Address,
+    seen: &[Digest],
 ) -> Result<(), RequestError> {
     let locked = replica.safety().locks().of(&oldest_lane(replica, *address));
     net.charge_for_answer(
@@ -54,11 +55,9 @@ pub(super) fn on_account_info(
         to.source,
         locked.map_or(0, |locked| locked.count()),
     )?;
-    net.reply(
-        replica,
-        to,
-        Reply::AccountInfo(Box::new(account_info(replica, address))),
-    );
+    let mut info = account_info(replica, address);
+    Unseen::abridge(&mut info.locks, seen);
+    net.reply(replica, to, Reply::AccountInfo(Box::new(info)));
     Ok(())
 }
 
@@ -67,6 +66,7 @@ pub(super) fn on_lanes(
     net: &mut Net,
     to: Return,
     address: Address,
+    seen: &[Digest],
 ) -> Result<(), RequestError> {
     let (ledger, locks) = (replica.safety().ledger(), replica.safety().locks());
     let closed = ledger.unspent(address).take(LanesInfo::MAX_CLOSED);
@@ -91,12 +91,26 @@ pub(super) fn on_lanes(
     });
     let shown = found.chain(locked.into_iter().flat_map(candidates));
     let with_depth = |row: &&Account| (**row, replica.safety().depth(&row.lane()));
-    let info = LanesInfo {
+    let mut info = LanesInfo {
         rows: rows.iter().map(with_depth).collect(),
         locks: shown.take(LanesInfo::MAX_LOCKS).collect(),
     };
+    Unseen::abridge(&mut info.locks, seen);
     net.reply(replica, to, Reply::Lanes(Box::new(info)));
     Ok(())
+}
+
+/// It is charged as the whole answer is, since every lock must be hashed.
+pub(super) fn on_unseen(
+    replica: &Replica,
+    net: &mut Net,
+    to: Return,
+    unseen: &Unseen,
+) -> Result<(), RequestError> {
+    match unseen.lanes {
+        true => on_lanes(replica, net, to, unseen.account, &unseen.seen),
+        false => on_account_info(replica, net, to, &unseen.account, &unseen.seen),
+    }
 }
 
 pub(super) fn on_receipt(

@@ -11,7 +11,7 @@ use lantern_protocol::{
     Slot, Transfer, Verify, Vote,
     api::{Code, Delivered},
     encode,
-    wire::{AccountInfo, Delivery, Reply, ReplyFrame, Request},
+    wire::{AccountInfo, Delivery, Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::collections::BTreeSet;
 
@@ -145,8 +145,60 @@ fn long_account_information_is_not_fetched_from_all_of_a_large_committee() {
     for validator in &mut world.validators {
         run.iter().for_each(|&signed| validator.lock(signed));
     }
-    assert!(look(&mut world) == (run, 100));
+    // It takes as long as a short one: the farthest validator may hold a lock more.
+    assert!(look(&mut world) == (run, 400));
     assert_eq!(looks_sent(&world), 7);
+
+    let (rest, request) = (world.requests())
+        .find(|(_, request)| matches!(request, Request::Unseen(_)))
+        .map(|(to, request)| (to.to_vec(), request.clone()))
+        .unwrap();
+    assert!(rest.len() >= 93);
+    for id in rest {
+        let request = request.clone();
+        let reply = world.validators[usize::from(id)].answer(RequestFrame { id: 0, request });
+        assert!(matches!(reply, Some(Reply::AccountInfo(info)) if info.locks.is_empty()));
+    }
+}
+
+/// Z186. A validator that is too old to leave locks out is asked for them all.
+#[test]
+fn ninety_nine_long_answers_hide_no_far_lock() {
+    for version in [4, 5] {
+        let (mut world, _) = a_hundred_with_a_far_lock(300);
+        world.input(
+            0,
+            Input::Speaks {
+                validator: 99,
+                version,
+            },
+        );
+        let run: Vec<_> = (0..70).map(|slot| world.transfer(1, slot, 2, 3)).collect();
+        for validator in &mut world.validators {
+            run[..69].iter().for_each(|&signed| validator.lock(signed));
+        }
+        world.validators[99].lock(run[69]);
+        assert!(look(&mut world) == (run, 400));
+    }
+}
+
+#[test]
+fn a_validator_that_is_busy_for_ever_delays_a_look_by_one_turn_at_most() {
+    let mut world = World::new(7, 40);
+    world.run(5_000);
+    for validator in &mut world.validators {
+        validator.long.insert(wallet(1).address(), 1_000);
+    }
+    world.validators[6]
+        .long
+        .insert(wallet(1).address(), 1 << 40);
+    look(&mut world);
+    let (_, took) = look(&mut world);
+    assert!(took <= 1_700, "in a turn, after {took} ms");
+
+    world.run(2_000);
+    let (_, took) = look(&mut world);
+    assert!(took <= 600, "after {took} ms");
 }
 
 /// When only seven were asked, one address could have 35,000 questions put in a burst.
@@ -176,7 +228,7 @@ fn a_flood_of_looks_asks_no_more_of_a_large_committee_and_hides_no_lock() {
     assert!((30_000..=35_000).contains(&sent), "{sent} were sent");
 }
 
-/// What is left of Z186. A holder that is this slow cannot be told from one that will never answer.
+/// A stated limit, from Z186. A holder that is this slow cannot be told from one that will never answer.
 #[test]
 #[should_panic(expected = "the lock was not shown")]
 fn a_look_shows_a_lock_whose_only_holder_is_paused() {
@@ -241,17 +293,15 @@ fn a_third_that_lie_hide_no_far_lock_unless_the_nearest_seven_all_lie() {
     assert!(is_shown_beside_liars(100, (0..6).chain(7..34)));
 }
 
-/// Also left of Z186. Their answers are those of seven honest validators, after which the rest are not asked.
+/// Z186. Their answers are those of seven honest validators.
 #[test]
-#[should_panic(expected = "the lock was not shown")]
 fn the_nearest_seven_hide_no_far_lock_though_they_all_lie() {
     let is_shown = is_shown_beside_liars(100, 0..7);
     assert!(is_shown, "the lock was not shown");
 }
 
-/// Also left of Z186. One honest validator of ten has 17 locks, and three liars say the same. The farthest has one more.
+/// Z186. One honest validator of ten has 17 locks, and three liars say the same. The farthest has one more.
 #[test]
-#[should_panic(expected = "the lock was not shown")]
 fn one_honest_long_answer_beside_the_liars_hides_no_far_lock() {
     let mut world = World::new(10, 40);
     world.round_trips[9] = 300;
@@ -265,10 +315,9 @@ fn one_honest_long_answer_beside_the_liars_hides_no_far_lock() {
     assert!(pending == run, "the lock was not shown");
 }
 
-/// Also left of Z186, with no liar. All seven have 17 locks, and the farthest has one more. A second question soon after
+/// Z186, with no liar. All seven have 17 locks, and the farthest has one more. A second question soon after
 /// the first finds their allowance spent, and so waits for a turn.
 #[test]
-#[should_panic(expected = "the lock was not shown")]
 fn a_look_that_waited_for_a_turn_shows_a_far_lock() {
     let mut world = World::new(7, 40);
     world.round_trips[6] = 300;
@@ -283,10 +332,10 @@ fn a_look_that_waited_for_a_turn_shows_a_far_lock() {
     assert!(look(&mut world).0 == run, "the lock was not shown");
 }
 
-/// One near validator hides the locks, or is silent, so the rest are asked. The gateway must not keep all their answers.
+/// One near validator hides the locks, or is silent. That must not have all the rest asked for their whole answers.
 #[test]
-fn long_account_information_is_given_once_more_than_a_third_have_shown_it() {
-    for (role, limit) in [(Role::Honest, 100), (Role::Dark, 600)] {
+fn long_account_information_is_not_fetched_from_all_because_of_one_near_validator() {
+    for (role, limit) in [(Role::Honest, 400), (Role::Dark, 600)] {
         let (mut world, _) = a_hundred_with_a_far_lock(300);
         let run: Vec<_> = (0..17).map(|slot| world.transfer(1, slot, 2, 3)).collect();
         for validator in &mut world.validators[1..] {
@@ -295,6 +344,7 @@ fn long_account_information_is_given_once_more_than_a_third_have_shown_it() {
         world.cast(0..1, role);
         let (pending, took) = look(&mut world);
         assert!(pending == run && took <= limit, "after {took} ms");
+        assert_eq!(looks_sent(&world), 7);
     }
 }
 

@@ -170,6 +170,14 @@ impl Scripted {
                 Some(Reply::Delivered(Delivery::Parked))
             }
             Request::Deliver(_) => Some(Reply::Delivered(Delivery::Settled)),
+            Request::Unseen(unseen) if !unseen.lanes => {
+                let request = Request::AccountInfo(unseen.account);
+                let mut reply = self.answer(RequestFrame { id, request })?;
+                if let Reply::AccountInfo(info) = &mut reply {
+                    lantern_protocol::wire::Unseen::abridge(&mut info.locks, &unseen.seen);
+                }
+                Some(reply)
+            }
             Request::AccountInfo(address) => {
                 let mut account = *self.account(address);
                 account.next += if self.role == Role::Refuser {

@@ -28,7 +28,7 @@ impl Request {
             | Self::OfferSeal(_)
             | Self::SignedSeal(_)
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
-            Self::AwaitParts(_) => 5,
+            Self::AwaitParts(_) | Self::Unseen(_) => 5,
             Self::Rosters(_) | Self::Ballot(_) => 5,
             Self::Coverage | Self::Compact(_) => 5,
             _ => super::VERSIONS.writes,
@@ -65,6 +65,7 @@ impl Request {
             Self::Read(_)
             | Self::LaneRead(_)
             | Self::Lanes(_)
+            | Self::Unseen(_)
             | Self::AwaitBarriers(_)
             | Self::AwaitParts(_)
             | Self::Undecided(..)

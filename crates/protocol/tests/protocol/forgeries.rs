@@ -308,6 +308,13 @@ const REQUESTS: &[Sample<Request>] = &[
         Request::LaneRead(Read { queries })
     },
     |_| Request::Lanes(address(ALICE)),
+    |_| {
+        Request::Unseen(lantern_protocol::wire::Unseen {
+            account: address(ALICE),
+            lanes: true,
+            seen: vec![Digest::default()],
+        })
+    },
     |_| Request::Rosters(Rank::open(0)),
     |forger| {
         let (turn, step, roster) = (7, Step::Back, Digest::default());
@@ -527,6 +534,7 @@ fn signatures_in_request(request: &Request) -> usize {
         | Request::Read(_)
         | Request::LaneRead(_)
         | Request::Lanes(_)
+        | Request::Unseen(_)
         | Request::Undecided(..)
         | Request::Credits(_)
         | Request::Payments { .. }

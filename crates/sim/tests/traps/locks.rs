@@ -435,6 +435,43 @@ fn a_cut_that_fails_writes_no_locks() {
     assert_eq!(cluster.validator(0).status().lock_bytes, one_copy as u64);
 }
 
+/// Z186.
+#[test]
+fn a_validator_leaves_out_only_the_very_locks_that_the_asker_has_seen() {
+    use lantern_protocol::wire::Unseen;
+
+    let mut cluster = staked(16);
+    let account = cluster.founding.address(ALICE);
+    let transfer = |sequence, amount| cluster.founding.transfer(ALICE, sequence, SHOP, amount);
+    let run: Vec<_> = (1..=200).map(|sequence| transfer(sequence, 1)).collect();
+    // The asker has a rival in the second stretch, and lacks the end of the fourth.
+    let mut shown = run[..199].to_vec();
+    shown[99] = transfer(100, 2);
+    let mut seen = Vec::new();
+    Unseen::retain(&mut shown, |name, _| {
+        seen.push(name);
+        true
+    });
+    cluster.vote(0, &cluster.batch(&run)).unwrap();
+
+    for lanes in [false, true] {
+        let seen = seen.clone();
+        let locks = match cluster.ask(
+            0,
+            Request::Unseen(Unseen {
+                account,
+                lanes,
+                seen,
+            }),
+        ) {
+            Some(Reply::AccountInfo(info)) if !lanes => info.locks,
+            Some(Reply::Lanes(info)) if lanes => info.locks,
+            other => panic!("{other:?}"),
+        };
+        assert!(locks == [&run[63..127], &run[191..]].concat());
+    }
+}
+
 /// A gateway passes on its clients' questions, and their answers share its link with the votes.
 #[test]
 fn questions_about_a_frozen_account_bring_only_so_many_of_its_locks_each_second() {
