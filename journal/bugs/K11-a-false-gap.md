@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Partly fixed:** see [what is still open](#what-is-still-open).
+> 2027-01-02, `41281c3`. **Fixed** by [comparing sums](#comparing-sums), but for [a limit](#the-limit).
 
 ## How it showed
 
@@ -78,10 +78,10 @@ No cursor or message changed, and no wall clock is read. The cost: a stranger wh
 
 That is too few to show a gain. Two of the true gaps had one shape: a gateway heard nothing for 5 s, and then found losses at five validators within 0.7 s. Had the account not been paid in those seconds, the gap would have been false, with this change too.
 
-## What is still open
+## What that left open
 
 A quorum may lose unread stretches with no vouch between them, or a subscriber may take its losses to another gateway, which lacks the vouches.
-`a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed` is expected to fail.
+`a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed` was expected to fail.
 
 **With a cursor of positions, no gateway can always be right.** Take a new gateway, and two pasts in which the account is paid `p`, and some other account `q`. In one, every validator settled `p` and then `q`, and in the other `q` and then `p`.
 The subscriber left between the two, and both are now pruned, and too old to be placed. The cursors are equal, as are the ledgers and so all answers. The first subscriber has missed nothing, and the second has missed `p`. The second must be told, so the first is too.
@@ -95,4 +95,37 @@ The subscriber left between the two, and both are now pruned, and too old to be 
 
 ## The verdict
 
-A model that wrote none of the argument checked it, by reading. **It is sound, but only for a cursor that holds nothing but positions,** which is our own choice. The SDKs show that a subscriber who knows its sum can do better. So this stays a known issue.
+A model that wrote none of the argument checked it, by reading. **It is sound, but only for a cursor that holds nothing but positions,** which is our own choice. The SDKs show that a subscriber who knows its sum can do better. So this stayed a known issue.
+
+## Comparing sums
+
+The first attempt compared one total with dates. This one compares each validator with itself, and reads no clock. [`sums.rs`](../../crates/gateway-rules/src/feed/sums.rs) has the argument.
+
+- When a validator vouches, its `credited` in that audit is kept as its *base*. The subscriber lacks nothing of it.
+- After a loss it can vouch again: if its `credited` is the same, and not undecided, or has grown by just the payments that were shown and that it places between its two answers. An old receipt has an earlier place.
+- A subscriber that resumes may state its sum as `held`. That is no part of the cursor, so old gateways ignore it and hostile ones cannot write it. It must equal `credited`, so a wrong one hides a loss only if it is too large by exactly what was missed.
+- A gap waits up to 3 s for this. The losses stay in the cursor meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Add what is shown to `held` | Unsound: the subscriber may hold it already, and the gateway cannot know. |
+| Count a payment as new if its certificate is, or if `f + 1` feeds name it | Not safe to assume: a payer can have an old transfer certified again. |
+| Only compare equal sums | It passes the old test, but fails any shop that was paid in the last few seconds. |
+| A second flag for a proved loss | Not built. A subscriber must do the same in either case. |
+| Line up for the first audit at a heartbeat | Built first. Heartbeats go 40 at a time, so a thousand subscribers took two reads, and `a_thousand_idle_subscribers…` failed. |
+
+**The cost.** At most one more quorum read in 3 s for a gateway, and none while nobody comes or is paid. A subscriber takes 64 bytes for each validator, and recent payments take 64 bytes each. A true gap comes up to 3 s later.
+With 50,000 subscribers who are all being paid, each sum would be renewed only every 150 s. These figures are arithmetic. The rule is tested against scripted validators, and is not in the model.
+
+`a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed` now passes unchanged. The tests after it cover a busy shop, liars that vouch first, an old receipt, an undecided read, leaving while a gap is held back, `held`, and the cost.
+
+## The limit
+
+In each case two pasts give a gateway the same messages. In one a payment was missed, so both must be told. No independent reader has yet checked the second and third.
+
+1. **No sum.** This is [the argument above](#what-that-left-open). It covers a subscriber that resumes with no `held`, and one whose loss comes before its first audit has passed.
+2. **A receipt that cannot be placed.** The base is `c`. The gateway then shows `p`, for 7. A quorum restart and lose a stretch, and say `c + 7`. In one past `p` was new. In the other it was settled before the subscriber came and
+   certified again, and the stretch held another payment of 7. Places end at a restart, and no answer tells these apart. The same goes for a payment shown after `held`, which may be a repeat.
+3. **No decided read.** A silent quorum looks the same whatever it has credited. An undecided sum may lack an old payment of 7, and hold a new one.
+
+Three bounds are choices, and not necessities: how soon sums are taken, how many payments are kept, and the 3 s. Larger ones would narrow these cases at a price in reads, memory or delay, and none would close them.

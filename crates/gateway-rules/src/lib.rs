@@ -116,6 +116,7 @@ impl Gateway {
                 self.feed
                     .subscribe(context, client, ticket, account, cursor);
             }
+            Input::Holds { ticket, sum } => self.feed.state_sum(ticket, sum),
             Input::Pause { ticket, is_paused } => self.feed.pause(ticket, is_paused),
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Reply(from, answer) => self.hear(from, answer.into_inner()),

@@ -139,14 +139,14 @@ impl<Q: Kind> Reads<Q> {
         }
     }
 
-    /// Takes a validator's reply. If it is a new result, returns the audits that it answers.
+    /// Takes a validator's reply. If it is a new result, returns the audits that it answers, each with its counters and root.
     pub fn hear(
         &mut self,
         context: &mut Context,
         from: ValidatorId,
         id: RequestId,
         reply: Reply,
-    ) -> Vec<AuditId> {
+    ) -> Vec<(AuditId, Q::Counters, Digest)> {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_late(context)) else {
             return Vec::new();
         };
@@ -159,10 +159,11 @@ impl<Q: Kind> Reads<Q> {
                     && answer.1.signer == from
                     && open.results.add(&open.read, answer)
                 {
-                    let answered = open
-                        .audits()
-                        .filter(|&(leaf, _)| open.results.has_answered(from, leaf));
-                    let audits = answered.map(|(_, audit)| audit).collect();
+                    let answered = open.audits().filter_map(|(leaf, audit)| {
+                        let (counters, root) = open.results.answer(from, leaf)?;
+                        Some((audit, counters, root))
+                    });
+                    let audits = answered.collect();
                     let quorum = context.network.quorum();
                     if (open.results.whole()..=open.results.heard()).contains(&quorum) {
                         self.answer(context, id);

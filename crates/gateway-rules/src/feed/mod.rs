@@ -19,30 +19,34 @@
 //!   It means only "unproved". The subscriber knows what it holds, and may yet prove that it lacks nothing.
 //! - An **audit** shows that it has missed nothing, and then its holes and losses are dropped. That
 //!   is a quorum read of its account, for which `f + 1` validators [vouch](vouches). No clock is trusted.
+//!   One that has a loss can vouch by its [sums], so a gap waits for an audit if any are known.
 //!
 //! A cursor carries losses to the next gateway, but no vouches. So an audit follows each new loss closely and is
 //! hurried, or losses of different stretches would add up to a gap there although nothing was missed.
 
+mod audits;
 mod holes;
 mod source;
 mod subscriber;
+mod sums;
 mod vouches;
 
 use super::{
     Client, Cursor, Effect, Ticket,
     context::{Context, RequestId},
-    reads::{AuditId, Reader, Reads},
+    reads::Reads,
     tuning::{cost, feed as tuning},
 };
 use lantern_protocol::{
-    Address, Bundle, Nonce, Position, Query, ValidatorId,
+    Address, Bundle, Position, ValidatorId,
     api::{Code, PaymentEvent},
     wire::{MAX_NOTICED, Reply},
 };
 use lantern_safety::Instant;
 use source::FeedSource;
 use std::collections::{BTreeMap, BTreeSet};
-use subscriber::{Audit, Subscribers};
+use subscriber::Subscribers;
+use sums::Inquiries;
 
 #[derive(Default)]
 pub struct Feed {
@@ -54,6 +58,10 @@ pub struct Feed {
     fast: Vec<ValidatorId>,
     /// When each subscriber is next sent its cursor.
     heartbeats: BTreeSet<(Instant, Ticket)>,
+    /// Who waits for a routine audit, and since when.
+    routine: BTreeSet<(Instant, Ticket)>,
+    next_routine: Instant,
+    inquiries: Inquiries,
     /// The slow source whose backlog was read last.
     last_backlog: usize,
     next_step: Instant,
@@ -68,6 +76,7 @@ impl Feed {
         self.sources
             .get(usize::from(from))
             .is_some_and(|source| source.awaits(id))
+            || self.inquiries.awaits(from, id)
     }
 
     pub fn subscribe(
@@ -103,6 +112,12 @@ impl Feed {
         }
     }
 
+    pub fn state_sum(&mut self, ticket: Ticket, sum: u128) {
+        if let Some(subscriber) = self.subscribers.get_mut(ticket) {
+            subscriber.sums.stated = Some(sum);
+        }
+    }
+
     pub fn pause(&mut self, ticket: Ticket, is_paused: bool) {
         if let Some(subscriber) = self.subscribers.get_mut(ticket) {
             subscriber.is_paused = is_paused;
@@ -119,31 +134,28 @@ impl Feed {
         }
         if self.subscribers.len() + self.waiting.len() == 0 {
             self.sources.clear();
-        }
-    }
-
-    /// Notes that `validator` has answered an audit's read, unless a later audit has replaced that
-    /// one.
-    pub fn audit_answered(&mut self, context: &Context, id: AuditId, validator: ValidatorId) {
-        let audit = self
-            .subscribers
-            .get_mut(id.subscriber)
-            .and_then(|subscriber| subscriber.audit.as_mut());
-        if let Some(audit) = audit.filter(|audit| audit.started == id.started) {
-            audit.answered.entry(validator).or_insert(context.now);
-            if audit.follows_new_loss {
-                self.sources[usize::from(validator)].hurry(context.now);
-            }
+            self.routine.clear();
+            self.inquiries = Inquiries::default();
         }
     }
 
     pub fn hear(&mut self, context: &mut Context, from: ValidatorId, id: RequestId, reply: Reply) {
+        if self.inquiries.awaits(from, id) {
+            if let Some(inquiry) = self.inquiries.hear(context, id, reply)
+                && let Some(subscriber) = self.subscribers.under_audit(inquiry.audit)
+            {
+                subscriber.vouch(from, inquiry.later);
+            }
+            return;
+        }
+
         let is_fast = self.fast.contains(&from);
         let source = &mut self.sources[usize::from(from)];
         let news = source.hear(context.now, is_fast, &mut self.subscribers, id, reply);
         source.fetch_due(context, &self.subscribers);
 
         for (ticket, bundles) in news {
+            self.subscribers.note_shown(context.now, ticket, &bundles);
             self.emit(context, ticket, bundles);
         }
     }
@@ -176,7 +188,7 @@ impl Feed {
             }
         }
         for ticket in with_new_losses {
-            if self.has_gap(context, ticket) {
+            if self.is_gap_due(context, ticket) {
                 self.emit(context, ticket, Vec::new());
             } else {
                 self.hasten_heartbeat(ticket, context.now + tuning::STEP);
@@ -192,9 +204,12 @@ impl Feed {
                 break;
             };
             self.heartbeats.pop_first();
+            self.judge(context, ticket);
             self.audit(context, reads, ticket);
             self.heartbeat(context, ticket);
         }
+        self.audit_routinely(context, reads);
+        self.inquiries.expire(context.now);
     }
 
     fn learn_positions(&mut self, context: &Context) {
@@ -284,85 +299,14 @@ impl Feed {
         }
     }
 
-    /// Drops a subscriber's holes and losses if its audit has passed. Begins a new audit if one is
-    /// due.
-    fn audit(&mut self, context: &mut Context, reads: &mut Reads, ticket: Ticket) {
-        let subscriber = self
-            .subscribers
-            .get_mut(ticket)
-            .expect("only a subscriber has a heartbeat");
-        let faults = context.network.faults();
-
-        if let Some(audit) = &subscriber.audit {
-            for (&validator, &answered) in &audit.answered {
-                if self.sources[usize::from(validator)].is_complete_since(ticket, answered) {
-                    subscriber.vouches.add(validator, audit.started);
-                }
-            }
-            let proved = subscriber.vouches.take_proved(faults);
-            if let Some(time) = proved {
-                (self.sources.iter_mut()).for_each(|source| source.write_off(ticket, time));
-            }
-            if proved == Some(audit.started) {
-                let remains =
-                    |source: &FeedSource| source.has_position() && source.has_lost(ticket);
-                subscriber.needs_audit |=
-                    audit.follows_new_loss && self.sources.iter().any(remains);
-                subscriber.audit = None;
-            }
-        }
-
-        let lacking = self
-            .sources
-            .iter()
-            .filter(|source| source.has_position() && source.lacks(ticket))
-            .count();
-        let due = match subscriber.audited {
-            None if subscriber.has_new_loss => subscriber.started,
-            None => subscriber.started + tuning::FIRST_AUDIT_AFTER,
-            Some(last) if subscriber.needs_audit => last,
-            Some(last) if lacking > faults && subscriber.has_new_loss => last,
-            Some(last) if lacking > faults => last + tuning::AUDIT_INTERVAL,
-            Some(last) => last + tuning::RARE_AUDIT_INTERVAL,
-        };
-        if lacking == 0 || context.now < due {
-            return;
-        }
-
-        let nonce = Nonce(
-            *context
-                .draw()
-                .0
-                .first_chunk()
-                .expect("a digest is longer than a nonce"),
-        );
-        let query = Query {
-            nonce,
-            account: subscriber.account,
-        };
-        let id = AuditId {
-            subscriber: ticket,
-            started: context.now,
-        };
-        reads.ask(context, subscriber.client, query, Reader::Audit(id));
-
-        subscriber.audit = Some(Audit {
-            started: context.now,
-            follows_new_loss: subscriber.has_new_loss,
-            answered: BTreeMap::new(),
-        });
-        subscriber.audited = Some(context.now);
-        (subscriber.needs_audit, subscriber.has_new_loss) = (false, false);
-    }
-
     /// Sends a subscriber its cursor, and plans the next heartbeat.
     fn heartbeat(&mut self, context: &mut Context, ticket: Ticket) {
         let subscriber = self
             .subscribers
             .get_mut(ticket)
             .expect("only a subscriber has a heartbeat");
-        let is_judged_soon = (subscriber.audit.as_ref())
-            .is_some_and(|audit| context.now < audit.started + tuning::QUICK_AUDIT);
+        let is_judged_soon = subscriber.suspected.is_some()
+            || (subscriber.audited).is_some_and(|at| context.now < at + tuning::QUICK_AUDIT);
         let interval = if is_judged_soon {
             tuning::AUDITED_HEARTBEAT_INTERVAL
         } else {
@@ -370,6 +314,7 @@ impl Feed {
         };
         subscriber.next_heartbeat = context.now + interval;
         self.heartbeats.insert((subscriber.next_heartbeat, ticket));
+        self.plan_routine(ticket);
         self.emit(context, ticket, Vec::new());
     }
 
@@ -382,18 +327,10 @@ impl Feed {
         }
     }
 
-    fn has_gap(&self, context: &Context, ticket: Ticket) -> bool {
-        let sources = context.network.validators().zip(&self.sources);
-        let losses = Vec::from_iter(sources.filter_map(|(validator, source)| {
-            Some((validator, source.lost_until(context.now, ticket)?))
-        }));
-        let vouches = &self.subscribers.get(ticket).vouches;
-        vouches.allow_gap(&losses, context.network.quorum())
-    }
-
     fn emit(&mut self, context: &mut Context, ticket: Ticket, bundles: Vec<Bundle>) {
-        let gap = self.has_gap(context, ticket);
-        if gap {
+        let gap = self.is_gap_due(context, ticket);
+        if gap && let Some(subscriber) = self.subscribers.get_mut(ticket) {
+            subscriber.suspected = None;
             self.sources
                 .iter_mut()
                 .for_each(|source| source.accept_loss(ticket));

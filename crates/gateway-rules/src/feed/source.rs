@@ -236,10 +236,10 @@ impl FeedSource {
         self.has_lost(ticket) || self.backlog.open.contains_key(&ticket)
     }
 
-    /// Whether the subscriber has been shown all that the validator held at `time`.
-    pub fn is_complete_since(&self, ticket: Ticket, time: Instant) -> bool {
+    /// Whether the subscriber has been shown all that the validator held at `time`, apart from its loss.
+    pub fn is_read_since(&self, ticket: Ticket, time: Instant) -> bool {
         self.ended > Some(time)
-            && !self.lacks(ticket)
+            && !self.backlog.open.contains_key(&ticket)
             && !self.due.open.contains_key(&ticket)
             && !self.ahead.contains_key(&ticket)
     }

@@ -4,10 +4,13 @@
 //! megabyte long. So the work that one page causes is bounded here. Whoever it leaves out keeps its hole, and is
 //! served by a later page.
 
-use super::vouches::Vouches;
-use crate::{Client, Ticket, context::Context, tuning::feed as tuning};
+use super::{
+    sums::{Sum, Sums},
+    vouches::Vouches,
+};
+use crate::{Client, Ticket, context::Context, reads::AuditId, tuning::feed as tuning};
 use lantern_protocol::{
-    Address, Bundle, Inclusion, ValidatorId,
+    Address, Bundle, CreditsQuery, Inclusion, ValidatorId,
     wire::{Notice, Notices},
 };
 use lantern_safety::Instant;
@@ -20,8 +23,17 @@ pub struct Audit {
     pub started: Instant,
     /// Whether a new loss came before it. More pages may yet tell of that loss, which this audit then does not cover.
     pub follows_new_loss: bool,
-    /// Who has answered it, and when.
-    pub answered: BTreeMap<ValidatorId, Instant>,
+    /// Whether `f + 1` have vouched. The others still may, which renews their sums.
+    pub has_passed: bool,
+    /// Who has answered it, and has yet to vouch.
+    pub answered: BTreeMap<ValidatorId, Answer>,
+}
+
+pub struct Answer {
+    pub at: Instant,
+    pub sum: Sum,
+    /// Whether the validator has been asked which payments it counted.
+    pub is_questioned: bool,
 }
 
 pub struct Subscriber {
@@ -30,7 +42,10 @@ pub struct Subscriber {
     pub next_heartbeat: Instant,
     pub audit: Option<Audit>,
     pub vouches: Vouches,
-    /// When its latest audit began.
+    pub sums: Sums,
+    /// Since when a gap has been held back.
+    pub suspected: Option<Instant>,
+    /// When its latest audit began, routine ones apart.
     pub audited: Option<Instant>,
     /// Whether its next audit should not wait for the usual time.
     pub needs_audit: bool,
@@ -45,6 +60,14 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
+    /// It lacks none of the payments in this answer to its audit.
+    pub fn vouch(&mut self, validator: ValidatorId, sum: Sum) {
+        let audit = self.audit.as_mut().expect("only an audit is answered");
+        audit.answered.remove(&validator);
+        self.vouches.add(validator, audit.started);
+        self.sums.set_base(validator, audit.started, sum);
+    }
+
     fn has_seen(&self, name: u128) -> bool {
         self.seen.contains(&name) || self.seen_earlier.contains(&name)
     }
@@ -100,6 +123,23 @@ impl Subscribers {
         self.all.get_mut(&ticket)
     }
 
+    /// The subscriber whose latest audit this is.
+    pub fn under_audit(&mut self, id: AuditId) -> Option<&mut Subscriber> {
+        let subscriber = self.get_mut(id.subscriber)?;
+        (subscriber.audit.as_ref()?.started == id.started).then_some(subscriber)
+    }
+
+    /// Keeps the payments for its sums, as far as its share of the room allows.
+    pub fn note_shown(&mut self, now: Instant, ticket: Ticket, bundles: &[Bundle]) {
+        let most = (tuning::MAX_SUMMED / self.len()).min(CreditsQuery::LIMIT);
+        let subscriber = self
+            .get_mut(ticket)
+            .expect("only a subscriber is shown any");
+        for inclusion in bundles.iter().flat_map(|bundle| &bundle.inclusions) {
+            subscriber.sums.show(now, &inclusion.transfer, most);
+        }
+    }
+
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.all.keys().copied()
     }
@@ -111,6 +151,8 @@ impl Subscribers {
             next_heartbeat: context.now,
             audit: None,
             vouches: Vouches::default(),
+            sums: Sums::default(),
+            suspected: None,
             audited: None,
             needs_audit: false,
             has_new_loss: false,

@@ -2,7 +2,7 @@
 
 use super::kinds::{Answer, Kind};
 use crate::Response;
-use lantern_protocol::{Read, Signature, ValidatorId, merkle::Tree};
+use lantern_protocol::{Digest, Read, Signature, ValidatorId, merkle::Tree};
 use std::collections::BTreeMap;
 
 /// One validator's result, whose counters match the root that it signed.
@@ -66,8 +66,10 @@ impl<Q: Kind> Results<Q> {
         (self.fullest.get(&validator)).is_some_and(|result| result.unanswered == 0)
     }
 
-    pub fn has_answered(&self, validator: ValidatorId, leaf: usize) -> bool {
-        (self.fullest.get(&validator)).is_some_and(|result| result.counters[leaf].is_some())
+    /// What `validator` says of the query at `leaf`, and the root that it signed.
+    pub fn answer(&self, validator: ValidatorId, leaf: usize) -> Option<(Q::Counters, Digest)> {
+        let result = self.fullest.get(&validator)?;
+        Some((result.counters[leaf]?, result.tree.root()))
     }
 
     /// How many have answered the query at `leaf`.

@@ -1,7 +1,7 @@
 //! A subscriber misses no payment, through any change of gateway or of sources.
 
 use crate::{
-    scripted::{Role, Scripted},
+    scripted::{OPENING_BALANCE, Role, Scripted},
     world::{World, wallet},
 };
 use lantern_gateway_rules::{Cursor, Effect, Gateway, Input, Settings, Ticket};
@@ -425,9 +425,8 @@ fn losses_in_quick_succession_do_not_add_up_to_a_gap() {
     assert_none_missed(&world, &[1]);
 }
 
-/// What is left of K11. No feed can say what those stretches held, and the gateway does not know the subscriber's sum.
+/// K11. No feed can say what those stretches held, but the account's sum has not moved.
 #[test]
-#[should_panic(expected = "a gap, though nothing was missed")]
 fn a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed() {
     let mut world = with_pruned_feeds();
     assert_none_missed(&world, &[1]);
@@ -435,6 +434,147 @@ fn a_quorum_that_loses_its_feeds_at_once_is_no_gap_if_nothing_was_missed() {
     world.run(10_000);
     let has_gap = events(&world, 1).any(|event| event.gap);
     assert!(!has_gap, "a gap, though nothing was missed");
+}
+
+/// While gateway 1 is cut off, a stranger is paid, and the shop may be paid 7. Every validator then prunes that.
+fn lose_a_stretch(world: &mut World, pays_the_shop: bool) {
+    let set_links = |world: &mut World, up| {
+        let validators = world.network.validators();
+        validators.for_each(|validator| world.input(1, Input::Link { validator, up }));
+    };
+    set_links(world, false);
+    let recipient = if pays_the_shop { SHOP } else { 5 };
+    world.submit(0, 1, vec![world.transfer(2, 0, recipient, 7)]);
+    world.run(500);
+    world.validators.iter_mut().for_each(Scripted::prune);
+    set_links(world, true);
+}
+
+#[test]
+fn a_busy_shop_is_told_of_a_lost_stretch_only_if_it_was_paid_there() {
+    for role in [Role::Honest, Role::Censor, Role::CriesGap, Role::Dark] {
+        for (is_missed, before) in [
+            (false, 60),
+            (false, 75),
+            (false, 90),
+            (true, 60),
+            (true, 75),
+        ] {
+            let mut world = World::new(4, 20);
+            world.cast(3..4, role);
+            subscribe(&mut world, 1, 1, None);
+            trade(&mut world, before);
+            world.run(400);
+            lose_a_stretch(&mut world, is_missed);
+            trade(&mut world, 80);
+            let has_gap = events(&world, 1).any(|event| event.gap);
+            assert_eq!(has_gap, is_missed, "{role:?}, after {before}");
+        }
+    }
+}
+
+/// Most sources are slow, so their sums are of different audits. Any `f` may have vouched first, and then fall silent.
+#[test]
+fn sums_of_different_ages_still_disprove_a_gap() {
+    for before in [70, 80, 90] {
+        let mut world = World::new(13, 20);
+        subscribe(&mut world, 1, 1, None);
+        trade(&mut world, before);
+        world.run(400);
+        world.cast(0..4, Role::Stalling);
+        lose_a_stretch(&mut world, false);
+        world.run(8_000);
+        assert_none_missed(&world, &[1]);
+    }
+}
+
+/// The sum grows by just what the subscriber is shown after its sums were taken. But that was paid before it came.
+#[test]
+fn an_old_receipt_does_not_make_the_sums_agree() {
+    let mut world = World::new(4, 20);
+    subscribe(&mut world, 0, 1, None);
+    world.submit(0, 1, vec![world.transfer(1, 0, SHOP, 7)]);
+    world.run(5_000);
+    subscribe(&mut world, 1, 2, None);
+    world.run(10_000);
+    assert!(amounts(&world, 2).is_empty());
+
+    let old = Vec::from_iter(events(&world, 1).flat_map(|event| event.bundles.clone()));
+    (world.validators.iter_mut()).for_each(|it| it.stuffing = old.clone());
+    world.submit(0, 1, vec![world.transfer(3, 0, SHOP, 9)]);
+    world.run(500);
+    lose_a_stretch(&mut world, true);
+    world.run(10_000);
+    assert_eq!(amounts(&world, 2), [9, 7]);
+    assert!(events(&world, 2).any(|event| event.gap));
+}
+
+#[test]
+fn an_undecided_sum_disproves_no_gap() {
+    let mut world = with_pruned_feeds();
+    for validator in &mut world.validators {
+        validator.wipe();
+        validator.is_undecided = true;
+    }
+    world.run(10_000);
+    assert!(events(&world, 1).any(|event| event.gap));
+}
+
+#[test]
+fn a_gap_that_is_held_back_goes_with_the_cursor() {
+    let mut world = with_pruned_feeds();
+    lose_a_stretch(&mut world, true);
+    world.run(2_900);
+    world.input(1, Input::Unsubscribe(1));
+    assert!(events(&world, 1).all(|event| !event.gap));
+    let left = cursor(&world, 1);
+    subscribe(&mut world, 0, 2, Some(&left));
+    world.run(500);
+    assert!(events(&world, 2).any(|event| event.gap));
+}
+
+#[test]
+fn one_that_comes_back_with_its_sum_is_told_of_a_gap_only_if_it_missed_a_payment() {
+    for (is_missed, excess) in [(false, 0), (true, 0), (true, 1_000)] {
+        let mut world = with_pruned_feeds();
+        world.input(1, Input::Unsubscribe(1));
+        lose_a_stretch(&mut world, is_missed);
+
+        let left = cursor(&world, 1);
+        let sum = u128::from(OPENING_BALANCE + amounts(&world, 1).iter().sum::<u64>() + excess);
+        subscribe(&mut world, 0, 2, Some(&left));
+        world.input(0, Input::Holds { ticket: 2, sum });
+        world.run(if is_missed { 1_000 } else { 10_000 });
+        assert_eq!(events(&world, 2).any(|event| event.gap), is_missed);
+
+        // Either way the cursor has moved past the loss.
+        world.run(5_000);
+        let left = cursor(&world, 2);
+        subscribe(&mut world, 1, 3, Some(&left));
+        world.run(5_000);
+        assert!(events(&world, 3).all(|event| !event.gap));
+    }
+}
+
+#[test]
+fn sums_cost_one_read_in_three_seconds_at_most_and_none_while_nobody_is_paid() {
+    let reads = |world: &World| {
+        let ids = world.requests().filter_map(|(_, request)| match request {
+            Request::Read(read) => Some(read.id()),
+            _ => None,
+        });
+        BTreeSet::from_iter(ids).len()
+    };
+    let mut world = World::new(4, 20);
+    for ticket in 0..30 {
+        subscribe(&mut world, 1, ticket, None);
+        trade(&mut world, 4);
+    }
+    assert!((1..=4).contains(&reads(&world)), "{}", reads(&world));
+    world.run(15_000);
+    let before = reads(&world);
+    world.run(120_000);
+    assert_eq!(reads(&world), before);
 }
 
 /// No audit can pass, since one is dark and two have lost their feeds. The fourth vouches, and then loses its own.

@@ -78,6 +78,11 @@ pub struct Scripted {
     pub pages_lost_from: u64,
     /// Whether the same goes for all its pages of notices.
     pub loses_notices: bool,
+    /// Whether it flags its answers to reads as undecided.
+    pub is_undecided: bool,
+    /// The order in which it settled transfers, and how far it had come at each read of each incarnation.
+    places: BTreeMap<Slot, u64>,
+    read_places: BTreeMap<(Millis, Digest), u64>,
     incarnation: Millis,
     /// The ends of the incarnations that its feed has outlived.
     former: Vec<Position>,
@@ -123,6 +128,9 @@ impl Scripted {
             stuffing: Vec::new(),
             pages_lost_from: u64::MAX,
             loses_notices: false,
+            is_undecided: false,
+            places: BTreeMap::new(),
+            read_places: BTreeMap::new(),
             incarnation: 0,
             former: Vec::new(),
             installed: 0,
@@ -324,8 +332,11 @@ impl Scripted {
         Reply::Credits(self.sign(lantern_protocol::Credits {
             asked: query.id(),
             numbering: Default::default(),
-            read: None,
-            places: vec![None; query.slots.len()],
+            read: query.roots.iter().find_map(|&root| {
+                let place = *self.read_places.get(&(self.incarnation, root))?;
+                Some(ReadPlace { root, place })
+            }),
+            places: Vec::from_iter(query.slots.iter().map(|it| self.places.get(it).copied())),
         }))
     }
 
@@ -516,6 +527,8 @@ impl Scripted {
                 (account.next, account.balance) = (sequence + 1, account.balance - amount);
                 account.debited += u128::from(amount);
                 self.account(recipient).balance += amount;
+                let place = self.places.len() as u64 + 1;
+                self.places.insert(batch.transfers()[leaf].slot(), place);
             }
         }
         self.feed.push((batch, certificate));
@@ -611,7 +624,7 @@ impl Scripted {
                 next: account.next,
                 credited: account.credited(),
                 debited: account.debited,
-                undecided: false,
+                undecided: self.is_undecided,
             }
         };
         let mut counters: Vec<_> = read.queries.iter().map(count).collect();
@@ -632,6 +645,8 @@ impl Scripted {
             leaves: counters.len() as u32,
             root: read.tree(&counters).root(),
         });
+        let read = (self.incarnation, read_result.statement.root);
+        self.read_places.insert(read, self.places.len() as u64);
         match self.role {
             Role::Refuser => counters[0].credited += 1,
             Role::WrongBatch => counters.clear(),
