@@ -41,6 +41,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Persist before sending, in one place](decisions/one-sync-gate.md) | Every message waits for the log to be synced, and an empty log means recovery. | Holds |
 | [Recovery without timers](decisions/recovery-without-timers.md) | A count ends a doubt, and no wait does. A mass reboot beside many dark validators then needs anchors or an operator. | Holds |
 | [Anchoring the log's head in PostgreSQL](decisions/anchors.md) | A row on another machine confirms the log before a vote leaves, so copies are noticed and a reboot is a restart. | Holds |
+| [Tenures](decisions/tenures.md) | A validator signs its fence and its enrolment, and peers pass that on, so no lost disk forgets either. | Holds |
 | [Paying for locks](decisions/paying-for-locks.md) | Why a long run of transfers needs a stake, and why a receipt holds its whole run. | Holds |
 | [Agreeing on a state without an order](decisions/checkpoint-cuts.md) | Checkpoints without consensus: each signer undoes its last few seconds. | Holds |
 | [Who finishes a stuck transfer](decisions/finishing.md) | Two validators at a time finish everyone's abandoned transfers. | Partly holds |

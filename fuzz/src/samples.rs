@@ -295,6 +295,7 @@ pub fn requests() -> Vec<Request> {
         Request::Endorse(signed(3, checkpoint().claim)),
         Request::Rosters(roster().rank()),
         Request::Ballot(signed(3, roster().roster.ballot(7, Step::Commit))),
+        Request::Tenure(tenure()),
     ];
     requests.extend(entries().into_iter().map(Request::Deliver));
     requests.extend(sealing());
@@ -512,7 +513,7 @@ fn roster() -> ProvedRoster {
     }
 }
 
-fn roster_replies() -> [Reply; 2] {
+fn roster_replies() -> [Reply; 3] {
     let page = RosterPage {
         rosters: vec![roster()],
         rank: Rank::open(2),
@@ -524,7 +525,20 @@ fn roster_replies() -> [Reply; 2] {
     [
         Reply::Rosters(page.into()),
         Reply::RosterReport(empty.expect("zeros are a report"), roster().into()),
+        Reply::Tenures(Tenures {
+            phase: Phase::Voting,
+            held: vec![tenure()],
+        }),
     ]
+}
+
+fn tenure() -> Signed<Tenure> {
+    let tenure = Tenure {
+        attested: 5,
+        since: 7,
+        is_anchored: true,
+    };
+    signed(3, tenure)
 }
 
 fn lane_replies() -> [Reply; 2] {

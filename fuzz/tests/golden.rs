@@ -156,7 +156,7 @@ fn requests_keep_their_bytes() {
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
         WantCheckpoint WantSealed OfferSeal SignedSeal
-        ReportInDoubt LaneRead Lanes Blocked Rosters Ballot);
+        ReportInDoubt LaneRead Lanes Blocked Rosters Ballot Tenure);
     pin_kinds(
         WIRE,
         "requests",
@@ -192,7 +192,7 @@ fn replies_keep_their_bytes() {
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell
-        Rosters RosterReport);
+        Rosters RosterReport Tenures);
     pin_kinds(
         WIRE,
         "replies",
@@ -250,6 +250,7 @@ fn envelopes_keep_their_bytes() {
 fn records_keep_their_bytes() {
     let proofs = requests().filter_map(|request| match request {
         Request::Proofs(proofs) => Some(Record::Proofs(proofs)),
+        Request::Tenure(signed) => Some(Record::Tenures(vec![signed])),
         Request::Ballot(signed) => Some(Record::Ballot(signed.statement)),
         _ => None,
     });
@@ -285,7 +286,7 @@ fn records_keep_their_bytes() {
         Record::Learnt(seal.unwrap().into()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures);
     pin_kinds(
         STORE,
         "records",

@@ -299,8 +299,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Fixed |
 | [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | Fixed |
-| [Z401](Z401-a-reporter-forgets-a-successor.md) |  | A peer that loses its disk forgets a successor | Open |
-| [Z402](Z402-a-key-file-from-before-enrolment.md) |  | A key file from before enrolment runs with no anchor | Open |
+| [Z401](Z401-a-reporter-forgets-a-successor.md) |  | A peer that loses its disk forgets a successor | Fixed |
+| [Z402](Z402-a-key-file-from-before-enrolment.md) |  | A key file from before enrolment runs with no anchor | Fixed |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
 | [Z321](Z321-a-false-dropped-rival-blocks-a-thaw.md) |  | A false report of a dropped rival blocks a thaw | Fixed as found; open for an owner who signs more that it cannot afford |
 | [Z322](Z322-failing-openings-crowd-out-a-deep-one.md) |  | Two staked accounts could keep a deep row's opening out of every batch | Fixed |
@@ -330,6 +330,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Open |
 | [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |
 | [Z461](Z461-bonds-put-by.md) |  | Bonds that liars put by can block rosters for ever | Fixed |
-| [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Open |
-| [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Open |
+| [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
+| [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
+| [Z600](Z600-a-roll-call-just-after-joining.md) |  | A roll call just after joining ends in a panic | Fixed |

@@ -29,7 +29,7 @@ Three things were not in the first design.
 
 ## What is left
 
-[Z400](Z400-a-restored-row-and-a-whole-copy.md) and [Z401](Z401-a-reporter-forgets-a-successor.md). And no break shows if the server's memory is taken back while both of the validator's clocks stand still. That is a snapshot of both machines.
+[Z400](Z400-a-restored-row-and-a-whole-copy.md). [Z401](Z401-a-reporter-forgets-a-successor.md) has since been fixed. And no break shows if the server's memory is taken back while both of the validator's clocks stand still. That is a snapshot of both machines.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Z462: Five restores of an anchor look like a twin
 
-> 2027-01-08, `30e74f8b`. **Open.**
+> 2027-01-08, `30e74f8b`. **Fixed.**
 
 ## How it showed
 
@@ -9,11 +9,15 @@ Its anchor was mostly down or slow, and was restored five more times before the 
 
 The simulator then panicked, because it judged a validator that was not running. It now reports that as a violation.
 
-## Why it is open
+## The fix
 
-It could ignore a row that goes back, but one backup may be newer than the last. It could watch on after giving way, but then a twin would take over whenever the first process restarts.
-Giving way is safe and raises an alert, and a restart ends it.
+A live holder either touches the head that the row has, or moves it to one that the watcher's log lacks. So a change to another head of the watcher's own past no longer counts as life. It still delays the claim.
+
+## What is left
+
+Five restores to heads that the watcher's log cannot place, each within 3 s of the last as it sees them, still make it give way. Those are heads of another process, or of a claim that it has pruned.
+To a watcher on an empty disk, they look like a live twin whose database keeps failing over. Giving way is safe and raises an alert, and a restart ends it.
 
 ## Tests
 
-`a_row_that_is_restored_again_and_again…`, in `traps/anchors.rs`, is expected to fail. It first shows that a restart is enough.
+`a_row_that_is_restored_again_and_again…`, in `traps/anchors.rs`, and a planted bug. Its first form had come to pass by chance once tenures were logged, so it is now also played after pruning.

@@ -1,6 +1,6 @@
 # Z463: After half a takeover, a validator neither votes nor recovers
 
-> 2027-01-08, `30e74f8b`. **Open.**
+> 2027-01-08, `30e74f8b`. **Fixed.**
 
 ## How it showed
 
@@ -11,12 +11,16 @@ That left six voters, one too few for a payment or a recovery. Validator 0 misse
 With four away of ten, no payment is promised until an operator runs `lantern trust`. The simulator's operators did not, since they do not count a validator in 2's state as away.
 In a trial where they vouched for 0, the seed passed. That change was not kept, since it could hide this bug.
 
-## Why it is open
+## The cause
 
 `f` objectors may all lie, so they must not begin a recovery by themselves. And one may be honest, so they cannot be ignored.
-An objection that carried the standby's signed fence would prove itself. That needs the new messages of [Z401](Z401-a-reporter-forgets-a-successor.md).
+
+## The fix
+
+A standby asks a peer for its fence only once that peer has logged its signed [tenure](../decisions/tenures.md). So an honest objector has proof. A process that has long waited for consent recovers on that proof, if `2f + 1` peers have answered.
+
+A standby on `8cf3c353`, or one that has not heard of the enrolment, leaves no proof. `lantern recover` still ends that wait.
 
 ## Tests
 
-`a_process_whose_successor_reached_few_peers…`, in `traps/takeovers.rs`, is expected to fail. Of seven, two object and one is dark.
-`a_declared_recovery_ends_a_split_roll_call` shows the remedy.
+`a_process_whose_successor_reached_few_peers…`, in `traps/takeovers.rs`, and a planted bug. Of seven, two object and one is dark.

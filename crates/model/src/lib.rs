@@ -12,6 +12,7 @@
 //! - [`lanes`] has openings, closed rows and thawing, with recovery.
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
 //! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
+//! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
@@ -33,6 +34,7 @@ pub mod rosters;
 pub mod seals;
 pub mod send_log;
 pub mod takeover;
+pub mod tenure;
 
 use stateright::{Checker as _, HasDiscoveries, Model};
 use std::{fmt::Debug, hash::Hash};
@@ -85,6 +87,7 @@ impl Searchable for rosters::Scenario {}
 impl Searchable for send_log::Scenario {}
 impl Searchable for credits::Scenario {}
 impl Searchable for takeover::Scenario {}
+impl Searchable for tenure::Scenario {}
 
 /// Visits every reachable state of `model`, breadth first. Stops once `property` fails, or else any.
 pub fn explore(model: impl Searchable, property: Option<&'static str>) -> Outcome {

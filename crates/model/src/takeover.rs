@@ -19,7 +19,7 @@ pub struct Scenario {
     pub size: usize,
     /// How many of them lie.
     pub liars: usize,
-    /// How many times an honest peer may lose its disk, and not hear from the successor again.
+    /// How many times an honest peer may forget a successor, as on an older build. [`crate::tenure`] shows that no other does.
     pub disks: usize,
     /// How many fences may be taken.
     pub fences: Time,

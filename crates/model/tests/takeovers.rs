@@ -3,7 +3,10 @@
 mod common;
 
 use common::{breaks, holds};
-use lantern_model::takeover::{Flaw::*, *};
+use lantern_model::{
+    takeover::{Flaw::*, *},
+    tenure,
+};
 
 fn beside_f_liars(size: usize) -> Scenario {
     Scenario {
@@ -69,4 +72,40 @@ fn a_whole_copy_leaves_no_trace() {
         },
         NO_STALE_VOTE,
     );
+}
+
+fn told(size: usize, has_fence: bool, flaw: Option<tenure::Flaw>) -> tenure::Scenario {
+    tenure::Scenario {
+        size,
+        disks: if size < 6 { 3 } else { 2 },
+        has_fence,
+        flaw,
+    }
+}
+
+#[test]
+fn no_lost_disk_forgets_a_tenure() {
+    for size in 4..=7 {
+        for has_fence in [false, true] {
+            holds(&format!("{size} validators"), told(size, has_fence, None));
+        }
+    }
+}
+
+#[test]
+fn each_rule_of_tenures_is_needed() {
+    use tenure::{Flaw::*, *};
+    for (size, has_fence, flaw, property) in [
+        (7, true, NotPassedOn, NO_ROLL_CALL_MISSES_IT),
+        (7, false, NotPassedOn, NO_RECOVERY_MISSES_IT),
+        (7, true, AnswersLast, NO_ROLL_CALL_MISSES_IT),
+        (6, true, FewAnswers, NO_ROLL_CALL_MISSES_IT),
+        (5, false, CountsRecovering, NO_RECOVERY_MISSES_IT),
+    ] {
+        breaks(
+            &format!("{flaw:?}"),
+            told(size, has_fence, Some(flaw)),
+            property,
+        );
+    }
 }

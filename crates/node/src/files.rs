@@ -114,10 +114,14 @@ pub(crate) fn declare_unanchored(config: &Config, store: &Store) -> Result<(), E
 }
 
 fn declare(config: &Config, store: &Store, records: &[Record]) -> Result<(), Error> {
-    match (records.iter()).try_for_each(|one| record(store, one).map(drop)) {
+    let append = || (records.iter()).try_for_each(|one| record(store, one).map(drop));
+    match append() {
         // We cannot append the record. An operator might later repair the store by hand, and it
         // would then be trusted although it is old. So wipe it, which also leads to recovery.
-        Err(lantern_store::Error::Damaged { .. }) => restore::wipe(config, store),
+        Err(lantern_store::Error::Damaged { .. }) => {
+            restore::wipe(config, store)?;
+            Ok(append()?)
+        }
         outcome => Ok(outcome?),
     }
 }

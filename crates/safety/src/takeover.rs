@@ -12,10 +12,11 @@
 //!
 //! Suppose that a successor has recovered and voted. By 3, it held the row from its fence until `2f + 1` peers had logged that.
 //! So any fence of the replaced process that counts is earlier, and it gets the row back only afterwards, by a break. It then hears
-//! from all but `f` of its peers, and so from `f + 1` of those reporters. One is honest, and refuses. A reporter that has forgotten
-//! its disk counts among the `f`, until it has followed the successor's feed. Then it holds a signed position: see `old_disk.rs`.
+//! from all but `f` of its peers, and so from `f + 1` of those reporters. One is honest, and refuses. A peer that loses its
+//! disk learns of the fence again, since the successor has signed it: see `tenure.rs`.
 //!
 //! A refusal proves nothing, so a liar's counts only as silence. Those of `f + 1` peers include an honest one, and begin a recovery.
+//! So do fewer, with the successor's signature, but only as a last resort: a recovery needs more peers than a roll call does.
 //! A peer need not vote in order to answer, and a payment needs as many peers. So a roll call holds up no payment for long.
 //!
 //! A successor on an exact clone of the disk takes no fence, and so leaves no such trace. It cannot be told from a reboot.
@@ -105,7 +106,31 @@ impl Safety {
     /// `peer` says that it knows of a successor. Returns whether that began a recovery, as [`Self::check_for_old_disk`] does.
     pub fn note_successor(&mut self, now: WallTime, peer: ValidatorId) -> bool {
         self.takeovers.objectors.insert(peer);
+        if self.rival_tenure().is_none() {
+            // It may hold the proof.
+            self.tenancy.forget_answer(peer);
+        }
         let is_replaced = self.takeovers.objectors.len() > self.network.faults();
+        if is_replaced {
+            self.takeovers.objectors.clear();
+            self.begin_recovery(now, crate::recovery::Loss::Possible);
+        }
+        is_replaced
+    }
+
+    /// It has long waited in vain for consent. Begins a recovery if a successor is proved, and enough peers for one have answered.
+    /// Returns whether it did.
+    pub fn give_up_on_consent(&mut self, now: WallTime) -> bool {
+        let Takeovers {
+            roll_call,
+            objectors,
+            ..
+        } = &self.takeovers;
+        let consents = (roll_call.as_ref()).map_or(self.peers_reported(), BTreeSet::len);
+        let proof = self.rival_tenure().zip(self.successors_from());
+        let is_replaced = self.fence_to_request().is_none()
+            && proof.is_some_and(|(rival, from)| rival.since >= from.0)
+            && consents + objectors.len() > 2 * self.network.faults();
         if is_replaced {
             self.takeovers.objectors.clear();
             self.begin_recovery(now, crate::recovery::Loss::Possible);

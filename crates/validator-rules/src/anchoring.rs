@@ -126,13 +126,14 @@ impl Anchoring {
             return step;
         }
         self.quarantine = None;
-        self.standing = self.standing.max(restore.replay.judge(row.head()));
+        let shown = restore.replay.judge(row.head());
+        self.standing = self.standing.max(shown);
 
         if row == Row::Left {
             Step::Left
         } else if self.standing == Standing::Whole {
             Step::Ask(0, Some(self.swap_to_end(restore, row)))
-        } else if row == Row::Empty || self.has_stood_still(row) {
+        } else if row == Row::Empty || self.has_stood_still(row, shown) {
             self.claim(restore, row)
         } else if self.changes >= LIVE_LOOKS {
             Step::Yield
@@ -149,9 +150,11 @@ impl Anchoring {
         }
     }
 
-    fn has_stood_still(&mut self, row: Row) -> bool {
+    fn has_stood_still(&mut self, row: Row, shown: Standing) -> bool {
         match self.watched.replace(row) {
             Some(before) if before == row => self.still += 1,
+            // A live holder touches its own head, or moves to one that we lack. It takes a restore to move along our own past.
+            Some(before) if shown != Standing::Old && before.head() != row.head() => self.still = 0,
             Some(_) => (self.still, self.changes) = (0, self.changes + 1),
             None => {}
         }

@@ -53,6 +53,8 @@ pub enum Event {
     Recovering,
     /// It doubts its disk, and so do peers, or too few have reported for long.
     DoubtLasts,
+    /// A peer has shown that its key is enrolled in an anchor, and it has none. It will not vote.
+    Barred,
     /// It raised its fence for a peer.
     Fenced,
     /// It refused a peer's report, which had a lock that no honest validator can hold.

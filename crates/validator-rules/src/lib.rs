@@ -107,6 +107,7 @@ pub struct Validator {
     rejoin: Rejoin,
     reporter: Reporter,
     roll_call: RollCall,
+    telling: rejoin::Telling,
     /// Whether its load followed a break in the hold on the anchor, so that another process may have run before it.
     follows_break: bool,
     checkpoints: Checkpoints,
@@ -177,6 +178,7 @@ impl Validator {
             rejoin: Rejoin::new(&replica, &mut net),
             reporter: Reporter::new(validators),
             roll_call: RollCall::default(),
+            telling: rejoin::Telling::default(),
             follows_break,
             checkpoints: Checkpoints::new(&replica),
             sealer: Sealer::default(),
@@ -197,6 +199,7 @@ impl Validator {
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
         self.sealer.tick(replica, net, follower);
+        self.telling.tick(replica, net);
         self.rejoin.tick(replica, net, follower);
         self.roll_call.tick(replica, net);
         self.rostering.tick(replica, net);
@@ -259,11 +262,19 @@ impl Validator {
             Reply::Export(page) => {
                 checkpoints.on_export(replica, net, &mut self.room, peer, id, page)
             }
+            Reply::Tenures(tenures) if self.telling.awaits(peer, id) => {
+                self.telling.on_answer(replica, peer, Ok(tenures))
+            }
+            Reply::Rejected(reason) if self.telling.awaits(peer, id) => {
+                self.telling.on_answer(replica, peer, Err(reason))
+            }
             Reply::Report(report) if self.roll_call.awaits(id) => {
-                self.roll_call.on_report(replica, peer, &report)
+                self.roll_call.on_report(replica, peer, &report);
+                self.rejoin.on_roll_call_answer(replica, net)
             }
             Reply::Rejected(reason) if self.roll_call.awaits(id) => {
-                self.roll_call.on_refusal(replica, peer, reason)
+                self.roll_call.on_refusal(replica, peer, reason);
+                self.rejoin.on_roll_call_answer(replica, net)
             }
             Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
             Reply::RosterReport(report, latest) => {

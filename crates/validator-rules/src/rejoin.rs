@@ -10,12 +10,15 @@
 //! - We never name a spell again once we have voted. A peer's spell counts only for a roll call that began before we asked for it.
 //! - Our own fence is taken from our own clock, and counts only once an honest peer has shown that the clock was not slow.
 //! - We join only once enough peers have told the time that the rules' own cannot run ahead (`replica/clocks.rs`).
+//! - We join only once our tenure is lodged with enough peers, and not even on an operator's word if we are barred.
 
 mod reporter;
 mod roll_call;
+mod telling;
 
 pub(super) use reporter::{ReportRequest, Reporter};
 pub(super) use roll_call::RollCall;
+pub(super) use telling::Telling;
 
 use crate::{
     event::Event,
@@ -211,6 +214,13 @@ impl Rejoin {
         }
     }
 
+    /// An answer to a roll call may have begun a recovery. No earlier question may outlast that, even until the reload.
+    pub fn on_roll_call_answer(&mut self, replica: &Replica, net: &mut Net) {
+        if !replica.is_voting() {
+            self.on_exposed(replica, net, false);
+        }
+    }
+
     pub fn on_refusal(
         &mut self,
         replica: &mut Replica,
@@ -398,16 +408,21 @@ impl Rejoin {
 
         if is_fence_confirmed && replica.is_clock_limited() {
             let has_fenced = replica.safety().fence_to_request().is_some();
-            replica.try_join();
+            if replica.safety().is_tenure_lodged() {
+                replica.try_join();
+            }
             if has_fenced && replica.is_voting() {
                 // We may have forgotten the fences of our peers' successors. The positions that those have signed make up for that.
                 replica.log_cursors(follower.cursors());
             }
-            if has_asked_for(replica, TRUSTED_DISK_WAIT) {
+            if has_asked_for(replica, TRUSTED_DISK_WAIT) && !replica.safety().is_barred() {
                 replica.count_itself();
             }
         }
         self.watch_for_stall(replica);
+        if self.is_stalled(replica) && replica.give_up_on_consent() {
+            self.on_exposed(replica, net, false);
+        }
     }
 
     /// A report that is still on its way may yet show that our disk is old.
@@ -446,9 +461,10 @@ impl Rejoin {
 
     /// Whether we have caught up with some peers, and have since waited in vain for the rest.
     pub fn is_stalled(&self, replica: &Replica) -> bool {
-        let timeout = Duration(replica.network().parameters().cut_lag());
-        let has_waited = |since| replica.now().steady >= since + timeout;
-        !replica.is_voting() && self.some_reported_at.is_some_and(has_waited)
+        !replica.is_voting()
+            && self
+                .some_reported_at
+                .is_some_and(|since| is_long_ago(replica, since))
     }
 }
 
@@ -467,7 +483,9 @@ impl Progress {
                 id,
                 ask_at,
             } => {
-                let is_time = question.fence().is_none() || has_asked_for(replica, Duration::ZERO);
+                let is_time = question.fence().is_none()
+                    || (has_asked_for(replica, Duration::ZERO)
+                        && replica.safety().may_ask_to_fence(peer));
                 if now >= *ask_at && is_time && !net.is_unread(peer, *id) {
                     *ask_at = now + REPORT_TIMEOUT;
                     replica.log_own_fence();
@@ -507,6 +525,11 @@ impl Progress {
             Self::Complete { .. } | Self::Suspecting { .. } => {}
         }
     }
+}
+
+/// Whether peers that were asked at that time, and can answer, would have done so.
+fn is_long_ago(replica: &Replica, time: Instant) -> bool {
+    replica.now().steady >= time + Duration(replica.network().parameters().cut_lag())
 }
 
 /// Whether a peer that doubts its disk may answer.

@@ -6,7 +6,7 @@ use crate::{
 };
 use lantern_protocol::{
     Entry, Read, Slot, ValidatorId,
-    wire::{ASK_SPELL, Phase, Purpose, Reply, Request, RequestError},
+    wire::{ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
 
@@ -35,7 +35,7 @@ impl Validator {
         let is_ready = match (purpose, request) {
             (Purpose::Link, _) => true,
             // What these carry proves itself.
-            (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_)) => true,
+            (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_) | R::Tenure(_)) => true,
             (_, R::WantSealed(_) | R::OfferSeal(_) | R::SignedSeal(_)) => true,
             (_, R::Deliver(Entry::Seal(_))) if peer.is_some() => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
@@ -162,6 +162,9 @@ impl Validator {
                 let spell = self.rejoin.spell(replica).ok_or(RequestError::NotKept)?;
                 net.reply(replica, to, Reply::Spell(spell));
             }
+            Request::Blob(ASK_TENURES) if peer.is_some() => {
+                net.reply(replica, to, Reply::Tenures(replica.safety().tenures()));
+            }
             Request::Blob(name) => {
                 net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))
             }
@@ -187,6 +190,7 @@ impl Validator {
                 let fence = Some(Fence::InDoubt(WallTime(through)));
                 self.on_report_request(to, peer, fence, after, None)?;
             }
+            Request::Tenure(tenure) => self.reporter.on_tenure(replica, net, to, peer, tenure)?,
             Request::Finish(signed) => {
                 let holder = peer.ok_or(RequestError::Forbidden)?;
                 self.finisher.on_handed_over(replica, net, holder, &signed);

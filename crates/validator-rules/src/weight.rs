@@ -23,6 +23,7 @@ pub fn record_weight(record: &Record) -> u64 {
         | Record::Anchor(_)
         | Record::Unanchored
         | Record::Asked(_)
+        | Record::Tenures(_)
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)

@@ -361,7 +361,6 @@ async fn a_rewritten_row_and_a_new_server_each_have_peers_asked() {
 
 /// Bug Z402.
 #[tokio::test]
-#[should_panic(expected = "a second receipt")]
 async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() {
     let (mut cluster, _postgres) = anchored().await;
     cluster.kill(&[0]);
@@ -370,7 +369,15 @@ async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() 
     std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
     lantern_net::KeyFile::set_anchor(&cluster.path(TWIN, "validator.key"), None).unwrap();
     cluster.name_anchor(TWIN, None);
-    cluster.restart(&[TWIN]).await;
+    cluster.start(TWIN, "");
+    let is_barred = |it: &Cluster| {
+        it.log(TWIN)
+            .contains("peers show that this key is enrolled")
+    };
+    eventually("its voting or finding out", async || {
+        (is_barred(&cluster) || cluster.get(TWIN, "/ready").await.is_some()).then_some(())
+    })
+    .await;
 
     let [run, rival] = [5, 6].map(|amount| cluster.run(2, 0..1, amount));
     cluster.kill(&[LIAR]);
@@ -378,9 +385,16 @@ async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() 
     eventually("a receipt", async || cluster.receipt([0, 1], &run).await).await;
     cluster.kill(&[0, 1]);
     cluster.dial(TWIN);
-    assert_ne!(
-        cluster.refusals(0, &rival).await,
-        [],
+    assert_eq!(
+        cluster.ask(0, Request::Vote(batch(&rival))).await,
+        Some(Reply::Rejected(RequestError::NotReady)),
         "a vote for a second receipt"
     );
+
+    // This very key file can leave the anchor. It then makes up for the other's vote.
+    cluster.kill(&[TWIN]);
+    cluster.succeeds(TWIN, "anchor leave --lost", "has left");
+    cluster.signal(2, Signal::CONT);
+    cluster.restart(&[1, LIAR, TWIN]).await;
+    assert_ne!(cluster.refusals(0, &rival).await, []);
 }

@@ -8,7 +8,10 @@ use lantern_net::{Acceptor, Frame};
 use lantern_protocol::{
     Address, Certificate, Entry, InclusionBuilder, Nonce, Position, Query, Receipt, Reference,
     SignedTransfer, Transfer, UndecidedPage, ValidatorId, Verify as _, Vote, decode,
-    wire::{Phase, Reply, ReplyFrame, Report, ReportedLock, Request, RequestFrame, VoteRefusal},
+    wire::{
+        ASK_TENURES, Phase, Reply, ReplyFrame, Report, ReportedLock, Request, RequestError,
+        RequestFrame, VoteRefusal,
+    },
 };
 use std::{fs, process::Command};
 use tokio::net::TcpStream;
@@ -47,7 +50,7 @@ fn decoy(cluster: &Cluster, sequence: u64, nth: u64) -> SignedTransfer {
 }
 
 /// Takes the liar's place. Of every three reports, one has a lock that is too deep and one promises more for ever.
-/// It answers nothing else.
+/// It passes for a build that knows of no tenures, and answers nothing else.
 fn lie_to_recoveries(cluster: &Cluster) {
     let decoys = |sequence| ReportedLock {
         conflicting: Some(decoy(cluster, sequence, 2)),
@@ -84,13 +87,13 @@ async fn answer_in_turn(socket: TcpStream, reports: [Report; 3]) -> Option<()> {
     let mut reports = reports.into_iter().cycle();
     loop {
         let RequestFrame { id, request } = decode(&connection.reader.next().await.ok()?).ok()?;
-        if let Request::Report { .. } = request {
-            let answer = ReplyFrame {
-                id,
-                reply: Reply::Report(reports.next()?.into()),
-            };
-            connection.writer.write(&[Frame::new(&answer)]).await.ok()?;
-        }
+        let reply = match request {
+            Request::Report { .. } => Reply::Report(reports.next()?.into()),
+            Request::Blob(ASK_TENURES) => Reply::Rejected(RequestError::NotKept),
+            _ => continue,
+        };
+        let answer = ReplyFrame { id, reply };
+        connection.writer.write(&[Frame::new(&answer)]).await.ok()?;
     }
 }
 

@@ -29,7 +29,7 @@ impl Request {
             | Self::SignedSeal(_)
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
             Self::AwaitParts(_) | Self::Unseen(_) => 5,
-            Self::Rosters(_) | Self::Ballot(_) => 5,
+            Self::Rosters(_) | Self::Ballot(_) | Self::Tenure(_) => 5,
             Self::Coverage | Self::Compact(_) => 5,
             _ => super::VERSIONS.writes,
         }
@@ -90,6 +90,7 @@ impl Request {
             | Self::OfferSeal(_)
             | Self::SignedSeal(_)
             | Self::Ballot(_)
+            | Self::Tenure(_)
             | Self::Propose(_)
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status

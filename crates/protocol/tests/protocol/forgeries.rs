@@ -263,6 +263,7 @@ const REQUESTS: &[Sample<Request>] = &[
         through: 7,
         after: None,
     },
+    |forger| Request::Tenure(forger.statement(1, Default::default())),
     |_| Request::Status,
     |_| Request::Checkpoint,
     |_| Request::Blob(Digest::default()),
@@ -428,6 +429,7 @@ const REPLIES: &[Sample<Reply>] = &[
         })
     },
     |_| Reply::Status(status()),
+    |_| Reply::Tenures(BorshDeserialize::deserialize(&mut [0; 8].as_slice()).unwrap()),
     |_| Reply::Spell(lantern_protocol::wire::Spell(7)),
     |_| Reply::Timing(Default::default()),
     |_| Reply::ReadWaiting(vec![1]),
@@ -523,7 +525,7 @@ fn signatures_in_request(request: &Request) -> usize {
             RelayPayload::Reply(answer) => 1 + signatures_in_reply(&answer.reply),
         },
         Request::Propose(_) | Request::Endorse(_) | Request::Ballot(_) => 1,
-        Request::WantCheckpoint(_) | Request::SignedSeal(_) => 1,
+        Request::WantCheckpoint(_) | Request::SignedSeal(_) | Request::Tenure(_) => 1,
         Request::WantSealed(_) | Request::OfferSeal(_) => 0,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,
@@ -558,6 +560,8 @@ fn signatures_in_reply(reply: &Reply) -> usize {
     let in_checkpoint = |checkpoint: &Checkpoint| checkpoint.signatures.len();
     match reply {
         Reply::Coverage(_) => 0,
+        // The rules verify those that are news: see `traps/tenures.rs` in the simulator.
+        Reply::Tenures(_) => 0,
         Reply::Vote { refusals, .. } => {
             1 + refusals
                 .iter()

@@ -101,7 +101,22 @@ impl Cluster {
 
     /// Whether a validator, or the one whose twin this is, has an anchor.
     pub fn is_anchored(&self, validator: Party) -> bool {
-        self.anchors.contains_key(&self.host(validator).id)
+        let host = self.host(validator);
+        self.anchors.contains_key(&host.id) && !host.shuns_anchor
+    }
+
+    /// Gives a stopped process a key file and settings from before enrolment.
+    pub fn forget_anchor(&mut self, validator: Party) {
+        self.host_mut(validator).shuns_anchor = true;
+    }
+
+    /// Stops a validator, and does as `lantern anchor leave --lost` does.
+    pub fn leave_anchor(&mut self, validator: Party) {
+        self.roll_back(validator, self.disk(validator).clone(), true);
+        self.forget_anchor(validator);
+        let disk = &mut self.host_mut(validator).disk;
+        disk.append(&Record::Unanchored);
+        disk.sync(disk.end());
     }
 
     pub(crate) fn has_anchors(&self) -> bool {

@@ -433,8 +433,12 @@ fn a_recovery_gets_no_report_from_a_peer_whose_anchor_is_down() {
 
 /// Bug Z462.
 #[test]
-#[should_panic(expected = "it gave way to nobody")]
 fn a_row_that_is_restored_again_and_again_is_not_taken_for_a_twins() {
+    restore_again_and_again(|_| {});
+    restore_again_and_again(|cluster| prune(cluster, HONEST, 2));
+}
+
+fn restore_again_and_again(meanwhile: fn(&mut Cluster)) {
     let mut cluster = anchored();
     let backups = [(); 8].map(|()| {
         let row = cluster.anchor_row(0);
@@ -443,6 +447,7 @@ fn a_row_that_is_restored_again_and_again_is_not_taken_for_a_twins() {
         row
     });
     bob_pays(&mut cluster, HONEST);
+    meanwhile(&mut cluster);
     for row in backups {
         cluster.set_anchor_row(0, row);
         cluster.run(2_000);

@@ -3,7 +3,7 @@
 use super::{review::answer_as_liar, *};
 use lantern_protocol::{
     Entry, MAX_RUN, Nonce, Position, Query, Shortfall,
-    wire::{Reply, Report, ReportedLock, Request, VoteRefusal},
+    wire::{ASK_TENURES, Reply, Report, ReportedLock, Request, RequestError, VoteRefusal},
 };
 use lantern_validator_rules::Disk;
 use std::ops::Range;
@@ -72,6 +72,10 @@ fn lie(cluster: &mut Cluster, victim: ValidatorId, held: &[ReportedLock]) {
         more: false,
         yours: None,
     };
+    // It passes for an older build, which knows of no tenures.
+    answer_as_liar(cluster, victim, |request| {
+        (request == Request::Blob(ASK_TENURES)).then_some(Reply::Rejected(RequestError::NotKept))
+    });
     answer_as_liar(cluster, victim, |request| {
         matches!(request, Request::Report { .. }).then(|| Reply::Report(report.clone().into()))
     });

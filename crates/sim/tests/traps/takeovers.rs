@@ -294,7 +294,6 @@ fn wake_after_a_copy(prepare: fn(&mut Cluster, Party)) {
 
 /// Bug Z401. Of seven, 5 and 6 lie, 4 gave the standby no report, and 3 has forgotten that it did.
 #[test]
-#[should_panic(expected = "a second vote")]
 fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
     let mut cluster = Cluster::anchored(founding);
@@ -312,6 +311,38 @@ fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
     [5, 6]
         .into_iter()
         .for_each(|liar| hide_successors(&mut cluster, liar));
+    sleeper.wakes(&mut cluster, standby, &[3, 4, 5, 6]);
+    refuses_the_rival(&mut cluster, 10_000);
+}
+
+/// The same, but 3 reports first, and has recovered before anyone else hears of the standby.
+#[test]
+fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
+    let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
+    let mut cluster = Cluster::anchored(founding);
+    cluster.run(10_000);
+    let sleeper = Sleeper::new(&mut cluster);
+    let standby = cluster.add_twin(0);
+    cluster.wipe(standby);
+    cluster.isolate(standby);
+    cluster.mend(standby, 3);
+    cluster.start(standby);
+    assert!(cluster.run_until(60_000, |it| it.count(3, Event::Fenced) > 0));
+    cluster.run(3_000);
+    cluster.isolate(standby);
+    cluster.wipe(3);
+    cluster.start(3);
+    joins(&mut cluster, 3);
+
+    for peer in [1, 2, 3, 5, 6] {
+        cluster.mend(standby, peer);
+    }
+    joins(&mut cluster, standby);
+    cluster.run(100);
+    cluster.isolate(standby);
+    cluster.divert(cluster.client(), standby);
+    assert!(votes_for(&mut cluster, 0, SHOP));
+    (5..7).for_each(|liar| hide_successors(&mut cluster, liar));
     sleeper.wakes(&mut cluster, standby, &[3, 4, 5, 6]);
     refuses_the_rival(&mut cluster, 10_000);
 }
@@ -336,7 +367,6 @@ fn after_half_a_takeover() -> Cluster {
 
 /// Bug Z463.
 #[test]
-#[should_panic(expected = "it neither votes nor recovers")]
 fn a_process_whose_successor_reached_few_peers_votes_again_beside_a_dark_one() {
     let mut cluster = after_half_a_takeover();
     let votes = votes_for(&mut cluster, 0, SHOP);

@@ -4,8 +4,8 @@ use crate::{
     caller::Return, follow::Follower, net::Net, replica::Replica, tuning::rejoin::REPORT_INTERVAL,
 };
 use lantern_protocol::{
-    Slot, ValidatorId,
-    wire::{Reply, RequestError},
+    Signed, Slot, ValidatorId,
+    wire::{Reply, RequestError, Tenure},
 };
 use lantern_safety::{Fence, Instant, WallTime};
 
@@ -25,13 +25,34 @@ pub(crate) struct Reporter {
     /// When each peer may next ask: on its own link, and through a relay. These are apart because any relay can repeat
     /// a relayed message, and could otherwise use up all of that peer's chances.
     may_ask_at: Vec<[Instant; 2]>,
+    /// Likewise, when each may next have a tenure logged.
+    may_tell_at: Vec<[Instant; 2]>,
 }
 
 impl Reporter {
     pub fn new(validators: usize) -> Self {
         Self {
             may_ask_at: vec![[Instant::ZERO; 2]; validators],
+            may_tell_at: vec![[Instant::ZERO; 2]; validators],
         }
+    }
+
+    /// Logs the tenure of the `peer` that sent it, and answers with all that we hold.
+    pub fn on_tenure(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        to: Return,
+        peer: Option<ValidatorId>,
+        tenure: Signed<Tenure>,
+    ) -> Result<(), RequestError> {
+        if peer != Some(tenure.signer) {
+            return Err(RequestError::Forbidden);
+        }
+        take_turn(&mut self.may_tell_at, replica, to, tenure.signer)?;
+        replica.learn_tenure(tenure);
+        net.reply(replica, to, Reply::Tenures(replica.safety().tenures()));
+        Ok(())
     }
 
     /// Answers a request. `awaited_cut` is the time of a cut that we have taken up, and not yet begun on.
@@ -50,14 +71,7 @@ impl Reporter {
             after,
             successors_from,
         } = request;
-        let now = replica.now().steady;
-
-        let may_ask_at =
-            &mut self.may_ask_at[usize::from(asker)][usize::from(to.relayed.is_some())];
-        if now < *may_ask_at {
-            return Err(RequestError::Busy);
-        }
-        *may_ask_at = now + REPORT_INTERVAL;
+        take_turn(&mut self.may_ask_at, replica, to, asker)?;
 
         // A new fence must not forbid that cut, or any Byzantine validator could end every cut that takes us longer than
         // a batch may. A cut is soon begun on or given up, so a peer that is really recovering waits only seconds.
@@ -87,4 +101,19 @@ impl Reporter {
         net.reply_pending(replica, to, reply);
         Ok(())
     }
+}
+
+fn take_turn(
+    turns: &mut [[Instant; 2]],
+    replica: &Replica,
+    to: Return,
+    asker: ValidatorId,
+) -> Result<(), RequestError> {
+    let now = replica.now().steady;
+    let may_ask_at = &mut turns[usize::from(asker)][usize::from(to.relayed.is_some())];
+    if now < *may_ask_at {
+        return Err(RequestError::Busy);
+    }
+    *may_ask_at = now + REPORT_INTERVAL;
+    Ok(())
 }

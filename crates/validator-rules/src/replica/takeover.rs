@@ -2,7 +2,10 @@
 
 use super::Replica;
 use crate::event::Event;
-use lantern_protocol::{ValidatorId, wire::Report};
+use lantern_protocol::{
+    Signed, ValidatorId,
+    wire::{Report, Tenure, Tenures},
+};
 use lantern_safety::{Fence, Pending};
 
 impl Replica {
@@ -21,6 +24,33 @@ impl Replica {
         self.safety.wal().hold_longer(report)
     }
 
+    pub fn own_tenure(&mut self) -> Option<Signed<Tenure>> {
+        let now = self.is_clock_limited().then_some(self.now.wall);
+        self.safety.own_tenure(now)
+    }
+
+    pub fn learn_tenure(&mut self, signed: Signed<Tenure>) {
+        self.safety.learn_tenure(signed);
+    }
+
+    pub fn take_tenures(
+        &mut self,
+        peer: ValidatorId,
+        asked_under: Option<Tenure>,
+        answer: Tenures,
+    ) -> bool {
+        self.safety.take_tenures(peer, asked_under, answer)
+    }
+
+    pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
+        self.safety.excuse_from_tenures(peer);
+    }
+
+    pub fn give_up_on_consent(&mut self) -> bool {
+        let is_replaced = self.safety.give_up_on_consent(self.own_clock);
+        self.count_if_replaced(is_replaced)
+    }
+
     pub fn begin_roll_call(&mut self) {
         self.safety.begin_roll_call();
     }
@@ -35,6 +65,10 @@ impl Replica {
 
     pub fn note_successor(&mut self, peer: ValidatorId) -> bool {
         let is_replaced = self.safety.note_successor(self.own_clock, peer);
+        self.count_if_replaced(is_replaced)
+    }
+
+    fn count_if_replaced(&mut self, is_replaced: bool) -> bool {
         if is_replaced {
             self.count(Event::OldDisk);
             self.count(Event::Recovering);

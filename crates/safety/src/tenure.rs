@@ -1,0 +1,242 @@
+//! Tenures: what peers pass on about each key, so that no lost disk forgets a successor or an enrolment (invariant 10, P10).
+//!
+//! A [`Tenure`] is a process's signed word that it has the key from some fence on, with an anchor or without. Only its own
+//! validator can sign one, so it can be taken from anybody. Each validator logs the greatest that it has seen of every key.
+//!
+//! 1. A process signs one for each fence, and at its first start with an anchor. While it has a fence, it signs again whenever it
+//!    is shown a greater one in its name.
+//! 2. It *tells* its peers. Each logs the tenure, and answers with all that it holds. An answer stops counting when its sender is
+//!    found to have begun another tenure, since that may be on an empty disk.
+//! 3. It joins on a fence only with answers from `2f + 1` peers whose disks it may rely on, as it would for their locks. If its key
+//!    has ever had an anchor, it joins at all only with answers from `n - f - 1` that do not recover.
+//! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
+//!    operator's word that the key has left lifts that. The next tenure passes that word on, and joining uses it up.
+//!
+//! # Why that is safe
+//!
+//! Let a process have joined with a tenure, and let one of the `n - f - 1` peers that answered lose its disk, at any time after
+//! answering. That peer then hears from `2f + 1` others. If the process is one, it learns the tenure. If not, `f + 1` are among
+//! those that answered, and one is honest. Had that one answered the process later, it would have shown the peer's new tenure, and
+//! the peer would have been told again. So it had the tenure already, by induction on the order in which recoveries end.
+//!
+//! So every honest one of the `n - f - 1` knows of it whenever its disk is relied on. They share `f + 1` with any later recovery, which
+//! bars a key file from before enrolment. With a fence there are `2f + 1`, who share as many with a roll call (`takeover.rs`).
+
+use crate::{Record, Safety, WallTime};
+use lantern_protocol::{
+    Signed, ValidatorId, Verify,
+    wire::{Phase, Tenure, Tenures},
+};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+pub(crate) struct Tenancy {
+    /// The greatest tenure of each peer, and the last that this log signed.
+    known: BTreeMap<ValidatorId, Signed<Tenure>>,
+    /// The greatest that peers have shown in our name.
+    shown: Option<Tenure>,
+    /// The fence for which this process signed its own.
+    signed_for: Option<WallTime>,
+    /// Whether it signed that before peers had told the time, and so must sign again.
+    is_undated: bool,
+    /// The peers that hold ours, each with the phase in which it said so.
+    told: BTreeMap<ValidatorId, Phase>,
+    /// Whether an operator has freed the key from its anchor since this log last joined.
+    pub has_left: bool,
+}
+
+impl Tenancy {
+    pub fn replay(&mut self, tenures: Vec<Signed<Tenure>>) {
+        (self.known).extend(tenures.into_iter().map(|signed| (signed.signer, signed)));
+    }
+
+    /// Has `peer` asked again.
+    pub fn forget_answer(&mut self, peer: ValidatorId) {
+        self.told.remove(&peer);
+    }
+}
+
+/// Its own tenure.
+impl Safety {
+    /// The greatest that it has logged for `validator`.
+    pub fn tenure_of(&self, validator: ValidatorId) -> Option<Tenure> {
+        (self.tenancy.known.get(&validator)).map(|signed| signed.statement)
+    }
+
+    /// One that another process signed with our key, and that outranks this log's.
+    pub(crate) fn rival_tenure(&self) -> Option<Tenure> {
+        (self.tenancy.shown).filter(|&shown| Some(shown) > self.tenure_of(self.me))
+    }
+
+    fn greatest_tenure(&self) -> Tenure {
+        (self.tenancy.shown.max(self.tenure_of(self.me))).unwrap_or_default()
+    }
+
+    /// Whether its key is enrolled in an anchor that it runs without.
+    pub fn is_barred(&self) -> bool {
+        self.greatest_tenure().is_anchored && !self.wal.is_anchored() && !self.tenancy.has_left
+    }
+
+    /// Whether its last tenure no longer describes it.
+    fn needs_tenure(&self) -> bool {
+        match self.fence_to_request() {
+            None => {
+                self.wal.is_anchored() && !self.tenure_of(self.me).is_some_and(|it| it.is_anchored)
+            }
+            fence => self.tenancy.signed_for != fence || self.rival_tenure().is_some(),
+        }
+    }
+
+    /// The tenure to tell peers of, once the log is durable. It is signed now, if need be. There is a time `now` once peers' clocks limit ours.
+    pub fn own_tenure(&mut self, now: Option<WallTime>) -> Option<Signed<Tenure>> {
+        if self.needs_tenure() || (self.tenancy.is_undated && now.is_some()) {
+            let (fence, last) = (self.fence_to_request(), self.greatest_tenure());
+            let is_anchored = self.wal.is_anchored();
+            // A liar could keep one from a fast clock, and pass it off as a successor's later. A standby that reaches too few
+            // peers to tell signs one with no date, which any later process's outranks.
+            let may_sign = match now {
+                Some(now) => fence <= Some(now + self.max_skew()),
+                None => is_anchored && fence.is_some() && last.attested > 0,
+            };
+            if self.is_barred() || !may_sign {
+                return None;
+            }
+            self.tenancy.is_undated = now.is_none();
+            let tenure = Tenure {
+                attested: match is_anchored || self.tenancy.has_left {
+                    true => now
+                        .unwrap_or_default()
+                        .0
+                        .max(last.attested.saturating_add(1)),
+                    false => last.attested,
+                },
+                since: match fence {
+                    Some(fence) => fence.0.max(last.since.saturating_add(1)),
+                    None => self.takeovers.asked.get(&self.me)?.0,
+                },
+                is_anchored,
+            };
+            self.tenancy.signed_for = fence;
+            self.tenancy.told.clear();
+            self.log_tenure(self.sign(tenure));
+        }
+        self.tenancy.known.get(&self.me).cloned()
+    }
+
+    /// Whether `peer` holds its present tenure, or runs a build that knows of none.
+    pub fn has_told(&self, peer: ValidatorId) -> bool {
+        !self.needs_tenure() && self.tenancy.told.contains_key(&peer)
+    }
+
+    /// Whether `peer` may be asked for its fence. One that could stop an anchored process with that must be able to prove it.
+    pub fn may_ask_to_fence(&self, peer: ValidatorId) -> bool {
+        self.has_told(peer) || self.greatest_tenure().attested == 0
+    }
+
+    /// Whether it lacks an answer from `peer`, or could use a better one.
+    pub fn wants_tenures_of(&self, peer: ValidatorId) -> bool {
+        let phase = self.has_told(peer).then(|| self.tenancy.told[&peer]);
+        match self.fence_to_request() {
+            Some(_) => !phase.is_some_and(|phase| self.may_rely_on(phase)),
+            None => {
+                self.wal.is_anchored()
+                    && !self.is_doubting()
+                    && phase.is_none_or(|phase| phase == Phase::Recovering)
+            }
+        }
+    }
+
+    fn may_rely_on(&self, peer: Phase) -> bool {
+        peer == Phase::Voting || (peer == Phase::Doubting && self.is_doubting())
+    }
+
+    /// Rule 3. The caller must not [join](Self::try_join) without it.
+    pub fn is_tenure_lodged(&self) -> bool {
+        let told = &self.tenancy.told;
+        let reliable = told.values().filter(|&&phase| self.may_rely_on(phase));
+        let has_heard = reliable.count() > 2 * self.network.faults();
+        // One that recovers would keep ours, but may have forgotten that another has lost it.
+        let keepers = told.values().filter(|&&phase| phase != Phase::Recovering);
+        let is_kept = keepers.count() + 1 >= self.network.quorum();
+        !self.needs_tenure()
+            && !self.tenancy.is_undated
+            && match self.fence_to_request() {
+                Some(_) => has_heard && (is_kept || self.greatest_tenure().attested == 0),
+                None => is_kept || !self.wal.is_anchored(),
+            }
+    }
+
+    /// Takes the answer of `peer`, whose own tenure was `asked_under` when we asked. Returns whether that holds ours.
+    /// Nearly all of it is known already, so signatures are verified here, and only those of news.
+    pub fn take_tenures(
+        &mut self,
+        peer: ValidatorId,
+        asked_under: Option<Tenure>,
+        answer: Tenures,
+    ) -> bool {
+        let (mut ours, mut theirs) = (None, None);
+        for signed in answer.held {
+            let (signer, tenure) = (signed.signer, Some(signed.statement));
+            if tenure > self.tenure_of(signer) && signed.verify(&self.network).is_err() {
+                return false;
+            }
+            if signer == self.me {
+                (ours, self.tenancy.shown) = (tenure, self.tenancy.shown.max(tenure));
+            } else {
+                theirs = theirs.max(tenure.filter(|_| signer == peer));
+                self.learn_tenure(signed);
+            }
+        }
+        let holds_ours = !self.needs_tenure() && ours >= self.tenure_of(self.me);
+        if holds_ours && asked_under.max(theirs) == self.tenure_of(peer) {
+            self.tenancy.told.insert(peer, answer.phase);
+        }
+        holds_ours
+    }
+
+    /// `peer` runs a build from before tenures. It counts as a liar would, so that payments flow through an upgrade.
+    pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
+        self.tenancy.told.insert(peer, Phase::Voting);
+    }
+}
+
+/// Its peers' tenures.
+impl Safety {
+    /// Logs a peer's verified tenure, unless a greater one is known.
+    pub fn learn_tenure(&mut self, signed: Signed<Tenure>) {
+        if signed.signer != self.me && Some(signed.statement) > self.tenure_of(signed.signer) {
+            self.tenancy.forget_answer(signed.signer);
+            self.log_tenure(signed);
+        }
+    }
+
+    fn log_tenure(&mut self, signed: Signed<Tenure>) {
+        // One that knows of no anchor may be about to find itself barred. It must not pass for a successor.
+        if signed.statement.attested > 0 {
+            self.log_asked(signed.signer, WallTime(signed.statement.since));
+        }
+        self.wal.append(Record::Tenures(vec![signed.clone()]));
+        self.tenancy.known.insert(signed.signer, signed);
+    }
+
+    /// Its answer to a peer, which must wait until the log is durable.
+    pub fn tenures(&self) -> Tenures {
+        Tenures {
+            phase: match self.is_doubting() {
+                true => Phase::Doubting,
+                false => self.phase(),
+            },
+            held: self.tenancy.known.values().cloned().collect(),
+        }
+    }
+
+    /// Logs them again, before their records are pruned.
+    pub(crate) fn relog_tenures(&mut self) {
+        if !self.tenancy.known.is_empty() {
+            self.wal.append(Record::Tenures(self.tenures().held));
+        }
+        if self.tenancy.has_left && !self.wal.is_anchored() {
+            self.wal.append(Record::Unanchored);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+# Tenures: a signed fence that peers pass on
+
+> 2027-01-08, `d6b11fbc`. **Holds.**
+
+## The problem
+
+Peers kept a successor's fence unsigned, so nobody could take it from them. A lost disk forgot it ([Z401](../bugs/Z401-a-reporter-forgets-a-successor.md)), and an objection proved nothing
+([Z463](../bugs/Z463-a-split-roll-call.md)). They knew nothing of enrolment ([Z402](../bugs/Z402-a-key-file-from-before-enrolment.md)). `safety/src/tenure.rs` has the rules that were built, and the argument.
+
+## The options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How does it travel? | An exchange of its own, with its own count. It runs while the fence ages, or beside a restart's reports. | Inside each report, as first sketched. That needs two forms of every report through an upgrade, and a whole report again whenever an answer lapses. By argument alone. |
+| How is an older build found? | By asking for a blob that does not exist. A refusal counts as a liar's answer would. | The link's version, which a relay hides. |
+| What orders them? | First the time at which the signer last knew of its anchor at first hand, then the fence. Each is raised past the greatest that it is shown. | The fence alone: an old key file would erase the enrolment at the first peer that had not heard of it. A counter: a liar could keep back a high one from a process that died. |
+| When does a proved successor begin a recovery? | Once consent has long failed to come, and `2f + 1` have answered. | At once. One liar of four could then show a dead standby's tenure and go dark, where a roll call would have passed without it. |
+
+## What the sketch missed
+
+The model has a counterexample for each.
+
+- **A reporter can lose its disk during the takeover,** and recover before anyone else has heard of the standby. Its old answer then counted. Now the others' answers show its new tenure, and it is told again.
+  These are the crash vectors of Michael, Ports, Sharma and Szekeres, "Recovering shared objects without stable storage" (2017).
+- **`2f + 1` answers are too few among `3f + 3`.** A reporter's recovery may share only liars with them. So a key that has had an anchor needs `n − f − 1`, which `f` dark peers still allow.
+- **A peer that recovers cannot be one of those.** The first draft counted it, since it keeps what it is told. But it may have forgotten that another peer lost its disk. Only the model found that.
+
+## The cost
+
+An anchored start asks each peer one more question, beside the one for its report. The first after enrolment takes a second round trip. An answer has up to 83 bytes for each validator, and only news is verified.
+Among `3f + 3`, an anchored recovery needs one peer more than it did.
+No tuning constant was added. Nothing was timed on real processes.
