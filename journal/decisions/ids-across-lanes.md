@@ -1,6 +1,6 @@
 # Ids across lanes
 
-> 2027-01-08, `955fbc83`. **Holds.** Only the rule that was chosen, and dates, were built. The rest is argument.
+> 2027-01-08, `955fbc83`. **Holds.** Only the rule that was chosen, dates and the all-clear were built. The rest is argument.
 
 ## The problem
 
@@ -28,3 +28,21 @@ So with today's reads, and a first device that signs whatever it is asked to, th
 
 A true deadlock never ends. After one between 1.00 and 2.00, every invoice of up to 2.00 needs its payer's word for good: a question in the browser, or `--not-paid-before`. Larger ones, and payments with no id, need none.
 If either rival wins, the refund empties the lane, and the questions stop. A user who is asked often will stop reading the question. What that can cost is at most the hold.
+
+## The all-clear
+
+2027-01-08. We set out to build one of the two designs above. A second reading, by a model and with nothing run, found these:
+
+| Design | What is wrong |
+|---|---|
+| A quorum's votes for the known rivals | After 1.00 against 2.00, every id up to 1.00 stays in doubt. Even the third rival may not be ruled out: a wiped voter learns only locks from before its fence, and an uncertified rival may have been voted for in a later batch, by a validator whose clock is fast. |
+| No named transfer leaves until a read shows the slot before it settled | A read takes medians. With `f` liars, one honest validator that was secretly given the lighter rival's receipt shows one device that slot settled, while the other device's quorum shows it open. Payouts and `Wallet::sign` also queue named transfers, as `8cf3c353` does. |
+| The opening lists what the lane may pay | It still looks sound, and is the only one that needs nothing of the owner. It changes what validators vote for, rows, checkpoints and recovery. It was not built. |
+
+What gateways cannot show, each device knows of itself. So each [says once](../../crates/wallet-rules/src/ids.rs) that the lane can pay nothing of its own but the known claims, in a payment to itself. That needs no store, no clock and no rule for validators, and survives a restore.
+The reference names the claims, so a wallet from which one is hidden goes on doubting.
+
+**It rests on the owner's count of devices,** where the question that it replaces rested on the owner's memory of each invoice. One word from one device was simpler, but then nothing checks the other's queue.
+A wallet refuses to sign an all-clear that comes as a link. One of `8cf3c353` does not, if its user agrees to pay their own address.
+
+**What is still missed.** The owner must act once on each device. With a lost device, or a queued payment that no validator holds, the questions never end.

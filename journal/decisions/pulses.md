@@ -57,3 +57,20 @@ So no storm came back, but both still miss a limit ([J19](../bugs/J19-slow-drain
 - A new client opens a connection to every gateway in its list, and a payment takes about two more small requests.
 - A gateway that answers its pulse and sits on transfers still costs 5 s each time. It can also draw senders by answering from nearby.
 - A new folder still waits up to 5 s for a hung gateway to show its locks.
+
+## A near gateway, or the same one
+
+2027-01-08. We keep the near one. Nothing new was run: the latencies are those above, and the rest is arithmetic.
+
+Rivals from two gateways split the votes only if each reaches some validator first. So they must leave within the one-way delay between those gateways, in either order: a window of at most 220 ms between Europe and Asia.
+
+| First gateway | The SDK's p99, in ms | Contests of an owner with two devices in two regions |
+|---|---|---|
+| By the hash alone | 819 | None, while that gateway is well |
+| **By the hash among the near** | 557 and 598 | With `k` independent payments a day from each, at most `k² × 0.22 / 86,400` a day. That is one in 11 years at 10, and one in 39 days at 100. |
+
+The first costs half of all payers about a quarter of a second on every payment. The second costs a few owners, rarely, [about 6 s](../runs/what-thawing-cost.md#thawing), the larger rival and a reserve.
+Programs that pay on the hour are not independent. They should set the detour, or share one treasury.
+
+No design serves both in full. To learn of a far device's rival before sending takes a round trip to a common place, which is the very delay that the near gateway saves.
+A wallet could go back to the hash once its account has thawed. That prevents no first contest, and slows that owner for good, so it was not built.

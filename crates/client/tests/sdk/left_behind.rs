@@ -233,6 +233,39 @@ async fn beside_a_deadlock_only_an_id_that_the_lane_can_afford_needs_consent() {
     wallet.not_paid_before().pay(doubted).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_device_that_hides_an_id_in_a_closed_lane_gives_no_all_clear() {
+    let scene = Scene::thawing();
+    let wallet = scene.open(&[Honest]).await;
+    let queue = [payment(20, "a"), rent(&scene)];
+    deadlock(&scene, wallet.sign(&queue).await.unwrap()[0]);
+    let (other, _folder) = scene.restore().await;
+    assert!(!other.all_clear("2/2".parse().unwrap()).await.unwrap());
+
+    let refused = wallet.all_clear("1/2".parse().unwrap()).await;
+    assert!(matches!(refused, Err(Error::NotClear(_))), "{refused:?}");
+
+    // Nor can a shop's link stand in for it.
+    let given = *scene
+        .fake
+        .ledger()
+        .settled
+        .values()
+        .max_by_key(|it| it.sequence)
+        .unwrap();
+    let mut link = Payment {
+        recipient: given.recipient,
+        reference: given.reference,
+        ..payment(1, "link")
+    };
+    link.reference.0[14] = 1;
+    let refused = other.not_paid_before().pay(link).await;
+    assert!(matches!(refused, Err(Error::NotClear(_))), "{refused:?}");
+
+    let doubted = other.pay(rent(&scene)).await;
+    assert!(matches!(doubted, Err(Error::MayBeHeld(_))), "{doubted:?}");
+}
+
 /// A version 7 UUID from a minute hence.
 fn dated_ahead() -> Reference {
     let date = UNIX_EPOCH.elapsed().unwrap().as_millis() + 60_000;
