@@ -36,6 +36,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 |---|---|---|
 | [Moves that let work go on side by side](decisions/pure-moves.md) | Two crates of rules, requests by purpose, a committee apart from the genesis, and a frozen log. | Holds |
 | [Books and files that give the right answer](decisions/true-books.md) | Columns by name, lists in the order of commits, dates from receipts, and refunds that name their payment. | Holds |
+| [Reloading, switchovers and dead addresses](decisions/ordinary-production.md) | SIGHUP takes all or nothing, every address is raced, and two primaries are both refused. | Holds |
 | [A safety core that can be audited](decisions/safety-core.md) | One crate for all that could lose money, with a gate that the compiler enforces. | Holds |
 | [The field's words, outside the safety core](decisions/plain-words.md) | Which names changed, so that older pages can be read, and which stayed. | Holds |
 | [Persist before sending, in one place](decisions/one-sync-gate.md) | Every message waits for the log to be synced, and an empty log means recovery. | Holds |

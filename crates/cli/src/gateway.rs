@@ -2,7 +2,7 @@
 
 use crate::output::Output;
 use anyhow::Result;
-use lantern_gateway::{Config, KnownClient};
+use lantern_gateway::KnownClient;
 use lantern_net::KeyFile;
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -42,7 +42,7 @@ enum Command {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     match args.command {
-        None => Ok(lantern_gateway::run(Config::load(&args.config)?).await?),
+        None => Ok(lantern_gateway::run(&args.config).await?),
         Some(Command::Key { file, test }) => show_key(&file, test, out),
         Some(Command::Template) => out.template(include_str!("../../../deploy/gateway.toml")),
         Some(Command::Token { name, weight }) => make_token(name, weight, out),
@@ -64,7 +64,7 @@ fn make_token(name: String, weight: u32, out: Output) -> Result<()> {
         &json!({ "token": token, "client": client }),
         format_args!(
             "Give this token to the client. It is not stored, and cannot be shown again:\n\n{token}\n\n\
-             Add these lines to the end of gateway.toml, and restart the gateway:\n\n[[clients]]\n{}",
+             Add these lines to the end of gateway.toml, and reload the gateway with SIGHUP:\n\n[[clients]]\n{}",
             toml::to_string(&client)?.trim_end(),
         ),
     );

@@ -57,6 +57,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         Database::ClickHouse(args.clickhouse)
     };
     let stop = lantern_net::stop_signal()?;
+    let hangups = lantern_net::Hangups::catch()?;
     let server = Server::bind(Config {
         network: args.folder.network,
         database,
@@ -76,5 +77,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         &json!({ "url": url }),
         format_args!("The history is at {url}"),
     );
-    Ok(server.serve(stop).await?)
+    let reloading = hangups.reload("validators' addresses", server.reloader());
+    tokio::select! {
+        outcome = server.serve(stop) => Ok(outcome?),
+        () = reloading => Ok(()),
+    }
 }

@@ -7,8 +7,8 @@ use crate::{
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
 use lantern_merchant::{ApiKey, Config, Endpoint, Enrolment, Merchant, Scope};
-use lantern_net::NetworkFolder;
-use lantern_protocol::{Address, LaneCounters};
+use lantern_net::{Hangups, NetworkFolder, Peers};
+use lantern_protocol::{Address, LaneCounters, Network};
 use serde_json::json;
 use std::{
     fs::File,
@@ -16,6 +16,7 @@ use std::{
     net::SocketAddr,
     os::unix::fs::{MetadataExt as _, OpenOptionsExt as _, fchown},
     path::{Path, PathBuf, absolute},
+    sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use tokio::net::TcpListener;
@@ -105,16 +106,11 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if let Some(Command::Init(init)) = args.command {
         return init.write(&args.config, out).await;
     }
+    let hangups = args.command.is_none().then(Hangups::catch).transpose()?;
     let mut config = Config::load(&args.config)?;
     let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
-    if config.indexers.is_empty() {
-        config.indexers = peers.indexers;
-    }
-
-    let client = with_tokens(
-        Client::new(network, &peers.gateways)?,
-        &config.gateway_tokens,
-    )?;
+    let network = Arc::new(network);
+    let client = client(&mut config, &network, peers)?;
     match args.command {
         Some(Command::Key(key)) => return key.add(&args.config, config, &client, out),
         Some(Command::Halt) => return halt(config, client, out).await,
@@ -151,8 +147,29 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "{name} takes payments to {account}\nat {public_url}\nThe dashboard is at {public_url}/dashboard/"
     );
     out.print(&json!({ "account": account, "url": public_url }), prose);
-    // Any signal may end it: a crash loses nothing, so there is no other way to stop.
+
+    let running = merchant.clone();
+    let reload = move || -> Result<()> {
+        let mut config = Config::load(&args.config)?;
+        let peers = NetworkFolder::reload(&config.network, &network)?;
+        let client = self::client(&mut config, &network, peers)?;
+        Ok(running.reload(config, client)?)
+    };
+    if let Some(hangups) = hangups {
+        let what = "API keys, the webhook, proxies, gateways, their tokens and indexers";
+        tokio::spawn(hangups.reload(what, reload));
+    }
+    // Any other signal may end it: a crash loses nothing, so there is no other way to stop.
     Ok(merchant.clone().serve(listener, merchant.router()).await?)
+}
+
+/// A client of the gateways among `peers`. Unless `config` names indexers, it is given theirs.
+fn client(config: &mut Config, network: &Arc<Network>, peers: Peers) -> Result<Client> {
+    if config.indexers.is_empty() {
+        config.indexers = peers.indexers;
+    }
+    let client = Client::new(network.clone(), &peers.gateways)?;
+    with_tokens(client, &config.gateway_tokens)
 }
 
 async fn halt(config: Config, client: Client, out: Output) -> Result<()> {
@@ -236,8 +253,8 @@ impl NewKey {
             .with_context(|| cannot_write(path))?;
 
         let prose = format!(
-            "{secret}\nOnly its hash is kept, so copy it now. It works once the service has restarted. To revoke \
-             it, delete its entry from {}, and restart.",
+            "{secret}\nOnly its hash is kept, so copy it now. It works once the service has had SIGHUP. To revoke \
+             it, delete its entry from {}, and send that again.",
             path.display()
         );
         out.print(&json!({ "api_key": secret }), prose);
@@ -296,6 +313,7 @@ impl Init {
         config.opened_at = (opening.credited > 0).then_some(opened_at.as_millis() as u64);
         config.wallet = self.wallet.map(absolute).transpose()?;
         config.webhook = self.webhook.map(Endpoint::new);
+        config.webhook.iter().try_for_each(Endpoint::check)?;
         config.database = self.database.unwrap_or(config.database);
         if config.wallet.is_none() && config.is_postgres() {
             config.send_logs = Some("send-logs".into());

@@ -1,6 +1,8 @@
 //! `lantern merchant`, as a real process.
 
 mod harness;
+#[path = "merchant/operating.rs"]
+mod operating;
 
 use harness::{Net, PATIENCE, Process, eventually};
 use lantern_merchant::Config;

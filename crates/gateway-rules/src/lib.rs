@@ -148,6 +148,11 @@ impl Gateway {
         self.submit.submit(context, by, transfers);
     }
 
+    /// Replaces [`Settings::weights`], for what is submitted from now on.
+    pub fn set_weights(&mut self, weights: std::collections::BTreeMap<Client, u32>) {
+        self.context.settings.weights = weights;
+    }
+
     /// The steady time before which a transfer that is submitted now would only wait for its batch. It is never far
     /// off, since a batch that fills leaves early, and only checked transfers can fill it.
     pub fn next_batch(&self) -> Millis {

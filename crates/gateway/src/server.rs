@@ -1,8 +1,14 @@
 //! The gateway as a process.
 
 use crate::{Config, Engine, Settings, admin, evidence, http};
-use lantern_net::{FileError, KeyFile, NetworkFolder, bind, check_bbr, stop_signal};
-use std::{io, net::SocketAddr, sync::Arc};
+use lantern_net::{FileError, Hangups, KeyFile, NetworkFolder, bind, check_bbr, stop_signal};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use tokio::{net::TcpListener, task::JoinSet};
 
 /// Why a gateway could not start.
@@ -23,15 +29,22 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
-/// Runs a gateway until SIGTERM or Ctrl-C.
-pub async fn run(config: Config) -> Result<(), Error> {
+/// Runs the gateway whose settings are at `path`, until SIGTERM or Ctrl-C. SIGHUP reloads them.
+pub async fn run(path: &Path) -> Result<(), Error> {
+    let hangups = Hangups::catch()?;
+    let config = Config::load(path)?;
     let validators = NetworkFolder::load(&config.network)?.peers.validators;
     if config.require_bbr && !validators.iter().all(|endpoint| is_local(endpoint)) {
         check_bbr().map_err(Error::NoBbr)?;
     }
 
     let stop = stop_signal()?;
-    Server::bind(config)?.serve(stop).await;
+    let has_tls = config.tls.is_some();
+    let mut server = Server::bind(config)?;
+    let reload = server.reloader(path.into(), has_tls);
+    let what = "the certificate, clients, proxies and validators' addresses";
+    server.background.spawn(hangups.reload(what, reload));
+    server.serve(stop).await;
     Ok(())
 }
 
@@ -41,7 +54,7 @@ pub struct Server {
     http: lantern_http::Server,
     engine: Engine,
     /// Ends with the server.
-    _background: JoinSet<()>,
+    background: JoinSet<()>,
 }
 
 impl Server {
@@ -55,12 +68,8 @@ impl Server {
             .transpose()?;
         let network = Arc::new(network.with_backend(config.signatures));
 
-        // The HTTP server numbers a client with a token by its place in the list.
-        let weights = (0..)
-            .zip(config.clients.iter().map(|client| client.weight))
-            .collect();
         let settings = Settings {
-            weights,
+            weights: weights(&config),
             genesis_state: key.is_some().then(|| NetworkFolder::state(&config.network)),
             ..config.tuning.clone()
         };
@@ -90,7 +99,7 @@ impl Server {
             address,
             http,
             engine,
-            _background: background,
+            background,
         })
     }
 
@@ -99,12 +108,36 @@ impl Server {
         self.address
     }
 
+    fn reloader(&self, path: PathBuf, has_tls: bool) -> impl Fn() -> Result<(), FileError> + use<> {
+        let (engine, entrance) = (self.engine.clone(), self.http.entrance());
+        move || {
+            let config = Config::load(&path)?;
+            // A file that is only half written must not turn the port into a plain one.
+            if config.tls.is_some() != has_tls {
+                return Err(FileError::new(
+                    &path,
+                    "adding or removing [tls] needs a restart",
+                ));
+            }
+            let peers = NetworkFolder::reload(&config.network, engine.network())?;
+            http::set_entrance(&entrance, &config)?;
+            engine.reload(peers.validators, weights(&config));
+            Ok(())
+        }
+    }
+
     /// Serves until `stop`. Requests under way then get a moment to finish.
     pub async fn serve(self, stop: impl Future<Output = ()>) {
         tracing::info!(address = %self.address(), "the gateway is listening");
         self.http.serve(http::router(self.engine), stop).await;
         tracing::info!("the gateway has stopped");
     }
+}
+
+/// The HTTP server numbers a client with a token by its place in the list.
+fn weights(config: &Config) -> BTreeMap<u64, u32> {
+    let weights = config.clients.iter().map(|client| client.weight);
+    (0..).zip(weights).collect()
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener, Error> {

@@ -9,6 +9,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
+use tokio_util::sync::CancellationToken;
 
 /// One address may hold one part in this many of the strangers' bytes.
 const SHARES: usize = 4;
@@ -108,11 +109,21 @@ pub(crate) struct Payer {
     pub class: Arc<Class>,
     pub identity: Identity,
     pub client: u64,
+    /// Cancelled when its token no longer stands for `client`. A stranger has none.
+    lapse: Option<CancellationToken>,
 }
 
 impl Payer {
     pub fn has_token(&self) -> bool {
         self.client & STRANGER == 0
+    }
+
+    /// Ends when its token is revoked, or gets another number.
+    pub async fn lapsed(&self) {
+        match &self.lapse {
+            Some(lapse) => lapse.cancelled().await,
+            None => std::future::pending().await,
+        }
     }
 }
 
@@ -136,6 +147,7 @@ impl Directory {
                     class: Class::new(limits, bytes, bytes),
                     identity,
                     client,
+                    lapse: Some(CancellationToken::new()),
                 },
             )
         };
@@ -144,6 +156,28 @@ impl Directory {
             tokens: access.tokens.iter().zip(0..).map(payer).collect(),
             proxies: access.proxies.iter().map(IpAddr::to_canonical).collect(),
         }
+    }
+
+    /// Knows `access` from now on. Whoever keeps a budget of the same size is still charged for what they hold.
+    pub fn replace(&mut self, limits: &Limits, access: &Access) {
+        let old = std::mem::replace(self, Self::new(limits, access));
+        self.strangers = old.strangers;
+        for (hash, before) in old.tokens {
+            let mut lapse = before.lapse;
+            if let Some(now) = self.tokens.get_mut(&hash) {
+                if now.class.requests.total == before.class.requests.total {
+                    now.class = before.class;
+                }
+                if now.client == before.client {
+                    now.lapse = lapse.take();
+                }
+            }
+            lapse.inspect(CancellationToken::cancel);
+        }
+    }
+
+    pub fn knows_anyone(&self) -> bool {
+        !self.tokens.is_empty() || !self.proxies.is_empty()
     }
 
     pub fn is_proxy(&self, address: IpAddr) -> bool {
@@ -188,6 +222,7 @@ impl Directory {
             class: self.strangers.clone(),
             identity,
             client: client | STRANGER,
+            lapse: None,
         }
     }
 

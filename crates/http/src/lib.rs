@@ -19,6 +19,7 @@
 mod access;
 mod caller;
 mod connection;
+mod entrance;
 mod frames;
 mod json;
 mod request;
@@ -28,6 +29,7 @@ mod yielding;
 
 pub use access::{Access, Token};
 pub use caller::Caller;
+pub use entrance::Entrance;
 pub use json::has_long_string;
 pub use request::Refusal;
 pub use server::{Interrupted, Server};

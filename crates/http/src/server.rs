@@ -1,8 +1,7 @@
 //! Accepting connections, TLS, and a clean stop.
 
 use crate::{
-    Access, Limits, Refusal,
-    access::Directory,
+    Access, Entrance, Limits, Refusal,
     connection::{Connection, Tables},
     frames::Counted,
     request,
@@ -54,8 +53,7 @@ const H2_CONNECTION_WINDOW: u32 = 256 << 10;
 pub struct Server {
     listener: TcpListener,
     limits: Limits,
-    access: Access,
-    tls: Option<TlsAcceptor>,
+    entrance: Arc<Entrance>,
     refuse: fn(Refusal) -> Response,
     interrupted: Interrupted,
 }
@@ -67,11 +65,10 @@ pub type Interrupted = fn(&str) -> Option<fn() -> Response>;
 pub(crate) struct Site {
     pub router: TowerToHyperService<Router>,
     pub limits: Limits,
-    pub directory: Directory,
+    pub entrance: Arc<Entrance>,
     pub interrupted: Interrupted,
     pub tables: Arc<Tables>,
     pub refuse: fn(Refusal) -> Response,
-    tls: Option<TlsAcceptor>,
 }
 
 impl Server {
@@ -80,8 +77,7 @@ impl Server {
         Self {
             listener,
             limits,
-            access: Access::default(),
-            tls: None,
+            entrance: Arc::new(Entrance::new(limits)),
             refuse: Refusal::into_response,
             interrupted: |_| None,
         }
@@ -89,12 +85,19 @@ impl Server {
 
     /// Knows these clients and proxies.
     pub fn with_access(self, access: Access) -> Self {
-        Self { access, ..self }
+        self.entrance.set_access(&access);
+        self
     }
 
     /// Speaks TLS, if given an acceptor.
     pub fn with_tls(self, tls: Option<TlsAcceptor>) -> Self {
-        Self { tls, ..self }
+        self.entrance.set_tls(tls);
+        self
+    }
+
+    /// Where to change those two while it runs.
+    pub fn entrance(&self) -> Arc<Entrance> {
+        self.entrance.clone()
     }
 
     /// Renders its refusals with `refuse`, and not as plain text.
@@ -114,14 +117,14 @@ impl Server {
     /// Serves `router` until `stop`, and then gives requests under way a moment to finish. Dropping the future
     /// closes every connection at once.
     pub async fn serve(self, router: Router, stop: impl Future<Output = ()>) {
+        let knows_anyone = self.entrance.directory.read().knows_anyone();
         let site = Arc::new(Site {
             router: TowerToHyperService::new(router.with_state(())),
             limits: self.limits,
-            directory: Directory::new(&self.limits, &self.access),
-            tables: Arc::new(tables(self.limits.connections, &self.access)),
+            entrance: self.entrance,
+            tables: Arc::new(tables(self.limits.connections, knows_anyone)),
             interrupted: self.interrupted,
             refuse: self.refuse,
-            tls: self.tls,
         });
         let stopped = CancellationToken::new();
         let _stop_on_drop = stopped.clone().drop_guard();
@@ -140,7 +143,7 @@ impl Server {
                 continue;
             };
 
-            let is_proxy = site.directory.is_proxy(peer.ip());
+            let is_proxy = site.entrance.directory.read().is_proxy(peer.ip());
             let connection = Connection::admit(&site.tables, peer.ip(), is_proxy, &stopped);
             let conversation = open(site.clone(), connection.clone(), socket, graceful.watcher());
             tokio::spawn(async move {
@@ -159,12 +162,8 @@ impl Server {
 
 /// Raises the limit on open files, and sizes the tables to fit within it. A newcomer can evict an
 /// old connection only once it has been accepted, so accepting must never run out of files.
-fn tables(connections: usize, access: &Access) -> Tables {
-    let classes = if access.tokens.is_empty() && access.proxies.is_empty() {
-        1
-    } else {
-        2
-    };
+fn tables(connections: usize, knows_anyone: bool) -> Tables {
+    let classes = 1 + usize::from(knows_anyone);
     let wanted = (classes * connections) as u64 + OTHER_FILES;
     let files = rlimit::increase_nofile_limit(2 * wanted).unwrap_or(wanted);
 
@@ -195,8 +194,9 @@ async fn open(site: Arc<Site>, connection: Arc<Connection>, socket: TcpStream, w
     let _ = socket.set_nodelay(true);
     let socket = Yielding::new(socket);
 
+    let tls = site.entrance.tls.read().clone();
     // Each is boxed, so that a connection does not carry the state of both, or of a handshake that has ended.
-    match site.tls.clone() {
+    match tls {
         None => Box::pin(converse(site, connection, socket, watcher)).await,
         Some(tls) => {
             if let Ok(socket) = Box::pin(tls.accept(socket)).await {

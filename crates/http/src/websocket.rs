@@ -151,6 +151,7 @@ pub fn accept<F: Future<Output = Close> + Send>(
         tokio::select! {
             () = talk => {}
             () = caller.connection().closed() => {}
+            () = caller.payer.lapsed() => {}
         }
     });
 

@@ -67,6 +67,16 @@ impl Server {
         self.address
     }
 
+    /// What reads the validators' addresses again.
+    pub fn reloader(&self) -> impl Fn() -> Result<(), FileError> + use<> {
+        let shared = self.shared.clone();
+        move || {
+            let peers = NetworkFolder::reload(&shared.config.network, shared.network())?;
+            *shared.endpoints.lock() = peers.validators;
+            Ok(())
+        }
+    }
+
     /// Follows the network and serves the API, until `stop`. It fails only if the database is unusable, as when it is
     /// another network's. For one that is down or full, it waits. Dropping the future is as safe as stopping it.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> Result<(), Error> {

@@ -75,6 +75,8 @@ pub trait Lacking: Send + Sync {
 pub struct Shared {
     pub config: Config,
     pub folder: NetworkFolder,
+    /// Each validator's address, as last read from that folder.
+    pub endpoints: Mutex<Vec<String>>,
     pub genesis: GenesisState,
     pub metrics: Metrics,
     pub alarm: Alarm,
@@ -101,6 +103,7 @@ impl Shared {
             status: Mutex::default(),
             heard: Mutex::new(vec![None; folder.network.size()]),
             config,
+            endpoints: Mutex::new(folder.peers.validators.clone()),
             folder,
         }
     }

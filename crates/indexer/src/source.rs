@@ -26,7 +26,9 @@ pub struct Source {
 
 impl Source {
     pub async fn connect(shared: &Shared, validator: ValidatorId) -> Result<Self, Miss> {
-        let connection = shared.folder.dialer(validator, None).connect().await?;
+        let dialer = shared.folder.dialer(validator, None);
+        dialer.move_to(&shared.endpoints.lock()[usize::from(validator)]);
+        let connection = dialer.connect().await?;
         let outbox = SendQueue::new(OUTBOX_BYTES);
         let queue = outbox.clone();
         let mut writer = JoinSet::new();

@@ -24,6 +24,8 @@ CREATE INDEX payouts_by_key ON payouts (key_hash) WHERE key_hash IS NOT NULL;
 -- Without this, SQLite looks through every deposit for those of one link.
 DROP INDEX payments_by_invoice;
 CREATE INDEX payments_by_invoice ON payments (invoice, number) WHERE invoice IS NOT NULL;
+-- Each request for a deposit link looks here. `payments_by_reference` also has all of that customer's deposits.
+CREATE INDEX IF NOT EXISTS unmatched_payments ON payments (reference, number) WHERE invoice IS NULL AND customer IS NULL;
 
 DROP TABLE IF EXISTS deliveries;
 CREATE TABLE deliveries (

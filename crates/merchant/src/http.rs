@@ -13,7 +13,7 @@ mod statement;
 
 pub use openapi::openapi_json;
 
-use crate::{ApiKey, Config, Error, Merchant, keys::Caller};
+use crate::{Config, Error, Merchant, keys::Caller};
 use axum::{
     Json, Router,
     extract::{
@@ -59,13 +59,6 @@ pub fn server(listener: TcpListener, config: &Config) -> Server {
         _ => BODY_BYTES,
     };
 
-    let hashes = config.keys.iter().map(|key| key.sha256);
-    let tokens = hashes
-        .chain([ApiKey::hash(&config.api_key)])
-        .map(|hash| Token {
-            hash,
-            weight: SHOP_WEIGHT,
-        });
     Server::new(
         listener,
         Limits {
@@ -73,11 +66,20 @@ pub fn server(listener: TcpListener, config: &Config) -> Server {
             ..Limits::default()
         },
     )
-    .with_access(Access {
-        tokens: tokens.collect(),
-        proxies: config.proxies.clone(),
-    })
+    .with_access(access(config))
     .with_refusals(|refusal| Error::from(refusal).into_response())
+}
+
+/// The keys and proxies that the server must know.
+pub fn access(config: &Config) -> Access {
+    let token = |Caller(key)| Token {
+        hash: key.sha256,
+        weight: SHOP_WEIGHT,
+    };
+    Access {
+        tokens: Caller::all(config).map(token).collect(),
+        proxies: config.proxies.clone(),
+    }
 }
 
 /// The routes under `/v1`.
@@ -129,6 +131,7 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
         .route("/assets/{name}", get(checkout::asset))
         .route(lantern_client::ShopKeys::PATH, get(crate::links::keys))
         .route("/health", get(health::health))
+        .route("/ready", get(health::ready))
         .route("/openapi.json", get(openapi::serve))
         .merge(dashboard::router())
         .layer(map_response(harden))

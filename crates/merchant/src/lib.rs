@@ -23,12 +23,14 @@ mod invoice;
 mod keeping;
 mod keys;
 mod late_refunds;
+mod latest;
 mod links;
 mod orders;
 mod payout;
 mod proof;
 mod reconcile;
 pub mod records;
+mod reloading;
 mod send_log;
 mod tail;
 mod treasury;
@@ -53,6 +55,7 @@ use history::Indexer;
 use keeping::Keeping;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::{Millis, Reference};
+use latest::Latest;
 use std::{
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -67,11 +70,13 @@ use write_queue::WriteQueue;
 
 /// One shop's service.
 pub struct Merchant {
-    config: Config,
-    client: Client,
-    indexers: Vec<Indexer>,
+    config: Latest<Config>,
+    client: Latest<Client>,
+    indexers: Latest<Vec<Indexer>>,
     wallet: Option<Wallet>,
-    courier: Option<Courier>,
+    courier: Latest<Option<Courier>>,
+    /// Told when those have been replaced.
+    reloads: watch::Sender<()>,
     books: Books,
     invoice_writes: WriteQueue<Order, Invoice>,
     payout_writes: WriteQueue<Payout, Payout>,
@@ -127,12 +132,13 @@ impl Merchant {
         Ok(Arc::new(Self {
             outdated_comparison: books.totals().await?.reconciled_at,
             is_searching: AtomicBool::new(false),
-            indexers: Indexer::all(&config, client.network())?,
+            indexers: Latest::new(Indexer::all(&config, client.network())?),
             is_leader: watch::Sender::new(wallet.is_none()),
-            config,
-            client,
+            config: Latest::new(config),
+            client: Latest::new(client),
             wallet,
-            courier,
+            courier: Latest::new(courier),
+            reloads: watch::Sender::new(()),
             books,
             invoice_writes: WriteQueue::new(),
             payout_writes: WriteQueue::new(),
@@ -156,8 +162,8 @@ impl Merchant {
         let mut tasks = JoinSet::new();
         tasks.spawn(keep("invoices", self.clone(), orders::take_invoices));
         tasks.spawn(keep("payouts", self.clone(), orders::take_payouts));
-        tasks.spawn(keep("feed", self.clone(), feed::follow));
-        tasks.spawn(keep("history", self.clone(), history::follow));
+        tasks.spawn(keep_current("feed", self.clone(), feed::follow));
+        tasks.spawn(keep_current("history", self.clone(), history::follow));
         tasks.spawn(keep("reconcile", self.clone(), reconcile::run));
         tasks.spawn(keep("delivery", self.clone(), undecided::deliver));
         tasks.spawn(keep("handed in", self.clone(), handed_in::deliver));
@@ -170,9 +176,17 @@ impl Merchant {
         let watch = |merchant: Arc<Self>| async move { merchant.books.watch().await };
         tasks.spawn(keep("watch", self.clone(), watch));
         tasks.spawn(keep("webhooks", self.clone(), webhooks::deliver));
-        http::server(listener, &self.config)
-            .serve(site, std::future::pending())
-            .await;
+
+        let server = http::server(listener, &self.config);
+        let entrance = server.entrance();
+        tasks.spawn(async move {
+            let admit = || async {
+                entrance.set_access(&http::access(&self.config));
+                Ok(())
+            };
+            self.at_each_reload(admit).await.ok();
+        });
+        server.serve(site, std::future::pending()).await;
         Ok(())
     }
 
@@ -259,7 +273,7 @@ impl Merchant {
 }
 
 /// Starts `task` again whenever it fails. Each resumes from the books, just as after a crash.
-async fn keep<F>(name: &str, merchant: Arc<Merchant>, task: fn(Arc<Merchant>) -> F)
+async fn keep<F>(name: &str, merchant: Arc<Merchant>, task: impl Fn(Arc<Merchant>) -> F)
 where
     F: Future<Output = Result<(), Error>>,
 {
@@ -267,6 +281,15 @@ where
         tracing::warn!("{name} will try again: {error}");
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+/// As [`keep`], for a task that holds on to gateways or indexers, and so must begin again at each reload.
+async fn keep_current<F>(name: &str, merchant: Arc<Merchant>, task: fn(Arc<Merchant>) -> F)
+where
+    F: Future<Output = Result<(), Error>>,
+{
+    let current = |it: Arc<Merchant>| async move { it.at_each_reload(|| task(it.clone())).await };
+    keep(name, merchant, current).await;
 }
 
 fn now() -> Millis {

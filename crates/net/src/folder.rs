@@ -140,6 +140,15 @@ impl NetworkFolder {
         Ok(Self { network, peers })
     }
 
+    /// Reads the addresses at `path` again, for a server that runs on `network`.
+    pub fn reload(path: &Path, network: &Network) -> Result<Peers, FileError> {
+        let folder = Self::load(path)?;
+        if folder.network.id() != network.id() {
+            return Err(FileError::new(path, "this is now another network's folder"));
+        }
+        Ok(folder.peers)
+    }
+
     /// Reads only the genesis of `folder`, which is enough to verify anything offline, and whether a saved roster lets it thaw.
     pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
         let path = &folder.join(GENESIS);

@@ -5,16 +5,14 @@
 //! The answer counts only once the commit has been confirmed. Only numbers and hexadecimal digits are put into a statement.
 
 use crate::Config;
+use lantern_postgres::Servers;
 use lantern_protocol::{Address, Digest, Network, decode, encode};
 use lantern_validator_rules::{
     RowVersions,
     anchor::{Head, Row, Swap},
 };
-use sqlx::{
-    AssertSqlSafe, ConnectOptions as _, PgConnection, Row as _,
-    postgres::{PgConnectOptions, PgRow, PgSslMode},
-};
-use std::{io, time::Duration};
+use sqlx::{AssertSqlSafe, PgConnection, Row as _, postgres::PgRow};
+use std::time::Duration;
 
 /// A request that takes longer, with any connecting, is given up and sent again. The server gives it up too, or they would pile up.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -97,7 +95,7 @@ impl From<sqlx::Error> for Problem {
 
 /// Where one key's row is, and a connection to there if the last request succeeded.
 pub(crate) struct Database {
-    options: PgConnectOptions,
+    servers: Servers,
     is_test: bool,
     /// The row's primary key, in SQL.
     key: String,
@@ -110,23 +108,15 @@ impl Database {
         let Some(url) = config.anchor_url() else {
             return Ok(None);
         };
-        if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
-            return Err(Problem::Malformed);
-        }
-        let options: PgConnectOptions = url.parse().map_err(|_| Problem::Malformed)?;
+        let mut servers: Servers = url.parse().map_err(|_| Problem::Malformed)?;
 
         // Whoever can answer for the anchor can make the validator vote twice. So TLS is never left to chance.
         let is_test = network.genesis().test;
-        let ssl_mode = match options.get_ssl_mode() {
-            PgSslMode::Prefer | PgSslMode::Allow if !is_test => PgSslMode::VerifyFull,
-            chosen => chosen,
-        };
-        // A pooler refuses a connection that sets `extra_float_digits`.
-        let options = (options.ssl_mode(ssl_mode).extra_float_digits(None))
-            .application_name("lantern-validator")
-            .disable_statement_logging();
+        if !is_test {
+            servers = servers.with_verified_tls();
+        }
         Ok(Some(Self {
-            options,
+            servers: servers.called_by("lantern-validator"),
             is_test,
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
             connection: None,
@@ -136,7 +126,7 @@ impl Database {
     /// The same anchor, with a connection of its own.
     pub fn another(&self) -> Self {
         Self {
-            options: self.options.clone(),
+            servers: self.servers.clone(),
             key: self.key.clone(),
             connection: None,
             ..*self
@@ -145,11 +135,7 @@ impl Database {
 
     /// What the key file calls it.
     pub fn name(&self) -> String {
-        let options = &self.options;
-        let host =
-            (options.get_socket()).map_or(options.get_host().into(), |it| it.to_string_lossy());
-        let database = options.get_database().unwrap_or(options.get_username());
-        format!("{host}:{}/{database}", options.get_port())
+        self.servers.name()
     }
 
     /// Makes the table, unless it is there.
@@ -232,15 +218,10 @@ impl Database {
     }
 
     async fn connect(&self) -> Result<PgConnection, Problem> {
-        if !self.is_test && self.is_on_this_machine().await.map_err(sqlx::Error::Io)? {
+        if !self.is_test && self.servers.include_this_machine().await? {
             return Err(Problem::SameMachine);
         }
-        Ok(self.options.connect().await?)
-    }
-
-    async fn is_on_this_machine(&self) -> io::Result<bool> {
-        let (host, port) = (self.options.get_host(), self.options.get_port());
-        Ok(self.options.get_socket().is_some() || lantern_net::is_this_machine(host, port).await?)
+        Ok(self.servers.primary().await?.connection)
     }
 }
 

@@ -8,8 +8,11 @@ mod cluster;
 mod wire;
 
 mod faults;
+#[path = "../harness/mod.rs"]
+mod harness;
 mod operating;
 mod postgres;
+mod switchover;
 
 use cluster::{ALL, Cluster, eventually};
 use lantern_protocol::ValidatorId;

@@ -78,6 +78,8 @@ async fn an_anchors_certificate_is_verified() {
     assert_eq!(postgres.sql(encrypted), "t\n");
     cluster.name_anchor(0, Some(&url("other")));
     cluster.refuses(0, "anchor status", "certificate");
+    cluster.name_anchor(0, Some(&url("other").replace("verify-full", "require")));
+    cluster.refuses(0, "anchor status", "certificate");
 }
 
 #[tokio::test]

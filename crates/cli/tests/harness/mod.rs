@@ -4,6 +4,8 @@
 
 #![allow(dead_code, reason = "each test file uses a part of it")]
 
+pub mod reloading;
+pub mod shop;
 pub mod votes;
 
 use lantern_client::{Client, KeyFile};

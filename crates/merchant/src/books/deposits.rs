@@ -17,6 +17,10 @@ use std::collections::HashMap;
 /// What the names begin with under which the books keep links' revisions, among the cursors.
 const REVISION: &str = "link ";
 
+/// Picks the payments with a link's reference that are nobody's yet.
+const UNMATCHED: &str =
+    "WHERE invoice IS NULL AND reference = $1 AND customer IS NULL ORDER BY number";
+
 pub(super) fn revision_row(link: Reference, revision: u64) -> HistoryCursor {
     HistoryCursor {
         id: format!("{REVISION}{link}"),
@@ -70,10 +74,8 @@ impl Books {
 
         // Payments that came while restored books lacked the link. One that was refunded meanwhile stays
         // unmatched, or its customer would be credited with money that has gone back.
-        let unmatched =
-            "WHERE invoice IS NULL AND reference = $1 AND customer IS NULL ORDER BY number";
         let mut payments: Vec<Payment> =
-            sql::select(&mut write.db, unmatched, &[link.id.to_string().into()]).await?;
+            sql::select(&mut write.db, UNMATCHED, &[link.id.to_string().into()]).await?;
         payments.retain(|payment| payment.refunded == 0 && payment.refunding == 0);
         for payment in &mut payments {
             write.deposit(payment, &mut link);
@@ -115,4 +117,17 @@ impl Write<'_> {
         link.received += u128::from(payment.amount);
         self.tell(Kind::DepositReceived, payment);
     }
+}
+
+#[tokio::test]
+async fn a_request_for_a_link_reads_no_deposit_even_of_its_own_customer() {
+    use sqlx::{AnyConnection, AssertSqlSafe, Connection as _, Row as _};
+
+    sqlx::any::install_default_drivers();
+    let mut db = AnyConnection::connect("sqlite::memory:").await.unwrap();
+    super::migrations::migrate(&mut db).await.unwrap();
+    let explain = format!("EXPLAIN QUERY PLAN SELECT * FROM payments {UNMATCHED}");
+    let query = sqlx::query(AssertSqlSafe(explain)).bind("");
+    let plan: String = query.fetch_one(&mut db).await.unwrap().get("detail");
+    assert!(plan.contains("unmatched_payments (reference=?)"), "{plan}");
 }

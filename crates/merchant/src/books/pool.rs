@@ -2,18 +2,28 @@
 //!
 //! A server whose machine has lost power closes no socket, and may come back at another address. So each statement
 //! has a time limit, and a pool that has only dead connections is replaced. No connection to a standby is kept.
+//! Whoever waits for a connection also looks for the primary, among all the hosts and addresses that the URL leads to.
 //!
 //! A pooler may hand each transaction another session. So whatever guards a write is set by its own transaction.
 
 use super::sql;
+use lantern_postgres::Servers;
 use sqlx::{
-    Any, AnyConnection, AnyPool, Connection as _, Error, Executor, SqlStr, Transaction,
-    any::AnyPoolOptions, pool::PoolConnection,
+    Any, AnyPool, Error, Executor, SqlStr, Transaction,
+    any::{AnyConnectOptions, AnyPoolOptions},
+    pool::PoolConnection,
 };
-use std::{sync::RwLock, time::Duration};
+use std::time::Duration;
+use tokio::{
+    sync::{Mutex, watch},
+    time::{sleep, timeout},
+};
 
 /// How long the wait for a connection may be. It allows for a slow server, and for a queue of searches.
 const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// How long a caller waits before each search for the primary.
+const SEARCH_AFTER: Duration = Duration::from_secs(1);
 
 /// A commit must survive a power cut, and readers must not wait for it.
 const SQLITE_SETTINGS: &str = "PRAGMA busy_timeout = 10000; PRAGMA journal_mode = WAL; \
@@ -35,24 +45,53 @@ const POSTGRES_BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; \
 
 const IS_READ_ONLY: &str = "SELECT count(*) WHERE current_setting('transaction_read_only') = 'on'";
 
-pub struct Pool(RwLock<AnyPool>);
+pub struct Pool {
+    /// Those who wait are told only when it leads to another server.
+    current: watch::Sender<AnyPool>,
+    /// With SQLite there are none.
+    servers: Option<Servers>,
+    /// Held by the one waiter that searches.
+    searching: Mutex<()>,
+}
 
 impl Pool {
     pub async fn connect(url: &str, connections: u32) -> Result<Self, Error> {
-        let options = AnyPoolOptions::new()
-            .max_connections(connections)
-            .acquire_timeout(ACQUIRE_TIMEOUT)
-            .after_connect(|db, _| Box::pin(prepare(db)));
-        let pool = options.connect(url).await;
-        // The pool does not say why it gave up.
-        if matches!(pool, Err(Error::PoolTimedOut)) {
-            prepare(&mut sql::in_time(AnyConnection::connect(url)).await?).await?;
+        if !url.starts_with("sqlite:") {
+            return Self::among(url.parse()?, connections).await;
         }
-        Ok(Self(RwLock::new(pool?)))
+        let options = limits(connections).after_connect(|db, _| {
+            Box::pin(async move { db.execute(SQLITE_SETTINGS).await.map(drop) })
+        });
+        Ok(Self::new(options.connect(url).await?, None))
+    }
+
+    pub async fn among(servers: Servers, connections: u32) -> Result<Self, Error> {
+        let primary = || Box::pin(sql::in_time(servers.primary()));
+        let address = match servers.only_url() {
+            Some(url) => url.parse()?,
+            None => primary().await?.url.as_str().parse()?,
+        };
+        let first = postgres_pool(&servers, address, connections);
+        let pool = Self::new(first, Some(servers.clone()));
+        let connected = pool.acquire().await.map(drop);
+        // The pool does not say why it gave up.
+        if matches!(connected, Err(Error::PoolTimedOut)) {
+            primary().await?;
+        }
+        connected.map(|()| pool)
+    }
+
+    fn new(pool: AnyPool, servers: Option<Servers>) -> Self {
+        Self {
+            current: watch::Sender::new(pool),
+            servers,
+            searching: Mutex::default(),
+        }
     }
 
     pub async fn acquire(&self) -> Result<PoolConnection<Any>, Error> {
-        let connection = self.current().acquire().await;
+        let connection = timeout(ACQUIRE_TIMEOUT, Box::pin(self.acquire_at_primary())).await;
+        let connection = connection.unwrap_or(Err(Error::PoolTimedOut));
 
         // sqlx waits for ever on a dead connection that is handed back, which keeps its place in the pool.
         if matches!(connection, Err(Error::PoolTimedOut)) {
@@ -61,12 +100,71 @@ impl Pool {
         connection
     }
 
+    async fn acquire_at_primary(&self) -> Result<PoolConnection<Any>, Error> {
+        let mut moves = self.current.subscribe();
+        loop {
+            let pool = moves.borrow_and_update().clone();
+            let keep_searching = async {
+                loop {
+                    sleep(SEARCH_AFTER).await;
+                    if let Ok(_turn) = self.searching.try_lock() {
+                        while !self.follow_primary().await {
+                            sleep(SEARCH_AFTER).await;
+                        }
+                    }
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = pool.acquire() => outcome,
+                _ = moves.changed() => continue,
+                never = keep_searching => never,
+            };
+            let is_refused = !matches!(outcome, Ok(_) | Err(Error::PoolTimedOut));
+            if is_refused && let Ok(_turn) = self.searching.try_lock() {
+                self.follow_primary().await;
+            }
+            if outcome.is_ok() || !moves.has_changed().unwrap_or_default() {
+                return outcome;
+            }
+        }
+    }
+
+    /// Moves to the primary, if that is found elsewhere. Returns whether it was.
+    async fn follow_primary(&self) -> bool {
+        let Some(servers) = &self.servers else {
+            return false;
+        };
+        // A dead host never answers, and a standby that has said no may since have been promoted.
+        let found = timeout(ACQUIRE_TIMEOUT / 3, Box::pin(servers.primary())).await;
+        let primary = match found {
+            Ok(Ok(primary)) => primary.url,
+            Ok(Err(error)) => {
+                tracing::warn!("no primary database was found: {error}");
+                return false;
+            }
+            Err(_) => return false,
+        };
+        self.current.send_if_modified(|pool| {
+            let mut address = (*pool.connect_options()).clone();
+            let has_moved = address.database_url != primary;
+            if has_moved {
+                let (host, port) = (primary.host_str(), primary.port());
+                tracing::info!(host, port, "following the primary database");
+                address.database_url = primary;
+                *pool = postgres_pool(servers, address, pool.options().get_max_connections());
+            }
+            has_moved
+        })
+    }
+
     /// Gives up every connection.
     pub fn renew(&self) {
-        let pool = self.current();
-        let (options, address) = (pool.options().clone(), pool.connect_options());
-        let fresh = options.connect_lazy_with((*address).clone());
-        *self.0.write().expect("nothing panics with the lock") = fresh;
+        self.current.send_if_modified(|pool| {
+            let (options, address) = (pool.options().clone(), pool.connect_options());
+            *pool = options.connect_lazy_with((*address).clone());
+            false
+        });
     }
 
     pub async fn begin(&self) -> Result<Transaction<'static, Any>, Error> {
@@ -80,19 +178,31 @@ impl Pool {
     }
 
     fn current(&self) -> AnyPool {
-        self.0.read().expect("nothing panics with the lock").clone()
+        self.current.borrow().clone()
     }
 }
 
-/// If this fails the pool tries again, and so follows an address that moves to a new primary.
-async fn prepare(db: &mut AnyConnection) -> Result<(), Error> {
-    if sql::is_sqlite(db) {
-        return db.execute(SQLITE_SETTINGS).await.map(drop);
-    }
-    if sql::count(db, IS_READ_ONLY).await? > 0 {
-        return Err(Error::Configuration(
-            "the server is a standby, or read-only".into(),
-        ));
-    }
-    db.execute(POSTGRES_SETTINGS).await.map(drop)
+fn limits(connections: u32) -> AnyPoolOptions {
+    AnyPoolOptions::new()
+        .max_connections(connections)
+        .acquire_timeout(ACQUIRE_TIMEOUT)
+}
+
+/// A pool at one of `servers`. If a new connection is unfit it tries again, and so follows an address that moves.
+fn postgres_pool(servers: &Servers, address: AnyConnectOptions, connections: u32) -> AnyPool {
+    let place = (servers.clone(), address.database_url.clone());
+    let options = limits(connections).after_connect(move |db, _| {
+        let (servers, url) = place.clone();
+        Box::pin(async move {
+            let unfit = |reason: &str| Err(Error::Configuration(reason.into()));
+            if servers.have_left(&url).await {
+                return unfit("the host's name now leads elsewhere");
+            }
+            if sql::count(db, IS_READ_ONLY).await? > 0 {
+                return unfit("the server is a standby, or read-only");
+            }
+            db.execute(POSTGRES_SETTINGS).await.map(drop)
+        })
+    });
+    options.connect_lazy_with(address)
 }

@@ -13,12 +13,10 @@ use super::{
     sql::{self, Record},
 };
 use crate::{Config, Error, now, send_log::Entry};
+use lantern_postgres::Servers;
 use lantern_protocol::{Digest, Millis, Network};
 use serde::{Deserialize, Serialize};
-use sqlx::{
-    AnyConnection, Executor as _,
-    postgres::{PgConnectOptions, PgSslMode},
-};
+use sqlx::{AnyConnection, Executor as _};
 use std::{
     fs::{self, File},
     os::unix::fs::{FileExt as _, OpenOptionsExt as _},
@@ -166,23 +164,17 @@ impl Table {
     pub async fn open(url: &str, config: &Config, network: &Network) -> Result<Self, Error> {
         sqlx::any::install_default_drivers();
         let is_real = !network.genesis().test;
-        let options: PgConnectOptions = url.parse().map_err(Error::Table)?;
-        let is_here = async || {
-            let is_here =
-                lantern_net::is_this_machine(options.get_host(), options.get_port()).await;
-            is_here.map_err(|error| Error::Table(error.into()))
-        };
-        if is_real && (options.get_socket().is_some() || is_here().await?) {
+        let mut servers: Servers = url.parse().map_err(Error::Table)?;
+        if is_real && servers.include_this_machine().await.map_err(Error::Table)? {
             return Err(Error::TableUnfit(
                 "it is on this machine, so a snapshot would take it back too",
             ));
         }
-        let url = if is_real {
-            &with_verified_tls(url, &options)
-        } else {
-            url
-        };
-        let pool = Pool::connect(url, READERS + 2)
+        if is_real {
+            // Whoever can answer for the table can add a payout, so TLS is never left to chance.
+            servers = servers.with_verified_tls();
+        }
+        let pool = Pool::among(servers, READERS + 2)
             .await
             .map_err(Error::Table)?;
         if is_real && config.is_postgres() {
@@ -363,27 +355,4 @@ impl Table {
             .pop()
             .ok_or(Error::CatchingUp)
     }
-}
-
-/// `url`, for a real network. Whoever can answer for the table can add a payout, so TLS is never left to chance.
-fn with_verified_tls(url: &str, options: &PgConnectOptions) -> String {
-    match options.get_ssl_mode() {
-        PgSslMode::Prefer | PgSslMode::Allow => {
-            let separator = if url.contains('?') { '&' } else { '?' };
-            format!("{url}{separator}sslmode=verify-full")
-        }
-        _ => url.into(),
-    }
-}
-
-#[test]
-fn the_tables_certificate_is_checked_unless_its_url_says_otherwise() {
-    let mode = |query| {
-        let url = format!("postgres://log.example/lantern{query}");
-        let url = with_verified_tls(&url, &url.parse().unwrap());
-        url.parse::<PgConnectOptions>().unwrap().get_ssl_mode()
-    };
-    assert!(matches!(mode(""), PgSslMode::VerifyFull));
-    assert!(matches!(mode("?sslmode=prefer"), PgSslMode::VerifyFull));
-    assert!(matches!(mode("?sslmode=disable"), PgSslMode::Disable));
 }

@@ -4,7 +4,7 @@ use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
     books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, lane_start},
-    now,
+    now, webhooks,
 };
 use axum::{
     extract::State,
@@ -82,6 +82,15 @@ pub async fn health(State(merchant): Service) -> Result<(StatusCode, String), Er
     ))
 }
 
+/// Whether this instance can use its database and its send log, for a load balancer. What ails every instance alike,
+/// such as a stuck payout or an outage of the network, is no reason to send requests elsewhere.
+pub async fn ready(State(merchant): Service) -> Result<&'static str, Error> {
+    merchant
+        .for_the_public(merchant.books.check_usable())
+        .await?;
+    Ok("ok\n")
+}
+
 pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
     let books = &merchant.books;
     books.follow_table().await?;
@@ -139,6 +148,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
             !doubted.is_empty(),
             "Nobody has said whether a payout that was written off was paid.",
             "payouts?in_doubt=true",
+        ),
+        (
+            webhooks::are_failing(merchant).await?,
+            "Webhooks are not being delivered.",
+            "events",
         ),
         (
             state != TreasuryState::Signing,
@@ -201,6 +215,11 @@ pub async fn metrics(State(merchant): Service, caller: Key) -> Result<impl IntoR
     let reconciled = totals.reconciled_at.unwrap_or_default() as f64 / 1000.0;
     let gauges = [
         ("healthy", "Whether /health says ok", f64::from(is_healthy)),
+        (
+            "webhooks_failing",
+            "Whether some event keeps being refused",
+            f64::from(webhooks::are_failing(&merchant).await?),
+        ),
         (
             "leader",
             "Whether this instance is the one that signs",

@@ -145,6 +145,8 @@ impl Shard {
         self.http
             .post(self.url.clone())
             .query(&[("database", &self.database)])
+            // Current servers buffer inserts by default. One would then outlive its query, and the id that keeps it alone.
+            .query(&[("async_insert", "0")])
     }
 
     /// The server refuses a query while another with the same id is running.

@@ -1,0 +1,162 @@
+//! A URL such as `postgres://USER@HOST:PORT,HOST:PORT/DATABASE`. It may hold a password, so no error shows it.
+
+use crate::{Primary, primary, unusable};
+use futures_util::future::join_all;
+use sqlx::{
+    ConnectOptions as _, Error,
+    postgres::{PgConnectOptions, PgSslMode},
+};
+use std::str::FromStr;
+use url::Url;
+
+/// The hosts of one database: at least one.
+#[derive(Clone)]
+pub struct Servers(Vec<Host>);
+
+#[derive(Clone)]
+struct Host {
+    /// A URL that sqlx takes.
+    url: Url,
+    /// What the operator wrote.
+    given: PgConnectOptions,
+}
+
+impl FromStr for Servers {
+    type Err = Error;
+
+    fn from_str(url: &str) -> Result<Self, Error> {
+        let Some(("postgres" | "postgresql", rest)) = url.split_once("://") else {
+            return Err(unusable("the URL must begin with postgres://"));
+        };
+        let (authority, tail) = rest.split_at(rest.find(['/', '?', '#']).unwrap_or(rest.len()));
+        let (user, hosts) = authority.split_at(authority.rfind('@').map_or(0, |at| at + 1));
+        if hosts.contains(',') && hosts.split(',').any(str::is_empty) {
+            return Err(unusable("the URL lists an empty host"));
+        }
+        let host = |host| Host::parse(&format!("postgres://{user}{host}{tail}"));
+        Ok(Self(hosts.split(',').map(host).collect::<Result<_, _>>()?))
+    }
+}
+
+impl Host {
+    fn parse(url: &str) -> Result<Self, Error> {
+        let mut url = Url::parse(url).map_err(|error| Error::Configuration(error.into()))?;
+        let settings = Vec::from_iter(url.query_pairs().into_owned());
+        url.set_query(None);
+        for (name, value) in &settings {
+            match (name.as_str(), value.as_str()) {
+                ("target_session_attrs", "read-write" | "primary" | "any") => {}
+                ("target_session_attrs", _) => {
+                    return Err(unusable("`target_session_attrs` must allow the primary"));
+                }
+                _ => _ = url.query_pairs_mut().append_pair(name, value),
+            }
+        }
+
+        let given = PgConnectOptions::from_url(&url)?;
+        let has_root = settings.iter().any(|(name, _)| name == "sslrootcert");
+        if has_root && matches!(given.get_ssl_mode(), PgSslMode::Require) {
+            url.query_pairs_mut().append_pair("sslmode", "verify-ca");
+        }
+        Ok(Self { url, given })
+    }
+
+    async fn is_this_machine(&self) -> std::io::Result<bool> {
+        let (host, port) = (self.given.get_host(), self.given.get_port());
+        Ok(self.given.get_socket().is_some() || lantern_net::is_this_machine(host, port).await?)
+    }
+}
+
+impl Servers {
+    /// Verifies each server's certificate and name, unless the URL makes a firm choice of its own.
+    pub fn with_verified_tls(mut self) -> Self {
+        for Host { url, given } in &mut self.0 {
+            if matches!(given.get_ssl_mode(), PgSslMode::Prefer | PgSslMode::Allow) {
+                url.query_pairs_mut().append_pair("sslmode", "verify-full");
+            }
+        }
+        self
+    }
+
+    /// Gives connections this `application_name`.
+    pub fn called_by(mut self, name: &str) -> Self {
+        for Host { url, .. } in &mut self.0 {
+            url.query_pairs_mut().append_pair("application_name", name);
+        }
+        self
+    }
+
+    /// Whether a [`Primary::url`] names an address that a search chose, and that its host no longer has.
+    pub async fn have_left(&self, url: &Url) -> bool {
+        self.0.iter().all(|host| host.url != *url) && primary::has_left(url).await
+    }
+
+    /// The URL for sqlx, if there is only one host.
+    pub fn only_url(&self) -> Option<&str> {
+        (self.0.len() == 1).then(|| self.0[0].url.as_str())
+    }
+
+    /// `HOST:PORT,HOST:PORT/DATABASE`, with the hosts sorted.
+    pub fn name(&self) -> String {
+        let mut hosts = Vec::from_iter(self.0.iter().map(|Host { given, .. }| {
+            let socket = given.get_socket().map(|path| path.to_string_lossy());
+            let host = socket.unwrap_or(given.get_host().into());
+            format!("{host}:{}", given.get_port())
+        }));
+        hosts.sort();
+        let given = &self.0[0].given;
+        let database = given.get_database().unwrap_or(given.get_username());
+        format!("{}/{database}", hosts.join(","))
+    }
+
+    /// Whether any host is this machine. It fails only if no name can be looked up, since a dead host's may be gone.
+    pub async fn include_this_machine(&self) -> Result<bool, Error> {
+        let answers = join_all(self.0.iter().map(Host::is_this_machine)).await;
+        let weightiest = (answers.into_iter()).max_by_key(|answer| answer.as_ref().ok().copied());
+        Ok(weightiest.expect("there is a host")?)
+    }
+
+    /// Connects to the one server that takes writes. The caller must limit the wait.
+    pub async fn primary(&self) -> Result<Primary, Error> {
+        primary::among(self.0.iter().map(|host| host.url.clone()).collect()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn several_hosts_share_the_user_the_database_and_the_settings() {
+        let url =
+            "postgresql://u:p,w@b:1,[::1]:2,a:3/d?target_session_attrs=read-write&sslmode=disable";
+        let servers: Servers = url.parse().unwrap();
+        let urls = Vec::from_iter(servers.0.iter().map(|host| host.url.to_string()));
+        let expected = |host| format!("postgres://u:p,w@{host}/d?sslmode=disable");
+        assert_eq!(urls, ["b:1", "[::1]:2", "a:3"].map(expected));
+        assert_eq!(servers.name(), "[::1]:2,a:3,b:1/d");
+    }
+
+    #[test]
+    fn a_bad_url_is_refused_without_showing_its_password() {
+        for rest in ["a,/d", "a:x,b/d", "a/d?target_session_attrs=standby"] {
+            let parsed = format!("postgres://u:hidden@{rest}").parse::<Servers>();
+            assert!(!parsed.err().unwrap().to_string().contains("hidden"));
+        }
+    }
+
+    #[test]
+    fn a_certificate_is_checked_unless_the_url_says_otherwise() {
+        let mode = |query| {
+            let servers: Servers = format!("postgres://log.example/d{query}").parse().unwrap();
+            let options = PgConnectOptions::from_url(&servers.with_verified_tls().0[0].url);
+            options.unwrap().get_ssl_mode()
+        };
+        assert!(matches!(mode(""), PgSslMode::VerifyFull));
+        assert!(matches!(mode("?sslmode=prefer"), PgSslMode::VerifyFull));
+        assert!(matches!(mode("?sslmode=disable"), PgSslMode::Disable));
+        assert!(matches!(mode("?sslmode=require"), PgSslMode::Require));
+        let with_root = mode("?sslmode=require&sslrootcert=ca.pem");
+        assert!(matches!(with_root, PgSslMode::VerifyCa));
+    }
+}
