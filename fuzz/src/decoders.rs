@@ -1,9 +1,12 @@
 //! Whatever decodes must encode back to the same, and must be safe to verify and then to use.
 
-use crate::samples::{NETWORK, query};
+use crate::samples::{NETWORK, SHORT, query};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_checker::{Act, Checker, Comparison, Event, Ledger, Promise, Setup};
-use lantern_client::{PaymentLink, Phrase, format_amount, parse_amount};
+use lantern_client::{
+    PaymentLink, Phrase, format_amount, parse_amount,
+    short::{self, KeyHints, ShortKeys, ShortReceipt},
+};
 use lantern_gateway_rules::Cursor;
 use lantern_protocol::{api::*, wire::*, *};
 use lantern_validator_rules::{Record, Snapshot, record_weight};
@@ -166,7 +169,12 @@ fn reads_back<T: FromStr + Display + PartialEq + Debug>(text: &str) {
     }
 }
 
-/// What people type or paste: addresses, hashes, references, cursors, amounts and recovery phrases.
+/// Reads a code, which must be its value's only spelling.
+fn scanned<T: short::Code>(text: &str) -> Option<T> {
+    (T::from_code(text).ok()).inspect(|value| assert_eq!(value.to_code(), text.trim()))
+}
+
+/// What people type, paste or scan: addresses, hashes, references, cursors, amounts, codes, short keys and recovery phrases.
 pub fn text(bytes: &[u8]) {
     let Ok(text) = str::from_utf8(bytes) else {
         return;
@@ -176,6 +184,15 @@ pub fn text(bytes: &[u8]) {
     reads_back::<Digest>(text);
     reads_back::<Reference>(text);
     reads_back::<Cursor>(text);
+    scanned::<KeyHints>(text);
+    scanned::<SignedTransfer>(text).as_ref().map(is_valid);
+    if let Some(Ok(settled)) = scanned::<ShortReceipt>(text).map(|it| SHORT.0.verify(&NETWORK, &it))
+    {
+        assert_eq!(settled, SHORT.1.settled, "nothing else was ever signed");
+    }
+    if let Ok(list) = serde_json::from_str(text) {
+        _ = ShortKeys::default().learn_all(&NETWORK, &list);
+    }
     for decimals in [0, 2, 18] {
         if let Ok(units) = parse_amount(text, decimals) {
             assert_eq!(

@@ -1,6 +1,9 @@
 //! A small network, and a well-signed value of every kind on it. No fuzzer would guess a signature.
 
-use lantern_client::PaymentLink;
+use lantern_client::{
+    PaymentLink,
+    short::{Code as _, Combiner, Settled, Sharer, ShortKeys, ShortReceipt},
+};
 use lantern_protocol::{api::*, wire::*, *};
 use lantern_validator_rules::{LogIndex, Record, Snapshot};
 use serde_json::json;
@@ -146,6 +149,19 @@ fn proof() -> Equivocation {
     }
 }
 
+/// Every validator's short key, and a short receipt.
+pub static SHORT: LazyLock<(ShortKeys, ShortReceipt)> = LazyLock::new(|| {
+    let (mut combiner, mut shares) = (Combiner::default(), BTreeMap::new());
+    let settled = Settled::of(&NETWORK, &receipt());
+    for id in NETWORK.validators() {
+        let sharer = Sharer::new(&NETWORK, id, key(id));
+        combiner.learn(&NETWORK, id, sharer.key());
+        shares.insert(id, sharer.share(&NETWORK, &settled));
+    }
+    let short = combiner.combine(&NETWORK, settled, &shares, None);
+    (combiner.keys().clone(), short.unwrap())
+});
+
 pub fn entries() -> Vec<Entry> {
     let partial = certificate(
         batch().batch.header(),
@@ -245,6 +261,8 @@ pub fn requests() -> Vec<Request> {
         Request::Undecided(query(), Some(slot)),
         Request::Credits(credits_query()),
         Request::Coverage,
+        Request::ShortKey,
+        Request::Shorten(receipt().into()),
         Request::Payments {
             accounts: vec![query().account],
             from: START,
@@ -485,7 +503,11 @@ fn read_replies() -> Vec<Reply> {
             signed(1, LaneQuery::result(2, root)),
         ),
     ];
-    lane_replies().into_iter().chain(others).collect()
+    lane_replies()
+        .into_iter()
+        .chain(short_replies())
+        .chain(others)
+        .collect()
 }
 
 /// A bond for roster 1.
@@ -539,6 +561,13 @@ fn tenure() -> Signed<Tenure> {
         is_anchored: true,
     };
     signed(3, tenure)
+}
+
+fn short_replies() -> [Reply; 2] {
+    [
+        Reply::ShortKey(SHORT.0.list().keys.remove(0).into()),
+        Reply::Share(Some(SHORT.1.signature)),
+    ]
 }
 
 fn lane_replies() -> [Reply; 2] {
@@ -682,6 +711,9 @@ pub fn texts() -> Vec<Vec<u8>> {
         query().account.to_string(),
         NETWORK.id().to_string(),
         query().nonce.to_string(),
+        SHORT.1.to_code(),
+        proof().first.to_code(),
+        json!(SHORT.0.list()).to_string(),
         phrase,
     ];
     made.into_iter()

@@ -150,7 +150,7 @@ fn requests_keep_their_bytes() {
     let compact = frames.map(|frame| decode::<RequestFrame>(&frame).unwrap().request);
     let padding = Request::Padding(vec![0; 3]);
 
-    let name = names!(Request: Coverage Compact
+    let name = names!(Request: Coverage Compact ShortKey Shorten
         AwaitParts Unseen
         Credits Vote Certify Deliver Receipt AccountInfo = "Look" Read
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
@@ -192,7 +192,7 @@ fn replies_keep_their_bytes() {
         Credits Vote Delivered Receipt AccountInfo = "Look" ReadBarrier = "Mark"
         ReadResult = "Readout" Undecided Payments Export Status Checkpoint Blob Relayed = "Letter"
         Page Entries Report Rejected Notices Timing ReadWaiting SharedEntries LaneResult Lanes Spell
-        Rosters RosterReport Tenures);
+        Rosters RosterReport Tenures ShortKey Share);
     pin_kinds(
         WIRE,
         "replies",

@@ -33,6 +33,11 @@ pub fn receipt(network: &Network, receipt: &Receipt) -> String {
         .votes
         .iter()
         .filter(|vote| vote.covers(inclusion.run, inclusion.offset()));
+    proved(network, transfer, votes.count())
+}
+
+/// A transfer that so many validators have signed for.
+pub fn proved(network: &Network, transfer: &Transfer, signers: usize) -> String {
     format!(
         "  amount    {}{}\n  from      {}\n  to        {}\n  sequence  {}\n  \
          signed by {} of the {} validators of {:?}",
@@ -41,7 +46,7 @@ pub fn receipt(network: &Network, receipt: &Receipt) -> String {
         transfer.sender,
         transfer.recipient,
         transfer.sequence,
-        votes.count(),
+        signers,
         network.size(),
         network.genesis().name,
     )

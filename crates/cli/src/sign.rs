@@ -5,7 +5,7 @@ use crate::{
     output::Output,
 };
 use anyhow::{Result, ensure};
-use lantern_client::{Draft, Error, OfflineWallet, format_money};
+use lantern_client::{Draft, Error, OfflineWallet, format_money, short::Code as _};
 use lantern_protocol::{Network, Transfer};
 use std::{
     io::{IsTerminal as _, stdin},
@@ -60,7 +60,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     write_json(&args.out, &signed)?;
 
     let prose = format!(
-        "{description}\nSigned. Take {path} to a machine with a network, and run `lantern finish {path}` there."
+        "{description}\nSigned. Take {path} to a machine with a network, and run `lantern finish {path}` there.\n\
+         Or show a till this, in a QR code: {}",
+        signed.to_code()
     );
     out.print(&signed, prose);
     Ok(())

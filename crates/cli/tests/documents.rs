@@ -1,4 +1,4 @@
-//! Runs the examples of the README, `docs/wallets.md` and `docs/rosters.md`.
+//! Runs the examples of the README, `docs/wallets.md`, `docs/counter.md` and `docs/rosters.md`.
 
 #[path = "../../client/examples/pay.rs"]
 #[expect(dead_code, reason = "its `main` is for people")]
@@ -58,6 +58,21 @@ fn the_commands_work_in_order() {
         net.balance(net.address("shop")),
         100_000 + 5_00 + 12_50 + 1_00 + 3_00
     );
+}
+
+#[test]
+fn the_counters_short_receipt_verifies_with_the_network_stopped() {
+    let [save, pay, verify] = blocks(include_str!("../../../docs/counter.md"), "sh\n")[..] else {
+        panic!("the guide has other examples")
+    };
+    let mut net = Net::start(AS_LOCALNET);
+    run(&net, save);
+    eventually("every validator is up", || {
+        net.run("short-keys").ok()["validators"] == 4
+    });
+    run(&net, pay);
+    net.kill_all();
+    run(&net, verify);
 }
 
 #[tokio::test]

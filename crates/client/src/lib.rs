@@ -16,6 +16,7 @@ pub use client::{
     UndecidedList, gateway_rank,
 };
 pub use error::{Error, Hint};
+pub use lantern_short as short;
 pub use lantern_wallet_rules::{Condition, Device, Hold};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;

@@ -61,6 +61,9 @@ pub enum Error {
     /// A receipt does not prove a payment to this merchant.
     #[error("This receipt {0}.")]
     BadReceipt(&'static str),
+    /// The keys that verify short receipts have not been saved, or are damaged.
+    #[error("Cannot use `short-keys.json` in the network folder: {0}.")]
+    NoShortKeys(String),
     /// A refund is not possible.
     #[error("{0}")]
     NotRefundable(String),
@@ -140,6 +143,11 @@ impl Error {
                 409,
                 "not_refundable",
                 "Nothing was sent. Look the payment up first.",
+            ),
+            Self::NoShortKeys(_) => (
+                409,
+                "no_short_keys",
+                "Run `lantern short-keys` there, with a connection.",
             ),
             Self::BadReceipt(_) => (
                 422,

@@ -9,6 +9,7 @@ mod dashboard;
 mod health;
 mod openapi;
 mod payouts;
+mod short;
 mod statement;
 
 pub use openapi::openapi_json;
@@ -88,6 +89,8 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(api::open_invoice, api::invoices))
         .routes(routes!(api::invoice))
         .routes(routes!(api::cancel_invoice))
+        .routes(routes!(short::short_keys))
+        .routes(routes!(short::check_short_receipt))
         .routes(routes!(api::open_deposit_link, api::deposit_links))
         .routes(routes!(api::payments))
         .routes(routes!(api::payment))

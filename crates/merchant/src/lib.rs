@@ -92,6 +92,8 @@ pub struct Merchant {
     is_searching: AtomicBool,
     /// Notified when a read says that some payment may be undecided.
     may_be_undecided: Notify,
+    /// The keys of the network folder that it has checked so far.
+    short_keys: Arc<tokio::sync::Mutex<lantern_client::short::ShortKeys>>,
 }
 
 impl Merchant {
@@ -145,6 +147,7 @@ impl Merchant {
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
             may_be_undecided: Notify::new(),
+            short_keys: Arc::default(),
         }))
     }
 

@@ -238,6 +238,7 @@ impl Validator {
             Request::Padding(_) | Request::Vouch(_) => {}
             // The driver sees to these for whoever may send them.
             Request::Coverage | Request::Compact(_) => return Err(RequestError::Forbidden),
+            Request::ShortKey | Request::Shorten(_) => return Err(RequestError::Forbidden),
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ impl Request {
             Self::AwaitParts(_) | Self::Unseen(_) => 5,
             Self::Rosters(_) | Self::Ballot(_) | Self::Tenure(_) => 5,
             Self::Coverage | Self::Compact(_) => 5,
+            Self::ShortKey | Self::Shorten(_) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -95,6 +96,8 @@ impl Request {
             | Self::Endorse(_) => Purpose::Peer,
             Self::Status
             | Self::Coverage
+            | Self::ShortKey
+            | Self::Shorten(_)
             | Self::OfferToRelay(_)
             | Self::Relayed(_)
             | Self::Padding(_)

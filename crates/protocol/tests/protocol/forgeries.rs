@@ -219,6 +219,8 @@ type Sample<T> = fn(&mut Forger) -> T;
 const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Vote(forger.batch()),
     |_| Request::Coverage,
+    |_| Request::ShortKey,
+    |forger| Request::Shorten(forger.receipt().into()),
     |_| Request::Compact(vec![0]),
     |forger| Request::Certify(forger.certificate()),
     |forger| Request::Deliver(forger.batch_entry()),
@@ -332,6 +334,8 @@ const REQUESTS: &[Sample<Request>] = &[
 
 const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Coverage(Coverage::default()),
+    |_| Reply::ShortKey(crate::short::sharers(&network())[0].key().clone().into()),
+    |_| Reply::Share(None),
     |forger| Reply::Vote {
         header: batch().batch.header(),
         vote: forger.vote(0, &[(0, 0), (1, 0)]),
@@ -531,6 +535,8 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Vouch(_) => 0,
         // The rules refuse a compact request. They take what it expands to.
         Request::Coverage | Request::Compact(_) => 0,
+        Request::ShortKey => 0,
+        Request::Shorten(receipt) => receipt.certificate.votes.len(),
         Request::Receipt(_)
         | Request::AccountInfo(_)
         | Request::Read(_)
@@ -562,6 +568,8 @@ fn signatures_in_reply(reply: &Reply) -> usize {
         Reply::Coverage(_) => 0,
         // The rules verify those that are news: see `traps/tenures.rs` in the simulator.
         Reply::Tenures(_) => 0,
+        // A `Combiner` checks these, and `short.rs` spoils them.
+        Reply::ShortKey(_) | Reply::Share(_) => 0,
         Reply::Vote { refusals, .. } => {
             1 + refusals
                 .iter()

@@ -16,6 +16,7 @@ mod merkle;
 mod reads;
 mod receipts;
 mod rosters;
+mod short;
 mod signatures;
 mod stakes;
 mod transfers;

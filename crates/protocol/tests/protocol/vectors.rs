@@ -109,6 +109,7 @@ fn vectors() -> Value {
         "roster": both(&crate::rosters::good()),
         "roster_id": crate::rosters::good().roster.id(),
         "bad_rosters": refused(crate::rosters::bad()),
+        "short": crate::short::vectors(),
         "wire": { "ask": bytes(&ask), "answer": bytes(&answer) },
         "zip215_input": { "domain": signatures::DOMAIN, "message": hex::encode(signatures::MESSAGE) },
         "zip215": zip215(),

@@ -1,0 +1,155 @@
+//! Making short receipts, and listing the keys that verify them.
+//!
+//! Anyone may ask, and each request goes to every validator. So clients take turns at a fixed pace, and all the arithmetic
+//! is on one thread of its own. A flood delays only other short receipts.
+
+use super::{
+    canvass::{Canvass, Heard},
+    driver::Message,
+    turns::Turns,
+    workers::Workers,
+};
+use lantern_gateway_rules::Client;
+use lantern_net::Frame;
+use lantern_protocol::{
+    Network, Receipt, Verified,
+    wire::{Request, RequestFrame},
+};
+use lantern_short::{Combiner, KeyHints, KeyList, Settled, ShortReceipt};
+use parking_lot::Mutex;
+use std::{
+    io,
+    sync::{Arc, mpsc::Sender},
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+/// A turn lasts this long for each byte of its request, which keeps them to 250 KB a second on each link.
+const TURN_PER_BYTE: Duration = Duration::from_micros(4);
+const SHORTEST_TURN: Duration = Duration::from_millis(10);
+
+/// How long a short receipt may take, with the wait for its turn.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a list waits for keys that it lacks. The SDKs wait twice as long for each gateway's list.
+const KEYS_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Shortener {
+    network: Arc<Network>,
+    inbox: Sender<Message>,
+    turns: Turns,
+    thread: Workers,
+    /// Only that thread locks it.
+    combiner: Arc<Mutex<Combiner>>,
+}
+
+impl Shortener {
+    pub fn new(network: Arc<Network>, inbox: Sender<Message>) -> io::Result<Self> {
+        Ok(Self {
+            network,
+            inbox,
+            turns: Turns::default(),
+            thread: Workers::new("short receipts", 1)?,
+            combiner: Arc::default(),
+        })
+    }
+
+    /// The short form of `receipt`, unless too few validators whose keys are `wanted` give true shares in time.
+    pub async fn shorten(
+        &self,
+        client: Client,
+        receipt: Verified<Receipt>,
+        wanted: Option<KeyHints>,
+    ) -> Option<ShortReceipt> {
+        let settled = Settled::of(&self.network, &receipt);
+        let gather = async {
+            let mut answers = self.canvass(client, Some(receipt.into_inner())).await?;
+            loop {
+                answers.changed().await.ok()?;
+                if answers.borrow().shares.len() < self.network.quorum() {
+                    continue;
+                }
+                let (heard, wanted) = (answers.borrow_and_update().clone(), wanted.clone());
+                let made = self.work(move |combiner, network| {
+                    let known_liars = combiner.liars().len();
+                    learn(combiner, network, &heard);
+                    let made = combiner.combine(network, settled, &heard.shares, wanted.as_ref());
+                    if combiner.liars().len() > known_liars {
+                        tracing::warn!(validators = ?combiner.liars(), "sent false shares of short receipts");
+                    }
+                    made
+                });
+                if let Some(short) = made.await? {
+                    return Some(short);
+                }
+            }
+        };
+        timeout(PATIENCE, gather).await.ok()?
+    }
+
+    /// The keys that it has, once it has asked for those that it lacks.
+    pub async fn keys(&self, client: Client) -> Option<KeyList> {
+        let mut answers = timeout(PATIENCE, self.canvass(client, None)).await.ok()??;
+        let all_answer = async { while answers.changed().await.is_ok() {} };
+        _ = timeout(KEYS_PATIENCE, all_answer).await;
+
+        let heard = answers.borrow().clone();
+        let list = self.work(move |combiner, network| {
+            learn(combiner, network, &heard);
+            combiner.keys().list()
+        });
+        list.await
+    }
+
+    /// Asks, in `client`'s turn, for the keys that are lacking, and for shares of `receipt`.
+    async fn canvass(
+        &self,
+        client: Client,
+        receipt: Option<Receipt>,
+    ) -> Option<watch::Receiver<Heard>> {
+        let turn = self.turns.take(client).await;
+        let lacking = self.work(|combiner, network| {
+            let seats = network.validators();
+            seats.filter(|&seat| combiner.lacks_key(seat)).collect()
+        });
+        let keys_of = lacking.await?;
+
+        let id = rand::random();
+        let request = receipt.map(|receipt| Request::Shorten(receipt.into()));
+        let shorten = request.map(|request| Frame::new(&RequestFrame { id, request }));
+        let bytes = shorten.as_ref().map_or(0, Frame::size);
+        // The turn runs its length even if the caller hangs up.
+        tokio::spawn(async move {
+            sleep(SHORTEST_TURN.max(TURN_PER_BYTE * bytes as u32)).await;
+            drop(turn);
+        });
+
+        let (heard, answers) = watch::channel(Heard::default());
+        let canvass = Canvass {
+            id,
+            keys_of,
+            shorten,
+            heard,
+        };
+        self.inbox.send(Message::Canvass(canvass)).ok()?;
+        Some(answers)
+    }
+
+    async fn work<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Combiner, &Network) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (combiner, network) = (self.combiner.clone(), self.network.clone());
+        let done = self.thread.run(move || job(&mut combiner.lock(), &network));
+        done.await.ok()
+    }
+}
+
+fn learn(combiner: &mut Combiner, network: &Network, heard: &Heard) {
+    for (&seat, key) in &heard.keys {
+        combiner.learn(network, seat, key);
+    }
+}

@@ -1,0 +1,116 @@
+//! Short receipts, which a till scans from a payer's phone. These routes need no connection to the network.
+
+use super::{Answer, Body, Key, Service};
+use crate::{Error, Invoice, Merchant, Scope, Status};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use lantern_client::short::{
+    Code as _, KeyList, Refusal, Settled, ShortKeys, ShortReceipt, Shortened,
+};
+use lantern_protocol::{Address, Network, Transfer};
+use serde::Serialize;
+use std::sync::Arc;
+use utoipa::ToSchema;
+
+/// Which keys the service has saved.
+#[derive(Serialize, ToSchema)]
+pub struct SavedKeys {
+    /// Add this to the invoice's link, as `&keys=…`.
+    keys: String,
+}
+
+/// Name the saved short keys
+///
+/// A payer who is given these gets a short receipt that the service can verify. Scope: `invoices`.
+#[utoipa::path(
+    get, path = "/invoices/{id}/short-keys", tag = "Invoices", params(("id" = String, Path)),
+    responses((status = 200, description = "The keys", body = SavedKeys)),
+)]
+pub async fn short_keys(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<SavedKeys> {
+    caller.needs(&[Scope::Invoices])?;
+    let reference = merchant.invoice(&id).await?.id;
+    let hints = with_keys(&merchant, move |keys, network| {
+        keys.hints(network, reference)
+    });
+    let keys = hints.await?.to_code();
+    Ok(Json(SavedKeys { keys }))
+}
+
+/// Check a short receipt
+///
+/// It must pay this invoice whole, and in time. The books record the payment once a feed brings its full receipt, so the
+/// invoice may stay open until then. Scope: `invoices`.
+#[utoipa::path(
+    post, path = "/invoices/{id}/short-receipt", tag = "Invoices", params(("id" = String, Path)),
+    request_body = Shortened,
+    responses((status = 200, description = "The transfer that pays the invoice", body = Transfer)),
+)]
+pub async fn check_short_receipt(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+    body: Body<Shortened>,
+) -> Answer<Transfer> {
+    caller.needs(&[Scope::Invoices])?;
+    let short = ShortReceipt::from_code(&body?.code);
+    let short = short.or(Err(Error::BadReceipt("is not a whole short receipt")))?;
+    let invoice = merchant.invoice(&id).await?;
+
+    let verdict = with_keys(&merchant, move |keys, network| keys.verify(network, &short));
+    let settled = verdict.await?.map_err(|refusal| {
+        Error::BadReceipt(match refusal {
+            Refusal::Invalid(_) => "was tampered with, or is from another network",
+            Refusal::UnknownKey(_) => "was tampered with, or needs a key that is not saved",
+        })
+    })?;
+    match objection(&invoice, merchant.config.account, &settled) {
+        Some(reason) => Err(Error::BadReceipt(reason)),
+        None => Ok(Json(settled.transfer)),
+    }
+}
+
+/// Why nothing should be handed over for `invoice` on the strength of `settled`.
+fn objection(invoice: &Invoice, account: Address, settled: &Settled) -> Option<&'static str> {
+    let transfer = &settled.transfer;
+    let paid = invoice.received.max(transfer.amount.into());
+    if transfer.recipient != account {
+        Some("is for a payment to someone else")
+    } else if transfer.reference != invoice.id {
+        Some("is for another sale")
+    } else if transfer.amount < invoice.amount {
+        Some("is for less than the price")
+    } else if invoice.status == Status::Expired
+        || (invoice.status == Status::Open && invoice.is_after_closing(settled.issued))
+    {
+        Some("is for an invoice that has expired, or was cancelled")
+    } else if paid < invoice.refunded + invoice.refunding + u128::from(invoice.amount) {
+        Some("is for a payment that has been refunded")
+    } else {
+        None
+    }
+}
+
+/// Does `work` with the keys of the network folder, where its arithmetic holds up no other task. Each key is checked once.
+async fn with_keys<T: Send + 'static>(
+    merchant: &Arc<Merchant>,
+    work: impl FnOnce(&ShortKeys, &Network) -> T + Send + 'static,
+) -> Result<T, Error> {
+    let mut keys = merchant.short_keys.clone().lock_owned().await;
+    let network = merchant.client.network().clone();
+    let path = merchant.config.network.join(KeyList::FILE);
+    let task = tokio::task::spawn_blocking(move || {
+        let mut learn = || -> Result<(), Box<dyn std::error::Error>> {
+            let list = serde_json::from_slice(&std::fs::read(&path)?)?;
+            Ok(keys.learn_all(&network, &list)?)
+        };
+        learn().map_err(|cause| Error::NoShortKeys(cause.to_string()))?;
+        Ok(work(&keys, &network))
+    });
+    task.await.expect("verifying does not panic")
+}

@@ -1,0 +1,38 @@
+# Short receipts
+
+> 2027-01-08, `d6b11fbc`. **Holds.**
+
+A receipt among 100 validators takes 5,204 bytes, and a QR code holds under 3,000. So a till with no connection could not be shown one.
+[The short form](../../docs/protocol.md#short-receipts) takes 364.
+
+## What is signed
+
+| Option | Why not |
+|---|---|
+| BLS votes | Every payment would pay for pairings, and votes with different shortfalls do not add up. |
+| A share for each certificate | A validator must find the certificate, and the receipt still needs a Merkle path and its whole run. |
+| A share for any receipt that verifies, with no state | It breaks a promise. A sender signs two transfers, and liars help to certify one in secret. The shop gets a short receipt, the votes stay split, and nobody has a certificate to deliver. |
+| **The same, but only once the transfer has settled there** | Chosen. |
+
+The shares' thread verifies the receipt and signs. It hands the rules an ordinary delivery, and releases the share on `Settled`, which waits for the disk. So the rules and the log
+are unchanged, and for a transfer that has settled the rules look up one account. The delivery has a connection and an id of its own. Under the asker's, the answer to some other delivery could have released the share.
+
+Shares are not fenced as votes are. If each honest signer lost its disk before anyone followed its feed, a short receipt would outlive every copy of the certificate. The model and the simulator have no shares.
+
+## Which keys
+
+A genesis has no BLS keys, so each validator derives one from a signature that it never shows, and certifies it. Nothing makes everyone see the same list.
+
+| Option | Why not |
+|---|---|
+| A bitmap of signers | One liar gives the gateway another key than the till has, and every receipt fails as if it were forged. |
+| Put unknown keys in the receipt | Each takes 218 bytes, so one fits. |
+| A quorum certifies the list | It needs a durable vote for each seat. That belongs with handing keys over, and the `epoch` leaves room for it. |
+| **Two-byte hints, both ways** | Chosen. The receipt names its keys, and the till's link names those that it has. It adds 278 characters to a link. |
+
+A payer who passes on no hints can still be given a receipt that the till cannot judge.
+
+## False shares
+
+A gateway checks the sum, and checks shares singly only if that fails. It then ignores each liar until it restarts. Thirty-three who lie together cost one search.
+If they take turns, each costs one.
