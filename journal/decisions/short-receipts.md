@@ -36,3 +36,16 @@ A payer who passes on no hints can still be given a receipt that the till cannot
 
 A gateway checks the sum, and checks shares singly only if that fails. It then ignores each liar until it restarts. Thirty-three who lie together cost one search.
 If they take turns, each costs one.
+
+## Measured
+
+Ten validators, a gateway and the clients shared eight cores of a busy machine, in a debug build. One wallet paid in a loop for 6 s, alternately alone and beside 200 connections that asked for short receipts.
+
+| Pair | Median and p99 alone, ms | In the flood | Short receipts a second |
+|---|---|---|---|
+| 1 | 7.6, 19.3 | 8.4, 22.3 | 79 |
+| 2 | 6.2, 14.9 | 8.0, 19.1 | 82 |
+| 3 | 6.2, 13.7 | 6.0, 14.1 | 85 |
+
+So it was not free, though the flood's own client was on those cores. Nothing ran at full load, or among 100 real validators.
+There `lantern shorten` took 48 ms, and `lantern verify` 44 ms, since it checks the saved keys again. Node checked 100 keys, in one equation, in 1.9 to 2.7 s.

@@ -38,6 +38,10 @@ const MESSAGES = {
   blocked: "An earlier payment has to finish first. Nothing new was paid. Try again later.",
   beaten: "Another wallet with the same key paid at the same moment. This payment did not happen.",
   cancelled: "This payment was cancelled. Nothing was paid.",
+  unknown_key:
+    "This short receipt was altered, or needs a key that this till has not saved. Hand nothing over for it.",
+  wrong_sale: "This payment is for another sale, shop or amount. Hand nothing over for it.",
+  reused: "This payment has been used already. Hand nothing over for it again.",
   cannot_thaw: "This network does not yet let an account shut out a lost device. Nothing was changed.",
   contested:
     "This account is frozen: its key signed two payments with one sequence number, as can happen when it " +

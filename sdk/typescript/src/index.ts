@@ -3,6 +3,7 @@
 export { checkRecipient, parseAddress, stakeAddress, type Address } from "./address.ts";
 export type { Decimal, Hex } from "./bytes.ts";
 export { Client, type ClientOptions } from "./client.ts";
+export { parseTransferCode, transferCode, type Settled } from "./code.ts";
 export { hasCode, LanternError, type ErrorCode } from "./errors.ts";
 export type { FeedOptions, PaymentEvent } from "./feed.ts";
 export type { Holding } from "./gaps.ts";
@@ -18,7 +19,10 @@ export type { ProvedRoster, Roster } from "./roster.ts";
 export type { Device, Hold } from "./rules.ts";
 export { askInvoice, checkShop, isSignedBy, SHOP_KEYS_PATH, signLink } from "./shop.ts";
 export type { Invoice, ShopClaim, ShopKeys } from "./shop.ts";
+export { ShortKeys, type CertifiedKey } from "./short-keys.ts";
+export { fetchShortKeys, shorten, type ShortenOptions } from "./shorten.ts";
 export type { Comparison, Statement } from "./statement.ts";
+export { Till, type Sale } from "./till.ts";
 export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transfer.ts";
 export type { Equivocation, SignedTransfer, Slot, Transfer } from "./transfer.ts";
 export type { Pause, Sent } from "./view.ts";

@@ -10,7 +10,7 @@ import type { Predecessor, Receipt } from "./receipt.ts";
 /** The media type of that form. */
 export const BINARY = "application/vnd.lantern.borsh";
 
-class Reader {
+export class Reader {
   #rest: Uint8Array;
 
   constructor(bytes: Uint8Array) {

@@ -11,7 +11,7 @@ import type { Claim, Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
-import { isSame, NO_REFERENCE, signTransfer, type Transfer } from "./transfer.ts";
+import { isSame, NO_REFERENCE, signTransfer, type SignedTransfer, type Transfer } from "./transfer.ts";
 import { outcome, type Sent, type View } from "./view.ts";
 
 /** How far to go, and with whose leave. */
@@ -90,6 +90,11 @@ export class Sender {
       await this.#keep(receipt).catch(() => {});
       return outcome(transfer, receipt);
     }
+  }
+
+  /** Signs a `transfer` that has claimed its slot, for someone else to send. */
+  async signed(client: Client, transfer: Transfer): Promise<SignedTransfer> {
+    return this.#sign(client, transfer);
   }
 
   /** Finishes what closed lanes can, and takes back what nothing can claim. Says whether anything settled. */

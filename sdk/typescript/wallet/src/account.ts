@@ -1,7 +1,7 @@
 // An unlocked wallet, and what the screens show of it. All of that has been verified in this browser.
 
 import { browserStore } from "../../src/browser.ts";
-import { hasCode, transferId, upkeepOf, Wallet } from "../../src/index.ts";
+import { hasCode, shorten, ShortKeys, transferId, upkeepOf, Wallet } from "../../src/index.ts";
 import type {
   Balance,
   Client,
@@ -53,6 +53,7 @@ export class Account {
   /** Set by a screen on which someone waits to be paid. */
   isExpecting = () => false;
   readonly #client: Client;
+  readonly #store: Store;
   /** When the activity last added up, or a receipt last came. */
   #progressed = Date.now();
   #refreshing?: Promise<void>;
@@ -68,6 +69,7 @@ export class Account {
     this.faucet = faucet;
     this.explorer = explorer;
     this.#client = client;
+    this.#store = store;
   }
 
   static async open(config: Config, key: Key): Promise<Account> {
@@ -133,6 +135,11 @@ export class Account {
       .catch(() => false);
   }
 
+  /** The short form of `receipt`, for the till that gave these `hints`. */
+  async shorten(receipt: Receipt, hints?: string): Promise<string> {
+    return shorten(this.#client, receipt, { hints, keys: await ShortKeys.open(this.network, this.#store) });
+  }
+
   async getTestFunds(): Promise<void> {
     const response = await fetch(this.faucet!, {
       method: "POST",
@@ -167,7 +174,7 @@ export class Account {
   /** Shows the balance at once, since fetching a long history can take a while. */
   async #read(): Promise<Balance> {
     try {
-      this.balance = await this.wallet.refresh();
+      this.balance = await this.wallet.refresh({ forOffline: true });
       this.isFrozen = false;
       this.trouble = "";
     } catch (error) {

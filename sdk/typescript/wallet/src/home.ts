@@ -1,8 +1,8 @@
 // The balance and the activity, and the screen for being paid.
 
-import encodeQR from "qr";
 import { formatLink, upkeepOf } from "../../src/index.ts";
 import { issued, type Account, type Activity } from "./account.ts";
+import { qrCode } from "./code.ts";
 import { button, card, h, money, short, show, time, title, warning } from "./dom.ts";
 import { offerAllClear } from "./all-clear.ts";
 import { offerNewLane } from "./lane.ts";
@@ -174,7 +174,7 @@ function row(account: Account, book: Payees["book"], activity: Activity): HTMLEl
 
 function showAddress(account: Account): void {
   const { address } = account.wallet;
-  const code = encodeQR(formatLink(account.network, { recipient: address }), "svg", { border: 4 });
+  const link = formatLink(account.network, { recipient: address });
   const copy = button("Copy address", "primary", async () => {
     await navigator.clipboard.writeText(address);
     copy.textContent = "Copied";
@@ -193,11 +193,7 @@ function showAddress(account: Account): void {
     card(
       "Receive",
       arrival,
-      h("img", {
-        className: "code",
-        alt: "Your address as a QR code",
-        src: `data:image/svg+xml,${encodeURIComponent(code)}`,
-      }),
+      qrCode(link, "Your address as a QR code"),
       h("code", { id: "address" }, address),
       // Browsers offer the clipboard only to secure pages.
       isSecureContext && copy,

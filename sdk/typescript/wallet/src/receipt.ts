@@ -3,6 +3,7 @@
 import { NO_REFERENCE, transferId, upkeepOf } from "../../src/index.ts";
 import { isSame } from "../../src/transfer.ts";
 import { issued, type Account, type Activity } from "./account.ts";
+import { showShortReceipt } from "./counter.ts";
 import { button, card, facts, h, money, saveReceipt, show, time, warning } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { hostOf, shopOf } from "./payees.ts";
@@ -112,6 +113,9 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
       state !== STATES.cancelling &&
       button("Cancel this payment", "", () => account.cancel(transfer), alert),
     extra,
+    state === STATES.confirmed &&
+      receipt &&
+      button("Show to a till", "", () => showShortReceipt(account, receipt, () => showHome(account)), alert),
     isOpen
       ? button("Go to wallet", "quiet", () => showHome(account))
       : button(exit?.label ?? "Done", "primary", exit?.go ?? (() => showHome(account))),

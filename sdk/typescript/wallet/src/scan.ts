@@ -1,83 +1,18 @@
-// Reading a QR code with the camera. No picture leaves this page.
+// The screen that scans a shop's link.
 
-import decodeQR from "qr/decode.js";
-import { sleep } from "../../src/time.ts";
 import type { Account } from "./account.ts";
-import { button, card, explain, h, Plain, show, warning } from "./dom.ts";
+import { camera } from "./camera.ts";
+import { button, card, show } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { askWhom, openLink } from "./pay.ts";
 
-/** The pause between frames. A few a second feel instant, and leave a phone cool. */
-const FRAME_MS = 120;
-/** A signed link's code is about 80 modules wide, and needs three or four pixels for each. */
-const WANTED_WIDTH = 1920;
-
 export function showScanner(account: Account): void {
-  const alert = warning();
-  const video = h("video", { playsInline: true, muted: true, ariaLabel: "What the camera sees" });
-  const viewfinder = h("div", { className: "viewfinder" }, video);
-  const hint = h("p", {}, "Point the camera at the shop's QR code.");
-
-  // This opens a phone's own camera, which works even where a page may not have a live picture.
-  const picker = h("input", { type: "file", accept: "image/*", hidden: true });
-  picker.onchange = async () => {
-    const picture = await createImageBitmap(picker.files![0]!).catch(() => undefined);
-    const text = picture && read(picture, picture.width, picture.height, Infinity);
-    picker.value = "";
-    if (text) await openLink(account, text);
-    else alert.textContent = "There is no QR code that can be read in that picture. Try again from closer.";
-  };
-
   show(
     card(
       "Scan to pay",
-      viewfinder,
-      hint,
-      alert,
-      picker,
-      button("Use a photo", "", () => picker.click()),
+      ...camera("Point the camera at the shop's QR code.", (text) => openLink(account, text)),
       button("Type or paste", "", () => askWhom(account)),
       button("Back", "quiet", () => showHome(account)),
     ),
   );
-  watch(video).then(
-    (text) => (text ? openLink(account, text) : undefined),
-    (error) => {
-      viewfinder.hidden = hint.hidden = true;
-      alert.textContent = explain(error);
-    },
-  );
-}
-
-/** The first code that the camera sees. The camera stops then, or as soon as `video` has left the screen. */
-async function watch(video: HTMLVideoElement): Promise<string | undefined> {
-  if (!navigator.mediaDevices)
-    throw new Plain("Only a page on HTTPS may use the camera. Take a photo instead.");
-  const stream = await navigator.mediaDevices
-    .getUserMedia({ video: { facingMode: "environment", width: { ideal: WANTED_WIDTH } } })
-    .catch(() =>
-      Promise.reject(new Plain("The camera is missing, or not allowed. Allow it, or use a photo.")),
-    );
-
-  try {
-    video.srcObject = stream;
-    await video.play();
-    for (; video.isConnected; await sleep(FRAME_MS)) {
-      const text = read(video, video.videoWidth, video.videoHeight, FRAME_MS);
-      if (text) return text;
-    }
-  } finally {
-    for (const track of stream.getTracks()) track.stop();
-  }
-}
-
-function read(picture: CanvasImageSource, width: number, height: number, timeLimit: number) {
-  const canvas = h("canvas", { width, height }).getContext("2d", { willReadFrequently: true })!;
-  try {
-    canvas.drawImage(picture, 0, 0);
-    return decodeQR(canvas.getImageData(0, 0, width, height), { effort: Infinity, timeLimit });
-  } catch {
-    // Most frames hold no code.
-    return undefined;
-  }
 }

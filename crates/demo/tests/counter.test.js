@@ -1,0 +1,116 @@
+// A counter with poor signal: a till and a phone look at each other's screens, and one of them has no connection.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import jsQR from "jsqr";
+import { PNG } from "pngjs";
+import { launch, look, PHONE, visit } from "./browser.js";
+import { startDemo } from "./demo.js";
+
+const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+const shows = (page, name) => page.getByRole("heading", { name, exact: true }).waitFor();
+const photograph = (page) => page.getByRole("img", { name: "QR code" }).screenshot();
+const usePhoto = (page, buffer) =>
+  page.locator("input[type=file]").setInputFiles({ name: "code.png", mimeType: "image/png", buffer });
+
+function textOf(photo) {
+  const { data, width, height } = PNG.sync.read(photo);
+  return jsQR(new Uint8ClampedArray(data), width, height).data;
+}
+
+/** Begins a sale, and has the phone scan its link. */
+async function charge(till, phone, amount) {
+  await till.getByLabel("Amount").fill(amount);
+  await press(till, "Charge");
+  await look(till, "counter-sale");
+  await press(phone, "Scan to pay");
+  await usePhoto(phone, await photograph(till));
+}
+
+async function scan(till, photo) {
+  await press(till, "Scan the customer's code");
+  await usePhoto(till, photo);
+}
+
+async function type(till, code) {
+  await press(till, "Scan the customer's code");
+  await till.getByLabel("hand scanner").fill(code);
+  await till.keyboard.press("Enter");
+}
+
+async function refuses(till, reason) {
+  await shows(till, "Not accepted");
+  assert.match(await till.getByRole("alert").textContent(), reason);
+  await look(till, "counter-refused");
+  await press(till, "Back to the sale");
+}
+
+/** The same code, with one bit changed in the byte `at`. */
+function altered(code, at) {
+  const bytes = Buffer.from(code.slice(5), "base64url");
+  bytes[at] ^= 1;
+  return code.slice(0, 5) + bytes.toString("base64url");
+}
+
+test("a sale needs a connection on one side only", { timeout: 600_000 }, async (t) => {
+  const demo = await startDemo(t);
+  const browser = await launch(t);
+  const { address } = demo.lantern("address", "--wallet", "localnet/wallets/bob");
+  const balance = () => Number(demo.lantern("balance", address).balance);
+  const till = await visit(t, browser, PHONE, `${demo.shop}/wallet/till.html#${address}`);
+  const phone = await visit(t, browser, PHONE, `${demo.shop}/wallet/`);
+  await phone.getByLabel("Passphrase").fill("a cup of tea");
+  for (const name of ["Create wallet", "I have written them down", "Get test funds"]) await press(phone, name);
+  await phone.getByText("+100.00 TEST").waitFor();
+  await till.getByText("Ready to sell offline").waitFor();
+  await look(till, "counter-ready");
+  const before = balance();
+
+  await t.test("a till with none accepts a scanned receipt, but not an altered or reused one", async () => {
+    await till.evaluate(async () => void (await navigator.serviceWorker.ready));
+    await till.context().setOffline(true);
+    await charge(till, phone, "4.50");
+    await press(phone, "Pay 4.50 TEST");
+    await press(phone, "Show to a till");
+    const receipt = await photograph(phone);
+    await look(phone, "counter-receipt");
+    await press(phone, "Done");
+
+    await till.reload();
+    const [amount, signature] = [80, 140];
+    for (const at of [amount, signature]) {
+      await type(till, altered(textOf(receipt), at));
+      await refuses(till, /altered/);
+    }
+    await scan(till, receipt);
+    await shows(till, "Paid");
+    await look(till, "counter-paid");
+
+    await press(till, "New sale");
+    await till.getByLabel("Amount").fill("4.50");
+    await press(till, "Charge");
+    await till.reload();
+    await scan(till, receipt);
+    await refuses(till, /used already/);
+    await press(till, "Give up this sale");
+  });
+
+  await t.test("a till sends what a phone with none has signed", async () => {
+    await till.context().setOffline(false);
+    await phone.getByText("95.50").waitFor();
+    await phone.context().setOffline(true);
+    await charge(till, phone, "2.00");
+    await press(phone, "I have no signal");
+    await press(phone, "Sign for 2.00 TEST");
+    const signed = await photograph(phone);
+    await type(till, altered(textOf(signed), 32));
+    await refuses(till, /signature is wrong/);
+    await scan(till, signed);
+    await shows(till, "Paid");
+
+    await phone.context().setOffline(false);
+    await press(phone, "Done");
+    await phone.getByText("93.50").waitFor();
+  });
+  assert.equal(balance(), before + 450 + 200);
+});

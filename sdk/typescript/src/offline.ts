@@ -1,0 +1,108 @@
+// Choosing a payment's slot with no connection, so that a till can send it.
+//
+// Credits only grow, and a slot fixes every debit before it. So an old quorum read, and the receipts of the slots since,
+// prove the funds as well as a new read would. Only another device's payments can be missed, and one of the two is then beaten.
+
+import type { Address } from "./address.ts";
+import type { Decimal } from "./bytes.ts";
+import { LanternError } from "./errors.ts";
+import { firstOf, laneOf } from "./lane.ts";
+import type { Network } from "./network.ts";
+import type { Outbox, Store } from "./outbox.ts";
+import type { Balance } from "./read.ts";
+import type { Statement } from "./statement.ts";
+import type { Transfer } from "./transfer.ts";
+import type { View } from "./view.ts";
+
+const UNREAD =
+  "This wallet must see its balance once before it can pay with no connection. Nothing was paid.";
+const ONE_AT_A_TIME =
+  "This wallet must connect, to learn what became of an earlier payment, before it signs another. Nothing new was paid.";
+
+/** What is kept of a quorum read. */
+interface Kept {
+  next: number;
+  amount: Decimal;
+  /** Whether a closed lane may yet pay something. */
+  holds: boolean;
+}
+
+type Order = Omit<Transfer, "sequence">;
+
+export class Offline {
+  readonly #reserve: bigint;
+  readonly #store: Store;
+  readonly #folder: string;
+  readonly #outbox: Outbox;
+  readonly #statement: Statement;
+  readonly #view: View;
+
+  constructor(
+    network: Network,
+    account: Address,
+    store: Store,
+    outbox: Outbox,
+    statement: Statement,
+    view: View,
+  ) {
+    this.#reserve = BigInt(network.genesis.parameters.reserve);
+    this.#store = store;
+    this.#folder = `${network.id}/${account}/reads`;
+    this.#outbox = outbox;
+    this.#statement = statement;
+    this.#view = view;
+  }
+
+  async keep({ next, amount, held }: Balance): Promise<void> {
+    const kept: Kept = { next, amount: `${amount}`, holds: held > 0n };
+    // The latest read has the last name.
+    const name = [next, amount, Number(!kept.holds)].map((it) => `${it}`.padStart(20, "0")).join("-");
+    if (!(await this.#store.read(this.#folder, name))) await this.#store.create(this.#folder, name, kept);
+  }
+
+  /** The transfer that has claimed a slot for `order`, now or earlier. The wallet will not send it unasked. */
+  async claim(order: Order, { expires = Infinity, notPaidBefore = false }): Promise<Transfer> {
+    for (;;) {
+      const earlier = await this.#earlier(order);
+      if (earlier) return earlier;
+      if (Date.now() >= expires * 1000) throw new LanternError("expired");
+
+      const transfer = { ...order, sequence: await this.#slotFor(BigInt(order.amount), notPaidBefore) };
+      const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }) };
+      if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till })) return transfer;
+    }
+  }
+
+  async #earlier({ recipient, amount, reference }: Order): Promise<Transfer | undefined> {
+    const same = (it: Transfer) =>
+      it.recipient === recipient && it.amount === amount && it.reference === reference;
+    const paid = [...(await this.#statement.sent()).values()].map(({ inclusion }) => inclusion.transfer);
+    const sent = await this.#view.states([...paid, ...(await this.#outbox.claims())].filter(same));
+    const live = sent.find(({ state }) => state !== "beaten" && state !== "cancelled");
+    if (live?.state === "pending" && (live.pause === "cancelling" || live.pause === "held"))
+      throw new LanternError("blocked", { message: ONE_AT_A_TIME });
+    return live?.transfer;
+  }
+
+  /** The next slot, if every earlier one is known to have settled, and the account can pay `amount` in it. */
+  async #slotFor(amount: bigint, notPaidBefore: boolean): Promise<number> {
+    const latest = (await this.#store.list(this.#folder)).sort().at(-1);
+    if (!latest) throw new LanternError("unreachable", { message: UNREAD });
+    const kept = (await this.#store.read(this.#folder, latest)) as Kept;
+
+    const receipts = await this.#statement.sent();
+    let [next, funds] = [kept.next, BigInt(kept.amount)];
+    for (; receipts.has(next); next++) funds -= BigInt(receipts.get(next)!.inclusion.transfer.amount);
+
+    const signed = [...(await this.#outbox.claims()), ...(await this.#outbox.known()).all()];
+    if ([...signed.map(({ sequence }) => sequence), ...receipts.keys()].some((it) => it >= next))
+      throw new LanternError("blocked", { message: ONE_AT_A_TIME });
+    const first = firstOf(laneOf(next));
+    const hasAll = [...receipts.keys()].filter((it) => it >= first).length === next - first;
+    if (!notPaidBefore && (kept.holds || !hasAll)) throw new LanternError("unsure");
+    if (amount + this.#reserve > funds) throw new LanternError("insufficient_funds");
+    // Only a read could show that the recipient's account is open.
+    if (amount < this.#reserve) throw new LanternError("unopened");
+    return next;
+  }
+}

@@ -1,0 +1,92 @@
+// A till at a counter with poor signal. It takes a short receipt with no connection, or sends a phone's signed transfer.
+//
+// Each sale has a new random reference, so nothing that paid for another sale, here or at any till, can pay for it. The
+// store lets one writer create a name, so no crash or second tab takes a sale twice.
+
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { parseAddress, type Address } from "./address.ts";
+import type { Decimal, Hex } from "./bytes.ts";
+import type { Client } from "./client.ts";
+import { isTransferCode, parseTransferCode } from "./code.ts";
+import { hasCode, LanternError } from "./errors.ts";
+import { formatLink } from "./link.ts";
+import { checkAmount } from "./network.ts";
+import type { Store } from "./outbox.ts";
+import { ShortKeys } from "./short-keys.ts";
+import { fetchShortKeys } from "./shorten.ts";
+import { isSame, verifyTransfer, type SignedTransfer, type Transfer } from "./transfer.ts";
+
+const UNCONFIRMED =
+  "This payment is not confirmed, so hand nothing over. It may still go through: check the till's connection, and scan it again.";
+
+/** One sale. It is JSON, so it can be kept across a restart. */
+export interface Sale {
+  reference: Hex;
+  amount: Decimal;
+  /** What to show the payer. */
+  link: string;
+}
+
+export class Till {
+  /** Who is paid. */
+  readonly account: Address;
+  readonly keys: ShortKeys;
+  readonly #client: Client;
+  readonly #store: Store;
+  readonly #sold: string;
+
+  private constructor(client: Client, account: Address, store: Store, keys: ShortKeys) {
+    this.account = account;
+    this.keys = keys;
+    this.#client = client;
+    this.#store = store;
+    this.#sold = `${client.network.id}/${account}/sold`;
+  }
+
+  /** It needs no secret key and no connection. */
+  static async open(client: Client, account: Address, store: Store): Promise<Till> {
+    return new Till(client, parseAddress(account), store, await ShortKeys.open(client.network, store));
+  }
+
+  /** Saves the validators' short keys. Call it before the first sale, and again whenever there is a connection. */
+  saveKeys(): Promise<void> {
+    return fetchShortKeys(this.#client, this.keys);
+  }
+
+  /** Begins a sale. */
+  sell(amount: bigint): Sale {
+    const reference = bytesToHex(randomBytes(16));
+    const terms = { recipient: this.account, amount: checkAmount(amount), reference };
+    const link = `${formatLink(this.#client.network, terms)}&keys=${this.keys.hints(reference)}`;
+    return { reference, amount: `${amount}`, link };
+  }
+
+  /** Takes what was scanned from the payer's phone. It succeeds once for a sale, and only if that is paid for good. */
+  async take(sale: Sale, code: string): Promise<Transfer> {
+    const signed = isTransferCode(code) && parseTransferCode(code);
+    const transfer = signed ? verifyTransfer(this.#client.network, signed) : this.keys.verify(code).transfer;
+    if (await this.paid(transfer)) throw new LanternError("reused");
+    const { recipient, reference, amount } = transfer;
+    if (recipient !== this.account || reference !== sale.reference || amount !== sale.amount)
+      throw new LanternError("wrong_sale");
+
+    if (signed) await this.#confirm(signed);
+    if (!(await this.#store.create(this.#sold, reference, { transfer, code: code.trim() })))
+      throw new LanternError("reused");
+    return transfer;
+  }
+
+  /** The transfer that it took for a sale, if it has taken one. */
+  async paid({ reference }: Pick<Sale, "reference">): Promise<Transfer | undefined> {
+    return ((await this.#store.read(this.#sold, reference)) as { transfer: Transfer } | undefined)?.transfer;
+  }
+
+  async #confirm(signed: SignedTransfer): Promise<void> {
+    const receipt = await this.#client.submit(signed).catch((cause) => {
+      const isOpen = hasCode(cause, "pending", "contested", "receipt_expired");
+      throw isOpen ? new LanternError(cause.code, { message: UNCONFIRMED, cause }) : cause;
+    });
+    // The receipt is the slot's, and the payer may have given that to another transfer.
+    if (!isSame(receipt.inclusion.transfer, signed.transfer)) throw new LanternError("beaten");
+  }
+}

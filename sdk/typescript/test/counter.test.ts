@@ -1,0 +1,114 @@
+// Short receipts, a till, and a wallet with no connection.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Client, parseLink, parseTransferCode, shorten, ShortKeys, signTransfer } from "../src/index.ts";
+import { Till, transferCode, Wallet } from "../src/index.ts";
+import { fileStore } from "../src/node.ts";
+import { gateway, Ledger } from "./support/fake.ts";
+import { scratch, serve } from "./support/harness.ts";
+import { amounts, order } from "./support/orders.ts";
+import { alice, carol, network, vectors } from "./support/vectors.ts";
+
+const { short } = vectors;
+const PATIENT = { timeoutMs: 120_000 };
+
+test("short receipts and their keys get the verdicts of the vectors", async () => {
+  const keys = new ShortKeys(network);
+  for (const { name, json } of short.bad_keys)
+    await assert.rejects(keys.learn([short.keys[2], json]), { code: "invalid" }, name);
+  assert.throws(() => keys.verify(short.code), { code: "unknown_key" });
+
+  await keys.learn(short.keys);
+  const { transfer, issued } = short;
+  assert.deepEqual(keys.verify(` ${short.code}\r\n`), { epoch: network.genesis.epoch, transfer, issued });
+  assert.equal(keys.hints(transfer.reference), short.till_hints);
+  assert.throws(() => keys.verify(short.no_quorum), /fewer than a quorum/);
+  assert.throws(() => keys.verify(short.second_key.code), { code: "unknown_key" });
+  await keys.learn([short.second_key.json]);
+  assert.deepEqual(keys.verify(short.second_key.code).transfer, transfer);
+  assert.throws(() => keys.verify(short.second_key.code, short.till_hints), { code: "unknown_key" });
+  assert.equal(transferCode(signTransfer(network, alice, transfer)), short.signed_transfer);
+
+  for (let at = 0; at < short.code.length; at += 9) {
+    const altered = short.code.slice(0, at) + (short.code[at] === "A" ? "B" : "A") + short.code.slice(at + 1);
+    for (const code of [altered, short.code.slice(0, at)])
+      assert.throws(() => keys.verify(code), { code: /invalid|unknown_key/ });
+  }
+});
+
+test("a till takes a short receipt once, and only for its own sale", async (t) => {
+  const [client, store] = [new Client(network, [await gateway(t, new Ledger())]), fileStore(scratch(t))];
+  const open = (account = short.transfer.recipient) => Till.open(client, account, store);
+  await (await open()).keys.learn(short.keys);
+  const [till, twin] = [await open(), await open()];
+  const sale = { ...till.sell(1250n), reference: short.transfer.reference };
+
+  await assert.rejects(till.take(till.sell(1250n), short.code), { code: "wrong_sale" });
+  await assert.rejects(till.take({ ...sale, amount: "1251" }, short.code), { code: "wrong_sale" });
+  await assert.rejects((await open(alice.address)).take(sale, short.code), { code: "wrong_sale" });
+  const both = await Promise.allSettled([till, twin].map((it) => it.take(sale, short.code)));
+  assert.deepEqual(both.map(({ status }) => status).sort(), ["fulfilled", "rejected"]);
+  await assert.rejects((await open()).take(sale, short.code), { code: "reused" });
+});
+
+test("a gateway cannot pass off another transfer's short receipt", async (t) => {
+  const stop = new AbortController();
+  let asked = 0;
+  const liar = await serve(t, async (request, response) => {
+    if (request.url === "/v1/receipts/short" && ++asked > 1) stop.abort();
+    response.setHeader("content-type", "application/json").end(JSON.stringify(short));
+  });
+  const { json } = vectors.receipts.findLast(
+    (it: { json: { inclusion: { leaf: number } } }) => it.json.inclusion.leaf > 0,
+  );
+  const client = new Client(network, [liar], PATIENT).timed(Infinity, stop.signal);
+  await assert.rejects(shorten(client, json), { code: "unreachable" });
+  assert.ok(asked > 0);
+});
+
+async function counter(t: TestContext) {
+  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+  const client = new Client(network, [await gateway(t, ledger)], PATIENT);
+  const nowhere = new Client(network, [await serve(t, async () => assert.fail("it used the network"))]);
+  const till = await Till.open(client, carol.address, fileStore(scratch(t)));
+  const sale = till.sell(450n);
+  const payment = { ...parseLink(network, sale.link), amount: 450n };
+  const [online, offline] = [new Wallet(client, alice, store), () => new Wallet(nowhere, alice, store)];
+  return { ledger, client, till, sale, payment, online, offline };
+}
+
+test("a wallet with no connection signs one funded order, which only the till sends", async (t) => {
+  const { ledger, till, sale, payment, online, offline } = await counter(t);
+  await assert.rejects(offline().signOffline(payment), { code: "unreachable" });
+  const spare =
+    (await online.refresh({ forOffline: true })).amount - BigInt(network.genesis.parameters.reserve);
+  await online.pay(order(100));
+  await assert.rejects(offline().signOffline({ ...payment, amount: spare - 99n }), {
+    code: "insufficient_funds",
+  });
+  await assert.rejects(offline().signOffline({ ...payment, expires: 1 }), { code: "expired" });
+  assert.equal(parseTransferCode(await offline().signOffline(order(100))).transfer.sequence, 0);
+
+  const [code, again] = await Promise.all([offline().signOffline(payment), offline().signOffline(payment)]);
+  assert.equal(code, again);
+  await assert.rejects(offline().signOffline(order(7)), { code: "blocked" });
+  await online.refresh();
+  assert.deepEqual(amounts(ledger), [100]);
+
+  await assert.rejects(till.take(till.sell(450n), code), { code: "wrong_sale" });
+  assert.deepEqual(amounts(ledger), [100]);
+  await till.take(sale, code);
+  await online.pay(payment);
+  await online.pay(order(7));
+  assert.deepEqual(amounts(ledger), [100, 450, 7]);
+});
+
+test("a till accepts no signed transfer whose slot went to another", async (t) => {
+  const { client, till, sale, payment, online, offline } = await counter(t);
+  await online.refresh({ forOffline: true });
+  const code = await offline().signOffline(payment);
+  await client.submit(signTransfer(network, alice, { ...parseTransferCode(code).transfer, amount: "100" }));
+  await assert.rejects(till.take(sale, code), { code: "beaten" });
+  assert.equal(await till.paid(sale), undefined);
+});

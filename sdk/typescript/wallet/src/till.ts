@@ -1,0 +1,127 @@
+// A till for a counter with poor signal: `till.html#lp1…`. It holds no secret, and needs a connection only once.
+
+import { browserStore } from "../../src/browser.ts";
+import { parseAddress, Till, type Sale, type Transfer } from "../../src/index.ts";
+import { camera } from "./camera.ts";
+import { qrCode } from "./code.ts";
+import { loadConfig } from "./config.ts";
+import { button, card, explain, facts, h, money, show, showNetwork, warning } from "./dom.ts";
+
+/** Where the open sale is kept, so that a reload does not lose what a customer may have paid. */
+const saleOf = ({ account, keys }: Till) => `${keys.network.id}/${account}/sale`;
+
+function askAccount(): void {
+  const [alert, typed] = [warning(), h("input", { spellcheck: false, placeholder: "lp1…" })];
+  const open = () => location.assign(`#${parseAddress(typed.value)}`);
+  const label = h("label", {}, "The shop's address", typed);
+  show(card("Set up the till", label, alert, button("Continue", "primary", open, alert)));
+}
+
+function askAmount(till: Till): void {
+  const { network } = till.keys;
+  localStorage.removeItem(saleOf(till));
+  const [alert, typed] = [warning(), h("input", { inputMode: "decimal", autocomplete: "off" })];
+  const charge = () => {
+    const sale = till.sell(network.parseAmount(typed.value));
+    localStorage.setItem(saleOf(till), JSON.stringify(sale));
+    showSale(till, sale);
+  };
+  const [start, readiness] = [button("Charge", "primary", charge, alert), h("p", { role: "status" })];
+  const size = network.genesis.validators.length;
+  const tell = () => {
+    start.disabled = till.keys.seats < network.quorum;
+    readiness.textContent = start.disabled
+      ? "This till needs a connection once, to save the validators' keys."
+      : `Ready to sell offline, with the keys of ${till.keys.seats} of ${size} validators.`;
+  };
+  tell();
+  const label = h("label", {}, "Amount", typed);
+  const leaving = show(
+    card("New sale", label, facts({ To: h("code", {}, till.account) }), readiness, alert, start),
+  );
+
+  const saveKeys = async () => {
+    await till.saveKeys().catch(() => {});
+    tell();
+    if (start.disabled && !leaving.aborted) setTimeout(saveKeys, 1000);
+  };
+  if (till.keys.seats < size) void saveKeys();
+}
+
+function showSale(till: Till, sale: Sale): void {
+  show(
+    card(
+      "Scan to pay",
+      h("p", { className: "amount" }, ...money(till.keys.network, sale.amount)),
+      qrCode(sale.link, "The payment link as a QR code", "code dense"),
+      button("Scan the customer's code", "primary", () => scan(till, sale)),
+      button("Give up this sale", "quiet", () => askAmount(till)),
+    ),
+  );
+}
+
+function scan(till: Till, sale: Sale): void {
+  const take = async (code: string) => {
+    show(card("Checking…"));
+    await till.take(sale, code).then(
+      (transfer) => showPaid(till, transfer),
+      (error) => showRefusal(till, sale, error),
+    );
+  };
+  // A hand scanner types the code, and presses Enter.
+  const typed = h("input", { autocomplete: "off", spellcheck: false });
+  show(
+    card(
+      "Scan the customer's code",
+      ...camera("Point the camera at the customer's phone.", take),
+      h("label", {}, "Or use a hand scanner", typed),
+      button("Check", "primary", () => take(typed.value)),
+      button("Back", "quiet", () => showSale(till, sale)),
+    ),
+  );
+}
+
+function showRefusal(till: Till, sale: Sale, error: unknown): void {
+  const alert = warning();
+  alert.textContent = explain(error);
+  show(
+    card(
+      "Not accepted",
+      alert,
+      button("Back to the sale", "primary", () => showSale(till, sale)),
+    ),
+  );
+}
+
+function showPaid(till: Till, { amount, sender, reference }: Transfer): void {
+  const screen = card(
+    "Paid",
+    h("p", { className: "amount" }, ...money(till.keys.network, amount)),
+    h("p", {}, "This is final. Hand the goods over."),
+    facts({ From: h("code", {}, sender), Reference: h("code", {}, reference) }),
+    button("New sale", "primary", () => askAmount(till)),
+  );
+  screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
+  show(screen);
+}
+
+async function start(): Promise<void> {
+  // Only a page on HTTPS may have one. Any other works until it is reloaded.
+  navigator.serviceWorker?.register("till-worker.js", { scope: "till" }).catch(console.warn);
+  addEventListener("hashchange", () => location.reload());
+  const { client } = await loadConfig();
+  showNetwork(client.network);
+  if (!location.hash) return askAccount();
+
+  const till = await Till.open(client, location.hash.slice(1), await browserStore("lantern-till"));
+  const sale: Sale | null = JSON.parse(localStorage.getItem(saleOf(till)) ?? "null");
+  const paid = sale && (await till.paid(sale));
+  if (paid) showPaid(till, paid);
+  else if (sale) showSale(till, sale);
+  else askAmount(till);
+}
+
+await start().catch((error) => {
+  const reload = button("Reload", "primary", () => location.reload());
+  show(card("The till cannot start", h("p", { role: "alert" }, explain(error)), reload));
+});
