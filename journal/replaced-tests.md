@@ -1387,3 +1387,14 @@ A model that wrote none of these changes read their diffs, up to `f5c17e28`. The
 | `bd9f2fe7`: `solo` has new defaults | Not a fault test. Its figures do not compare with older ones. This row is from its author's note. |
 
 Nobody else has checked this model's own change. The outside check's hostile gateway refused two requests in three, and so most pulses, which could send it to the back of a wallet's order. It now answers each pulse as ready.
+
+## Long account information
+
+A model that wrote none of `189a9d74` read its diff and ran its tests. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `long_account_information_is_not_fetched_from_all_of_a_large_committee` takes 400 ms, and not 100 | The old test was wrong: no answer within 100 ms can show a lock that is 300 ms away. The new one is **looser on time,** by the least that the harness can measure. It is as strict on whole answers, but 93 more validators are asked and charged. |
+| `long_account_information_is_given_once_more_than_a_third_have_shown_it` became `…is_not_fetched_from_all_because_of_one_near_validator` | Right, for the same reason. It is looser on time with no dark validator, the same with one, and stricter on whole answers. Neither test saw [Z692](bugs/Z692-a-busy-liar-made-every-turn-last.md). |
+
+Nobody else has checked this model's own change. For [Z690](bugs/Z690-a-stand-in-gives-the-all-clear.md), the devices that give an all-clear in both SDKs' tests and in the recorded cases now first sign a rival. They were empty folders, which is that bug. No assertion was lost.

@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Fixed** by [comparing sums](#comparing-sums), but for [a limit](#the-limit).
+> 2027-01-02, `41281c3`. **Partly fixed,** by [comparing sums](#comparing-sums). [Most of the rest could be mended](#the-verdict-on-the-limit).
 
 ## How it showed
 
@@ -121,7 +121,7 @@ With 50,000 subscribers who are all being paid, each sum would be renewed only e
 
 ## The limit
 
-In each case two pasts give a gateway the same messages. In one a payment was missed, so both must be told. No independent reader has yet checked the second and third.
+In each case two pasts give a gateway the same messages. In one a payment was missed, so both must be told.
 
 1. **No sum.** This is [the argument above](#what-that-left-open). It covers a subscriber that resumes with no `held`, and one whose loss comes before its first audit has passed.
 2. **A receipt that cannot be placed.** The base is `c`. The gateway then shows `p`, for 7. A quorum restart and lose a stretch, and say `c + 7`. In one past `p` was new. In the other it was settled before the subscriber came and
@@ -129,3 +129,19 @@ In each case two pasts give a gateway the same messages. In one a payment was mi
 3. **No decided read.** A silent quorum looks the same whatever it has credited. An undecided sum may lack an old payment of 7, and hold a new one.
 
 Three bounds are choices, and not necessities: how soon sums are taken, how many payments are kept, and the 3 s. Larger ones would narrow these cases at a price in reads, memory or delay, and none would close them.
+
+## The verdict on the limit
+
+A model that wrote none of this judged it. Each argument is sound for today's messages, but **most are limits of this design only.** So K11 is a known issue again.
+
+| Remainder | Beyond any design? |
+|---|---|
+| No sum, on resuming | No. A cursor could carry the validators' signed sums, or a subscriber could name its latest receipts beside `held`. |
+| A loss before the first audit | Only within the first read. The 2 s before that read are a choice. |
+| A receipt that cannot be placed | No. Places could outlive a reboot. A count and a hash of each account's credits, kept in the ledger, would outlive a lost disk too. `a_reboot_just_after_a_payment_does_not_make_an_empty_stretch_a_gap` is expected to fail. |
+| A silent quorum | Yes, if a true gap must be told within a bounded time. |
+| An undecided sum | No. With no restart it is now mended ([Z691](Z691-an-undecided-account-had-false-gaps.md)). After one, it is the case of places. |
+
+**No hidden payment was found.** `amid_random_losses_restarts_and_liars_sums_hide_no_payment` plays 160 spells of losses, reboots, wipes, old receipts, undecided reads and `f` liars, with every payment of one amount.
+It fails if an old receipt is counted. Liars could still raise a false gap ([Z693](Z693-liars-took-turns-to-restart-an-audit.md)). Thaws, installed checkpoints and transfers that are certified again were only read.
+A `held` that is too large by just what was missed hides it, and may also skip receipts that validators still keep. So it must never be copied from a read.

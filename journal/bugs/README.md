@@ -54,7 +54,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [R2](R2-threads-outgrew-the-memory.md) | 2 | With 100 validators and no attack, a gateway's threads took it past 2 GB | Fixed |
 | [G3](G3-overloaded-after-voting.md) | 2 | 429, "did not take the request", for a transfer that went out for votes | Fixed |
 | [G2](G2-ready-with-a-slow-clock.md) | 2 | `/ready` said 200 at a gateway that could pay nobody | Partly fixed, and no fix is possible for the rest |
-| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Fixed where the sum is known; a stated limit elsewhere |
+| [K11](K11-a-false-gap.md) | 2 | The feed reported a gap to a subscriber that had missed nothing | Partly fixed |
 | [G4](G4-evicted-behind-a-proxy.md) | 2 | Behind a proxy, one address evicted the holders of tokens | Partly fixed |
 | [G11](G11-padded-batches-stopped-a-feed.md) | 2 | A payer stopped a shop's feed with padded batches | Fixed |
 | [J7](J7-past-the-http2-cap.md) | 2 | Past its cap on HTTP/2 connections, a gateway answered almost nobody | Fixed |
@@ -333,4 +333,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
 | [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
+| [Z690](Z690-a-stand-in-gives-the-all-clear.md) |  | A restored folder gave the all-clear for a lost device | Partly fixed |
+| [Z691](Z691-an-undecided-account-had-false-gaps.md) |  | An undecided account was told of every lost stretch | Fixed |
+| [Z692](Z692-a-busy-liar-made-every-turn-last.md) |  | One busy liar made questions about long accounts time out | Fixed |
+| [Z693](Z693-liars-took-turns-to-restart-an-audit.md) |  | Liars took turns to restart an audit, and so raised a false gap | Fixed |
 | [Z600](Z600-a-roll-call-just-after-joining.md) |  | A roll call just after joining ends in a panic | Fixed |

@@ -132,7 +132,7 @@ In a turn, a validator that says it is busy has the whole turn of 1.5 s, and a s
 | Wait a turn for a busy validator outside turns too | One liar would make every question take 1.5 s, where it can cost 0.5 s. So a holder that is busy for 500 ms, while at most `f` are, counts as slow. |
 
 **The cost.** In the scripted world of 100, with the farthest 300 ms away, a long answer takes under 400 ms, as a short one does. It took under 100.
-Every validator's allowance is charged for it, where seven were. A liar that says it is busy can make each turn about account information last its 1.5 s.
+Every validator's allowance is charged for it, where seven were. A liar that says it is busy could make each turn about account information last its 1.5 s ([Z692](Z692-a-busy-liar-made-every-turn-last.md)).
 Whole answers are still fetched from validators of wire 4, when the first five answers are short, and at the start of a turn, as before.
 
 **Tests.** The three expected failures pass with their bodies unchanged. Two tests demanded an answer within 100 ms from a committee whose farthest member is 300 ms away, which is the bug itself:

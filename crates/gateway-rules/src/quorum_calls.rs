@@ -45,6 +45,8 @@ struct QuorumCall {
     is_long: bool,
     /// When its last turn began, and who has said since that it is busy.
     turn: Option<(Instant, BTreeSet<ValidatorId>)>,
+    /// Whether a quorum has answered in that turn. It then waits for the rest without holding up other questions.
+    has_yielded: bool,
     /// Whether it asks a large committee for account information, and has so far been put only to the nearest.
     is_narrow: bool,
     /// How often it has been asked again.
@@ -186,6 +188,7 @@ impl QuorumCalls {
             busy: BTreeSet::new(),
             is_long: false,
             turn: None,
+            has_yielded: false,
             repeats: 0,
             replies: BTreeMap::new(),
             seen: Seen::default(),
@@ -257,13 +260,24 @@ impl QuorumCalls {
         // Its wait for the last holders ends with no reply to mark that.
         if let Some(id) = self.long_turns.current().filter(|&id| self.awaits(id)) {
             self.finish_if_ready(context, id);
+            self.yield_turn(context, id);
+        }
+        let yielded = self.open.iter().filter(|(_, call)| call.has_yielded);
+        let yielded: Vec<_> = yielded.map(|(&id, _)| id).collect();
+        for &id in &yielded {
+            self.ask_the_busy(context, id);
         }
 
         let long = self.open.values().filter(|call| call.is_long);
         self.long_turns
             .set_long(long.filter_map(QuorumCall::question));
 
-        let open = |id| self.open.get(&id)?.question();
+        let open = |id| {
+            let call = self.open.get(&id)?;
+            let mut yielded = yielded.iter().filter_map(|id| self.open.get(id));
+            call.question()
+                .filter(|_| !yielded.any(|it| it.serves(call)))
+        };
         let newest = |id| {
             let request = &self.open[&id].request;
             let is_shared = is_look(request);
@@ -282,7 +296,26 @@ impl QuorumCalls {
         if has_begun {
             call.turn = Some((context.now, BTreeSet::new()));
             call.ask_the_silent(context, id);
-        } else if context.now >= call.asked_at + tuning::ASK_THE_BUSY_AFTER {
+        } else {
+            self.ask_the_busy(context, id);
+        }
+    }
+
+    /// Ends the turn of a call that a quorum has answered. The rest may be liars, who would make every turn last.
+    fn yield_turn(&mut self, context: &Context, id: RequestId) {
+        if let Some(call) = self.open.get_mut(&id)
+            && call.replies.len() >= context.network.quorum()
+            && let Some(question) = call.question()
+        {
+            call.has_yielded = true;
+            self.long_turns.answered(id, question, call.median_reply());
+        }
+    }
+
+    fn ask_the_busy(&mut self, context: &mut Context, id: RequestId) {
+        if let Some(call) = self.open.get_mut(&id)
+            && context.now >= call.asked_at + tuning::ASK_THE_BUSY_AFTER
+        {
             call.repeats += 1;
             call.asked_at = context.now;
             let busy = std::mem::take(&mut call.busy).into_iter().collect();
@@ -298,7 +331,10 @@ impl QuorumCalls {
             return;
         }
         let call = self.close(id);
-        if let Some(question) = call.question().filter(|_| call.is_queued) {
+        if let Some(question) = call
+            .question()
+            .filter(|_| call.is_queued && !call.has_yielded)
+        {
             self.long_turns.answered(id, question, call.median_reply());
         }
         if !call.is_queued || !is_look(&call.request) {
@@ -306,12 +342,7 @@ impl QuorumCalls {
         }
 
         let response = call.conclude(context).expect("it has just been answered");
-        let is_served = |other: &QuorumCall| {
-            other.is_queued
-                && other.request == call.request
-                && Some(other.started) <= call.first_sent
-        };
-        for (_, other) in self.open.extract_if(.., |_, other| is_served(other)) {
+        for (_, other) in self.open.extract_if(.., |_, other| call.serves(other)) {
             self.bytes -= other.bytes;
             if let Some((ticket, _)) = other.caller {
                 context.answer(ticket, Ok(response.clone()));
@@ -443,6 +474,11 @@ fn size(message: &impl borsh::BorshSerialize) -> usize {
 impl QuorumCall {
     fn question(&self) -> Option<Question> {
         Some((self.client, subject(&self.request)?))
+    }
+
+    /// Whether its answer is new enough for an `other` call, which waits for a turn to ask the same.
+    fn serves(&self, other: &Self) -> bool {
+        other.is_queued && other.request == self.request && Some(other.started) <= self.first_sent
     }
 
     /// The length of its whole replies, of which it has at least one. A few liars cannot choose it.

@@ -50,6 +50,8 @@ pub enum AllClear {
     Hides(Transfer),
     /// It cannot: it has given one under another number.
     Renumbered,
+    /// It cannot: it signed no claim, and the first numbers are for those that did. It may stand in for a lost device.
+    Bystander,
 }
 
 impl Rules {
@@ -74,9 +76,14 @@ impl Rules {
                 && !claims.contains(it)
         };
         let is_other = |it: &Device| it.of == device.of && it.number != device.number;
+        let rivals = claims.iter().filter(|it| it.sequence == row.next).count();
+        let is_bystander = !own.iter().any(|it| claims.contains(it));
         match own.iter().find(is_hidden) {
             Some(hidden) => AllClear::Hides(*hidden),
             None if self.cleared_by(row, known, own).iter().any(is_other) => AllClear::Renumbered,
+            None if is_bystander && usize::from(device.number) <= rivals.max(2) => {
+                AllClear::Bystander
+            }
             None => {
                 let mut reference = self.subject(row, known);
                 reference[14..].copy_from_slice(&[device.number, device.of]);

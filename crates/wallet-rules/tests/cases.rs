@@ -182,7 +182,7 @@ fn hidden_ids() -> Vec<Value> {
 /// The all-clear of a `device` that knows these claims on a hold of 30.
 fn clear(device: &str, claims: &[Transfer]) -> Transfer {
     let known = Known::from_iter(claims.to_vec());
-    match rules().all_clear(&row(3, 100, 135), &known, &[], device.parse().unwrap()) {
+    match rules().all_clear(&row(3, 100, 135), &known, claims, device.parse().unwrap()) {
         AllClear::Give(reference) => to_self(LANE + 1, 1, reference),
         other => panic!("{other:?}"),
     }
@@ -203,7 +203,8 @@ fn all_clears() -> Vec<Value> {
         case("a third rival", &[pay(3, 15)], AllClear::Hides(pay(3, 15))),
         case("a payment behind its rival", &[pay(3, 10), pay(4, 20)], AllClear::Hides(pay(4, 20))),
         case("one that the lane cannot afford", &[pay(3, 10), pay(4, 30)], give),
-        case("a repeat", &[given], give),
+        case("a repeat", &[pay(3, 10), given], give),
+        case("a restored wallet", &[pay(2, 7)], AllClear::Bystander),
         case("one device is not two", &[clear("2/2", &known)], AllClear::Renumbered),
     ]
 }

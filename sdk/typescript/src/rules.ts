@@ -37,9 +37,15 @@ export interface Device {
 export const isDevice = ({ number, of }: Device): boolean =>
   [number, of].every(Number.isInteger) && number >= 1 && number <= of && of >= 2 && of <= 255;
 
-/** A device cannot give its all-clear if it `hides` a transfer from the others, or has given one under another number. */
+/**
+ * A device cannot give its all-clear if it `hides` a transfer from the others, or has given one under another number. Nor can
+ * a `bystander`, which signed no claim, take one of the first numbers: it may stand in for a lost device that did.
+ */
 export type AllClear =
-  { kind: "give"; reference: Hex } | { kind: "hides"; transfer: Transfer } | { kind: "renumbered" };
+  | { kind: "give"; reference: Hex }
+  | { kind: "hides"; transfer: Transfer }
+  | { kind: "renumbered" }
+  | { kind: "bystander" };
 
 /** How far above its row any account may open a lane. */
 const WINDOW = 8;
@@ -242,6 +248,9 @@ export class Rules {
     if (transfer) return { kind: "hides", transfer };
     if (this.#clearedBy(row, known, own).some((it) => it.of === of && it.number !== number))
       return { kind: "renumbered" };
+    const rivals = claims.filter((it) => it.sequence === row.next).length;
+    if (number <= Math.max(rivals, 2) && !own.some((it) => claims.some((claim) => isSame(claim, it))))
+      return { kind: "bystander" };
     return { kind: "give", reference: this.#subject(row, known) + bytesToHex(join(u8(number), u8(of))) };
   }
 

@@ -124,7 +124,11 @@ test("beside a deadlock, only an order that the lane can afford needs consent", 
 });
 
 test("after both all-clears a new order is paid unasked, and a held one is not paid again", async (t) => {
-  const { client, settled, wallet, reopen } = await restored(t, true, [rival(200), rival(Number(HELD))]);
+  const { client, settled, store, wallet, reopen } = await restored(t, true, [
+    rival(200),
+    rival(Number(HELD)),
+  ]);
+  await new Outbox(store, network.id, sender).claim(rival(200), { madeAt: 1 });
   assert.equal(await wallet.allClear({ number: 1, of: 2 }), false);
   await assert.rejects(wallet.pay(order(150)), { code: "unsure" });
   await assert.rejects(wallet.allClear({ number: 2, of: 2 }), /another number/);
@@ -134,7 +138,13 @@ test("after both all-clears a new order is paid unasked, and a held one is not p
     /not a payment/,
   );
 
-  const other = new Wallet(client, alice, fileStore(scratch(t)));
+  // Z690: a restored wallet knows nothing of what a lost device signed.
+  const standIn = new Wallet(client, alice, fileStore(scratch(t)));
+  await assert.rejects(standIn.allClear({ number: 2, of: 2 }), /none of the held payments/);
+
+  const second = fileStore(scratch(t));
+  await new Outbox(second, network.id, sender).claim(rival(Number(HELD)), { madeAt: 1 });
+  const other = new Wallet(client, alice, second);
   assert.equal(await other.allClear({ number: 2, of: 2 }), true);
   await other.pay(order(150));
   await reopen().pay(order(151));

@@ -38,7 +38,7 @@ impl Wallet {
             // Another process may have seen a held transfer settle since, so the row must be as new as that list.
             let mut closed = books.rows()?.closed.into_iter();
             let row = closed.find(|it| it.lane() == row.lane()).unwrap_or(row);
-            let mut own = books.held()?;
+            let mut own = books.own_held()?;
             own.extend(
                 books
                     .marked(&ALL_CLEAR, row.sequences().end)?
@@ -57,6 +57,11 @@ impl Wallet {
             AllClear::Renumbered => {
                 return Err(Error::NotClear(
                     "it has given one under another number".into(),
+                ));
+            }
+            AllClear::Bystander => {
+                return Err(Error::NotClear(
+                    "it made none of the held payments, and the first numbers are for devices that did".into(),
                 ));
             }
             AllClear::Hides(Transfer {

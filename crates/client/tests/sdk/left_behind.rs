@@ -238,8 +238,11 @@ async fn a_device_that_hides_an_id_in_a_closed_lane_gives_no_all_clear() {
     let scene = Scene::thawing();
     let wallet = scene.open(&[Honest]).await;
     let queue = [payment(20, "a"), rent(&scene)];
-    deadlock(&scene, wallet.sign(&queue).await.unwrap()[0]);
     let (other, _folder) = scene.restore().await;
+    let rival = other.sign(&[payment(100, "b")]).await.unwrap()[0];
+    let locks = vec![wallet.sign(&queue).await.unwrap()[0], rival];
+    scene.fake.ledger().locks = locks;
+    scene.fake.ledger().contests = Contests::Deadlock;
     assert!(!other.all_clear("2/2".parse().unwrap()).await.unwrap());
 
     let refused = wallet.all_clear("1/2".parse().unwrap()).await;
@@ -264,6 +267,51 @@ async fn a_device_that_hides_an_id_in_a_closed_lane_gives_no_all_clear() {
 
     let doubted = other.pay(rent(&scene)).await;
     assert!(matches!(doubted, Err(Error::MayBeHeld(_))), "{doubted:?}");
+}
+
+/// The phone signs a rival, and the rent behind it, and is lost. The laptop signs the other rival. A folder then stands in for
+/// the phone: one that was restored from the phrase, or a backup from between those two payments. Says how often the rent is paid.
+async fn rents_paid_with_a_stand_in(is_backup: bool) -> usize {
+    let scene = Scene::thawing();
+    let phone = scene.open(&[Honest]).await;
+    let queue = [payment(20, "a"), rent(&scene)];
+    let (stand_in, _folder) = scene.restore().await;
+    if is_backup {
+        stand_in.sign(&queue[..1]).await.unwrap();
+    }
+    let queue = phone.sign(&queue).await.unwrap();
+    let (laptop, _folder) = scene.restore().await;
+    let rival = laptop.sign(&[payment(100, "b")]).await.unwrap()[0];
+    scene.fake.ledger().locks = vec![queue[0], rival];
+    scene.fake.ledger().contests = Contests::Deadlock;
+
+    let given = stand_in.all_clear("1/2".parse().unwrap()).await;
+    assert!(
+        matches!(given, Ok(_) | Err(Error::NotClear(_))),
+        "{given:?}"
+    );
+    let laptop = with_indexer(&scene, &laptop).await;
+    laptop.all_clear("2/2".parse().unwrap()).await.unwrap();
+    let paid = laptop.pay(rent(&scene)).await;
+    assert!(matches!(paid, Ok(_) | Err(Error::MayBeHeld(_))), "{paid:?}");
+
+    settle(&scene, queue[0].transfer);
+    laptop.client().pay(&queue[1]).await.unwrap();
+    times_paid(&scene, &rent(&scene))
+}
+
+/// Z690.
+#[tokio::test]
+async fn a_restored_folder_gives_no_all_clear_for_a_lost_device() {
+    assert_eq!(rents_paid_with_a_stand_in(false).await, 1);
+}
+
+/// What is left of Z690.
+#[tokio::test]
+#[should_panic(expected = "paid in both lanes")]
+async fn an_old_backup_gives_no_all_clear_for_a_lost_device() {
+    let times = rents_paid_with_a_stand_in(true).await;
+    assert!(times < 2, "paid in both lanes");
 }
 
 /// A version 7 UUID from a minute hence.

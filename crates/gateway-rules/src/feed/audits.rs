@@ -118,7 +118,12 @@ impl Feed {
             Some(last) if lacking > faults => last + tuning::AUDIT_INTERVAL,
             Some(last) => last + tuning::RARE_AUDIT_INTERVAL,
         };
-        if lacking > 0 && context.now >= due {
+        // Liars can take turns to report new losses. That must not replace the audit for which a gap waits.
+        let is_awaited =
+            (subscriber.audit.as_ref().zip(subscriber.suspected)).is_some_and(|(it, since)| {
+                it.follows_new_loss && it.started >= since && !it.has_passed
+            });
+        if lacking > 0 && context.now >= due && !is_awaited {
             subscriber.audited = Some(context.now);
             subscriber.needs_audit = false;
             let follows_new_loss = std::mem::take(&mut subscriber.has_new_loss);

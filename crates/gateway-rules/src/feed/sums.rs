@@ -129,7 +129,9 @@ impl Inquiries {
     ) -> bool {
         let has_room = self.0.len() < tuning::HEARTBEATS_PER_STEP * context.network.size();
         let base = sums.bases.get(&validator);
-        let Some(&(_, base)) = base.filter(|_| has_room && !sums.shown.is_empty()) else {
+        // An undecided answer still holds its base, if both are of one numbering.
+        let may_add_up = |base: &Sum| base.credited == later.credited || !sums.shown.is_empty();
+        let Some(&(_, base)) = base.filter(|(_, base)| has_room && may_add_up(base)) else {
             return false;
         };
         let payments = sums.shown.iter().map(|&(_, slot, amount)| (slot, amount));

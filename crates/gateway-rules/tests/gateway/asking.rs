@@ -201,6 +201,35 @@ fn a_validator_that_is_busy_for_ever_delays_a_look_by_one_turn_at_most() {
     assert!(took <= 600, "after {took} ms");
 }
 
+/// Twelve clients ask at once, each about another account whose answer takes 100 ms of an allowance. Says how many are told.
+fn looks_answered_in_turns(has_liar: bool) -> usize {
+    let mut world = World::new(7, 40);
+    world.run(5_000);
+    for ticket in 1..=12 {
+        let account = wallet(ticket).address();
+        for (id, validator) in world.validators.iter_mut().enumerate() {
+            let cost = if has_liar && id == 6 { 1 << 40 } else { 100 };
+            validator.long.insert(account, cost);
+        }
+        let input = Input::Call {
+            client: ticket as _,
+            ticket,
+            call: Call::AccountInfo(account),
+        };
+        world.input(0, input);
+    }
+    world.run(10_000);
+    let is_answer = |it: &&Effect| matches!(it, Effect::Answered { result: Ok(_), .. });
+    world.effects.iter().filter(is_answer).count()
+}
+
+/// Z692.
+#[test]
+fn one_validator_that_stays_busy_makes_no_look_time_out() {
+    assert_eq!(looks_answered_in_turns(false), 12);
+    assert_eq!(looks_answered_in_turns(true), 12, "looks timed out");
+}
+
 /// When only seven were asked, one address could have 35,000 questions put in a burst.
 #[test]
 fn a_flood_of_looks_asks_no_more_of_a_large_committee_and_hides_no_lock() {
