@@ -324,15 +324,29 @@ impl Scene {
     }
 }
 
+/// A scene among four, under the rules that ship.
+fn without_the_gate() -> Scene {
+    let padding = MAX_BATCH as u64 - 512;
+    Scene::under(Conditions::default(), 4, TURN, WALLETS, padding)
+}
+
+fn with_and_without_the_gate(play: fn(Scene)) {
+    play(without_the_gate());
+    play(Scene::new(4));
+}
+
 #[test]
 fn with_no_attack_nearly_every_turn_succeeds() {
-    Scene::new(4).play(3, |_, _| {});
+    with_and_without_the_gate(|scene| scene.play(3, |_, _| {}));
 }
 
 /// Eight seconds before each cut, one signer is given a padded batch's certificate in parts.
 #[test]
 fn a_certificate_delivered_in_parts_stops_no_checkpoints() {
-    let mut scene = Scene::new(4);
+    with_and_without_the_gate(deliver_in_parts);
+}
+
+fn deliver_in_parts(mut scene: Scene) {
     let mut stock: Vec<_> = (0..12).map(|_| scene.put_by_in_parts()).collect();
     scene.play(MOST, |scene, left| {
         if left == 8
@@ -380,7 +394,10 @@ fn a_liars_feed_of_padded_batches_stops_no_checkpoints() {
 /// No stock: a listed gateway gets votes just before each cut, and shows the parts to one voter.
 #[test]
 fn a_gateway_that_shows_fresh_votes_in_parts_stops_no_checkpoints() {
-    let mut scene = Scene::new(4);
+    with_and_without_the_gate(show_fresh_votes_in_parts);
+}
+
+fn show_fresh_votes_in_parts(mut scene: Scene) {
     let client = scene.cluster.add_client();
     scene.cluster.list(client);
     scene.play(MOST, |scene, left| {
@@ -400,12 +417,5 @@ fn a_gateway_that_shows_fresh_votes_in_parts_stops_no_checkpoints() {
 #[should_panic(expected = "no checkpoint in 6 turns")]
 fn padded_batches_stop_no_checkpoints_without_the_gate() {
     let _stage = take_the_stage();
-    let padding = MAX_BATCH as u64 - 512;
-    deliver_padded_batches(Scene::under(
-        Conditions::default(),
-        4,
-        TURN,
-        WALLETS,
-        padding,
-    ));
+    deliver_padded_batches(without_the_gate());
 }
