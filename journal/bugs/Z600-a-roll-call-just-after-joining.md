@@ -13,4 +13,4 @@ Rejoining now forgets its questions as soon as a roll call begins a recovery. It
 
 ## Tests
 
-That seed, in `seeds.rs`, and a planted bug.
+Seed 4614555, with rosters, anchors and takeovers, in `seeds.rs`, and a planted bug.

@@ -25,6 +25,11 @@ The model has a counterexample for each.
 - **`2f + 1` answers are too few among `3f + 3`.** A reporter's recovery may share only liars with them. So a key that has had an anchor needs `n − f − 1`, which `f` dark peers still allow.
 - **A peer that recovers cannot be one of those.** The first draft counted it, since it keeps what it is told. But it may have forgotten that another peer lost its disk. Only the model found that.
 
+## What was run
+
+On `e9f4cdf5`, seeds 0 to 5,999 with anchors, reboots, lanes and takeovers passed, as did 4,613,000 to 4,614,999 with rosters, anchors and takeovers. On a draft, seeds 4234 and 4614555 hit the panic of [Z600](../bugs/Z600-a-roll-call-just-after-joining.md).
+By hand, four real validators with no anchors were upgraded in turn from `8cf3c353` to that draft. They paid after each step, and halfway also after a lost disk on each build and a reboot of all.
+
 ## The cost
 
 An anchored start asks each peer one more question, beside the one for its report. The first after enrolment takes a second round trip. An answer has up to 83 bytes for each validator, and only news is verified.

@@ -315,7 +315,7 @@ fn a_reporter_that_recovers_without_the_successor_still_knows_of_it() {
     refuses_the_rival(&mut cluster, 10_000);
 }
 
-/// The same, but 3 reports first, and has recovered before anyone else hears of the standby.
+/// The same, but 3 reports first, and has recovered before another honest peer hears of the standby.
 #[test]
 fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
     let founding = Founding::new(7, &[100, 100, 0, 0], Parameters::default());
@@ -325,14 +325,19 @@ fn a_reporter_that_loses_its_disk_during_a_takeover_is_told_again() {
     let standby = cluster.add_twin(0);
     cluster.wipe(standby);
     cluster.isolate(standby);
-    cluster.mend(standby, 3);
+    for peer in [3, 5, 6] {
+        cluster.mend(standby, peer);
+    }
     cluster.start(standby);
     assert!(cluster.run_until(60_000, |it| it.count(3, Event::Fenced) > 0));
     cluster.run(3_000);
     cluster.isolate(standby);
+    (5..7).for_each(|liar| tenures::hide_enrolment(&mut cluster, liar));
     cluster.wipe(3);
     cluster.start(3);
     joins(&mut cluster, 3);
+    // The liars answer the standby truly again.
+    (5..7).for_each(|liar| reboot(&mut cluster, liar));
 
     for peer in [1, 2, 3, 5, 6] {
         cluster.mend(standby, peer);

@@ -41,7 +41,7 @@ fn edit_tenures(cluster: &mut Cluster, liar: ValidatorId, edit: fn(&mut Vec<Sign
     cluster.wrap(liar, |honest| Box::new(Editor { honest, edit }));
 }
 
-fn hide_enrolment(cluster: &mut Cluster, liar: ValidatorId) {
+pub(super) fn hide_enrolment(cluster: &mut Cluster, liar: ValidatorId) {
     edit_tenures(cluster, liar, |held| {
         held.retain(|it| it.signer != 0 || !it.statement.is_anchored)
     });
