@@ -338,3 +338,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z692](Z692-a-busy-liar-made-every-turn-last.md) |  | One busy liar made questions about long accounts time out | Fixed |
 | [Z693](Z693-liars-took-turns-to-restart-an-audit.md) |  | Liars took turns to restart an audit, and so raised a false gap | Fixed |
 | [Z600](Z600-a-roll-call-just-after-joining.md) |  | A roll call just after joining ends in a panic | Fixed |
+| [Z601](Z601-a-late-recovery-beside-doubters.md) |  | A recovery that begins late leaves doubters waiting | Open |
