@@ -333,7 +333,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
 | [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
-| [Z690](Z690-a-stand-in-gives-the-all-clear.md) |  | A restored folder gave the all-clear for a lost device | Partly fixed |
+| [Z690](Z690-a-stand-in-gives-the-all-clear.md) |  | A restored folder gave the all-clear for a lost device | Fixed |
 | [Z691](Z691-an-undecided-account-had-false-gaps.md) |  | An undecided account was told of every lost stretch | Fixed |
 | [Z692](Z692-a-busy-liar-made-every-turn-last.md) |  | One busy liar made questions about long accounts time out | Fixed |
 | [Z693](Z693-liars-took-turns-to-restart-an-audit.md) |  | Liars took turns to restart an audit, and so raised a false gap | Fixed |

@@ -1,6 +1,6 @@
 # Z690: A restored folder gave the all-clear for a lost device
 
-> 2027-01-08, `4bd05d1e`. **Partly fixed.**
+> 2027-01-08, `4bd05d1e`. **Fixed.** The all-clear [was removed](../decisions/ids-across-lanes.md#the-all-clear). What follows is of `95b5c09c`.
 
 A phone signs a rival, and the rent behind it, and is lost. Its owner restores the phrase on a new phone, and gives the all-clear there as 1/2 and on the laptop as 2/2.
 The new folder had nothing to hide, so it passed. The laptop then paid the rent unasked, and the closed lane could pay it again.

@@ -1,6 +1,6 @@
 # Ids across lanes
 
-> 2027-01-08, `955fbc83`. **Holds.** Only the rule that was chosen, dates and the all-clear were built. The rest is argument.
+> 2027-01-08, `955fbc83`. **Holds.** Only the rule that was chosen, dates and the all-clear were built, and the last was removed. The rest is argument.
 
 ## The problem
 
@@ -39,10 +39,13 @@ If either rival wins, the refund empties the lane, and the questions stop. A use
 | No named transfer leaves until a read shows the slot before it settled | A read takes medians. With `f` liars, one honest validator that was secretly given the lighter rival's receipt shows one device that slot settled, while the other device's quorum shows it open. Payouts and `Wallet::sign` also queue named transfers, as `8cf3c353` does. |
 | The opening lists what the lane may pay | It still looks sound, and is the only one that needs nothing of the owner. It changes what validators vote for, rows, checkpoints and recovery. It was not built. |
 
-What gateways cannot show, each device knows of itself. So each [says once](../../crates/wallet-rules/src/ids.rs) that the lane can pay nothing of its own but the known claims, in a payment to itself. That needs no store, no clock and no rule for validators, and survives a restore.
+What gateways cannot show, each device knows of itself. So each says once that the lane can pay nothing of its own but the known claims, in a payment to itself. That needs no store, no clock and no rule for validators, and survives a restore.
 The reference names the claims, so a wallet from which one is hidden goes on doubting.
 
 **It rests on the owner's count of devices,** where the question that it replaces rested on the owner's memory of each invoice. One word from one device was simpler, but then nothing checks the other's queue.
 A wallet refuses to sign an all-clear that comes as a link. One of `8cf3c353` does not, if its user agrees to pay their own address.
 
 **What is still missed.** The owner must act once on each device. With a lost device, or a queued payment that no validator holds, the questions never end.
+
+**We removed it the same day.** Its first attack paid an invoice twice ([Z690](../bugs/Z690-a-stand-in-gives-the-all-clear.md)), and after the fix an old backup still could. The attacker would have kept it.
+But restoring a backup is an honest mistake, and the all-clear bought only fewer questions. `4bd05d1e` and `95b5c09c` have its code. So the price above stands, until an opening lists what its lane may pay.

@@ -6,7 +6,7 @@ use crate::{
     prose,
 };
 use anyhow::Result;
-use lantern_client::{Device, Thaw};
+use lantern_client::Thaw;
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -18,10 +18,6 @@ pub struct Args {
     /// Try another lane, though two have failed. Each try may hold more money
     #[arg(long)]
     again: bool,
-    /// Stop the questions about new ids while money is held. Run it on every device that has signed with this key, as 1/2
-    /// on one and 2/2 on the other. If you leave a device out, an id may be paid twice
-    #[arg(long, value_name = "DEVICE/DEVICES")]
-    all_clear: Option<Device>,
     #[command(flatten)]
     wallet: WalletOptions,
     #[command(flatten)]
@@ -40,20 +36,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let lane = wallet.lane();
     let mut text = format!("This account can send. It is in lane {lane}.");
     text += &prose::holds(wallet.client().network(), &holds);
-    let mut cleared = None;
-    if let Some(device) = args.all_clear {
-        text += match cleared.insert(wallet.all_clear(device).await?) {
-            true => "\n\nNo closed lane puts a new id in doubt.",
-            false => {
-                "\n\nThis device has given the all-clear. Give it on each other one, under its own number."
-            }
-        };
-    }
     let held: u128 = holds.iter().map(|hold| hold.amount).sum();
-    let mut value = json!({ "lane": lane, "held": held.to_string(), "holds": holds });
-    if let Some(cleared) = cleared {
-        value["cleared"] = cleared.into();
-    }
+    let value = json!({ "lane": lane, "held": held.to_string(), "holds": holds });
     out.print(&value, text);
     Ok(())
 }

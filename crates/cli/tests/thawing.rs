@@ -115,30 +115,6 @@ async fn two_devices_that_split_the_votes_both_pay_again_and_only_the_larger_riv
 }
 
 #[tokio::test]
-async fn after_both_all_clears_each_device_pays_new_ids_unasked() {
-    let mut net = Net::start("--reserve 0.10 --indexer");
-    split(&mut net).await;
-    let shop = net.address("shop");
-    assert_eq!(net.run("thaw --all-clear 1/2").ok()["cleared"], false);
-    net.run("thaw --all-clear 2/2").fails("another number");
-    net.run(&format!("thaw --all-clear 2/2 --wallet {LAPTOP}"))
-        .ok();
-    for (count, folder) in (1..).zip([PHONE, LAPTOP]) {
-        eventually("it has fetched the other's all-clear", || {
-            net.run(&format!("thaw --all-clear {count}/2 --wallet {folder}"))
-                .ok()["cleared"]
-                == true
-        });
-        net.run(&format!(
-            "pay {shop} 1 --id small-{count} --wallet {folder}"
-        ))
-        .ok();
-    }
-    let repeat = net.run(&format!("pay {shop} 30 --id laptop"));
-    assert_eq!(repeat.fails("may still go through")["code"], "unsure");
-}
-
-#[tokio::test]
 async fn a_withheld_receipt_settles_after_the_thaw_and_the_difference_is_taken_back() {
     let mut net = Net::start("--reserve 0.10");
     let receipt = split(&mut net).await;

@@ -112,8 +112,6 @@ pub enum Error {
     NotSigned(u64),
     #[error("this network cannot open lanes; nothing was signed")]
     NoLanes,
-    #[error("this device cannot give the all-clear: {0}")]
-    NotClear(String),
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error("this needs {needed}, but the account can spend only {available}; nothing was signed")]
@@ -253,7 +251,6 @@ impl Error {
             | Self::Url(_)
             | Self::Token(..)
             | Self::NoLanes
-            | Self::NotClear(_)
             | Self::NoGateway
             | Self::NoIndexer
             | Self::Phrase(_) => "invalid",

@@ -179,56 +179,6 @@ fn hidden_ids() -> Vec<Value> {
     ]
 }
 
-/// The all-clear of a `device` that knows these claims on a hold of 30.
-fn clear(device: &str, claims: &[Transfer]) -> Transfer {
-    let known = Known::from_iter(claims.to_vec());
-    match rules().all_clear(&row(3, 100, 135), &known, claims, device.parse().unwrap()) {
-        AllClear::Give(reference) => to_self(LANE + 1, 1, reference),
-        other => panic!("{other:?}"),
-    }
-}
-
-#[rustfmt::skip]
-fn all_clears() -> Vec<Value> {
-    let (row, known) = (row(3, 100, 135), [pay(3, 10), pay(3, 30)]);
-    let device = Device::new(1, 2).unwrap();
-    let case = |name: &str, own: &[Transfer], answer: AllClear| {
-        assert_eq!(rules().all_clear(&row, &Known::from_iter(known), own, device), answer, "{name}");
-        json!({ "name": name, "row": row, "known": known, "own": own, "device": device, "answer": answer })
-    };
-    let given = clear("1/2", &known);
-    let give = AllClear::Give(given.reference);
-    vec![
-        case("its rival is known", &[pay(2, 7), pay(3, 10)], give),
-        case("a third rival", &[pay(3, 15)], AllClear::Hides(pay(3, 15))),
-        case("a payment behind its rival", &[pay(3, 10), pay(4, 20)], AllClear::Hides(pay(4, 20))),
-        case("one that the lane cannot afford", &[pay(3, 10), pay(4, 30)], give),
-        case("a repeat", &[pay(3, 10), given], give),
-        case("a restored wallet", &[pay(2, 7)], AllClear::Bystander),
-        case("one device is not two", &[clear("2/2", &known)], AllClear::Renumbered),
-    ]
-}
-
-#[rustfmt::skip]
-fn cleared() -> Vec<Value> {
-    let case = |name: &str, row: Row, known: &[Transfer], paid: &[Transfer], is_cleared: bool| {
-        assert_eq!(rules().is_cleared(&row, &Known::from_iter(known.to_vec()), paid), is_cleared, "{name}");
-        json!({ "name": name, "row": row, "known": known, "paid": paid, "is_cleared": is_cleared })
-    };
-    let (held, known) = (row(3, 100, 135), [pay(3, 10), pay(3, 30)]);
-    let [first, second, third] = ["1/2", "2/2", "3/3"].map(|device| clear(device, &known));
-    vec![
-        case("both devices", held, &known, &[first, second], true),
-        case("neither", held, &known, &[], false),
-        case("one, twice", held, &known, &[first, first], false),
-        case("a third device turns up", held, &known, &[first, second, third], false),
-        case("gateways hide a claim", held, &known[1..], &[first, second], false),
-        case("they were shown different claims", held, &known, &[first, clear("2/2", &known[1..])], false),
-        case("a rival has won", row(4, 110, 135), &known, &[first, second], false),
-        case("a shop copies the reference", held, &known, &[first, Transfer { recipient: address(2), ..second }], false),
-    ]
-}
-
 fn agreements() -> Vec<Value> {
     let (before, after, mixed) = (row(3, 100, 135), row(4, 130, 135), row(3, 130, 135));
     let case = |(witnesses, agreed): (&[Row], Option<Row>)| {
@@ -318,8 +268,6 @@ fn the_rules_give_each_recorded_answer() {
         ("closed", closed_lanes()),
         ("standings", standings()),
         ("hidden_ids", hidden_ids()),
-        ("all_clears", all_clears()),
-        ("cleared", cleared()),
         ("agreements", agreements()),
         ("slots_used", used_slots()),
         ("tills", tills()),

@@ -16,7 +16,7 @@ export type { Store } from "./outbox.ts";
 export type { Balance, Undecided } from "./read.ts";
 export { verifyBundle, verifyReceipt, type Bundle, type Receipt } from "./receipt.ts";
 export type { ProvedRoster, Roster } from "./roster.ts";
-export type { Device, Hold } from "./rules.ts";
+export type { Hold } from "./rules.ts";
 export { askInvoice, checkShop, isSignedBy, SHOP_KEYS_PATH, signLink } from "./shop.ts";
 export type { Invoice, ShopClaim, ShopKeys } from "./shop.ts";
 export { ShortKeys, type CertifiedKey } from "./short-keys.ts";

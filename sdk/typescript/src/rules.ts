@@ -4,10 +4,8 @@
 // gateway can forge neither, so none of its lies makes a wallet hold more. They are the rules of `crates/wallet-rules`,
 // and `docs/wallet-cases.json` holds both to the same answers.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Address } from "./address.ts";
-import { hex, join, list, u8, u64, type Hex } from "./bytes.ts";
 import {
   baseOf,
   CALL_OFF,
@@ -25,28 +23,6 @@ import { isSame, transferBytes, type Transfer } from "./transfer.ts";
 export const PATIENCE_MS = 2000;
 /** How many lanes a wallet tries above one row without asking. Money above a failed opening may stay held. */
 const TRIES = 2;
-/** How the reference of every all-clear begins. */
-const ALL_CLEAR = "ff636c72";
-
-/** One `of` all the devices that have signed with a key, as their owner numbers them from 1. There are at least two. */
-export interface Device {
-  number: number;
-  of: number;
-}
-
-export const isDevice = ({ number, of }: Device): boolean =>
-  [number, of].every(Number.isInteger) && number >= 1 && number <= of && of >= 2 && of <= 255;
-
-/**
- * A device cannot give its all-clear if it `hides` a transfer from the others, or has given one under another number. Nor can
- * a `bystander`, which signed no claim, take one of the first numbers: it may stand in for a lost device that did.
- */
-export type AllClear =
-  | { kind: "give"; reference: Hex }
-  | { kind: "hides"; transfer: Transfer }
-  | { kind: "renumbered" }
-  | { kind: "bystander" };
-
 /** How far above its row any account may open a lane. */
 const WINDOW = 8;
 
@@ -229,57 +205,11 @@ export class Rules {
   }
 
   /**
-   * Whether a closed `row` may yet pay a transfer that another copy of the key signed for an order of `amount`, unless
-   * it `isCleared`. No gateway can show all that was signed there.
+   * Whether a closed `row` may yet pay a transfer that another copy of the key signed for an order of `amount`. Nobody can
+   * show all that was signed there, so what is known counts for nothing.
    */
   mayHide(row: Row, amount: bigint): boolean {
     return this.spare(row) >= amount;
-  }
-
-  /** What `device` can say of a closed `row`. `own` has all that it signed in that lane, and its all-clears. */
-  allClear(row: Row, known: Known, own: Transfer[], { number, of }: Device): AllClear {
-    const claims = this.claims(row, known).flat();
-    const transfer = own.find(
-      (it) =>
-        laneOf(it.sequence) === laneOf(row.next) &&
-        this.standing(it, row, true) === "held" &&
-        !claims.some((claim) => isSame(claim, it)),
-    );
-    if (transfer) return { kind: "hides", transfer };
-    if (this.#clearedBy(row, known, own).some((it) => it.of === of && it.number !== number))
-      return { kind: "renumbered" };
-    const rivals = claims.filter((it) => it.sequence === row.next).length;
-    if (number <= Math.max(rivals, 2) && !own.some((it) => claims.some((claim) => isSame(claim, it))))
-      return { kind: "bystander" };
-    return { kind: "give", reference: this.#subject(row, known) + bytesToHex(join(u8(number), u8(of))) };
-  }
-
-  /** Whether what the account has `paid` shows that a closed `row` can pay nothing but its known claims. */
-  isCleared(row: Row, known: Known, paid: Transfer[]): boolean {
-    const devices = this.#clearedBy(row, known, paid);
-    const most = Math.max(...devices.map(({ of }) => of));
-    return new Set(devices.filter(({ of }) => of === most).map(({ number }) => number)).size === most;
-  }
-
-  /** Whether it has the form of an all-clear. A wallet must never sign one because a link asks it to. */
-  isAllClear({ recipient, reference }: Pick<Transfer, "recipient" | "reference">): boolean {
-    return recipient === this.#owner && reference.startsWith(ALL_CLEAR);
-  }
-
-  #clearedBy(row: Row, known: Known, transfers: Transfer[]): Device[] {
-    const subject = this.#subject(row, known);
-    return transfers
-      .filter((it) => this.isAllClear(it) && it.reference.startsWith(subject))
-      .map(({ reference }) => hex(reference, 16))
-      .map((bytes) => ({ number: bytes[14] ?? 0, of: bytes[15] ?? 0 }))
-      .filter(isDevice);
-  }
-
-  /** An all-clear's reference, but for the last two bytes. It names the claims, since gateways may hide one. */
-  #subject(row: Row, known: Known): Hex {
-    const claims = list(this.claims(row, known).flat(), transferBytes);
-    const hash = sha256(join(utf8ToBytes("lantern/all-clear"), u64(row.next), claims));
-    return ALL_CLEAR + bytesToHex(hash.subarray(0, 10));
   }
 
   /** What `row` shows of a `transfer` in its lane. If its slot has `settled`, only a receipt says with which transfer. */

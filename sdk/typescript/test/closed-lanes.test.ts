@@ -82,7 +82,7 @@ async function restored(t: TestContext, isLocked: boolean, shown: Transfer[] = [
   const client = new Client(network, [url], { timeoutMs: 120_000 });
   const store = fileStore(scratch(t));
   const reopen = () => new Wallet(client, alice, store);
-  return { client, settled, store, reopen, wallet: reopen() };
+  return { settled, store, reopen, wallet: reopen() };
 }
 
 test("an order that a hidden lock may pay is paid only with consent", async (t) => {
@@ -121,46 +121,6 @@ test("beside a deadlock, only an order that the lane can afford needs consent", 
   await wallet.pay({ ...order(150), reference: undefined });
   await wallet.pay(order(Number(HELD) + 1));
   await wallet.pay({ ...order(150), notPaidBefore: true });
-});
-
-test("after both all-clears a new order is paid unasked, and a held one is not paid again", async (t) => {
-  const { client, settled, store, wallet, reopen } = await restored(t, true, [
-    rival(200),
-    rival(Number(HELD)),
-  ]);
-  await new Outbox(store, network.id, sender).claim(rival(200), { madeAt: 1 });
-  assert.equal(await wallet.allClear({ number: 1, of: 2 }), false);
-  await assert.rejects(wallet.pay(order(150)), { code: "unsure" });
-  await assert.rejects(wallet.allClear({ number: 2, of: 2 }), /another number/);
-  const reference = `${settled.at(-1)!.reference.slice(0, 28)}0202`;
-  await assert.rejects(
-    wallet.pay({ recipient: sender, amount: 1n, reference, notPaidBefore: true }),
-    /not a payment/,
-  );
-
-  // Z690: a restored wallet knows nothing of what a lost device signed.
-  const standIn = new Wallet(client, alice, fileStore(scratch(t)));
-  await assert.rejects(standIn.allClear({ number: 2, of: 2 }), /none of the held payments/);
-
-  const second = fileStore(scratch(t));
-  await new Outbox(second, network.id, sender).claim(rival(Number(HELD)), { madeAt: 1 });
-  const other = new Wallet(client, alice, second);
-  assert.equal(await other.allClear({ number: 2, of: 2 }), true);
-  await other.pay(order(150));
-  await reopen().pay(order(151));
-  await new Wallet(client, alice, fileStore(scratch(t))).pay(order(152));
-  await assert.rejects(wallet.pay(order(200)), { code: "contested" });
-  assert.deepEqual(
-    settled.map(({ amount }) => amount),
-    ["1", "1", "1", "150", "151", "152"],
-  );
-});
-
-test("a device that hides an order in a closed lane gives no all-clear", async (t) => {
-  const { settled, store, wallet } = await restored(t, true, [rival(200), rival(Number(HELD))]);
-  await new Outbox(store, network.id, sender).claim(rival(150));
-  await assert.rejects(wallet.allClear({ number: 1, of: 2 }), /no other device can see it/);
-  assert.equal(settled.length, 1);
 });
 
 test("a repeat is not sent into a lane that has been closed since", async (t) => {

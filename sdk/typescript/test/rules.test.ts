@@ -48,15 +48,6 @@ each("hidden_ids", ({ name, row, amount, may_hide }) => {
   assert.equal(rules.mayHide(row, BigInt(amount)), may_hide, name);
 });
 
-each("all_clears", ({ name, row, known, own, device, answer }) => {
-  const found = rules.allClear(row, new Known(known), own, device);
-  assert.deepEqual(found.kind === "give" ? { give: found.reference } : recorded(found), answer, name);
-});
-
-each("cleared", ({ name, row, known, paid, is_cleared }) => {
-  assert.equal(rules.isCleared(row, new Known(known), paid), is_cleared, name);
-});
-
 each("agreements", (one) => assert.deepEqual(agreed(one.witnesses, one.faults) ?? null, one.agreed));
 
 each("tills", ({ till, now, sending: expected }) => {

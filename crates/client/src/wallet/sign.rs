@@ -192,8 +192,6 @@ impl Wallet {
             .try_for_each(|payment| payment.transfer(self.address(), 0).check_fields())?;
         new.iter()
             .try_for_each(|payment| self.check_recipient(payment.recipient))?;
-        new.iter()
-            .try_for_each(|payment| self.check_not_all_clear(payment))?;
 
         let reserve = network.parameters().reserve;
         let small: BTreeSet<_> = new

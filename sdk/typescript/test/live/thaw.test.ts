@@ -240,14 +240,6 @@ describe("with a validator dark", { concurrency: true }, () => {
       await balance(page, "97.90");
       await look(page, "held-home");
 
-      await press(page, "Check my devices");
-      await page.getByLabel("How many devices").fill("2");
-      await page.getByLabel("Which one this is").fill("1");
-      await look(page, "all-clear");
-      await press(page, "Check this device");
-      await page.getByText("do the same on each other device").waitFor();
-      await press(page, "Go to wallet");
-
       await page.goto(`${url}/#${formatLink(network, order(100))}`);
       await page.getByText("you will have paid twice").waitFor();
       await look(page, "held-again");

@@ -4,7 +4,6 @@ import { formatLink, upkeepOf } from "../../src/index.ts";
 import { issued, type Account, type Activity } from "./account.ts";
 import { qrCode } from "./code.ts";
 import { button, card, h, money, short, show, time, title, warning } from "./dom.ts";
-import { offerAllClear } from "./all-clear.ts";
 import { offerNewLane } from "./lane.ts";
 import { notices } from "./notices.ts";
 import { askWhom } from "./pay.ts";
@@ -23,7 +22,6 @@ export function showHome(account: Account): void {
   const activity = activityCard(account);
   const news = notices(account, (payment) => showActivity(account, payment));
   const lane = button("", "quiet", () => offerNewLane(account, () => showHome(account)));
-  const clear = button("Check my devices", "quiet", () => offerAllClear(account, () => showHome(account)));
 
   account.onChange = () => {
     const { balance } = account;
@@ -33,7 +31,6 @@ export function showHome(account: Account): void {
     trouble.textContent = account.trouble;
     lane.textContent = account.isFrozen ? "Thaw this account" : "I have lost a device";
     lane.hidden = !account.network.canThaw;
-    clear.hidden = account.holds.length === 0;
     news.draw();
     activity.draw();
   };
@@ -53,7 +50,6 @@ export function showHome(account: Account): void {
       button("Receive", "", () => showAddress(account)),
     ),
     !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
-    clear,
     lane,
     alert,
   );

@@ -151,11 +151,6 @@ impl Transaction<'_> {
         self.select("WHERE fate = 'held' AND sequence >= ? ORDER BY sequence", 0)
     }
 
-    /// Those of them that this folder signed.
-    pub fn own_held(&self) -> Result<Vec<Sent>> {
-        self.select("WHERE fate = 'held' AND signed_elsewhere = ?", false)
-    }
-
     fn held_in(&self, row: &Row) -> Result<Vec<Sent>> {
         let mut held = self.held()?;
         held.retain(|sent| row.sequences().contains(&sent.signed.transfer.sequence));
