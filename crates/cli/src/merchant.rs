@@ -1,7 +1,7 @@
 //! `lantern merchant`: the service that a shop or an exchange runs to take payments, and to make them.
 
 use crate::{
-    options::{FolderOptions, cannot_write, passphrase, with_tokens},
+    options::{FolderOptions, cannot_write, unlock, with_tokens},
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};
@@ -120,18 +120,13 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         _ => {}
     }
 
-    let wallet = match config
-        .wallet
-        .as_ref()
-        .map(|folder| Wallet::open(folder, client.clone()))
-        .transpose()?
-    {
-        Some(wallet) if wallet.is_locked() => Some(wallet.unlock(&passphrase(
+    let open = |folder: &Path| {
+        unlock(
+            Wallet::open(folder, client.clone())?,
             args.passphrase_file.as_deref(),
-            "Passphrase: ",
-        )?)?),
-        wallet => wallet,
+        )
     };
+    let wallet = config.wallet.as_deref().map(open).transpose()?;
 
     let listener = TcpListener::bind(config.listen).await;
     let listener =

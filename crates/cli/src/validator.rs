@@ -1,6 +1,7 @@
 //! `lantern init`, `lantern validator`, `lantern recover` and `lantern trust`: the life of one validator.
 
-use crate::output::Output;
+use crate::{options::choose_passphrase, output::Output};
+use lantern_net::KeyFile;
 use lantern_node::Config;
 use serde_json::json;
 use std::path::PathBuf;
@@ -40,6 +41,15 @@ pub struct RecoverArgs {
 enum Command {
     /// Print a validator.toml that explains every setting
     Template,
+    /// Encrypt a validator's or a gateway's key, or change its passphrase. Commands then read that from the file that
+    /// LANTERN_KEY_PASSPHRASE_FILE names
+    EncryptKey {
+        /// The key's file
+        key: PathBuf,
+        /// Read the new passphrase from this file, rather than ask for it
+        #[arg(long, value_name = "FILE")]
+        passphrase_file: Option<PathBuf>,
+    },
 }
 
 pub async fn init(args: Args, out: Output) -> anyhow::Result<()> {
@@ -60,6 +70,20 @@ pub async fn init(args: Args, out: Output) -> anyhow::Result<()> {
 pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Result<()> {
     if let Some(Command::Template) = command {
         return out.template(include_str!("../../../deploy/validator.toml"));
+    }
+
+    if let Some(Command::EncryptKey {
+        key,
+        passphrase_file,
+    }) = command
+    {
+        let passphrase = choose_passphrase(passphrase_file.as_deref())?;
+        let address = KeyFile::encrypt(&key, &passphrase)?.key().address();
+        let prose = format!(
+            "The key of {address} is encrypted. Replace its backups, which are as they were."
+        );
+        out.print(&json!({ "key": address }), prose);
+        return Ok(());
     }
 
     // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.

@@ -1,7 +1,7 @@
 //! `lantern wallet`: makes a wallet, or brings one back from its recovery phrase.
 
 use crate::{
-    options::{RESTORED, WalletOptions, cannot_write},
+    options::{RESTORED, WalletOptions, cannot_write, choose_passphrase},
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};
@@ -24,6 +24,8 @@ pub enum Args {
     Create(Setup),
     /// Bring a key back from its recovery phrase, which is asked for or read from standard input
     Restore(Setup),
+    /// Use a key that stays in an HSM
+    Hsm(crate::hsm::Args),
     /// Show the recovery phrase again
     Phrase(WalletOptions),
 }
@@ -59,6 +61,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let value = json!({ "address": address, "warning": RESTORE_WARNING });
             out.print(&value, format!("Restored {address}\n\n{RESTORE_WARNING}"));
         }
+        Args::Hsm(args) => crate::hsm::run(args, out)?,
         Args::Phrase(wallet) => {
             let file = wallet.key_file()?;
             let passphrase = if file.is_test() {
@@ -76,28 +79,15 @@ impl Setup {
     fn create(&self, phrase: &Phrase) -> Result<KeyFile> {
         let folder = self.wallet.folder();
         ensure!(self.wallet.key_file().is_err(), Error::WalletExists(folder));
-        let passphrase = (!self.test).then(|| self.choose_passphrase()).transpose()?;
+        let passphrase = (!self.test)
+            .then(|| choose_passphrase(self.wallet.passphrase_file.as_deref()))
+            .transpose()?;
         Ok(KeyFile::create(
             &folder,
             phrase,
             self.account,
             passphrase.as_ref().map(|text| text.as_str()),
         )?)
-    }
-
-    fn choose_passphrase(&self) -> Result<Zeroizing<String>> {
-        let passphrase = self.wallet.passphrase("Choose a passphrase: ")?;
-        ensure!(
-            !passphrase.is_empty(),
-            "the passphrase is empty; choose one, or make a test key with --test"
-        );
-        let same = self.wallet.passphrase_file.is_some()
-            || passphrase == self.wallet.passphrase("Once more: ")?;
-        ensure!(
-            same,
-            "the two passphrases differ, and nothing was made; try again"
-        );
-        Ok(passphrase)
     }
 }
 

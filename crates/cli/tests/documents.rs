@@ -4,6 +4,7 @@
 #[expect(dead_code, reason = "its `main` is for people")]
 mod example;
 mod harness;
+mod signing;
 
 use harness::{Net, Server::*, eventually, reserve_address};
 use std::{path::Path, process::Command};

@@ -151,6 +151,12 @@ pub enum Error {
     Passphrase,
     #[error("the wallet is locked; give its passphrase")]
     Locked,
+    #[error("this wallet's key is with an outside signer, and is not in its folder")]
+    KeyOutside,
+    #[error("the signer failed: {0}")]
+    Signer(Box<dyn std::error::Error + Send + Sync>),
+    #[error("the signer's signatures vary, so no lasting secret can be made from them")]
+    Unrepeatable,
     #[error("this is not a recovery phrase ({}); check each word, and their order", phrase_fault(.0))]
     Phrase(bip39::Error),
     #[error(
@@ -261,6 +267,7 @@ impl Error {
             Self::DepthCostsMore { .. } => "depth_costs_more",
             Self::KeyReused(_) => "key_reused",
             Self::Passphrase | Self::Locked => "passphrase",
+            Self::KeyOutside | Self::Signer(_) | Self::Unrepeatable => "signer",
             Self::TestKey => "test_key",
             Self::WalletExists(_)
             | Self::NoWallet(_)

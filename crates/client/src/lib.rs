@@ -21,6 +21,6 @@ pub use lantern_wallet_rules::{Condition, Hold};
 pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{
-    Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, Payment, Phrase, Pruned, Received,
-    Review, Sent, Thaw, Wallet, slip10,
+    Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, OutsideSigner, Payment, Phrase,
+    Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, slip10,
 };

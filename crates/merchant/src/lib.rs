@@ -122,13 +122,15 @@ impl Merchant {
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let network = client.network();
         let keeping = Keeping::of(&config, network, wallet.as_ref().map(Wallet::folder)).await?;
-        let secret = wallet
-            .as_ref()
-            .map(|wallet| wallet.secret_for("deposit links"));
-        let salt = match secret {
-            Some(Ok(secret)) => payout::hashed_reference(&[&secret.0]),
-            _ => Reference(rand::random()),
-        };
+        let mut salt = Reference(rand::random());
+        if let Some(wallet) = &wallet {
+            match wallet.secret_for("deposit links").await {
+                Ok(secret) => salt = payout::hashed_reference(&[&secret.0]),
+                // A passing fault must not decide the salt for ever.
+                Err(error @ lantern_client::Error::Signer(_)) => return Err(error.into()),
+                Err(_) => {}
+            }
+        }
         let books = Books::open(&config, network, keeping, salt).await?;
         proof::mark_opening(&books, &client, config.account).await?;
         Ok(Arc::new(Self {

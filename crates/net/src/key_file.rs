@@ -2,17 +2,22 @@
 //!
 //! Only its owner may read it, it is never overwritten, and no error quotes it. A key that was made
 //! for a test says so, and a real network refuses it. A validator's key may name its anchor, in a last line.
+//! The seed may be sealed, under a passphrase in the file that `LANTERN_KEY_PASSPHRASE_FILE` names.
 
 use crate::FileError;
+use lantern_passphrase::Sealed;
 use lantern_protocol::{Network, SecretKey};
 use serde::Deserialize;
 use std::{
     fs::{self, File},
     io::{self, Write as _},
-    os::unix::fs::{OpenOptionsExt as _, PermissionsExt as _},
+    os::unix::fs::{MetadataExt as _, OpenOptionsExt as _, PermissionsExt as _, fchown},
     path::Path,
+    sync::OnceLock,
 };
 use zeroize::Zeroizing;
+
+const PASSPHRASE_FILE: &str = "LANTERN_KEY_PASSPHRASE_FILE";
 
 /// A key, and what it may be used for.
 pub struct KeyFile {
@@ -24,7 +29,8 @@ pub struct KeyFile {
 #[derive(Deserialize)]
 struct Text {
     test: bool,
-    seed: Zeroizing<String>,
+    seed: Option<Zeroizing<String>>,
+    sealed: Option<Sealed>,
     anchor: Option<String>,
 }
 
@@ -97,25 +103,52 @@ impl KeyFile {
         }
     }
 
-    /// Writes it durably to `path`, which must not exist.
+    /// Writes it durably to `path`, which must not exist. It is encrypted if the environment gives a passphrase.
     pub fn create(&self, path: &Path) -> Result<(), FileError> {
+        let passphrase = passphrase().map_err(|why| FileError::new(path, why))?;
         let write = || -> io::Result<()> {
-            let mut file = File::options()
+            let file = File::options()
                 .write(true)
                 .create_new(true)
                 .mode(0o600)
                 .open(path)?;
-            let seed = Zeroizing::new(hex::encode(&self.seed[..]));
-            writeln!(
-                file,
-                "# The secret key of {}. Show it to nobody.",
-                self.key().address()
-            )?;
-            writeln!(file, "test = {}\nseed = \"{}\"", self.test, *seed)?;
-            file.sync_all()?;
+            self.write(&file, passphrase)?;
             File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
         };
         write().map_err(|error| FileError::new(path, error))
+    }
+
+    /// Puts the file at `path` under a new `passphrase`, whole or not at all. It keeps its owner and its anchor.
+    pub fn encrypt(path: &Path, passphrase: &str) -> Result<Self, FileError> {
+        let key = Self::load(path)?;
+        let write = || -> io::Result<()> {
+            let path = path.canonicalize()?;
+            let (folder, old) = (path.with_file_name(""), path.metadata()?);
+            let draft = tempfile::NamedTempFile::new_in(&folder)?;
+            fchown(&draft, Some(old.uid()), None)?;
+            key.write(draft.as_file(), Some(passphrase))?;
+            draft.persist(path)?;
+            File::open(folder)?.sync_all()
+        };
+        write().map_err(|error| FileError::new(path, error))?;
+        Ok(key)
+    }
+
+    fn write(&self, mut file: &File, passphrase: Option<&str>) -> io::Result<()> {
+        let address = self.key().address();
+        writeln!(file, "# The secret key of {address}. Show it to nobody.")?;
+        writeln!(file, "test = {}", self.test)?;
+        if let Some(passphrase) = passphrase {
+            let sealed = toml::Value::try_from(Sealed::new(&*self.seed, passphrase));
+            writeln!(file, "sealed = {}", sealed.map_err(io::Error::other)?)?;
+        } else {
+            let seed = Zeroizing::new(hex::encode(&self.seed[..]));
+            writeln!(file, "seed = \"{}\"", *seed)?;
+        }
+        if let Some(anchor) = self.anchor() {
+            writeln!(file, "anchor = {}", toml::Value::from(anchor))?;
+        }
+        file.sync_all()
     }
 
     /// Reads the file at `path`.
@@ -132,7 +165,16 @@ impl KeyFile {
         let text = Zeroizing::new(fs::read_to_string(path).map_err(failed)?);
         let text: Text = toml::from_str(&text).map_err(|_| malformed())?;
         let mut seed = Zeroizing::new([0; 32]);
-        hex::decode_to_slice(&*text.seed, &mut *seed).map_err(|_| malformed())?;
+        match (text.seed, text.sealed) {
+            (Some(plain), None) => {
+                hex::decode_to_slice(&*plain, &mut *seed).map_err(|_| malformed())?
+            }
+            (None, Some(sealed)) => {
+                let opened = unseal(&sealed).map_err(|why| FileError::new(path, why))?;
+                *seed = opened[..].try_into().map_err(|_| malformed())?;
+            }
+            _ => return Err(malformed()),
+        }
         Ok(Self {
             seed,
             test: text.test,
@@ -150,5 +192,29 @@ impl KeyFile {
             ));
         }
         Ok(file.key())
+    }
+}
+
+fn unseal(sealed: &Sealed) -> Result<Zeroizing<Vec<u8>>, String> {
+    let passphrase = passphrase()?.ok_or_else(|| {
+        format!("this key is encrypted; name the file of its passphrase in {PASSPHRASE_FILE}")
+    })?;
+    (sealed.open(passphrase)).ok_or_else(|| format!("the passphrase in {PASSPHRASE_FILE} is wrong"))
+}
+
+/// The passphrase that the environment gives. It is read only once, since its file may be a pipe.
+fn passphrase() -> Result<Option<&'static str>, String> {
+    static TEXT: OnceLock<io::Result<Zeroizing<String>>> = OnceLock::new();
+    let Some(file) = std::env::var_os(PASSPHRASE_FILE) else {
+        return Ok(None);
+    };
+    let text = TEXT.get_or_init(|| fs::read_to_string(file).map(Zeroizing::new));
+    // The variable's value is never quoted: someone may have put the passphrase itself there.
+    match text.as_ref().map(|it| it.trim_end_matches(['\r', '\n'])) {
+        Ok("") => Err(format!("the passphrase in {PASSPHRASE_FILE} is empty")),
+        Ok(passphrase) => Ok(Some(passphrase)),
+        Err(error) => Err(format!(
+            "cannot read the file that {PASSPHRASE_FILE} names: {error}"
+        )),
     }
 }

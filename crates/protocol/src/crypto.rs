@@ -227,6 +227,41 @@ fn framed(domain: &[u8], message: &[u8]) -> Vec<u8> {
     [&[domain.len() as u8], domain, message].concat()
 }
 
+/// A message under its domain, for a signer that knows only plain Ed25519.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Signable {
+    domain: &'static str,
+    message: Vec<u8>,
+}
+
+impl Signable {
+    /// `message` under `domain`, which is shorter than 128 bytes.
+    pub fn new(domain: &'static str, message: &[u8]) -> Self {
+        let message = message.into();
+        Self { domain, message }
+    }
+
+    /// The bytes to sign.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        framed(self.domain.as_bytes(), &self.message)
+    }
+
+    /// Signs it.
+    pub fn sign(&self, key: &SecretKey) -> Signature {
+        key.sign(self.domain, &self.message)
+    }
+
+    /// Whether `signer` made `signature` on it.
+    pub fn is_signed(&self, signer: &Address, signature: &Signature) -> bool {
+        let claim = Claim {
+            signer,
+            message: &self.message,
+            signature,
+        };
+        Backend::Conservative.verify(self.domain, &[claim])
+    }
+}
+
 /// The claim that `signer` signed `message`.
 #[derive(Clone, Copy, Debug)]
 pub struct Claim<'a> {

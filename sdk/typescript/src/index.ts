@@ -1,6 +1,6 @@
 // Lantern Pay for Node and browsers. The stores are in "lantern-pay/node" and "lantern-pay/browser".
 
-export { checkRecipient, parseAddress, stakeAddress, type Address } from "./address.ts";
+export { checkRecipient, parseAddress, stakeAddress, toAddress, type Address } from "./address.ts";
 export type { Decimal, Hex } from "./bytes.ts";
 export { Client, type ClientOptions } from "./client.ts";
 export { parseTransferCode, transferCode, type Settled } from "./code.ts";
@@ -21,6 +21,7 @@ export { askInvoice, checkShop, isSignedBy, SHOP_KEYS_PATH, signLink } from "./s
 export type { Invoice, ShopClaim, ShopKeys } from "./shop.ts";
 export { ShortKeys, type CertifiedKey } from "./short-keys.ts";
 export { fetchShortKeys, shorten, type ShortenOptions } from "./shorten.ts";
+export { webCryptoSigner, type OutsideSigner } from "./signing.ts";
 export type { Comparison, Statement } from "./statement.ts";
 export { Till, type Sale } from "./till.ts";
 export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transfer.ts";

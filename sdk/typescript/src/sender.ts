@@ -11,7 +11,8 @@ import type { Claim, Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
-import { isSame, NO_REFERENCE, signTransfer, type SignedTransfer, type Transfer } from "./transfer.ts";
+import { Signing, type OutsideSigner } from "./signing.ts";
+import { isSame, NO_REFERENCE, type SignedTransfer, type Transfer } from "./transfer.ts";
 import { outcome, type Sent, type View } from "./view.ts";
 
 /** How far to go, and with whose leave. */
@@ -25,15 +26,15 @@ export interface Goal extends Pick<Wish, "consents"> {
 }
 
 export class Sender {
-  readonly #key: Key;
+  readonly #key: Signing;
   readonly #rules: Rules;
   readonly #outbox: Outbox;
   readonly #view: View;
   /** What it last sent, and since when, so that several short calls add up to a wait. */
   #tried?: { transfer: Transfer; since: number };
 
-  constructor(key: Key, rules: Rules, outbox: Outbox, view: View) {
-    this.#key = key;
+  constructor(key: Key | OutsideSigner, rules: Rules, outbox: Outbox, view: View) {
+    this.#key = new Signing(key);
     this.#rules = rules;
     this.#outbox = outbox;
     this.#view = view;
@@ -83,7 +84,7 @@ export class Sender {
         throw new LanternError("contested", { message: HELD });
 
       const receipt = await (sent.state === "unproved"
-        ? client.submit(this.#sign(client, transfer))
+        ? client.submit(await this.#key.sign(client, transfer))
         : this.#attempt(client, transfer, hasRead, mustRead));
       if (!receipt) continue;
       // The money has moved, so a full disk must not look like a failure. The claim is stored, and a repeat asks again.
@@ -94,7 +95,7 @@ export class Sender {
 
   /** Signs a `transfer` that has claimed its slot, for someone else to send. */
   async signed(client: Client, transfer: Transfer): Promise<SignedTransfer> {
-    return this.#sign(client, transfer);
+    return this.#key.sign(client, transfer);
   }
 
   /** Finishes what closed lanes can, and takes back what nothing can claim. Says whether anything settled. */
@@ -112,7 +113,8 @@ export class Sender {
       // Payments must not wait long for this, and the next call tries again.
       const brief = client.timed(Math.min(PATIENCE_MS, client.leftMs / 3));
       const settle = async () => {
-        const receipt = await brief.submit(this.#sign(client, transfer), (shown) => this.#view.learn(shown));
+        const signed = await this.#key.sign(brief, transfer);
+        const receipt = await brief.submit(signed, (shown) => this.#view.learn(shown));
         await this.#keep(receipt);
         await brief.deliver(receipt);
       };
@@ -174,6 +176,8 @@ export class Sender {
 
   /** Sends `transfer` until its slot has a receipt, or until the rules want something else done. */
   async #push(client: Client, transfer: Transfer, goal: Goal): Promise<Receipt | undefined> {
+    // A slow signer must not use up the network's time to settle it, which would call for a new lane.
+    const signed = await this.#key.sign(client, transfer);
     if (!this.#tried || !isSame(this.#tried.transfer, transfer))
       this.#tried = { transfer, since: performance.now() };
     const { since } = this.#tried;
@@ -192,7 +196,7 @@ export class Sender {
       stop.abort();
     };
     const watching = client.network.canThaw ? this.#watch(pushing, transfer, goal, since) : undefined;
-    const sending = pushing.submit(this.#sign(client, transfer), onShown).catch(async (cause) => {
+    const sending = pushing.submit(signed, onShown).catch(async (cause) => {
       if (!hasCode(cause, "pending", "contested")) throw cause;
       // Every gateway may refuse it long before the rules have had their wait.
       if (await watching) return undefined;
@@ -299,15 +303,11 @@ export class Sender {
     }
   }
 
-  /** Ed25519 gives the same signature each time. */
-  #sign({ network }: Client, transfer: Transfer) {
-    return signTransfer(network, this.#key, transfer);
-  }
-
   async #keep(receipt: Receipt): Promise<void> {
     const { transfer } = receipt.inclusion;
     const { next } = this.#view;
     if (next === transfer.sequence) this.#view.next = next + 1;
+    this.#key.forget(transfer);
     await this.#outbox.close(receipt);
   }
 }

@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
 import { decimal, hex, join, u64, type Decimal, type Hex } from "./bytes.ts";
-import { hash, isSigned, isWeak } from "./crypto.ts";
+import { hash, isSigned, isWeak, underDomain } from "./crypto.ts";
 import { demand, judge } from "./errors.ts";
 import type { Key } from "./key.ts";
 import type { Network } from "./network.ts";
@@ -67,6 +67,11 @@ export function compareSlots(a: Slot, b: Slot): number {
 /** Signing two transfers for one slot can hold their money for good. A Wallet does so only to call one off. */
 export function signTransfer(network: Network, key: Key, transfer: Transfer): SignedTransfer {
   return { transfer, signature: key.sign(DOMAIN, network.message(transferBytes(transfer))) };
+}
+
+/** What a sender signs, with plain Ed25519. */
+export function bytesToSign(network: Network, transfer: Transfer): Uint8Array {
+  return underDomain(DOMAIN, network.message(transferBytes(transfer)));
 }
 
 /** Checks the fields and the sender's signature. Only a receipt proves that the transfer happened. */

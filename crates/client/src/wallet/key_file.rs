@@ -1,11 +1,10 @@
-//! A wallet's key at rest: its phrase, sealed by XChaCha20-Poly1305 under an Argon2id hash of a passphrase.
+//! A wallet's key at rest: its phrase, sealed under a passphrase. Of a key that stays outside, only the address.
 //!
 //! A key without a passphrase is a *test key*, and no wallet uses one on a network whose money is real.
 
 use super::Phrase;
 use crate::Error;
-use argon2::{Algorithm, Argon2, Params, Version};
-use chacha20poly1305::{KeyInit as _, XChaCha20Poly1305, aead::Aead as _};
+use lantern_passphrase::Sealed;
 use lantern_protocol::{Address, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -14,7 +13,6 @@ use std::{
     os::unix::fs::DirBuilderExt as _,
     path::Path,
 };
-use zeroize::Zeroizing;
 
 const NAME: &str = "key.json";
 const VERSION: u16 = 1;
@@ -33,14 +31,9 @@ pub struct KeyFile {
 #[serde(rename_all = "snake_case")]
 enum Secret {
     TestPhrase(String),
-    Sealed {
-        #[serde(with = "hex")]
-        salt: [u8; 16],
-        #[serde(with = "hex")]
-        nonce: [u8; 24],
-        #[serde(with = "hex")]
-        ciphertext: Vec<u8>,
-    },
+    Sealed(Sealed),
+    /// An outside signer has the key.
+    Outside,
 }
 
 impl KeyFile {
@@ -55,21 +48,28 @@ impl KeyFile {
         let secret = match passphrase {
             None => Secret::TestPhrase(phrase.reveal().to_string()),
             Some(_) if phrase.is_well_known() => return Err(Error::TestKey),
-            Some(passphrase) => {
-                let (salt, nonce): ([u8; 16], [u8; 24]) = rand::random();
-                let sealed =
-                    cipher(passphrase, &salt).encrypt(&nonce.into(), phrase.reveal().as_bytes());
-                Secret::Sealed {
-                    salt,
-                    nonce,
-                    ciphertext: sealed.expect("a phrase is short enough to seal"),
-                }
-            }
+            Some(passphrase) => Secret::Sealed(Sealed::new(phrase.reveal().as_bytes(), passphrase)),
         };
+        Self::create_with(folder, phrase.key(account).address(), account, secret)
+    }
 
+    /// Makes `folder` the wallet for a key that an [outside signer](super::OutsideSigner) keeps. Never replaces a key.
+    pub fn create_outside(folder: &Path, address: Address) -> Result<Self, Error> {
+        if !address.is_point() || address.is_weak() {
+            return Err(Error::Unspendable(address));
+        }
+        Self::create_with(folder, address, 0, Secret::Outside)
+    }
+
+    fn create_with(
+        folder: &Path,
+        address: Address,
+        account: u32,
+        secret: Secret,
+    ) -> Result<Self, Error> {
         let file = Self {
             version: VERSION,
-            address: phrase.key(account).address(),
+            address,
             account,
             secret,
         };
@@ -131,16 +131,11 @@ impl KeyFile {
     pub fn phrase(&self, passphrase: &str) -> Result<Phrase, Error> {
         match &self.secret {
             Secret::TestPhrase(words) => Phrase::parse(words),
-            Secret::Sealed {
-                salt,
-                nonce,
-                ciphertext,
-            } => {
-                let words = cipher(passphrase, salt).decrypt(nonce.into(), &ciphertext[..]);
-                Phrase::parse(&String::from_utf8_lossy(&Zeroizing::new(
-                    words.map_err(|_| Error::Passphrase)?,
-                )))
+            Secret::Sealed(sealed) => {
+                let words = sealed.open(passphrase).ok_or(Error::Passphrase)?;
+                Phrase::parse(&String::from_utf8_lossy(&words))
             }
+            Secret::Outside => Err(Error::KeyOutside),
         }
     }
 
@@ -151,18 +146,4 @@ impl KeyFile {
             .then_some(key)
             .ok_or(Error::Damaged(NAME.into()))
     }
-}
-
-/// The costs are RFC 9106's second recommendation. Changing them takes a new [`VERSION`].
-fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
-    let costs = Params::new(64 << 10, 3, 4, None).expect("these costs are in range");
-    // Keyboards differ in how they spell an accent.
-    let mut passphrase = passphrase.into();
-    bip39::Mnemonic::normalize_utf8_cow(&mut passphrase);
-    let passphrase = Zeroizing::new(passphrase.into_owned());
-    let mut key = Zeroizing::new([0; 32]);
-    Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
-        .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
-        .expect("these lengths are in range");
-    XChaCha20Poly1305::new((&*key).into())
 }

@@ -25,21 +25,7 @@ impl Wallet {
         let (signed, _) = wallet
             .vet_and_sign(payments, || wallet.vet(payments, 0))
             .await?;
-        Ok(signed)
-    }
-
-    /// Signs `transfer`, checks nothing and remembers nothing. **The caller takes over the outbox's duty:** to
-    /// store the result before anyone sees it, and never to sign anything else for its slot.
-    pub fn sign_unrecorded(&self, transfer: Transfer) -> Result<SignedTransfer, Error> {
-        let key = self.key.as_ref().ok_or(Error::Locked)?;
-        Ok(transfer.sign(self.client.network(), key))
-    }
-
-    /// A secret for `purpose`, which only this wallet's key gives, and always gives.
-    pub fn secret_for(&self, purpose: &str) -> Result<lantern_protocol::Digest, Error> {
-        let key = self.key.as_ref().ok_or(Error::Locked)?;
-        let signature = key.sign("lantern/wallet-secret", purpose.as_bytes());
-        Ok(lantern_protocol::Digest::of(&[&signature.0]))
+        wallet.fill_signatures(&signed).await
     }
 
     /// Signs `payments` once `vet` has found them unpaid. Also says how many were new.
@@ -148,9 +134,8 @@ impl Wallet {
             }
 
             let mut sign = |payment: &Payment| {
-                let signed = payment
-                    .transfer(sender, tally.next)
-                    .sign(&network, key.as_ref().ok_or(Error::Locked)?);
+                let key = key.as_ref().ok_or(Error::Locked)?;
+                let signed = key.to_store(&network, payment.transfer(sender, tally.next));
                 books.insert(payment.key.as_deref(), &signed)?;
                 till.map(|till| books.set_till(tally.next, till))
                     .transpose()?;

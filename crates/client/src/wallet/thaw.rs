@@ -3,9 +3,9 @@
 //! Each step is decided, signed and stored in one transaction, from a quorum read and from all that the outbox knows.
 //! Only then is it sent. So whoever goes on after a crash finds that step known, and sends the same bytes.
 
-use super::{Wallet, outbox::Transaction, send::bundle};
+use super::{Wallet, key::Key, outbox::Transaction, send::bundle};
 use crate::{Error, Hint, Rows, client::before, format_money};
-use lantern_protocol::{Equivocation, Network, SecretKey, SignedTransfer, Transfer, api::Code};
+use lantern_protocol::{Equivocation, Network, SignedTransfer, Transfer, api::Code};
 use lantern_wallet_rules::{Closed, Hold, PATIENCE, Row, Step, Wish};
 use std::{
     sync::{
@@ -33,7 +33,7 @@ pub struct Thaw {
 /// The key, for use inside a transaction.
 pub(super) struct Signer {
     network: Arc<Network>,
-    key: Option<Arc<SecretKey>>,
+    key: Option<Arc<Key>>,
     has_missed_key: Arc<AtomicBool>,
 }
 
@@ -41,7 +41,7 @@ impl Signer {
     /// Signs `transfer`, and adds it to what is known. Says whether it could.
     pub fn sign(&self, books: &Transaction<'_>, transfer: Transfer) -> Result<bool, Error> {
         match &self.key {
-            Some(key) => books.learn(&transfer.sign(&self.network, key))?,
+            Some(key) => books.learn(&key.to_store(&self.network, transfer))?,
             None => self.has_missed_key.store(true, Relaxed),
         }
         Ok(self.key.is_some())
@@ -261,6 +261,7 @@ impl Wallet {
         let Some(signed) = signed.await? else {
             return Ok(true);
         };
+        let signed = self.fill_signatures(&[signed]).await?[0];
         let receipt = match self.client.within(time).pay(&signed).await {
             Ok(receipt) => receipt.into_inner(),
             Err(Error::Beaten(winner)) => *winner,
@@ -356,6 +357,7 @@ fn first_contest(books: &Transaction<'_>, top: &Row) -> Result<Option<Box<Equivo
         return Ok(None);
     };
     let both = books.signature_of(one)?.zip(books.signature_of(other)?);
+    let both = both.filter(|(first, second)| !first.is_blank() && !second.is_blank());
     Ok(both.map(|(first, second)| Box::new(Equivocation { first, second })))
 }
 

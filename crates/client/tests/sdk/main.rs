@@ -11,6 +11,7 @@ mod links;
 mod old_folders;
 mod pulses;
 mod rosters;
+mod signers;
 mod thawing;
 mod timeouts;
 mod wallet;

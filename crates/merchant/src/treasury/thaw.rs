@@ -28,12 +28,13 @@ async fn step(merchant: &Merchant, wish: Wish) -> Result<Option<Step>, Error> {
     Ok((is_current && !is_passed).then(|| client.rules(config.account).step(&row, &known, wish)))
 }
 
-/// Sends `run`, which the key has signed before, for a little while. Says whether that decided it.
+/// Sends `run`, which the books know, for a little while. Says whether that decided it.
 async fn finish(merchant: &Merchant, run: &[Transfer]) -> Result<bool, Error> {
     let wallet = merchant.wallet()?;
-    let run: Result<Vec<_>, _> = run.iter().map(|it| wallet.sign_unrecorded(*it)).collect();
+    let run: Vec<_> = run.iter().map(|it| it.unsigned()).collect();
+    let run = wallet.fill_signatures(&run).await?;
     let client = merchant.client.clone().with_timeout(PATIENCE);
-    Ok(submit(merchant, &client, &run?).await?.is_ok())
+    Ok(submit(merchant, &client, &run).await?.is_ok())
 }
 
 /// Sees to a run that is stuck at `first`: finishes its rival, or signs an opening. Gives what an operator must know.

@@ -57,5 +57,5 @@ test("the README's examples print what it says", async (t) => {
     printed,
     [...program.matchAll(/console\.log.*; \/\/ (.*)/g)].map(([, said]) => said),
   );
-  assert.equal(printed.length, 10);
+  assert.equal(printed.length, 11);
 });

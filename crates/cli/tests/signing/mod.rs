@@ -1,0 +1,3 @@
+//! Keys that are not simply in a file.
+
+mod keys;

@@ -1,0 +1,141 @@
+//! Outside signers that fail after signing, lie, or answer late.
+
+use crate::{
+    fake::Manner::*,
+    wallet::{Scene, payment},
+};
+use lantern_client::{Cancellation, Error, KeyFile, OutsideSigner, SignerError, Thaw, Wallet};
+use lantern_protocol::{Address, SecretKey, Transfer, Verify as _, decode};
+use std::{
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
+
+enum Fault {
+    Fails,
+    Lies,
+    Waits(mpsc::Receiver<()>),
+}
+
+/// The sequence and the amount of all that a signer was asked to sign.
+type Asked = Arc<Mutex<Vec<(u64, u64)>>>;
+
+struct Device {
+    key: SecretKey,
+    once: Option<Fault>,
+    asked: Asked,
+}
+
+impl OutsideSigner for Device {
+    fn address(&self) -> Address {
+        self.key.address()
+    }
+
+    fn sign(&mut self, bytes: &[u8]) -> Result<[u8; 64], SignerError> {
+        let (domain, message) = bytes[1..].split_at(bytes[0].into());
+        if domain == b"lantern/transfer" {
+            let it: Transfer = decode(&message[32..]).unwrap();
+            self.asked.lock().unwrap().push((it.sequence, it.amount));
+        }
+        match self.once.take() {
+            Some(Fault::Fails) => return Err("unplugged".into()),
+            Some(Fault::Lies) => return Ok(self.key.sign("other", message).0),
+            Some(Fault::Waits(release)) => _ = release.recv(),
+            None => {}
+        }
+        Ok(self.key.sign(str::from_utf8(domain)?, message).0)
+    }
+}
+
+fn key(scene: &Scene) -> SecretKey {
+    KeyFile::load(scene.folder.path()).unwrap().key("").unwrap()
+}
+
+/// Opens a folder that has only the address of the scene's key.
+async fn open(scene: &Scene, asked: &Asked, once: Option<Fault>) -> Wallet {
+    let (folder, key) = (scene.folder.path().join("outside"), key(scene));
+    if !folder.exists() {
+        KeyFile::create_outside(&folder, key.address()).unwrap();
+    }
+    let wallet = Wallet::open(&folder, scene.fake.client(&[Honest]).await).unwrap();
+    let asked = asked.clone();
+    wallet.with_signer(Device { key, once, asked }).unwrap()
+}
+
+#[tokio::test]
+async fn a_slot_stays_taken_when_its_signer_fails_or_lies_even_across_a_restart() {
+    for (fault, words) in [(Fault::Fails, "unplugged"), (Fault::Lies, "is wrong")] {
+        let (scene, asked) = (Scene::new(), Asked::default());
+        let wallet = open(&scene, &asked, Some(fault)).await;
+        let error = wallet.pay(payment(100, "tea")).await.unwrap_err();
+        assert!(
+            error.code() == "pending" && error.to_string().contains(words),
+            "{error}"
+        );
+        assert!(scene.fake.ledger().seen.is_empty());
+
+        let wallet = open(&scene, &asked, None).await;
+        wallet.pay(payment(200, "rent")).await.unwrap();
+        assert_eq!(*asked.lock().unwrap(), [(0, 100), (0, 100), (1, 200)]);
+    }
+}
+
+#[tokio::test]
+async fn a_late_signature_holds_up_no_call_and_is_used_by_the_next() {
+    let (scene, asked) = (Scene::new(), Asked::default());
+    let first = open(&scene, &asked, Some(Fault::Fails)).await;
+    first.sign(&[payment(100, "tea")]).await.unwrap_err();
+
+    let (release, wait) = mpsc::channel();
+    let wallet = open(&scene, &asked, Some(Fault::Waits(wait))).await;
+    let spent = wallet.client().timeout() - Duration::from_millis(50);
+    let hurried = wallet.since(tokio::time::Instant::now() - spent, 1);
+    let stored = wallet.find("tea").await.unwrap().unwrap().signed;
+    let late = hurried.fill_signatures(&[stored]).await;
+    assert!(matches!(late, Err(Error::Pending(_))));
+
+    release.send(()).unwrap();
+    let signed = wallet.sign(&[payment(100, "tea")]).await.unwrap();
+    signed.verify(&scene.fake.network).unwrap();
+    wallet.finish().await.unwrap();
+    assert_eq!(*asked.lock().unwrap(), [(0, 100), (0, 100)]);
+}
+
+#[tokio::test]
+async fn a_signer_calls_off_what_it_failed_to_sign_and_opens_one_lane() {
+    let (scene, asked) = (Scene::thawing(), Asked::default());
+    let wallet = open(&scene, &asked, Some(Fault::Fails)).await;
+    wallet.pay(payment(100, "tea")).await.unwrap_err();
+    assert!(matches!(
+        wallet.cancel(0).await,
+        Ok(Cancellation::Cancelled(_))
+    ));
+
+    let wallet = open(&scene, &asked, Some(Fault::Fails)).await;
+    let wish = Thaw {
+        after_lost_device: true,
+        again: false,
+    };
+    wallet.thaw(wish).await.unwrap_err();
+    wallet.thaw(wish).await.unwrap();
+    assert_eq!(wallet.lane(), 1);
+}
+
+#[tokio::test]
+async fn a_key_gives_the_same_secret_from_outside_and_another_key_is_refused() {
+    let (scene, asked) = (Scene::new(), Asked::default());
+    let (inside, outside) = (
+        scene.open(&[Honest]).await,
+        open(&scene, &asked, None).await,
+    );
+    assert_eq!(
+        inside.secret_for("salt").await.unwrap(),
+        outside.secret_for("salt").await.unwrap()
+    );
+
+    let (key, once) = (crate::fake::key(77), None);
+    assert!(matches!(
+        outside.with_signer(Device { key, once, asked }),
+        Err(Error::Signer(_))
+    ));
+}

@@ -1,0 +1,183 @@
+//! An [`OutsideSigner`] for an Ed25519 key in an HSM, reached by PKCS #11. `docs/keys.md` is the guide.
+
+use cryptoki::{
+    context::{CInitializeArgs, CInitializeFlags, Pkcs11},
+    error::{Error as ModuleError, RvError},
+    mechanism::{
+        Mechanism,
+        eddsa::{EddsaParams, EddsaSignatureScheme},
+    },
+    object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle},
+    session::{Session, UserType},
+    types::AuthPin,
+};
+use lantern_client::{OutsideSigner, SignerError};
+use lantern_protocol::Address;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+
+/// The DER of 1.3.101.112, which names the curve.
+const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+/// Why an HSM cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    #[error("the HSM has {1} tokens labelled {0:?}, and there must be one")]
+    Token(String, usize),
+    #[error("the token has {1} Ed25519 keys labelled {0:?}, and there must be one")]
+    Key(String, usize),
+    #[error("the token already has a key labelled {0:?}, and nothing was changed")]
+    KeyExists(String),
+    #[error("the key labelled {0:?} is not an Ed25519 key")]
+    Curve(String),
+    #[error("the HSM's PIN is wrong")]
+    Pin,
+    #[error("cannot use the HSM: {0}")]
+    Module(ModuleError),
+}
+
+impl From<ModuleError> for Error {
+    fn from(error: ModuleError) -> Self {
+        match error {
+            ModuleError::Pkcs11(RvError::PinIncorrect, _) => Self::Pin,
+            other => Self::Module(other),
+        }
+    }
+}
+
+/// Where a key is. None of it is secret.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Place {
+    /// The HSM's PKCS #11 library.
+    pub module: PathBuf,
+    /// The token's label.
+    pub token: String,
+    /// The label of both halves of the key.
+    pub label: String,
+}
+
+impl Place {
+    fn log_in(&self, pin: &AuthPin) -> Result<Session, Error> {
+        let module = Pkcs11::new(&self.module)?;
+        let started = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
+        unless_done(started, RvError::CryptokiAlreadyInitialized)?;
+
+        let mut slots = module.get_slots_with_initialized_token()?;
+        slots
+            .retain(|&slot| (module.get_token_info(slot)).is_ok_and(|it| it.label() == self.token));
+        let [slot] = slots[..] else {
+            return Err(Error::Token(self.token.clone(), slots.len()));
+        };
+        let session = module.open_rw_session(slot)?;
+        let login = session.login(UserType::User, Some(pin));
+        unless_done(login, RvError::UserAlreadyLoggedIn)?;
+        Ok(session)
+    }
+
+    fn find_all(&self, session: &Session, class: ObjectClass) -> Result<Vec<ObjectHandle>, Error> {
+        Ok(session.find_objects(&[
+            Attribute::Class(class),
+            Attribute::KeyType(KeyType::EC_EDWARDS),
+            Attribute::Label(self.label.clone().into()),
+        ])?)
+    }
+
+    fn find(&self, session: &Session, class: ObjectClass) -> Result<ObjectHandle, Error> {
+        match &self.find_all(session, class)?[..] {
+            [key] => Ok(*key),
+            all => Err(Error::Key(self.label.clone(), all.len())),
+        }
+    }
+
+    /// Has the HSM make a key here, which can never be read out of it.
+    pub fn generate(&self, pin: &str) -> Result<(), Error> {
+        use Attribute::*;
+        let session = self.log_in(&AuthPin::new(pin.into()))?;
+        if !self
+            .find_all(&session, ObjectClass::PRIVATE_KEY)?
+            .is_empty()
+        {
+            return Err(Error::KeyExists(self.label.clone()));
+        }
+        let label = Label(self.label.clone().into());
+        let public = [
+            Token(true),
+            Verify(true),
+            EcParams(ED25519.into()),
+            label.clone(),
+        ];
+        let private = [
+            Token(true),
+            Private(true),
+            Sign(true),
+            Sensitive(true),
+            Extractable(false),
+            label,
+        ];
+        session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
+        Ok(())
+    }
+}
+
+/// A library is started, and logged in to, once for a whole process.
+fn unless_done(outcome: Result<(), ModuleError>, done: RvError) -> Result<(), ModuleError> {
+    match outcome {
+        Err(ModuleError::Pkcs11(error, _)) if error == done => Ok(()),
+        other => other,
+    }
+}
+
+/// One key in an HSM. After a failure it logs in again.
+pub struct Hsm {
+    place: Place,
+    /// Dropped once it is refused, since a few more tries would lock the token.
+    pin: Option<AuthPin>,
+    address: Address,
+    open: Option<(Session, ObjectHandle)>,
+}
+
+impl Hsm {
+    /// Logs in, and finds the key.
+    pub fn open(place: Place, pin: &str) -> Result<Self, Error> {
+        let pin = AuthPin::new(pin.into());
+        let session = place.log_in(&pin)?;
+        let private = place.find(&session, ObjectClass::PRIVATE_KEY)?;
+        let public = place.find(&session, ObjectClass::PUBLIC_KEY)?;
+        // Some makers wrap the point in a DER octet string, and others do not.
+        let point = match &session.get_attributes(public, &[AttributeType::EcPoint])?[..] {
+            [Attribute::EcPoint(bytes)] => (bytes.split_last_chunk())
+                .and_then(|(head, point)| matches!(head, [] | [4, 32]).then_some(*point)),
+            _ => None,
+        };
+        Ok(Self {
+            address: Address(point.ok_or_else(|| Error::Curve(place.label.clone()))?),
+            place,
+            pin: Some(pin),
+            open: Some((session, private)),
+        })
+    }
+
+    fn reopen(&mut self) -> Result<(Session, ObjectHandle), Error> {
+        let session = self.place.log_in(self.pin.as_ref().ok_or(Error::Pin)?);
+        self.pin.take_if(|_| matches!(session, Err(Error::Pin)));
+        let session = session?;
+        let key = self.place.find(&session, ObjectClass::PRIVATE_KEY)?;
+        Ok((session, key))
+    }
+}
+
+impl OutsideSigner for Hsm {
+    fn address(&self) -> Address {
+        self.address
+    }
+
+    fn sign(&mut self, bytes: &[u8]) -> Result<[u8; 64], SignerError> {
+        let (session, key) = self.open.take().map_or_else(|| self.reopen(), Ok)?;
+        let plain = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let signature = session.sign(&plain, key, bytes)?;
+        self.open = Some((session, key));
+        Ok(signature[..].try_into()?)
+    }
+}

@@ -1,0 +1,90 @@
+// Outside signers that fail after signing, lie, answer late, or never sign alike twice.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
+import { sha512 } from "@noble/hashes/sha2.js";
+import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { Client, Key, NO_REFERENCE, Wallet, type OutsideSigner } from "../src/index.ts";
+import { fileStore } from "../src/node.ts";
+import { Signing } from "../src/signing.ts";
+import { gateway, Ledger } from "./support/fake.ts";
+import { DEAD, scratch } from "./support/harness.ts";
+import { amounts, order } from "./support/orders.ts";
+import { alice, bob, network } from "./support/vectors.ts";
+
+/** Alice's key outside. `asked` gets the sequence and the amount of all that it signs. */
+function device(asked: string[], answer = async (signature: Uint8Array) => signature): OutsideSigner {
+  return {
+    address: alice.address,
+    signBytes(bytes) {
+      const message = Buffer.from(bytes.subarray(1 + bytes[0]!));
+      asked.push(`${message.readBigUInt64LE(64)}:${message.readBigUInt64LE(104)}`);
+      return answer(hexToBytes(alice.sign("lantern/transfer", message)));
+    },
+  };
+}
+
+async function setUp(t: TestContext) {
+  const [ledger, folder] = [new Ledger(), scratch(t)];
+  const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
+  return { ledger, open: (signer: OutsideSigner) => new Wallet(client, signer, fileStore(folder)) };
+}
+
+const transfer = {
+  sender: alice.address,
+  sequence: 0,
+  recipient: bob.address,
+  amount: "1",
+  reference: NO_REFERENCE,
+};
+const clientWith = (timeoutMs: number) => new Client(network, [DEAD], { timeoutMs }).timed();
+
+const faults = { fails: () => Promise.reject(new Error("unplugged")), lies: async () => randomBytes(64) };
+for (const [name, fault] of Object.entries(faults))
+  test(`a slot stays taken when its signer ${name}, even across a restart`, async (t) => {
+    const { ledger, open } = await setUp(t);
+    const asked: string[] = [];
+    await assert.rejects(open(device(asked, fault)).pay(order(1)), { code: "pending" });
+    assert.deepEqual(amounts(ledger), []);
+    await open(device(asked)).pay(order(2));
+    assert.deepEqual(asked, ["0:1", "0:1", "1:2"]);
+    assert.deepEqual(amounts(ledger), [1, 2]);
+  });
+
+test("a late signature holds up no call, and is used by the next", async () => {
+  const asked: string[] = [];
+  let release = () => {};
+  const slow = device(
+    asked,
+    (signature) =>
+      new Promise((resolve) => {
+        release = () => resolve(signature);
+      }),
+  );
+  const signing = new Signing(slow);
+  await assert.rejects(signing.sign(clientWith(20), transfer), { code: "pending" });
+  release();
+  await new Promise(setImmediate);
+  await signing.sign(clientWith(120_000), transfer);
+  assert.deepEqual(asked, ["0:1"]);
+});
+
+test("signatures that vary are all of one transfer", async () => {
+  const seed = randomBytes(32);
+  const { scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(seed);
+  const reduce = (bytes: Uint8Array) => ed25519.Point.Fn.create(bytesToNumberLE(bytes));
+  const signBytes = async (bytes: Uint8Array) => {
+    const nonce = reduce(randomBytes(64));
+    const point = ed25519.Point.BASE.multiply(nonce).toBytes();
+    const challenge = reduce(sha512(concatBytes(point, pointBytes, bytes)));
+    return concatBytes(point, numberToBytesLE(ed25519.Point.Fn.create(nonce + challenge * scalar), 32));
+  };
+  const { address } = new Key(seed);
+  const sign = () =>
+    new Signing({ address, signBytes }).sign(clientWith(120_000), { ...transfer, sender: address });
+  const [first, second] = [await sign(), await sign()];
+  assert.notEqual(first.signature, second.signature);
+  assert.deepEqual(first.transfer, second.transfer);
+});
