@@ -91,6 +91,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 
 | Page | What was decided | Status |
 |---|---|---|
+| [Outside signers, and several holders](decisions/outside-signers.md) | Storing before asking, and nonces that no backup brings back. | Holds |
 | [A wallet that cannot sign twice](decisions/wallet-outbox.md) | The outbox, and how much can safely be spent. | Holds |
 | [The TypeScript outbox has no lock](decisions/typescript-outbox.md) | Write-once names in place of a lock, and a test that could not fail. | Holds |
 | [A client that trusts no gateway](decisions/trusting-no-gateway.md) | Racing gateways, and believing only proof. | Partly holds |

@@ -155,6 +155,13 @@ pub fn json(bytes: &[u8]) {
         .iter()
         .flat_map(|event| &event.bundles)
         .for_each(use_bundle);
+    _ = serde_json::from_slice::<lantern_custody::Ceremony>(bytes).map(|it| {
+        it.plan
+            .check()
+            .map(|()| (it.plan.fingerprint(), it.plan.replaces().is_some()))
+    });
+    _ = serde_json::from_slice::<lantern_custody::Request>(bytes)
+        .map(|it| it.draft.check(&NETWORK));
     parsed::<Query>(bytes);
     parsed::<UndecidedQuery>(bytes);
     parsed::<CreditsQuery>(bytes).map(|query| query.verify(&NETWORK));

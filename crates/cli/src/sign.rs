@@ -68,10 +68,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-fn confirm(description: &str) -> Result<()> {
+/// Shows what is about to be signed, and fails unless a person agrees.
+pub fn confirm(description: &str) -> Result<()> {
     ensure!(
         stdin().is_terminal(),
-        "cannot ask whether to sign; without a terminal, check the draft and add --yes"
+        "cannot ask whether to sign; without a terminal, check the file and add --yes"
     );
     eprint!("{description}\nA signature cannot be taken back. Type yes to sign: ");
     let mut answer = String::new();
@@ -89,6 +90,15 @@ pub fn describe(network: &Network, transfer: &Transfer) -> String {
         amount,
         reference,
     } = transfer;
+    if let Some(base) = transfer.base() {
+        let (lane, base) = (transfer.lane().number, format_money(base, network));
+        return format!(
+            "  opens      lane {lane}, which pays nobody and costs the reserve
+  of         {sender}
+  base       {base}, \
+             which is all that earlier lanes have spent or keep"
+        );
+    }
     let amount = format_money(*amount, network);
     format!(
         "  amount     {amount}\n  to         {recipient}\n  from       {sender}\n  sequence   {sequence}\n  reference  {reference}"

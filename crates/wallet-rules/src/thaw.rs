@@ -95,7 +95,7 @@ impl Rules {
     }
 
     /// The first lane that no known opening has used, at the least base.
-    fn open(&self, row: &Row, known: &Known, wish: Wish) -> Step {
+    pub fn open(&self, row: &Row, known: &Known, wish: Wish) -> Step {
         match (self.account(row)).next_opening(self.reserve, BASE_DEPTH, known.iter()) {
             Ok(opening) if opening.lane().number - row.lane() > TRIES && !wish.consents => {
                 Step::Ask(opening)

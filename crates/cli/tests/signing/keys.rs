@@ -110,7 +110,7 @@ fn a_validator_votes_with_an_encrypted_key_and_only_with_its_passphrase() {
     validator.stdin.take().unwrap().write_all(b"next").unwrap();
     net.run(&format!("pay {} 5", net.address("bob"))).ok();
 
-    let describe = "genesis descriptor --network-name new --name Acme --endpoint acme.example:7400";
+    let describe = "genesis describe --network-name new --name Acme --endpoint acme.example:7400";
     Outcome::of(&mut with("next", describe)).ok();
     net.run(describe).fails("this key is encrypted");
 }

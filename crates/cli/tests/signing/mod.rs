@@ -1,3 +1,4 @@
 //! Keys that are not simply in a file.
 
+mod holders;
 mod keys;

@@ -10,8 +10,8 @@ use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use lantern_protocol::{
-    Address, Equivocation, Lane, LaneBalance, LaneCounters, LaneProof, LaneQuery, MAX_RUN, Nonce,
-    Query, SignedTransfer, Slot, api::LanesView,
+    Address, Equivocation, Lane, LaneBalance, LaneCounters, LaneProof, LaneQuery, MAX_RUN, Network,
+    Nonce, Query, SignedTransfer, Slot, api::LanesView,
 };
 use lantern_wallet_rules::{Hold, Row, Rules};
 
@@ -144,22 +144,11 @@ impl Client {
     ) -> Result<Option<Row>, Error> {
         let client = self.since(self.began());
         loop {
-            let LaneProof { witnesses, .. } = match proof.take() {
+            let proof = match proof.take() {
                 Some(proof) => proof,
                 None => client.prove_lane(new_query(lane)).await?.1,
             };
-            let counters = witnesses.iter().map(|witness| witness.counters);
-            let rows: Vec<_> = counters
-                .filter(|counters| Row::top(counters).lane() > lane.number)
-                .map(|counters| Row {
-                    next: counters.lane_next,
-                    debited: counters.lane_debited,
-                    credited: (counters.lane_debited).saturating_add(counters.lane_balance.into()),
-                    undecided: false,
-                })
-                .collect();
-            let faults = self.network.size() - self.network.quorum();
-            if let Some(row) = Row::agreed(&rows, faults) {
+            if let Some(row) = agreed_row(&self.network, &proof, lane.number) {
                 return Ok((lane.number == 0 || row.next > lane.first()).then_some(row));
             }
         }
@@ -233,6 +222,21 @@ impl Client {
         let mut proofs = list.transfers.iter().map(|item| item.proof);
         Ok(proofs.find(|proof| proof.slot().sender == account && proof.slot() >= next))
     }
+}
+
+/// The row of the closed `lane` that a verified `proof` is of, if its witnesses agree on one.
+pub(crate) fn agreed_row(network: &Network, proof: &LaneProof, lane: u16) -> Option<Row> {
+    let counters = proof.witnesses.iter().map(|witness| witness.counters);
+    let rows: Vec<_> = counters
+        .filter(|counters| Row::top(counters).lane() > lane)
+        .map(|counters| Row {
+            next: counters.lane_next,
+            debited: counters.lane_debited,
+            credited: (counters.lane_debited).saturating_add(counters.lane_balance.into()),
+            undecided: false,
+        })
+        .collect();
+    Row::agreed(&rows, network.size() - network.quorum())
 }
 
 pub(crate) fn new_query(lane: Lane) -> LaneQuery {

@@ -4,6 +4,8 @@
 //! funds. The offline wallet trusts that machine for nothing. It checks the proof against the genesis, and it keeps
 //! the same outbox as any wallet, so it signs one transfer for a slot however many drafts name it.
 
+mod thaw;
+
 use super::{
     KeyFile,
     outbox::{Outbox, Tally},
@@ -27,6 +29,9 @@ pub struct Draft {
     nonce: Nonce,
     /// The quorum's answer.
     proof: Proof,
+    /// What calls for it, if it is an opening or a refund.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    thaw: Option<thaw::Grounds>,
 }
 
 /// Only a read that names a lane shows the next slot of an account that has thawed.
@@ -67,6 +72,7 @@ impl Client {
             transfer: payment.transfer(sender, next),
             nonce,
             proof,
+            thaw: None,
         };
         draft.check(self.network())?;
         Ok(draft)
@@ -79,14 +85,18 @@ impl Draft {
         let transfer = &self.transfer;
         let (nonce, account) = (self.nonce, transfer.sender);
         let counters = match &self.proof {
+            Proof::FirstLane(_) if self.thaw.is_some() => return Err(Error::NoLanes),
             Proof::FirstLane(proof) => proof.verify(network, &Query { nonce, account })?.counters,
             Proof::Lanes(proof) => {
                 let query = LaneQuery {
                     nonce,
                     account,
-                    lane: 0,
+                    lane: self.thaw.as_ref().map_or(0, |grounds| grounds.lane),
                 };
                 let read = proof.verify(network, &query)?.counters;
+                if let Some(grounds) = &self.thaw {
+                    grounds.check(network, transfer, proof, &read)?;
+                }
                 Counters {
                     next: read.next,
                     credited: read.credited,
@@ -95,6 +105,9 @@ impl Draft {
                 }
             }
         };
+        if self.thaw.is_some() {
+            return Ok(counters);
+        }
         if transfer.sequence != counters.next {
             return Err(Error::BadDraft(
                 "the draft's sequence is not the one that its proof shows",
@@ -118,6 +131,42 @@ impl Draft {
         };
         afford(network, counters.credited, tally, transfer.amount.into())?;
         Ok(counters)
+    }
+
+    /// The tally of a wallet that had `ours`, once it has signed this draft, whose proof gave `counters`.
+    fn tally_after(
+        &self,
+        network: &Network,
+        counters: &Counters,
+        ours: Tally,
+    ) -> Result<Tally, Error> {
+        let transfer = &self.transfer;
+        let next = transfer.sequence + 1;
+        // A refund is in a closed lane, which the tally has left.
+        if self.thaw.is_some() && !transfer.is_opening() {
+            return Ok(ours);
+        }
+        if transfer.sequence < ours.next {
+            return Err(Error::BadDraft(
+                "the draft is for a slot that this wallet has passed",
+            ));
+        }
+        if let Some(debited) = transfer.base() {
+            return Ok(Tally { next, debited });
+        }
+
+        // A read's counters are medians, each taken apart. So a proof that was made while our
+        // last transfer settled may count its slot and not its amount.
+        let mut before = Tally {
+            next: transfer.sequence,
+            debited: counters.debited,
+        };
+        if ours.next > transfer.lane().first() {
+            before.debited = before.debited.max(ours.debited);
+        }
+        afford(network, counters.credited, before, transfer.amount.into())?;
+        let debited = before.debited + u128::from(transfer.amount);
+        Ok(Tally { next, debited })
     }
 }
 
@@ -146,6 +195,25 @@ impl OfflineWallet {
 
     /// Signs `draft`, and stores the result before returning it. The same draft gives the same transfer again.
     pub fn sign(&mut self, draft: &Draft, passphrase: &str) -> Result<SignedTransfer, Error> {
+        self.check(draft)?;
+        let signed = draft
+            .transfer
+            .sign(&self.network, &self.file.key(passphrase)?);
+        self.take_slot(draft, Some(signed)).map(|()| signed)
+    }
+
+    /// Fails if it would not sign `draft`. It stores nothing.
+    pub fn check(&mut self, draft: &Draft) -> Result<(), Error> {
+        self.take_slot(draft, None)
+    }
+
+    /// Gives `draft` its slot for good, as signing it would. Only then may a key that is kept elsewhere sign it.
+    pub fn reserve(&mut self, draft: &Draft) -> Result<(), Error> {
+        self.take_slot(draft, Some(draft.transfer.unsigned()))
+    }
+
+    /// Checks that `draft` may have its slot, and stores `row` there.
+    fn take_slot(&mut self, draft: &Draft, row: Option<SignedTransfer>) -> Result<(), Error> {
         let transfer = draft.transfer;
         if transfer.sender != self.file.address() {
             return Err(Error::BadDraft(
@@ -153,41 +221,20 @@ impl OfflineWallet {
             ));
         }
         let counters = draft.check(&self.network)?;
-        let key = self.file.key(passphrase)?;
 
         self.outbox.transact(|books| {
             match books.by_sequence(transfer.sequence)? {
-                Some(sent) if sent.signed.transfer == transfer => return Ok(sent.signed),
+                Some(sent) if sent.signed.transfer == transfer => return Ok(()),
                 Some(sent) => return Err(Error::SlotTaken(Box::new(sent.signed))),
                 None => {}
             }
             let ours = books.tally()?.unwrap_or_default();
-            if transfer.sequence < ours.next {
-                return Err(Error::BadDraft(
-                    "the draft is for a slot that this wallet has passed",
-                ));
+            let tally = draft.tally_after(&self.network, &counters, ours)?;
+            if let Some(row) = row {
+                books.insert(None, &row)?;
+                books.set_tally(tally)?;
             }
-
-            // A read's counters are medians, each taken apart. So a proof that was made while our
-            // last transfer settled may count its slot and not its amount.
-            let before = Tally {
-                next: transfer.sequence,
-                debited: counters.debited.max(ours.debited),
-            };
-            afford(
-                &self.network,
-                counters.credited,
-                before,
-                transfer.amount.into(),
-            )?;
-
-            let signed = transfer.sign(&self.network, &key);
-            books.insert(None, &signed)?;
-            books.set_tally(Tally {
-                next: transfer.sequence + 1,
-                debited: before.debited + u128::from(transfer.amount),
-            })?;
-            Ok(signed)
+            Ok(())
         })
     }
 }

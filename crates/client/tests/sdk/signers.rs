@@ -139,3 +139,29 @@ async fn a_key_gives_the_same_secret_from_outside_and_another_key_is_refused() {
         Err(Error::Signer(_))
     ));
 }
+
+/// Gives right signatures on one message, which were made with different nonces.
+struct Varying(Vec<&'static str>);
+
+impl OutsideSigner for Varying {
+    fn address(&self) -> Address {
+        crate::fake::key(77).address()
+    }
+
+    fn sign(&mut self, _: &[u8]) -> Result<[u8; 64], SignerError> {
+        Ok(self.0.remove(0).parse::<lantern_protocol::Signature>()?.0)
+    }
+}
+
+#[tokio::test]
+async fn no_secret_is_made_from_signatures_that_vary() {
+    let signer = Varying(vec![
+        "c9a3f86aae465f0e56513864510f3997561fa2c9e85ea21dc2292309f3cd6022fe92e728fc53892ee11b396ebfdebcb47f39fb612a8f33ee62ce2e87a4b2c50b",
+        "d4b4f5784868c3020403246717ec169ff79e26608ea126a1ab69ee77d1b167123c73ee5a37866eb46c88ff0c0b8f654f97aac4a04cb69b28e1f2ac5a7bef8b01",
+    ]);
+    let (scene, folder) = (Scene::new(), tempfile::tempdir().unwrap());
+    KeyFile::create_outside(folder.path(), signer.address()).unwrap();
+    let wallet = Wallet::open(folder.path(), scene.fake.client(&[Honest]).await).unwrap();
+    let secret = wallet.with_signer(signer).unwrap().secret_for("salt").await;
+    assert!(matches!(secret, Err(Error::Unrepeatable)), "{secret:?}");
+}

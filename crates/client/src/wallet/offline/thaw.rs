@@ -1,0 +1,178 @@
+//! Drafts of openings and refunds, for an account whose key has no network.
+//!
+//! An opening with too high a base would hold money for nothing. So its draft bears the signed transfers that it leaves
+//! room for, and the signer works the base out again. A draft that hides one only gets an opening that validators refuse.
+
+use super::{Draft, Proof};
+use crate::{
+    Client, Error, Rows,
+    client::{agreed_row, new_query},
+    format_money,
+    wallet::send::held,
+};
+use lantern_protocol::{
+    Address, Lane, LaneCounters, LaneProof, Network, SignedTransfer, Transfer, Verify as _,
+};
+use lantern_wallet_rules::{Closed, Known, PATIENCE, Row, Rules, Step, Wish};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+
+/// Why the rules call for a draft's transfer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Grounds {
+    /// The lane that the draft's proof is of.
+    pub lane: u16,
+    /// What the account is known to have signed.
+    shown: Vec<SignedTransfer>,
+}
+
+fn known(shown: &[SignedTransfer]) -> Known {
+    shown.iter().map(|it| it.transfer).collect()
+}
+
+impl Grounds {
+    /// Checks that the rules give `transfer`. `proof` has been verified, and gave `read`.
+    pub fn check(
+        &self,
+        network: &Network,
+        transfer: &Transfer,
+        proof: &LaneProof,
+        read: &LaneCounters,
+    ) -> Result<(), Error> {
+        self.shown.verify(network)?;
+        let (top, known) = (Row::top(read), known(&self.shown));
+        let rules = Rules::new(transfer.sender, network.parameters().reserve);
+        let is_right = known.iter().all(|it| it.sender == transfer.sender)
+            && match transfer.is_opening() {
+                true => opening(network, &top, known, transfer.lane())? == *transfer,
+                false => agreed_row(network, proof, self.lane)
+                    .is_some_and(|row| rules.closed(&row, &known) == Closed::Refund(*transfer)),
+            };
+        (is_right.then_some(())).ok_or(Error::BadDraft(
+            "the draft is not the thaw that its proof calls for",
+        ))
+    }
+}
+
+/// The opening of the first free lane from `least` on. Those that it skips count as tried.
+fn opening(network: &Network, top: &Row, mut known: Known, least: Lane) -> Result<Transfer, Error> {
+    let rules = Rules::new(least.owner, network.parameters().reserve);
+    let wish = Wish {
+        own: None,
+        has_waited: true,
+        wants_lane: true,
+        consents: true,
+    };
+    loop {
+        match rules.open(top, &known, wish) {
+            Step::Open(opening) if opening.lane() >= least => return Ok(opening),
+            Step::Open(skipped) => known.insert(skipped),
+            Step::Unfunded { lacking } => {
+                let spare = rules.spare(top);
+                let [needed, available] =
+                    [spare.saturating_add(lacking), spare].map(|it| format_money(it, network));
+                return Err(Error::InsufficientFunds { needed, available });
+            }
+            _ => {
+                return Err(Error::BadDraft(
+                    "no lane can be opened so far above the account's own",
+                ));
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Drafts the next step in thawing `owner`, if any needs its key: an opening, or a refund of what a closed lane no longer
+    /// holds for anyone. Like any wallet, it first tries to finish what is signed. With a `lane`, it opens that one even
+    /// if there is no contest.
+    pub async fn draft_thaw(
+        &self,
+        owner: Address,
+        lane: Option<u16>,
+    ) -> Result<Option<Draft>, Error> {
+        if !self.can_thaw().await {
+            return Err(Error::NoLanes);
+        }
+        let (rules, mut tried) = (self.rules(owner), Vec::new());
+        loop {
+            let shown = self.shown(owner).await?;
+            let query = new_query(owner.lane(0));
+            let (balance, proof) = self.prove_lane(query).await?;
+            let (top, known) = (Row::top(&balance.counters), known(&shown));
+
+            let step = match lane.filter(|&lane| lane > top.lane()) {
+                Some(lane) => Step::Open(opening(
+                    self.network(),
+                    &top,
+                    known.clone(),
+                    owner.lane(lane.min(Lane::HIGHEST)),
+                )?),
+                None => rules.step_after(&top, &known, Wish::default(), tried.last().copied()),
+            };
+            let transfer = match step {
+                Step::Pay => return self.draft_refund(owner, shown).await,
+                Step::Finish(transfer) if tried.contains(&transfer) => {
+                    return Err(held("a transfer of the account is still settling".into()));
+                }
+                Step::Finish(transfer) => {
+                    self.try_finishing(&shown, transfer).await;
+                    tried.push(transfer);
+                    continue;
+                }
+                Step::Open(opening) => opening,
+                Step::Ask(opening) => {
+                    let lane = opening.lane().number;
+                    let why = format!(
+                        "two openings have failed. A third, with --lane {lane}, may hold more money"
+                    );
+                    return Err(Error::Stuck(why, None));
+                }
+                Step::Unfunded { .. } | Step::NoLane => {
+                    opening(self.network(), &top, known, owner.lane(0))?
+                }
+            };
+            return Ok(Some(Draft {
+                transfer,
+                nonce: query.nonce,
+                proof: Proof::Lanes(proof),
+                thaw: Some(Grounds { lane: 0, shown }),
+            }));
+        }
+    }
+
+    /// Sends one of `shown`, and gives it its time. The next read says what came of that.
+    async fn try_finishing(&self, shown: &[SignedTransfer], transfer: Transfer) {
+        let deadline = Instant::now() + PATIENCE;
+        if let Some(signed) = shown.iter().find(|it| it.transfer == transfer)
+            && self.within(PATIENCE).pay(signed).await.is_err()
+        {
+            sleep_until(deadline).await;
+        }
+    }
+
+    async fn draft_refund(
+        &self,
+        owner: Address,
+        shown: Vec<SignedTransfer>,
+    ) -> Result<Option<Draft>, Error> {
+        let (rules, known) = (self.rules(owner), known(&shown));
+        for row in self.rows(owner, &Rows::default()).await?.closed {
+            if let Closed::Refund(transfer) = rules.closed(&row, &known) {
+                let query = new_query(transfer.lane());
+                let draft = Draft {
+                    transfer,
+                    nonce: query.nonce,
+                    proof: Proof::Lanes(self.prove_lane(query).await?.1),
+                    thaw: Some(Grounds {
+                        lane: query.lane,
+                        shown,
+                    }),
+                };
+                return draft.check(self.network()).map(|_| Some(draft));
+            }
+        }
+        Ok(None)
+    }
+}

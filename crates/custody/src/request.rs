@@ -1,0 +1,161 @@
+//! The file that goes round to sign one transfer.
+//!
+//! Each holder first *approves* it, by committing to a nonce. Once enough have, each of those adds its part of the
+//! signature. Before it does, its outbox takes the slot. Any two majorities share a holder, so honest holders never
+//! sign two transfers for one slot.
+
+use crate::{
+    Error,
+    card::{Identity, Round, Seat, Signed, digest, verify},
+    nonce::Ticket,
+    plan::{Share, identifier},
+    require,
+};
+use frost_ed25519::{
+    SigningPackage,
+    round1::{self, SigningCommitments, SigningNonces},
+    round2::{self, SignatureShare},
+};
+use lantern_client::{Draft, OfflineWallet};
+use lantern_protocol::{Digest, Network, Signature, SignedTransfer};
+use rand_core::OsRng;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, path::Path};
+
+/// A draft, and what holders have added to it. It holds no secret.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Request {
+    /// What is to be signed.
+    pub draft: Draft,
+    approvals: Round<SigningCommitments>,
+    parts: BTreeMap<Seat, SignatureShare>,
+}
+
+impl From<Draft> for Request {
+    fn from(draft: Draft) -> Self {
+        Self {
+            draft,
+            approvals: Round::new(),
+            parts: BTreeMap::new(),
+        }
+    }
+}
+
+/// Where a request stands.
+pub enum Signing {
+    /// This many more holders must approve it.
+    Approvals(usize),
+    /// It must go back to these, who have approved it.
+    Awaits(Vec<String>),
+    /// It is signed.
+    Done(SignedTransfer),
+}
+
+/// What a holder remembers of the last request that it approved.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Approval {
+    context: Digest,
+    message: Signed<SigningCommitments>,
+    nonce: Nonce,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Nonce {
+    Ready(Box<SigningNonces>, Ticket),
+    /// It gave this part, for the approvals with this hash.
+    Spent(Digest, SignatureShare),
+}
+
+/// One holder's side of a request.
+pub(crate) struct Cosigner<'a> {
+    pub network: &'a Network,
+    pub folder: &'a Path,
+    pub identity: &'a Identity,
+    pub share: &'a Share,
+    pub approval: &'a mut Option<Approval>,
+}
+
+impl Cosigner<'_> {
+    /// Commits to a nonce. A repeat gives the same one, for as long as that is unused.
+    fn approve(&mut self, context: Digest) -> Result<Signed<SigningCommitments>, Error> {
+        if let Some(last) = self.approval.as_ref().filter(|it| it.context == context)
+            && matches!(last.nonce, Nonce::Ready(_, ticket) if ticket.is_good(self.folder))
+        {
+            return Ok(last.message.clone());
+        }
+        let (nonces, commitments) = round1::commit(self.share.key.signing_share(), &mut OsRng);
+        let message = self.identity.sign(context, commitments);
+        *self.approval = Some(Approval {
+            context,
+            message: message.clone(),
+            nonce: Nonce::Ready(nonces.into(), Ticket::issue(self.folder)?),
+        });
+        Ok(message)
+    }
+
+    /// Adds what it can. The caller must store `approval` before anyone sees `request`.
+    pub fn advance(&mut self, request: &mut Request) -> Result<Signing, Error> {
+        let Request {
+            draft,
+            approvals,
+            parts,
+        } = request;
+        let group = &self.share.group;
+        let (seat, threshold) = (
+            self.identity.seat(&group.holders)?,
+            usize::from(group.threshold),
+        );
+        let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?;
+        wallet.check(draft)?;
+        let bytes = draft.transfer.signable(self.network).to_bytes();
+        let context = digest(&(group, &bytes));
+        verify(approvals, &group.holders, context)?;
+
+        if !approvals.contains_key(&seat) {
+            require(
+                approvals.len() < threshold,
+                "enough others have approved this, and only they can finish it",
+            )?;
+            approvals.insert(seat, self.approve(context)?);
+        }
+        if approvals.len() < threshold {
+            return Ok(Signing::Approvals(threshold - approvals.len()));
+        }
+
+        let commitments = approvals
+            .iter()
+            .map(|(seat, it)| (identifier(*seat), it.body));
+        let package = SigningPackage::new(commitments.collect(), &bytes);
+        let own = self
+            .approval
+            .as_mut()
+            .filter(|it| it.context == context && it.message == approvals[&seat]);
+        let nonce = &mut own.ok_or(Error::NonceGone)?.nonce;
+        let part = match &*nonce {
+            Nonce::Spent(used_for, part) if *used_for == digest(approvals) => *part,
+            Nonce::Spent(..) => return Err(Error::NonceGone),
+            Nonce::Ready(nonces, ticket) => {
+                ticket.spend(self.folder)?;
+                wallet.reserve(draft)?;
+                round2::sign(&package, nonces, &self.share.key)?
+            }
+        };
+        *nonce = Nonce::Spent(digest(approvals), part);
+        parts.insert(seat, part);
+
+        let awaited = approvals.keys().filter(|seat| !parts.contains_key(seat));
+        let awaited =
+            Vec::from_iter(awaited.map(|seat| group.holders[usize::from(*seat)].name.clone()));
+        if !awaited.is_empty() {
+            return Ok(Signing::Awaits(awaited));
+        }
+        let parts = parts.iter().map(|(seat, part)| (identifier(*seat), *part));
+        let signature =
+            frost_ed25519::aggregate(&package, &parts.collect(), &group.keys)?.serialize()?;
+        Ok(Signing::Done(SignedTransfer {
+            transfer: draft.transfer,
+            signature: Signature(signature.try_into().expect("it is an Ed25519 signature")),
+        }))
+    }
+}
