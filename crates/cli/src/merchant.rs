@@ -109,7 +109,8 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let hangups = args.command.is_none().then(Hangups::catch).transpose()?;
     let mut config = Config::load(&args.config)?;
     let NetworkFolder { network, peers } = NetworkFolder::load(&config.network)?;
-    let network = Arc::new(network);
+    // A gateway puts many recipients in one read, so their proofs have the same signatures.
+    let network = Arc::new(network.with_signature_cache(1 << 16));
     let client = client(&mut config, &network, peers)?;
     match args.command {
         Some(Command::Key(key)) => return key.add(&args.config, config, &client, out),

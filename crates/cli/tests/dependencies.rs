@@ -5,9 +5,10 @@ use spdx::{Expression, Licensee, ParseMode};
 use std::{collections::BTreeSet, fs, path::PathBuf, process::Command};
 
 /// The licences that are permissive, and compatible with Apache 2.0.
-const PERMISSIVE: [&str; 13] = [
+const PERMISSIVE: [&str; 14] = [
     "0BSD",
     "Apache-2.0",
+    "Apache-2.0 WITH LLVM-exception",
     "BSD-2-Clause",
     "BSD-3-Clause",
     "CC0-1.0",

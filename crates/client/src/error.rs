@@ -228,6 +228,21 @@ impl Error {
         }
     }
 
+    /// Whether it tells of a transfer that is signed. After any other, this call has signed no payment.
+    pub fn is_signed(&self) -> bool {
+        use Error::*;
+        matches!(
+            self,
+            Pending(_)
+                | Contested(_)
+                | Stuck(..)
+                | ReceiptExpired
+                | Beaten(_)
+                | Void(_)
+                | Midway { .. }
+        )
+    }
+
     /// What stopped the work, whether or not that was [midway](Self::Midway).
     pub fn reason(&self) -> &Self {
         match self {

@@ -9,6 +9,7 @@ mod error;
 mod link;
 mod stake;
 mod wallet;
+mod webhook;
 
 pub use amount::{AmountError, format_amount, format_money, parse_amount};
 pub use client::{
@@ -24,3 +25,4 @@ pub use wallet::{
     Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, OutsideSigner, Payment, Phrase,
     Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, slip10,
 };
+pub use webhook::{WebhookError, WebhookKey};

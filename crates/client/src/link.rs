@@ -151,6 +151,15 @@ impl PaymentLink {
         format!("{}{}?{}", Self::SCHEME, self.recipient, query.join("&"))
     }
 
+    /// The [key](crate::Payment::key) under which a wallet pays this, if it is for one order.
+    ///
+    /// A link's reference names one order, which nobody means to pay twice. The rest of an order that
+    /// was paid in part has another amount. A link with no amount, such as a deposit link, is paid many times.
+    pub fn order_key(&self) -> Option<String> {
+        let (reference, amount) = (self.reference?, self.amount?);
+        Some(format!("link/{}/{reference}/{amount}", self.recipient))
+    }
+
     /// Whether the offer has ended, by this machine's clock.
     pub fn has_expired(&self) -> bool {
         let now = SystemTime::now()

@@ -82,6 +82,9 @@ pub enum Error {
     /// A queue is full.
     #[error("The service has too much to do, and has not taken the request.")]
     Overloaded,
+    /// A payout's recipient had to be read, and was not.
+    #[error("No quorum has answered about the recipient, so the request was not taken.")]
+    RecipientUnread,
     /// The write that carried the request failed. The log says why, once for all its requests.
     #[error("The service could not write to its database.")]
     WriteFailed,
@@ -160,6 +163,7 @@ impl Error {
                 "Send the same request again in a moment.",
             ),
             Self::WriteFailed
+            | Self::RecipientUnread
             | Self::Database(_)
             | Self::Client(_)
             | Self::Setup(_)

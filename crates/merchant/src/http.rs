@@ -4,6 +4,7 @@
 //! Each key is also a token at the server, so its connections and bytes are apart from the public's.
 
 mod api;
+mod batch;
 mod checkout;
 mod dashboard;
 mod health;
@@ -57,6 +58,7 @@ pub fn server(listener: TcpListener, config: &Config) -> Server {
         "/v1/receipts" => RECEIPT_BYTES,
         // A page of ids, even if they are indented.
         "/v1/payouts/resolve" => 2 * BODY_BYTES,
+        "/v1/payouts/batch" => batch::BYTES,
         _ => BODY_BYTES,
     };
 
@@ -100,6 +102,7 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(payouts::refund))
         .routes(routes!(payouts::cancel_refund))
         .routes(routes!(payouts::open_payout, payouts::payouts))
+        .routes(routes!(batch::open_payouts))
         .routes(routes!(payouts::payout))
         .routes(routes!(payouts::payout_receipt))
         .routes(routes!(payouts::approve_payout))
@@ -125,7 +128,7 @@ pub fn router(merchant: Arc<Merchant>) -> Router {
         .fallback(async || Error::NotFound("route"))
         .method_not_allowed_fallback(async || Error::WrongMethod)
         // The server has limits of its own.
-        .layer(DefaultBodyLimit::max(RECEIPT_BYTES))
+        .layer(DefaultBodyLimit::max(RECEIPT_BYTES.max(batch::BYTES)))
         .layer(from_fn_with_state(merchant.clone(), authenticate));
     Router::new()
         .nest("/v1", shop)
@@ -158,13 +161,21 @@ async fn authenticate(
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Error> {
-    match headers.get("idempotency-key").map(|key| key.to_str()) {
-        None => Ok(None),
-        Some(Ok(key)) if (1..=255).contains(&key.len()) => Ok(Some(key.into())),
-        Some(_) => Err(Error::Invalid(
-            "An `Idempotency-Key` has 1 to 255 ASCII characters.".into(),
-        )),
-    }
+    let key = headers.get("idempotency-key");
+    key.map(|key| checked_key(key.as_bytes())).transpose()
+}
+
+/// Takes only what a header carries unchanged, so that a key names the same payout in a batch as alone.
+fn checked_key(key: &[u8]) -> Result<String, Error> {
+    let is_whole = (1..=255).contains(&key.len()) && key.trim_ascii() == key;
+    let header = HeaderValue::from_bytes(key).ok().filter(|_| is_whole);
+    let text = header.and_then(|header| header.to_str().ok().map(String::from));
+    text.ok_or_else(|| {
+        Error::Invalid(
+            "An `Idempotency-Key` has 1 to 255 ASCII characters, and no space at either end."
+                .into(),
+        )
+    })
 }
 
 async fn harden(mut response: Response) -> Response {

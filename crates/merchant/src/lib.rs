@@ -35,6 +35,7 @@ mod send_log;
 mod tail;
 mod treasury;
 mod undecided;
+mod vetting;
 mod watchers;
 mod webhooks;
 mod witness;

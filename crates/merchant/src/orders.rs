@@ -1,21 +1,15 @@
 //! What the API and the dashboard can ask for, and who may.
-//!
-//! A payout is checked here for all that does not depend on the account's funds. Once signed, a transfer that
-//! validators refuse would hold its slot, and so every later payout, for ever.
 
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Terms, Vouched,
+    Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms, Vouched,
     answers::patiently,
-    books::{Order, PAGE, lane_of},
+    books::{Order, PAGE},
     keys::Caller,
-    records::{Payment, check_text},
+    records::Payment,
 };
-use lantern_protocol::{Address, Reference};
-use std::{sync::Arc, time::Duration};
-use tokio::time::timeout;
-
-/// How long a request waits to learn whether its recipient is frozen. A first read of such an account takes a second.
-const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
+use futures_util::future::join_all;
+use lantern_protocol::Reference;
+use std::sync::Arc;
 
 impl Merchant {
     /// Opens an invoice, or gives the one that `idempotency_key` already has.
@@ -43,75 +37,26 @@ impl Merchant {
         caller: &Caller,
         request: Payout,
     ) -> Result<Payout, Error> {
+        let mut answers = self.open_payouts(caller, vec![request]).await?;
+        answers.remove(0)
+    }
+
+    /// Answers each of `requests` as if it had come alone, in this order. They share reads and writes.
+    pub(crate) async fn open_payouts(
+        &self,
+        caller: &Caller,
+        requests: Vec<Payout>,
+    ) -> Result<Vec<Result<Payout, Error>>, Error> {
         caller.needs(&[Scope::Payouts])?;
-        request.customer.as_deref().map_or(Ok(()), check_text)?;
-        request.metadata.check()?;
-        self.check_transfer(&request).await?;
-
-        let request = Payout {
-            requested_by: Some(caller.name().into()),
-            ..request
-        };
-        let request = match self.warning_about(request.recipient).await {
-            Some(warning) => request.held_in(PayoutStatus::AwaitingApproval, warning),
-            None => request,
-        };
-        patiently(|| self.payout_writes.place(request.clone())).await
-    }
-
-    /// Why a second key should look at a payout to `recipient`. A request is still taken while no quorum answers.
-    pub(crate) async fn warning_about(&self, recipient: Address) -> Option<&'static str> {
-        let freeze = timeout(FREEZE_TIMEOUT, self.client.freeze(recipient)).await;
-        matches!(freeze, Ok(Ok(Some(_))))
-            .then_some("its recipient's account is frozen, and cannot spend it unless it thaws")
-    }
-
-    async fn check_transfer(&self, payout: &Payout) -> Result<(), Error> {
         self.wallet()?;
-        let invalid = |reason: &dyn std::fmt::Display| {
-            Error::Invalid(format!("This cannot be paid: {reason}."))
+        let place = |request: Result<Payout, Error>| async move {
+            let request = Payout {
+                requested_by: Some(caller.name().into()),
+                ..request?
+            };
+            patiently(|| self.payout_writes.place(request.clone())).await
         };
-
-        let transfer = payout.transfer(self.config.account, 0);
-        transfer.check_fields().map_err(|error| invalid(&error))?;
-        if !payout.recipient.is_point() {
-            let lane = self
-                .config
-                .account
-                .lane(lane_of(self.books.next_sequence().await?));
-            if payout.recipient != lane.stake_address() {
-                return Err(invalid(&lantern_client::Error::Unspendable(
-                    payout.recipient,
-                )));
-            }
-        }
-        if payout.recipient == self.config.account {
-            return Err(invalid(&"the recipient is this service's own account"));
-        }
-
-        // Every transfer that this service signs must have a reference, since one without is taken
-        // to have been made by hand.
-        if payout.reference == Reference::default() {
-            return Err(invalid(
-                &"a `reference` cannot be all zeros, so leave it out",
-            ));
-        }
-
-        if payout.reference != payout.id && Payout::is_id(payout.reference) {
-            return Err(invalid(&"a `reference` cannot begin as payouts' ids do"));
-        }
-
-        // An account that has been opened stays open, so this need not be checked again at signing.
-        let reserve = self.client.network().parameters().reserve;
-        if payout.amount < reserve
-            && self.client.read(payout.recipient).await?.counters.credited == 0
-        {
-            let reserve = self.money(reserve.into());
-            return Err(invalid(&format!(
-                "the recipient is a new account, which takes {reserve} to open"
-            )));
-        }
-        Ok(())
+        Ok(join_all(self.vet(requests).await?.into_iter().map(place)).await)
     }
 
     /// Asks for `amount` of a payment to be returned, or all that is left of it.

@@ -4,7 +4,7 @@
 //! and never after its link has expired. Its slot must still be filled before the account can go on.
 
 use super::{Fate, Payment, Sent, Wallet, send::held, thaw::unfinished};
-use crate::{Error, format_money};
+use crate::{Error, PaymentLink, format_money};
 use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
 use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, calls_off};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -29,6 +29,14 @@ impl Wallet {
             till: Some(expires),
             ..self.clone()
         }
+    }
+
+    /// This wallet, for paying `link`: [at a till](Self::at_till), if that expires or is for one order.
+    pub fn for_link(&self, link: &PaymentLink) -> Self {
+        if link.expires.is_some() || link.order_key().is_some() {
+            return self.at_till(link.expires);
+        }
+        self.clone()
     }
 
     /// Calls off the payment with this `sequence`, after finishing any that are pending before it. This folder never sends

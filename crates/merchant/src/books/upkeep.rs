@@ -27,6 +27,12 @@ impl Books {
         memory.proved_after = Some(memory.check_ins);
     }
 
+    /// The most that a run of several payouts may be worth, in an account that can spend `available`.
+    pub(super) fn cap_in_flight(&self, available: u128) -> Option<u128> {
+        let by_default = (self.network.thaws()).then_some(available / PARTS_IN_FLIGHT);
+        (self.config.max_in_flight.map(|cap| cap.0.into())).or(by_default)
+    }
+
     /// Puts an opening or a refund in the outbox, unless its slot is taken. During a halt, only an operator may.
     /// Says whether it did: otherwise `signed` must go nowhere.
     pub async fn sign_upkeep(
@@ -88,12 +94,7 @@ impl PayoutWrite<'_> {
             books.trust_slot();
         }
 
-        let by_default = (books.network.thaws()).then_some(available / PARTS_IN_FLIGHT);
-        let cap = books
-            .config
-            .max_in_flight
-            .map(|cap| cap.0.into())
-            .or(by_default);
+        let cap = books.cap_in_flight(available);
         let mut sum = 0;
         let fits = |payout: &&Payout| {
             sum += u128::from(payout.amount);

@@ -53,6 +53,19 @@ pub struct PayoutRequest {
     metadata: Metadata,
 }
 
+impl PayoutRequest {
+    pub(super) fn under(self, idempotency_key: &str) -> Payout {
+        let kind = PayoutKind::Withdrawal;
+        let id = Payout::id_of(kind, idempotency_key);
+        Payout {
+            reference: self.reference.unwrap_or(id),
+            customer: self.customer,
+            metadata: self.metadata,
+            ..Payout::new(id, kind, self.recipient, self.amount.0, now())
+        }
+    }
+}
+
 /// Ask for a withdrawal
 ///
 /// Scope: `payouts`.
@@ -67,14 +80,7 @@ pub async fn open_payout(
     request: Body<PayoutRequest>,
 ) -> Answer<Payout> {
     let Json(request) = request?;
-    let kind = PayoutKind::Withdrawal;
-    let id = Payout::id_of(kind, &IdempotencyKey::of(&headers)?.key);
-    let payout = Payout {
-        reference: request.reference.unwrap_or(id),
-        customer: request.customer,
-        metadata: request.metadata,
-        ..Payout::new(id, kind, request.recipient, request.amount.0, now())
-    };
+    let payout = request.under(&IdempotencyKey::of(&headers)?.key);
     merchant.open_payout(&caller, payout).await.map(Json)
 }
 

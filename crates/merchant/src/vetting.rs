@@ -1,0 +1,155 @@
+//! Checking requests for payouts, for all that does not depend on the account's funds.
+//!
+//! Once signed, a transfer that validators refuse would hold its slot, and so every later payout, for ever.
+
+use crate::{Error, Merchant, Payout, PayoutStatus, books::lane_of, records::check_text};
+use futures_util::{StreamExt as _, stream};
+use lantern_protocol::{Address, Reference};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt::Display,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::time::{Instant, timeout};
+
+/// How long a request waits to learn whether its recipient is frozen. A first read of such an account takes a second.
+const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How many of a batch's recipients are read at once. The rest wait here, where their time does not run.
+const READS_AT_ONCE: usize = 128;
+
+/// What is known of a recipient, from reads that began after the request came.
+struct Recipient {
+    warning: Option<&'static str>,
+    /// It was read for that, and has never been paid.
+    is_unopened: bool,
+}
+
+impl Merchant {
+    /// Gives each of `requests` as the books should take it, or why they should not. Each recipient is read once.
+    pub(crate) async fn vet(
+        &self,
+        requests: Vec<Payout>,
+    ) -> Result<Vec<Result<Payout, Error>>, Error> {
+        // Callers repeat a batch to see how it stands, and the books answer a repeat whatever its recipient's state.
+        let mut repeats = HashSet::new();
+        if requests.len() > 1 {
+            let ids: Vec<_> = requests.iter().map(|request| request.id).collect();
+            repeats.extend(
+                self.books
+                    .find::<Payout>(&ids)
+                    .await?
+                    .iter()
+                    .map(|known| known.id),
+            );
+        }
+
+        let reserve = self.client.network().parameters().reserve;
+        let mut checked = Vec::new();
+        let mut wanted = HashMap::new();
+        for request in requests {
+            let check = self.check_terms(&request).await;
+            if check.is_ok() && !repeats.contains(&request.id) {
+                *wanted.entry(request.recipient).or_default() |= request.amount < reserve;
+            }
+            checked.push(check.map(|()| request));
+        }
+
+        let recipients = self.read_recipients(wanted).await;
+        let judge = |request: Payout| {
+            let warning = match recipients.get(&request.recipient) {
+                // This counts only if the books forget it before it is written.
+                _ if repeats.contains(&request.id) => {
+                    Some("the books forgot it while it was repeated")
+                }
+                None => return Err(Error::RecipientUnread),
+                // An account that has been opened stays open, so this need not be checked again at signing.
+                Some(recipient) if recipient.is_unopened && request.amount < reserve => {
+                    let reserve = self.money(reserve.into());
+                    return Err(invalid(format!(
+                        "the recipient is a new account, which takes {reserve} to open"
+                    )));
+                }
+                Some(recipient) => recipient.warning,
+            };
+            Ok(match warning {
+                Some(warning) => request.held_in(PayoutStatus::AwaitingApproval, warning),
+                None => request,
+            })
+        };
+        Ok(checked.into_iter().map(|it| it.and_then(judge)).collect())
+    }
+
+    /// Reads each of `wanted`, and whether it is open if that is asked too. Once one has used up its time, no more are
+    /// begun. Those are left out, so that a silent network neither holds a batch for minutes nor lets it pass unasked.
+    async fn read_recipients(&self, wanted: HashMap<Address, bool>) -> HashMap<Address, Recipient> {
+        let is_silent = &AtomicBool::new(false);
+        let read = |(address, must_be_open): (Address, bool)| async move {
+            if is_silent.load(Relaxed) {
+                return None;
+            }
+            let began = Instant::now();
+            let recipient = self.read_recipient(address, must_be_open).await;
+            is_silent.fetch_or(began.elapsed() >= FREEZE_TIMEOUT, Relaxed);
+            Some((address, recipient?))
+        };
+        let reads = stream::iter(wanted)
+            .map(read)
+            .buffer_unordered(READS_AT_ONCE);
+        reads.filter_map(std::future::ready).collect().await
+    }
+
+    async fn read_recipient(&self, address: Address, must_be_open: bool) -> Option<Recipient> {
+        Some(Recipient {
+            is_unopened: must_be_open
+                && self.client.read(address).await.ok()?.counters.credited == 0,
+            warning: self.warning_about(address).await,
+        })
+    }
+
+    /// Why a second key should look at a payout to `recipient`. A request is still taken while no quorum answers.
+    pub(crate) async fn warning_about(&self, recipient: Address) -> Option<&'static str> {
+        let freeze = timeout(FREEZE_TIMEOUT, self.client.freeze(recipient)).await;
+        matches!(freeze, Ok(Ok(Some(_))))
+            .then_some("its recipient's account is frozen, and cannot spend it unless it thaws")
+    }
+
+    async fn check_terms(&self, payout: &Payout) -> Result<(), Error> {
+        payout.customer.as_deref().map_or(Ok(()), check_text)?;
+        payout.metadata.check()?;
+
+        let account = self.config.account;
+        payout
+            .transfer(account, 0)
+            .check_fields()
+            .map_err(invalid)?;
+        if !payout.recipient.is_point() {
+            let lane = account.lane(lane_of(self.books.next_sequence().await?));
+            if payout.recipient != lane.stake_address() {
+                return Err(invalid(lantern_client::Error::Unspendable(
+                    payout.recipient,
+                )));
+            }
+        }
+        if payout.recipient == account {
+            return Err(invalid("the recipient is this service's own account"));
+        }
+
+        // Every transfer that this service signs must have a reference, since one without is taken
+        // to have been made by hand.
+        if payout.reference == Reference::default() {
+            return Err(invalid(
+                "a `reference` cannot be all zeros, so leave it out",
+            ));
+        }
+        if payout.reference != payout.id && Payout::is_id(payout.reference) {
+            return Err(invalid("a `reference` cannot begin as payouts' ids do"));
+        }
+        Ok(())
+    }
+}
+
+fn invalid(reason: impl Display) -> Error {
+    Error::Invalid(format!("This cannot be paid: {reason}."))
+}

@@ -1,0 +1,161 @@
+//! What calls return. Python can make none of these, so to hold a `Receipt` is to have verified it.
+
+use lantern_client::{self as client, Fate};
+use lantern_protocol::{self as protocol, Verified};
+use pyo3::prelude::*;
+
+/// A class of fields that cannot be changed, which compares and prints as they do.
+macro_rules! record {
+    ($name:ident { $($field:ident: $kind:ty),* $(,)? }) => {
+        #[pyclass(module = "lantern_pay", frozen, get_all, eq)]
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct $name {
+            $(pub $field: $kind),*
+        }
+
+        #[pymethods]
+        impl $name {
+            fn __repr__(&self) -> String {
+                format!("{self:?}")
+            }
+        }
+    };
+}
+
+record! { Transfer { id: String, sender: String, sequence: u64, recipient: String, amount: u64, reference: String } }
+record! { Balance { amount: u128, credited: u128, debited: u128, next_sequence: u64, undecided: bool } }
+record! { Sent { id: Option<String>, transfer: Transfer, fate: &'static str, time: u64 } }
+record! { Hold { amount: u128, claims: Vec<Transfer> } }
+record! { Cancellation { cancelled: bool, receipt: Option<Receipt> } }
+record! { Paid { receipts: Vec<Receipt>, cursor: String, gap: bool } }
+record! {
+    PaymentLink {
+        recipient: String,
+        amount: Option<u64>,
+        reference: Option<String>,
+        label: Option<String>,
+        expires: Option<u64>,
+        claimed_shop: Option<String>,
+    }
+}
+
+#[pyclass(module = "lantern_pay", frozen, eq)]
+#[derive(Clone, PartialEq)]
+pub struct Receipt(protocol::Receipt);
+
+#[pymethods]
+impl Receipt {
+    #[getter]
+    fn transfer(&self) -> Transfer {
+        self.0.transfer().into()
+    }
+
+    fn to_json(&self) -> String {
+        serde_json::to_string(&self.0).expect("a receipt is plain JSON")
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{self:?}")
+    }
+}
+
+impl std::fmt::Debug for Receipt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Receipt").field(&self.transfer()).finish()
+    }
+}
+
+impl From<Verified<protocol::Receipt>> for Receipt {
+    fn from(receipt: Verified<protocol::Receipt>) -> Self {
+        Self(receipt.into_inner())
+    }
+}
+
+impl From<&protocol::Transfer> for Transfer {
+    fn from(transfer: &protocol::Transfer) -> Self {
+        Self {
+            id: transfer.id().to_string(),
+            sender: transfer.sender.to_string(),
+            sequence: transfer.sequence,
+            recipient: transfer.recipient.to_string(),
+            amount: transfer.amount,
+            reference: transfer.reference.to_string(),
+        }
+    }
+}
+
+impl From<protocol::Balance> for Balance {
+    fn from(protocol::Balance { counters, amount }: protocol::Balance) -> Self {
+        Self {
+            amount,
+            credited: counters.credited,
+            debited: counters.debited,
+            next_sequence: counters.next,
+            undecided: counters.undecided,
+        }
+    }
+}
+
+impl From<client::Sent> for Sent {
+    fn from(sent: client::Sent) -> Self {
+        Self {
+            transfer: (&sent.signed.transfer).into(),
+            id: sent.key,
+            time: sent.time,
+            fate: match sent.fate {
+                Fate::Pending => "pending",
+                Fate::Confirmed => "confirmed",
+                Fate::Settled => "settled",
+                Fate::Beaten => "beaten",
+                Fate::Held => "held",
+                Fate::Void => "void",
+            },
+        }
+    }
+}
+
+impl From<client::Hold> for Hold {
+    fn from(hold: client::Hold) -> Self {
+        Self {
+            amount: hold.amount,
+            claims: hold.claims.iter().map(Transfer::from).collect(),
+        }
+    }
+}
+
+impl From<client::Cancellation> for Cancellation {
+    fn from(outcome: client::Cancellation) -> Self {
+        let receipt = match outcome {
+            client::Cancellation::Cancelled(_) => None,
+            client::Cancellation::Paid(receipt) => Some(receipt.into()),
+        };
+        Self {
+            cancelled: receipt.is_none(),
+            receipt,
+        }
+    }
+}
+
+impl From<client::Paid> for Paid {
+    fn from(paid: client::Paid) -> Self {
+        let receipts = paid.bundles.iter().flat_map(|bundle| bundle.receipts());
+        Self {
+            receipts: receipts.map(Receipt).collect(),
+            cursor: paid.cursor,
+            gap: paid.gap,
+        }
+    }
+}
+
+impl From<client::PaymentLink> for PaymentLink {
+    fn from(link: client::PaymentLink) -> Self {
+        Self {
+            recipient: link.recipient.to_string(),
+            amount: link.amount,
+            reference: link.reference.map(|reference| reference.to_string()),
+            label: link.label,
+            expires: link.expires,
+            claimed_shop: link.shop.map(|shop| shop.origin),
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! Keys and wallets. Every payment has an id, so that the outbox can always say whether it was signed.
+
+use crate::{
+    client::Client,
+    errors::{bad_link, failed, failed_after, invalid, parse, raise},
+    values::{Cancellation, Hold, Receipt, Sent},
+    waiting::wait,
+};
+use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
+use lantern_protocol::MAX_RUN;
+use pyo3::prelude::*;
+use std::{path::PathBuf, slice};
+
+#[pyfunction]
+pub fn generate_phrase() -> String {
+    Phrase::generate().reveal().to_string()
+}
+
+#[pyfunction]
+#[pyo3(signature = (phrase, account=0))]
+pub fn address_of(py: Python<'_>, phrase: &str, account: u32) -> PyResult<String> {
+    let phrase = Phrase::parse(phrase).map_err(failed)?;
+    Ok(py.detach(|| phrase.key(account).address().to_string()))
+}
+
+#[pyfunction]
+#[pyo3(signature = (folder, phrase, *, passphrase, account=0))]
+pub fn create_wallet(
+    py: Python<'_>,
+    folder: PathBuf,
+    phrase: &str,
+    passphrase: Option<&str>,
+    account: u32,
+) -> PyResult<String> {
+    if passphrase == Some("") {
+        return Err(invalid("the passphrase cannot be empty"));
+    }
+    let file = py.detach(|| KeyFile::create(&folder, &Phrase::parse(phrase)?, account, passphrase));
+    Ok(file.map_err(failed)?.address().to_string())
+}
+
+/// A `lantern_pay.Payment`.
+#[derive(FromPyObject)]
+struct Asked {
+    id: String,
+    recipient: String,
+    amount: u64,
+    reference: Option<String>,
+}
+
+#[pyclass(module = "lantern_pay", frozen)]
+pub struct Wallet(client::Wallet);
+
+#[pymethods]
+impl Wallet {
+    #[new]
+    #[pyo3(signature = (folder, client, *, passphrase=None))]
+    fn new(
+        py: Python<'_>,
+        folder: PathBuf,
+        client: &Client,
+        passphrase: Option<&str>,
+    ) -> PyResult<Self> {
+        let wallet = py.detach(|| {
+            let wallet = client::Wallet::open(&folder, client.0.clone())?;
+            match passphrase {
+                Some(passphrase) => wallet.unlock(passphrase),
+                None => Ok(wallet),
+            }
+        });
+        wallet.map(Self).map_err(failed)
+    }
+
+    #[getter]
+    fn address(&self) -> String {
+        self.0.address().to_string()
+    }
+
+    #[pyo3(signature = (recipient, amount, *, id, reference=None))]
+    fn pay(
+        &self,
+        py: Python<'_>,
+        recipient: String,
+        amount: u64,
+        id: String,
+        reference: Option<String>,
+    ) -> PyResult<Receipt> {
+        let asked = Asked {
+            id,
+            recipient,
+            amount,
+            reference,
+        };
+        self.pay_one(py, self.payment(asked)?)
+    }
+
+    #[pyo3(signature = (link, amount=None, *, id=None, shop=None))]
+    fn pay_link(
+        &self,
+        py: Python<'_>,
+        link: &str,
+        amount: Option<u64>,
+        id: Option<String>,
+        shop: Option<&str>,
+    ) -> PyResult<Receipt> {
+        let network = self.0.client().network();
+        let link = PaymentLink::parse(link, network).map_err(bad_link)?;
+        let amount =
+            (amount.or(link.amount)).ok_or_else(|| invalid("this link needs an `amount`"))?;
+        if link.amount.is_some_and(|linked| linked != amount) {
+            return Err(invalid("the link names another amount; leave yours out"));
+        }
+        let payment = self.payment(Asked {
+            id: id.or(link.order_key()).unwrap_or_default(),
+            recipient: link.recipient.to_string(),
+            amount,
+            reference: link.reference.map(|reference| reference.to_string()),
+        })?;
+
+        if !self
+            .holds_any(py, slice::from_ref(&payment))?
+            .map_err(|it| failed_after(it, true))?
+        {
+            if link.has_expired() {
+                return Err(raise(
+                    "bad_link",
+                    "this link has expired; ask for a new one",
+                    false,
+                ));
+            }
+            let signer = wait(py, link.check_payable(network, amount))?.map_err(bad_link)?;
+            if let Some(shop) = shop.filter(|shop| signer != Some(shop.trim_end_matches('/'))) {
+                return Err(raise(
+                    "bad_link",
+                    format!("{shop} did not sign this link"),
+                    false,
+                ));
+            }
+        }
+        Self(self.0.for_link(&link)).pay_one(py, payment)
+    }
+
+    #[pyo3(signature = (payments, *, in_order=false))]
+    fn pay_all(&self, py: Python<'_>, payments: Vec<Asked>, in_order: bool) -> PyResult<Vec<Sent>> {
+        let payments = payments.into_iter().map(|asked| self.payment(asked));
+        let payments = payments.collect::<PyResult<Vec<_>>>()?;
+        let wallet = if in_order {
+            &self.0.in_order()
+        } else {
+            &self.0
+        };
+        let sent = self.paying(py, &payments, wallet.pay_all(&payments, |_| ()))?;
+
+        let beaten = sent.iter().filter(|it| it.fate == Fate::Beaten).count();
+        if beaten > 0 {
+            let message =
+                format!("other transfers took the slots of {beaten} of these; `find` says which");
+            return Err(raise("beaten", message, true));
+        }
+        if sent.iter().any(|it| it.fate != Fate::Confirmed) {
+            return Err(failed(Error::ReceiptExpired));
+        }
+        Ok(sent.into_iter().map(Sent::from).collect())
+    }
+
+    fn find(&self, py: Python<'_>, id: &str) -> PyResult<Option<Sent>> {
+        Ok(tending(py, self.0.find(id))?.map(Sent::from))
+    }
+
+    fn pending(&self, py: Python<'_>) -> PyResult<Vec<Sent>> {
+        let pending = tending(py, self.0.pending(MAX_RUN))?;
+        Ok(pending.into_iter().map(Sent::from).collect())
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<usize> {
+        tending(py, self.0.finish())
+    }
+
+    fn cancel(&self, py: Python<'_>, id: &str) -> PyResult<Cancellation> {
+        let outcome = tending(py, self.0.cancel_named(id))?;
+        let unknown = || {
+            raise(
+                "not_found",
+                format!("this wallet holds no payment `{id}`"),
+                false,
+            )
+        };
+        outcome.map(Cancellation::from).ok_or_else(unknown)
+    }
+
+    #[pyo3(signature = (*, after_lost_device=false, again=false))]
+    fn thaw(&self, py: Python<'_>, after_lost_device: bool, again: bool) -> PyResult<Vec<Hold>> {
+        let holds = tending(
+            py,
+            self.0.thaw(Thaw {
+                after_lost_device,
+                again,
+            }),
+        )?;
+        Ok(holds.into_iter().map(Hold::from).collect())
+    }
+
+    #[pyo3(signature = (depth, *, at_most))]
+    fn buy_depth(&self, py: Python<'_>, depth: usize, at_most: u64) -> PyResult<()> {
+        tending(py, self.0.buy_depth(depth, at_most)).map(drop)
+    }
+
+    fn not_paid_before(&self) -> Self {
+        Self(self.0.not_paid_before())
+    }
+}
+
+impl Wallet {
+    fn payment(&self, asked: Asked) -> PyResult<Payment> {
+        if asked.id.is_empty() {
+            return Err(invalid("this payment needs an `id`"));
+        }
+        let reference = asked.reference.map(|it| parse("reference", &it));
+        let payment = Payment {
+            recipient: parse("recipient", &asked.recipient)?,
+            amount: asked.amount,
+            reference: reference.transpose()?.unwrap_or_default(),
+            key: Some(asked.id),
+        };
+        Ok(payment.stamped(self.0.address()))
+    }
+
+    fn pay_one(&self, py: Python<'_>, payment: Payment) -> PyResult<Receipt> {
+        let work = self.0.pay(payment.clone());
+        self.paying(py, &[payment], work).map(Receipt::from)
+    }
+
+    /// Waits for `work`. If it fails, the outbox says whether any of `payments` is signed.
+    fn paying<T: Send>(
+        &self,
+        py: Python<'_>,
+        payments: &[Payment],
+        work: impl Future<Output = Result<T, Error>> + Send,
+    ) -> PyResult<T> {
+        wait(py, work)?.or_else(|error| {
+            let is_in_outbox = self.holds_any(py, payments)?.unwrap_or(true);
+            Err(failed_after(error, is_in_outbox))
+        })
+    }
+
+    fn holds_any(&self, py: Python<'_>, payments: &[Payment]) -> PyResult<Result<bool, Error>> {
+        wait(py, async {
+            for payment in payments {
+                if let Some(key) = &payment.key
+                    && self.0.find(key).await?.is_some()
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+}
+
+/// Waits for `work` on whatever the wallet has signed, whose failure never shows that nothing is.
+fn tending<T: Send>(
+    py: Python<'_>,
+    work: impl Future<Output = Result<T, Error>> + Send,
+) -> PyResult<T> {
+    wait(py, work)?.map_err(|error| failed_after(error, true))
+}

@@ -1,0 +1,50 @@
+"""The Python SDK of Lantern Pay. Amounts are integers, in the network's smallest unit."""
+
+from . import errors
+from ._native import (
+    Balance,
+    Cancellation,
+    Client,
+    Feed,
+    Hold,
+    Network,
+    Paid,
+    PaymentLink,
+    Receipt,
+    Sent,
+    Transfer,
+    Wallet,
+    address_of,
+    create_wallet,
+    generate_phrase,
+)
+from .errors import LanternError
+from .merchant import Merchant, Payout, Withdrawal
+from .payment import Payment
+from .webhooks import Event, verify_webhook
+
+__all__ = [
+    "Balance",
+    "Cancellation",
+    "Client",
+    "Event",
+    "Feed",
+    "Hold",
+    "LanternError",
+    "Merchant",
+    "Network",
+    "Paid",
+    "Payment",
+    "PaymentLink",
+    "Payout",
+    "Receipt",
+    "Sent",
+    "Transfer",
+    "Wallet",
+    "Withdrawal",
+    "address_of",
+    "create_wallet",
+    "errors",
+    "generate_phrase",
+    "verify_webhook",
+]

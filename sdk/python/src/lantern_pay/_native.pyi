@@ -1,0 +1,217 @@
+from collections.abc import Sequence
+from os import PathLike
+from typing import Literal, Self, final
+
+from .payment import Payment
+
+__all__ = [
+    "Balance",
+    "Cancellation",
+    "Client",
+    "Feed",
+    "Hold",
+    "Network",
+    "Paid",
+    "PaymentLink",
+    "Receipt",
+    "Sent",
+    "Transfer",
+    "Wallet",
+    "address_of",
+    "check_webhook",
+    "create_wallet",
+    "generate_phrase",
+]
+
+def generate_phrase() -> str:
+    """A new recovery phrase of 24 words. Whoever sees it can spend the money."""
+
+def address_of(phrase: str, account: int = 0) -> str: ...
+def create_wallet(folder: str | PathLike[str], phrase: str, *, passphrase: str | None, account: int = 0) -> str:
+    """Makes or restores a wallet, and returns its address. With no passphrase, it works only on a test network."""
+
+def check_webhook(secret: str, id: str, timestamp: str, signatures: str, body: bytes) -> None: ...
+
+@final
+class Network:
+    """The genesis in a network folder, against which everything is verified. It needs no connection."""
+
+    def __new__(cls, folder: str | PathLike[str]) -> Self: ...
+    @property
+    def id(self) -> str: ...
+    @property
+    def reserve(self) -> int:
+        """What opens an account, and what it must keep."""
+    def parse_amount(self, text: str) -> int:
+        """The smallest units in a text such as "12.50". Nothing is rounded."""
+    def format_amount(self, amount: int) -> str: ...
+    def verify_receipt(self, json: str) -> Receipt:
+        """Proves that a transfer is final. Check its recipient, amount and reference, and that it is new to you."""
+    def link(
+        self,
+        recipient: str,
+        amount: int | None = None,
+        *,
+        reference: str | None = None,
+        label: str | None = None,
+        expires: int | None = None,
+    ) -> str:
+        """A payment link. `reference` is 32 hexadecimal digits, and `expires` is in seconds since 1970."""
+    def parse_link(self, link: str) -> PaymentLink: ...
+
+@final
+class Client:
+    """A connection through untrusted gateways: by default, those in the folder's peers.toml. Threads may share it."""
+
+    def __new__(
+        cls,
+        network: Network,
+        gateways: Sequence[str] | None = None,
+        *,
+        indexers: Sequence[str] | None = None,
+        tokens: dict[str, str] | None = None,
+        timeout: float = 30.0,
+    ) -> Self: ...
+    def balance(self, account: str) -> Balance:
+        """A quorum's proof, which counts every payment that was final before the call, unless it is `undecided`."""
+    def is_frozen(self, account: str) -> bool: ...
+    def receipt(self, sender: str, sequence: int) -> Receipt: ...
+    def payments(self, account: str, cursor: str | None = None) -> Feed:
+        """Verified payments to `account`, from `cursor`, or else from the oldest that is kept."""
+
+@final
+class Feed:
+    """It reconnects by itself, and never ends. A payment may come twice, so keep each `transfer.id`."""
+
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> Paid: ...
+    def poll(self, timeout: float) -> Paid | None:
+        """The next event, or None after `timeout` seconds."""
+
+@final
+class Wallet:
+    """A folder, as `lantern wallet` makes it. Threads, processes and the command may use it at once."""
+
+    def __new__(cls, folder: str | PathLike[str], client: Client, *, passphrase: str | None = None) -> Self: ...
+    @property
+    def address(self) -> str: ...
+    def pay(self, recipient: str, amount: int, *, id: str, reference: str | None = None) -> Receipt:
+        """Pays once for each `id`. After any error, interrupt or crash, call it again with the same one."""
+    def pay_link(
+        self, link: str, amount: int | None = None, *, id: str | None = None, shop: str | None = None
+    ) -> Receipt:
+        """Only a link for one order needs no `id`. With `shop`, it pays only if that origin signed the link."""
+    def pay_all(self, payments: Sequence[Payment], *, in_order: bool = False) -> list[Sent]:
+        """Returns once all are confirmed. Signs nothing unless the funds cover all, and resumes if repeated.
+
+        `in_order` is your word that every copy of the wallet pays this list whole, and in this order. Its rows then go
+        many at a time, and otherwise take a round trip each.
+        """
+    def find(self, id: str) -> Sent | None: ...
+    def pending(self) -> list[Sent]:
+        """The oldest 4,096 transfers that are signed and undecided."""
+    def finish(self) -> int:
+        """Sees every pending transfer decided, and returns how many there were."""
+    def cancel(self, id: str) -> Cancellation:
+        """Calls a payment off, unless it is too late."""
+    def thaw(self, *, after_lost_device: bool = False, again: bool = False) -> list[Hold]:
+        """Ends a contest between two copies of the key, as `lantern thaw` does, and returns what stays held."""
+    def buy_depth(self, depth: int, *, at_most: int) -> None:
+        """Stakes up to `at_most`, for good, so that one round trip confirms `depth` transfers. It is safe to repeat."""
+    def not_paid_before(self) -> Wallet:
+        """This wallet, for payments that raised `Unsure`, once you have checked that no other copy paid them."""
+
+@final
+class Transfer:
+    @property
+    def id(self) -> str: ...
+    @property
+    def sender(self) -> str: ...
+    @property
+    def sequence(self) -> int: ...
+    @property
+    def recipient(self) -> str: ...
+    @property
+    def amount(self) -> int: ...
+    @property
+    def reference(self) -> str: ...
+
+@final
+class Receipt:
+    """The proof that a transfer is final. Every one has been verified."""
+
+    @property
+    def transfer(self) -> Transfer: ...
+    def to_json(self) -> str: ...
+
+@final
+class Balance:
+    @property
+    def amount(self) -> int:
+        """It includes the reserve."""
+    @property
+    def credited(self) -> int: ...
+    @property
+    def debited(self) -> int: ...
+    @property
+    def next_sequence(self) -> int: ...
+    @property
+    def undecided(self) -> bool:
+        """Whether it may lack a contested transfer."""
+
+@final
+class Sent:
+    @property
+    def id(self) -> str | None: ...
+    @property
+    def transfer(self) -> Transfer: ...
+    @property
+    def fate(self) -> Literal["pending", "confirmed", "settled", "beaten", "held", "void"]: ...
+    @property
+    def time(self) -> int:
+        """In seconds since 1970."""
+
+@final
+class Cancellation:
+    @property
+    def cancelled(self) -> bool:
+        """Whether it was not paid, and never will be."""
+    @property
+    def receipt(self) -> Receipt | None:
+        """The payment's receipt, if it was too late."""
+
+@final
+class Hold:
+    """What a closed lane keeps, and the transfers that it may yet pay."""
+
+    @property
+    def amount(self) -> int: ...
+    @property
+    def claims(self) -> list[Transfer]: ...
+
+@final
+class Paid:
+    @property
+    def receipts(self) -> list[Receipt]: ...
+    @property
+    def cursor(self) -> str:
+        """Where to resume, once the receipts are stored."""
+    @property
+    def gap(self) -> bool:
+        """Whether earlier payments may have been missed."""
+
+@final
+class PaymentLink:
+    @property
+    def recipient(self) -> str: ...
+    @property
+    def amount(self) -> int | None: ...
+    @property
+    def reference(self) -> str | None: ...
+    @property
+    def label(self) -> str | None: ...
+    @property
+    def expires(self) -> int | None: ...
+    @property
+    def claimed_shop(self) -> str | None:
+        """Unchecked. `Wallet.pay_link` asks that shop whether it signed the link."""

@@ -1,0 +1,128 @@
+"""A client of your own merchant service, which holds the key. Nothing that it says is verified here."""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import KW_ONLY, dataclass, field
+from http.client import HTTPException
+from typing import Any, Literal
+from urllib.error import HTTPError
+from urllib.parse import quote
+from urllib.request import Request, urlopen
+
+from .errors import MerchantError
+
+# The service's limits on one batch.
+_BATCH_ROWS = 1000
+_BATCH_BYTES = 1 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Withdrawal:
+    """A request to pay. However often it is sent, one `key` pays once."""
+
+    recipient: str
+    amount: int
+    _: KW_ONLY
+    key: str
+    reference: str | None = None
+    customer: str | None = None
+    metadata: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Payout:
+    """A withdrawal that the service has taken. `problem` says what holds it up."""
+
+    id: str
+    status: Literal["awaiting_approval", "unsigned", "awaiting_funds", "signed", "confirmed", "cancelled"]
+    recipient: str
+    amount: int
+    sequence: int | None
+    problem: str | None
+
+
+class Merchant:
+    """The service at `url`. Threads may share it. Its calls raise `MerchantError`."""
+
+    def __init__(self, url: str, api_key: str, *, timeout: float = 90.0) -> None:
+        self._url = url.rstrip("/")
+        self._api_key = api_key
+        self._timeout = timeout
+
+    def deposit_link(self, customer: str) -> str:
+        """The link at which `customer` deposits, which is always the same."""
+        return str(self.request("POST", "deposit-links", {"customer": customer})["payment_link"])
+
+    def withdraw(self, withdrawals: Iterable[Withdrawal]) -> list[Payout | MerchantError]:
+        """Asks for any number, in batches, and answers each in order. If this raises, some may be taken: repeat it."""
+        return [
+            _payout(answer["payout"]) if "payout" in answer else _error(answer["error"])
+            for batch in _batches(withdrawals)
+            for answer in self.request("POST", "payouts/batch", batch)
+        ]
+
+    def payout(self, id: str, *, wait: int = 0) -> Payout:
+        """How a payout stands, after waiting up to `wait` seconds, at most 60, for it to end."""
+        return _payout(self.request("GET", f"payouts/{quote(id, safe='')}?wait={wait}"))
+
+    def pending(self, limit: int = 1000) -> list[Payout]:
+        """The newest payouts that are neither confirmed nor cancelled."""
+        return [_payout(each) for each in self.request("GET", f"payouts?pending=true&newest=true&limit={limit}")]
+
+    def request(self, method: Literal["GET", "POST"], path: str, body: object = None, *, key: str | None = None) -> Any:
+        """Calls any route under `/v1`, with `key` as its idempotency key, and returns its JSON."""
+        data = None if body is None else json.dumps(body).encode()
+        request = Request(f"{self._url}/v1/{path}", data, {"Content-Type": "application/json"}, method=method)
+        request.add_unredirected_header("Authorization", f"Bearer {self._api_key}")
+        if key is not None:
+            request.add_header("Idempotency-Key", key)
+        try:
+            with urlopen(request, timeout=self._timeout) as response:
+                return json.load(response)
+        except HTTPError as refusal:
+            raise _refusal(refusal) from None
+        except (OSError, HTTPException, json.JSONDecodeError) as error:
+            raise _unanswered(error) from error
+
+
+def _batches(withdrawals: Iterable[Withdrawal]) -> Iterator[list[object]]:
+    batch: list[object] = []
+    size = 0
+    for each in withdrawals:
+        payout = {
+            "recipient": each.recipient,
+            "amount": str(each.amount),
+            "reference": each.reference,
+            "customer": each.customer,
+            "metadata": dict(each.metadata),
+        }
+        row = {"idempotency_key": each.key, "payout": payout}
+        length = len(json.dumps([row]))
+        if batch and (len(batch) == _BATCH_ROWS or size + length > _BATCH_BYTES):
+            yield batch
+            batch, size = [], 0
+        batch.append(row)
+        size += length
+    if batch:
+        yield batch
+
+
+def _payout(it: Mapping[str, Any]) -> Payout:
+    return Payout(it["id"], it["status"], it["recipient"], int(it["amount"]), it["sequence"], it["problem"])
+
+
+def _error(problem: Mapping[str, Any]) -> MerchantError:
+    return MerchantError(problem["code"], f"{problem['detail']} {problem['next']}", problem["retry"])
+
+
+def _refusal(response: HTTPError) -> MerchantError:
+    with response:
+        try:
+            return _error(json.load(response))
+        except (OSError, HTTPException, ValueError, LookupError, TypeError):
+            # A proxy's page says nothing of what the service did.
+            return _unanswered(response)
+
+
+def _unanswered(error: Exception) -> MerchantError:
+    return MerchantError("unanswered", f"The service did not answer ({error}). Send the same request again.", True)

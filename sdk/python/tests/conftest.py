@@ -1,0 +1,94 @@
+"""A real network and merchant service, at the address and from the port that `scripts/test-python` names."""
+
+import itertools
+import json
+import os
+import re
+import subprocess
+import time
+from collections import defaultdict
+from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
+
+import pytest
+
+from lantern_pay import Client, Merchant, Network, Wallet, create_wallet, errors, generate_phrase
+
+PORTS = itertools.count(int(os.environ["LANTERN_TEST_PORT"]))
+
+
+def new_address():
+    return f"{os.environ['LANTERN_TEST_HOST']}:{next(PORTS)}"
+
+
+def lantern(*arguments, cwd=None):
+    return json.loads(subprocess.check_output([os.environ["LANTERN"], *arguments, "--json"], cwd=cwd))
+
+
+@contextmanager
+def running(*arguments, cwd=None):
+    with subprocess.Popen([os.environ["LANTERN"], *arguments], cwd=cwd) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.fixture(scope="session")
+def localnet(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("net") / "localnet"
+    lantern("localnet", "--dir", folder, "--port", "0", "--prepare")
+    moved = defaultdict(new_address)
+    for file in folder.rglob("*.toml"):
+        file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda found: moved[found[0]], file.read_text()))
+    with ExitStack() as servers:
+        for kind in ("validator", "gateway"):
+            for config in folder.rglob(f"{kind}.toml"):
+                servers.enter_context(running(kind, "--config", config))
+        yield folder
+
+
+@pytest.fixture(scope="session")
+def network(localnet):
+    return Network(localnet / "network")
+
+
+@pytest.fixture(scope="session")
+def client(network):
+    return Client(network, timeout=120)
+
+
+@pytest.fixture(scope="session")
+def faucet(localnet, client):
+    return Wallet(localnet / "wallets/faucet", client)
+
+
+@pytest.fixture
+def phrase():
+    return generate_phrase()
+
+
+@pytest.fixture
+def wallet(tmp_path, phrase, client, faucet):
+    address = create_wallet(tmp_path / "wallet", phrase, passphrase=None)
+    faucet.pay(address, 10_000, id=address)
+    return Wallet(tmp_path / "wallet", client)
+
+
+@pytest.fixture
+def service(tmp_path, localnet, client):
+    hot = create_wallet(tmp_path / "hot", generate_phrase(), passphrase=None)
+    client.balance(hot)
+    listen, webhooks = new_address(), new_address()
+    options = f"--name Harbor --wallet hot --timeout 120 --listen {listen} --webhook http://{webhooks}/".split()
+    secrets = lantern("merchant", "init", *options, "--network", localnet / "network", cwd=tmp_path)
+    merchant = Merchant(f"http://{listen}", secrets["api_key"])
+    with running("merchant", cwd=tmp_path) as process:
+        while process.poll() is None:
+            try:
+                if merchant.request("GET", "treasury")["state"] == "signing":
+                    break
+            except errors.MerchantError as error:
+                assert error.retry
+            time.sleep(0.05)
+        yield SimpleNamespace(merchant=merchant, hot=hot, url=f"http://{listen}", webhooks=webhooks, secrets=secrets)

@@ -1,0 +1,59 @@
+import base64
+import hmac
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from lantern_pay import Merchant, Withdrawal, errors, verify_webhook
+
+KEY = b"k" * 24
+SECRET = "whsec_" + base64.b64encode(KEY).decode()
+BODY = b'{"type": "invoice.paid", "timestamp": "now", "data": {"id": "7"}}'
+
+
+def headers(age=0):
+    seconds = int(time.time()) - age
+    tag = base64.b64encode(hmac.digest(KEY, f"evt.{seconds}.".encode() + BODY, "sha256")).decode()
+    return {"Webhook-Id": "evt", "WEBHOOK-TIMESTAMP": str(seconds), "webhook-signature": f"v1,AAAA v1,{tag}"}
+
+
+def test_only_a_fresh_unaltered_webhook_verifies():
+    assert verify_webhook(SECRET, BODY, headers()).data == {"id": "7"}
+    for body, bad in [
+        (BODY + b" ", headers()),
+        (BODY, headers(age=1000)),
+        (BODY, headers(age=-1000)),
+        (BODY, headers() | {"Webhook-Id": "other"}),
+        (BODY, headers() | {"webhook-signature": "v1,"}),
+        (BODY, {}),
+    ]:
+        with pytest.raises(errors.Invalid):
+            verify_webhook(SECRET, body, bad)
+
+
+def test_the_example_takes_a_deposit_and_pays_each_withdrawal_once(localnet, service):
+    count = os.environ.get("WITHDRAWALS", "50")
+    command = [sys.executable, Path(__file__).parents[1] / "examples/exchange.py", "--count", count]
+    command += ["--network", localnet / "network", "--customer", localnet / "wallets/faucet"]
+    command += ["--merchant", service.url, "--listen", service.webhooks]
+    secrets = {name.upper(): service.secrets[name] for name in ("api_key", "webhook_secret")}
+    output = subprocess.check_output(command, env=os.environ | secrets, text=True, timeout=300)
+    print(output)
+    assert "alice deposited" in output
+    assert f" {count} recipients were paid exactly once" in output
+
+
+def test_a_list_is_split_by_rows_and_by_bytes_and_each_row_is_answered(service, faucet):
+    notes = {str(name): "x" * 450 for name in range(4)}
+    rows = [Withdrawal(faucet.address, row, key=str(row), metadata=notes if row > 1000 else {}) for row in range(1600)]
+    zero, *taken = service.merchant.withdraw(rows)
+    assert (zero.code, zero.retry) == ("invalid", False)
+    assert [payout.amount for payout in taken] == list(range(1, 1600))
+
+    with pytest.raises(errors.MerchantError) as refusal:
+        Merchant(service.url, "wrong").payout(taken[0].id)
+    assert (refusal.value.code, refusal.value.retry) == ("unauthorized", False)

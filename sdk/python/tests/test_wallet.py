@@ -1,0 +1,198 @@
+import json
+import pickle
+import re
+import signal
+import subprocess
+import sys
+import threading
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from conftest import new_address
+
+from lantern_pay import Client, Payment, Wallet, address_of, create_wallet, errors, generate_phrase
+
+
+@contextmanager
+def fails(kind, *, signed):
+    with pytest.raises(kind) as caught:
+        yield
+    assert pickle.loads(pickle.dumps(caught.value)).signed is signed
+
+
+@pytest.fixture
+def shop():
+    return address_of(generate_phrase())
+
+
+@contextmanager
+def gateway_that_loses_transfers(localnet, on_transfer):
+    """It runs in this process, so it can answer only while the caller has let go of the GIL."""
+    real = tomllib.loads((localnet / "network/peers.toml").read_text())["gateways"][0].removeprefix("http://")
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.path.startswith(("/v1/transfers", "/v1/stream")):
+                on_transfer()
+                return self.send_error(503)
+            with closing(HTTPConnection(real)) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                answer = connection.getresponse()
+                self.send_response_only(answer.status)
+                self.send_header("Content-Type", answer.getheader("Content-Type", ""))
+                self.end_headers()
+                self.wfile.write(answer.read())
+
+        do_GET = do_POST
+
+    host, port = new_address().split(":")
+    with ThreadingHTTPServer((host, int(port)), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://{host}:{port}"
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def interrupted(wallet, localnet, network, tmp_path, shop):
+    """A wallet whose payment `tea` got Ctrl-C once it was signed."""
+    once = threading.Lock()
+
+    def interrupt():
+        if once.acquire(blocking=False):
+            signal.raise_signal(signal.SIGINT)
+
+    # A job that a script starts in the background ignores the signal.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with gateway_that_loses_transfers(localnet, interrupt) as url, pytest.raises(KeyboardInterrupt):
+        Wallet(tmp_path / "wallet", Client(network, [url], timeout=120)).pay(shop, 70, id="tea")
+    assert [sent.id for sent in wallet.pending()] == ["tea"]
+    return wallet
+
+
+def test_an_interrupted_payment_is_known_to_be_signed_and_is_paid_once(interrupted, tmp_path, network, client, shop):
+    cut_off = Wallet(tmp_path / "wallet", Client(network, [f"http://{new_address()}"], timeout=0.2))
+    with fails((errors.Pending, errors.Unanswered), signed=True):
+        cut_off.pay(shop, 70, id="tea")
+    interrupted.finish()
+    assert interrupted.find("tea").fate == "confirmed"
+    interrupted.pay(shop, 70, id="tea")
+    assert client.balance(shop).amount == 70
+
+
+def test_a_payment_can_be_called_off_until_it_is_paid(interrupted, client, shop):
+    assert interrupted.cancel("tea").cancelled
+    receipt = interrupted.pay(shop, 5, id="coffee")
+    late = interrupted.cancel("coffee")
+    assert (late.cancelled, late.receipt.transfer) == (False, receipt.transfer)
+    assert client.balance(shop).amount == 5
+
+
+def test_an_id_pays_once_from_any_number_of_threads(wallet, client, shop):
+    with ThreadPoolExecutor(8) as threads:
+        receipts = list(threads.map(lambda call: wallet.pay(shop, 10, id=str(call % 4)), range(16)))
+    assert len({receipt.transfer.id for receipt in receipts}) == 4
+    with fails(errors.IdReused, signed=True):
+        wallet.pay(shop, 11, id="0")
+    assert client.balance(shop).amount == 40
+
+
+def test_a_restored_wallet_does_not_pay_again(wallet, tmp_path, phrase, client, shop):
+    wallet.pay(shop, 10, id="rent")
+    create_wallet(tmp_path / "restored", phrase, passphrase="secret")
+    with fails(errors.WalletError, signed=False):
+        Wallet(tmp_path / "restored", client, passphrase="wrong")
+    restored = Wallet(tmp_path / "restored", client, passphrase="secret")
+    with suppress(errors.Unsure):
+        restored.pay(shop, 10, id="rent")
+    assert client.balance(shop).amount == 10
+
+
+@pytest.mark.parametrize("in_order", [False, True])
+def test_a_list_is_paid_whole_or_not_signed(wallet, client, shop, in_order):
+    rows = [Payment(shop, 3, id=f"row {row}") for row in range(20)]
+    with fails(errors.InsufficientFunds, signed=False):
+        wallet.pay_all([*rows, Payment(shop, 10_000, id="large")], in_order=in_order)
+    sent = wallet.pay_all(rows, in_order=in_order)
+    assert wallet.pay_all(rows, in_order=in_order) == sent
+    assert client.balance(shop).amount == 60
+
+
+def test_bad_input_signs_nothing(wallet, tmp_path, network, shop):
+    for call in [
+        lambda: wallet.pay(shop[:-1], 1, id="a"),
+        lambda: wallet.pay(shop, 0, id="a"),
+        lambda: wallet.pay(shop, 1, id=""),
+        lambda: wallet.pay(shop, 1, id="a", reference="order 7"),
+        lambda: wallet.pay_link(network.link(shop, 5), 6, id="a"),
+        lambda: wallet.pay_link(network.link(shop), 6),
+        lambda: wallet.pay_link(network.link(shop, 5, expires=1), id="a"),
+        lambda: wallet.pay_link(network.link(shop, 5), id="a", shop="https://tea.example"),
+        lambda: network.parse_amount("1,000"),
+        lambda: address_of("not a phrase"),
+        lambda: Client(network, timeout=float("inf")),
+    ]:
+        with fails(errors.Invalid, signed=False):
+            call()
+    for amount in (-1, 2**64, 12.5, "12"):
+        with pytest.raises((TypeError, OverflowError, ValueError)):
+            wallet.pay(shop, amount, id="a")
+    with fails(errors.Unanswered, signed=False):
+        Wallet(tmp_path / "wallet", Client(network, [f"http://{new_address()}"], timeout=0.2)).pay(shop, 1, id="a")
+    assert wallet.find("a") is None
+
+
+def test_an_order_is_paid_once_and_its_receipt_verifies_unless_altered(wallet, network, client, shop):
+    link = network.link(shop, network.parse_amount("12.50"), reference="ab" * 16, label="Tea & cake")
+    assert network.parse_link(link).label == "Tea & cake"
+    receipt = wallet.pay_link(link)
+    assert wallet.pay_link(link).transfer == client.receipt(wallet.address, 0).transfer == receipt.transfer
+    assert network.verify_receipt(receipt.to_json()) == receipt
+
+    altered = json.loads(receipt.to_json())
+    altered["inclusion"]["transfer"]["amount"] = "1251"
+    for text in (json.dumps(altered), "{}", "[" * 100_000):
+        with fails(errors.Invalid, signed=False):
+            network.verify_receipt(text)
+
+
+def test_the_feed_resumes_from_its_cursor(wallet, client, shop):
+    assert getattr(client.payments(shop).poll(0), "receipts", []) == []
+    cursor = None
+    for id in ("first", "second"):
+        transfer = wallet.pay(shop, 5, id=id).transfer
+        feed, seen = client.payments(shop, cursor), []
+        while transfer not in seen:
+            paid = feed.poll(120)
+            seen, cursor = [receipt.transfer for receipt in paid.receipts], paid.cursor
+
+
+def test_a_wallet_pays_in_a_new_lane_after_a_thaw(wallet, client, shop):
+    wallet.thaw(after_lost_device=True)
+    assert wallet.pay(shop, 5, id="a").transfer.sequence >= 2**40
+    assert not client.is_frozen(wallet.address)
+
+
+def test_a_forked_child_is_refused_and_does_not_hang(localnet, shop):
+    program = f"""
+import os, lantern_pay
+client = lantern_pay.Client(lantern_pay.Network("network"), timeout=120)
+client.balance("{shop}")
+os.wait() if os.fork() else client.balance("{shop}")
+"""
+    run = subprocess.run([sys.executable, "-c", program], cwd=localnet, capture_output=True, text=True, timeout=300)
+    assert "was forked" in run.stderr
+
+
+def test_the_guide_runs(localnet, monkeypatch, capsys):
+    guide = (Path(__file__).parents[3] / "docs/python.md").read_text().split("## With the merchant service")[0]
+    monkeypatch.chdir(localnet.parent)
+    exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), {})
+    assert "received 12.50" in capsys.readouterr().out
