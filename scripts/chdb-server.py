@@ -28,8 +28,6 @@ class Worker(threading.local):
     def run(self, parameters: dict[str, str], body: bytes) -> bytes:
         self.session.query(f"USE {parameters.get('database', 'default')}")
         if "query" in parameters:
-            if parameters.get("async_insert") != "0":
-                raise RuntimeError("Code: 48. A server would buffer this insert, which this one cannot imitate.")
             insert, form = parameters["query"].rsplit(" FORMAT ", 1)
             with tempfile.NamedTemporaryFile(dir=folder) as block:
                 block.write(body)
