@@ -15,6 +15,12 @@ No machine that this project has used has a Docker engine.
 None, for the same reason. The changelog now says that the image is untried, which is true and mends nothing. To close this, run `scripts/package` beside a Docker engine, and then
 [the commands for a local network](../../docs/releases.md#a-local-network-in-containers).
 
+## Trying `buildah`
+
+On 2027-01-08 we installed Debian's `buildah` 1.28.2, made the package with `scripts/package --no-image`, and ran `buildah bud --tag lantern-pay` on its folder.
+It stopped at the first of nine steps, `FROM debian:bookworm`, with status 125: the machine reaches no image registry ("no such host").
+We did not get a base another way. So no later step ran, and we do not know whether that machine would allow one to. The bug stays open.
+
 ## What it cost
 
 Nothing.
