@@ -85,6 +85,11 @@ test("the wallet pays from a camera's picture of the QR code, and the dashboard 
   await office.locator(".badge", { hasText: "Confirmed" }).waitFor();
   await till.reload();
   await till.getByText("Refunded").waitFor();
+  await phone.goto(`${demo.shop}/wallet/`);
+  await phone.getByLabel("Passphrase").fill("a cup of tea");
+  await phone.keyboard.press("Enter");
+  await phone.getByText(`Refund from ${new URL(demo.shop).host}`).waitFor();
+  await look(phone, "wallet-refund");
 });
 
 test("with --phone, a phone on the same network pays, though it has no HTTPS", { timeout: 600_000 }, async (t) => {

@@ -5,8 +5,11 @@ import { readFile } from "node:fs/promises";
 import { extname } from "node:path";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
+import { routeFor } from "../explorer/src/search.ts";
+import { signTransfer } from "../src/index.ts";
 import { firstOf, opening } from "../src/lane.ts";
 import { transferId, type Transfer } from "../src/transfer.ts";
+import { Ledger } from "./support/fake.ts";
 import { reference, serve } from "./support/harness.ts";
 import { launch, TYPES } from "./support/page.ts";
 import { look } from "./support/scene.ts";
@@ -134,4 +137,37 @@ test("a thawed account's opening is no income, and its balance leaves out what c
   assert.match(text, /Balance\s+65\.95\s+Received\s+99\.00\s+Sent\s+3\.00\s+Left in closed lanes\s+30\.05/);
   assert.match(text, /New lane/);
   await look(page, "explorer-thawed");
+});
+
+test("the first page shows new payments, Back keeps the rows, and a refusal is not called an outage", async (t) => {
+  const page = await open(t, "", null, []);
+  await page.route("**/v1/transfers?*", (route) => {
+    const isFirst = !route.request().url().includes("cursor");
+    const paid = { ...transfer, amount: isFirst ? "100" : "200" };
+    const transfers = [{ id: transferId(paid), transfer: paid, issued: 0 }];
+    return route.fulfill({ json: { transfers, cursor: "1", more: isFirst } });
+  });
+  let refusal = { status: 503, json: {} };
+  await page.route(/\/receipt/, (route) => route.fulfill(refusal));
+
+  await page.getByRole("button", { name: "Show more" }).click();
+  await page.getByRole("link", { name: /2\.00/ }).click();
+  await page.getByText("catching up").waitFor();
+  await page.goBack();
+  await page.getByRole("link", { name: /2\.00/ }).waitFor();
+  await look(page, "explorer-live");
+
+  refusal = { status: 400, json: { code: "invalid", detail: "no such lane", retry: false } };
+  await page.getByRole("searchbox").fill(`${alice.address}-7`);
+  await page.keyboard.press("Enter");
+  await page.getByText("refused this search: no such lane").waitFor();
+  assert.ok(page.url().endsWith(`#/payment/${alice.address}/7`));
+});
+
+test("a pasted receipt leads to its payment, unless it was altered", () => {
+  const ledger = new Ledger();
+  const receipt = JSON.stringify(ledger.submit(signTransfer(network, alice, transfer)), null, 2);
+  assert.equal(routeFor(network, receipt), `#/payment/${transferId(transfer)}`);
+  for (const spoilt of [receipt.replace('"9900"', '"9901"'), receipt.slice(0, -9)])
+    assert.throws(() => routeFor(network, spoilt), /does not verify/);
 });

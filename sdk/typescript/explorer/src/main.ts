@@ -7,10 +7,22 @@ import { Indexer } from "../../src/history.ts";
 import { Network, type Genesis } from "../../src/network.ts";
 import { button, card, h, show, showNetwork, warning } from "../../wallet/src/dom.ts";
 import { accountPage } from "./account.ts";
+import { keepFresh } from "./live.ts";
 import { describe, type Site } from "./parts.ts";
 import { overviewPage } from "./overview.ts";
 import { paymentPage, referencePage } from "./payment.ts";
 import { routeFor } from "./search.ts";
+
+/** How many pages are kept for Back. */
+const KEPT = 20;
+const visited = new Map<string, HTMLElement>();
+
+function keep(hash: string, page: HTMLElement): HTMLElement {
+  visited.delete(hash);
+  visited.set(hash, page);
+  if (visited.size > KEPT) visited.delete(visited.keys().next().value!);
+  return page;
+}
 
 function pageFor(site: Site, hash: string): Promise<HTMLElement> {
   const [, kind, name = "", sequence] = hash.split("/");
@@ -30,13 +42,14 @@ function searchBox({ network }: Site): HTMLElement {
   const input = h("input", {
     type: "search",
     ariaLabel: "Search",
-    placeholder: "Address, id or reference",
+    placeholder: "Address, id, reference or receipt",
     autocomplete: "off",
     autocapitalize: "off",
     spellcheck: false,
   });
   const find = () => {
     const route = routeFor(network, input.value);
+    visited.delete(route);
     // Someone who searches again is waiting for a payment to appear.
     if (location.hash === route) dispatchEvent(new Event("hashchange"));
     else location.hash = route;
@@ -53,9 +66,13 @@ try {
 
   const route = async () => {
     const { hash } = location;
-    const page = await pageFor(site, hash).catch(failure);
+    // Only an entry that Back or Forward led to has a state. It gets its page as that was left.
+    const kept = history.state === hash && visited.get(hash);
+    const page = kept || (await pageFor(site, hash).then((page) => keep(hash, page), failure));
     // A slow page must not replace one that was asked for after it.
-    if (hash === location.hash) show(page);
+    if (hash !== location.hash) return;
+    history.replaceState(hash, "");
+    void keepFresh(page, show(page));
   };
   addEventListener("hashchange", route);
   await route();

@@ -1,7 +1,8 @@
 // The first page: how complete the indexer is, the network's volume, and the latest payments.
 
 import { h, money, title } from "../../wallet/src/dom.ts";
-import { describe, figure, moment, paymentList, type Site } from "./parts.ts";
+import { liveList, refreshers } from "./live.ts";
+import { describe, figure, moment, type Site } from "./parts.ts";
 
 const MINUTE = 60_000;
 const HOUR = 60 * MINUTE;
@@ -34,19 +35,25 @@ interface Bucket {
 const number = (value: number) => value.toLocaleString();
 
 export async function overviewPage(site: Site): Promise<HTMLElement> {
-  const latest = paymentList(site, { limit: 10 });
-  const [status, volume] = await Promise.all([
-    site.indexer.ask<Status>("status"),
-    volumeCard(site),
-    latest.loaded,
-  ]);
-  return h(
+  const latest = liveList(site, { limit: 10 });
+  const status = h("div");
+  const lookAtStatus = async () => {
+    const card = statusCard(site, await site.indexer.ask<Status>("status"));
+    const isNews = card.textContent !== status.textContent;
+    if (isNews) status.replaceChildren(card);
+    return isNews;
+  };
+  const [volume] = await Promise.all([volumeCard(site), lookAtStatus(), latest.look()]);
+  const page = h(
     "div",
     { className: "stack" },
-    statusCard(site, status),
-    volume,
-    h("section", { className: "card" }, h("h2", {}, "Latest payments"), latest.element),
+    status,
+    volume.element,
+    h("section", { className: "card" }, h("h2", {}, "Latest payments"), latest.results),
   );
+  const lookAtFigures = async () => (await lookAtStatus()) && volume.look();
+  refreshers.set(page, () => Promise.allSettled([lookAtFigures(), latest.look()]));
+  return page;
 }
 
 function statusCard(
@@ -80,7 +87,7 @@ function statusCard(
   );
 }
 
-async function volumeCard(site: Site): Promise<HTMLElement> {
+async function volumeCard(site: Site): Promise<{ element: HTMLElement; look: () => Promise<void> }> {
   const body = h("div", { className: "results" });
   const tabs = Object.entries(SPANS).map(([name, { bars, step }]) => {
     const tab = h("button", { className: "chip", type: "button" }, name);
@@ -98,12 +105,13 @@ async function volumeCard(site: Site): Promise<HTMLElement> {
   await tabs[1]!.choose();
 
   const chips = h("div", { className: "chips" }, ...tabs.map(({ tab }) => tab));
-  return h(
+  const element = h(
     "section",
     { className: "card" },
     h("div", { className: "heading" }, h("h2", {}, "Volume"), chips),
     body,
   );
+  return { element, look: () => tabs.find(({ tab }) => tab.ariaPressed === "true")!.choose() };
 }
 
 function chart({ network }: Site, buckets: Bucket[], step: number): HTMLElement[] {

@@ -2,6 +2,7 @@
 
 import type { Address } from "../../src/address.ts";
 import { LanternError } from "../../src/errors.ts";
+import { Problem } from "../../src/gateways.ts";
 import type { Indexer, Listing, Search } from "../../src/history.ts";
 import { upkeepOf } from "../../src/lane.ts";
 import type { Network } from "../../src/network.ts";
@@ -26,6 +27,11 @@ export interface Site {
 export type Row = Listing["transfers"][number];
 
 export function describe(error: unknown): string {
+  const answer = error instanceof LanternError && error.code === "no_history" && error.cause;
+  if (answer instanceof Problem)
+    return answer.retry
+      ? "The indexer cannot answer this yet. It may be busy, or catching up. Try again in a moment."
+      : `The indexer refused this search: ${answer.message}`;
   if (error instanceof LanternError || error instanceof Plain) return error.message;
   console.error(error);
   return "The indexer's answer could not be read. Check your connection, then reload.";

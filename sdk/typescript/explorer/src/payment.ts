@@ -2,14 +2,10 @@
 
 import { hex } from "../../src/bytes.ts";
 import { firstOf, laneOf, upkeepOf } from "../../src/lane.ts";
-import { sleep } from "../../src/time.ts";
 import { NO_REFERENCE, transferId, type Slot } from "../../src/transfer.ts";
 import { button, card, facts, h, money, saveReceipt, title } from "../../wallet/src/dom.ts";
-import { addressLink, moment, PAGE, paymentList, UPKEEP, type Site } from "./parts.ts";
-
-/** How long a reference's page waits before it looks again: at first, and at most. */
-const FIRST_LOOK_MS = 250;
-const SLOWEST_LOOK_MS = 8000;
+import { liveList, refreshers } from "./live.ts";
+import { addressLink, moment, UPKEEP, type Site } from "./parts.ts";
 
 export async function paymentPage({ network, indexer }: Site, wanted: string | Slot): Promise<HTMLElement> {
   const receipt = await indexer.receipt(wanted);
@@ -73,33 +69,10 @@ export async function paymentPage({ network, indexer }: Site, wanted: string | S
 /** A shop links here as soon as it is paid, which may be before the indexer knows. So this page keeps looking. */
 export async function referencePage(site: Site, reference: string): Promise<HTMLElement> {
   hex(reference, 16);
-  const results = h("div");
-  const rows = (list: HTMLElement) => list.querySelectorAll("li").length;
-  const links = (list: HTMLElement) => Array.from(list.querySelectorAll("a"));
-
-  const look = async () => {
-    const { loaded, element } = paymentList(site, { reference });
-    await loaded;
-    // A failure takes no payment away, and the payment that has the focus keeps it.
-    const isNews = rows(element) >= rows(results) && element.textContent !== results.textContent;
-    if (!isNews) return;
-    const chosen = links(results).find((link) => link === document.activeElement)?.href;
-    results.replaceChildren(element);
-    links(results)
-      .find((link) => link.href === chosen)
-      ?.focus({ preventScroll: true });
-  };
-  const keepLooking = async () => {
-    for (let wait = FIRST_LOOK_MS; rows(results) < PAGE; wait = Math.min(2 * wait, SLOWEST_LOOK_MS)) {
-      await sleep(wait);
-      if (!results.isConnected) return;
-      await look();
-    }
-  };
+  const { results, look } = liveList(site, { reference });
   await look();
-  void keepLooking();
 
-  return h(
+  const page = h(
     "section",
     { className: "card payment" },
     title("Reference"),
@@ -108,4 +81,6 @@ export async function referencePage(site: Site, reference: string): Promise<HTML
     results,
     h("small", {}, "A new payment can take a few seconds to appear."),
   );
+  refreshers.set(page, look);
+  return page;
 }

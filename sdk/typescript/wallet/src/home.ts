@@ -1,14 +1,17 @@
-// The balance and the activity, and the screen for being paid.
+// The balance and the activity.
 
-import { formatLink, upkeepOf } from "../../src/index.ts";
+import { upkeepOf } from "../../src/index.ts";
 import { issued, type Account, type Activity } from "./account.ts";
-import { qrCode } from "./code.ts";
-import { button, card, h, money, short, show, time, title, warning } from "./dom.ts";
+import { isChecked, showBackup } from "./backup.ts";
+import { button, h, money, short, show, time, title, warning } from "./dom.ts";
 import { offerNewLane } from "./lane.ts";
 import { notices } from "./notices.ts";
 import { askWhom } from "./pay.ts";
 import { hostOf, shopOf, type Payees } from "./payees.ts";
+import { stepAway } from "./place.ts";
 import { describe, showActivity } from "./receipt.ts";
+import { showAddress } from "./receive.ts";
+import { refundedBy } from "./refunds.ts";
 import { showScanner } from "./scan.ts";
 
 /** How many more payments are drawn at a time. */
@@ -21,7 +24,10 @@ export function showHome(account: Account): void {
   const alert = warning();
   const activity = activityCard(account);
   const news = notices(account, (payment) => showActivity(account, payment));
-  const lane = button("", "quiet", () => offerNewLane(account, () => showHome(account)));
+  const back = () => showHome(account);
+  const lane = button("", "quiet", () => offerNewLane(account, back));
+  const { address } = account.wallet;
+  const backup = () => showBackup(address, back);
 
   account.onChange = () => {
     const { balance } = account;
@@ -47,13 +53,16 @@ export function showHome(account: Account): void {
       "div",
       { className: "pair" },
       button("Pay", "", () => askWhom(account)),
-      button("Receive", "", () => showAddress(account)),
+      button("Receive", "", () => showAddress(account, back)),
     ),
     !!account.faucet && button("Get test funds", "quiet", () => account.getTestFunds(), alert),
+    isChecked(address)
+      ? button("Recovery phrase", "quiet", backup)
+      : button("Check your recovery phrase", "", backup),
     lane,
     alert,
   );
-  show(h("div", { className: "home" }, purse, activity.element));
+  show(h("div", { className: "home" }, purse, activity.element)).addEventListener("abort", stepAway);
 }
 
 function activityCard(account: Account) {
@@ -145,11 +154,15 @@ function row(account: Account, book: Payees["book"], activity: Activity): HTMLEl
   const { transfer } = activity;
   const incoming = activity.state === "received";
   const other = incoming ? transfer.sender : transfer.recipient;
-  const shop = !incoming && shopOf(book, transfer);
+  const refunded = refundedBy(activity, account.activity);
+  const order = incoming ? refunded : transfer;
+  const shop = order && shopOf(book, order);
   const isToSelf = transfer.sender === transfer.recipient;
   const upkeep = upkeepOf(transfer);
   const { name } = describe(account, activity);
-  const who = isToSelf ? "To yourself" : `${incoming ? "From" : "To"} ${book.names[other] || short(other)}`;
+  const party = shop ? hostOf(shop) : book.names[other] || short(other);
+  const lead = refunded ? "Refund from " : incoming ? "From " : shop ? "" : "To ";
+  const who = isToSelf ? "To yourself" : lead + party;
   const when = issued(activity);
   const details = [!("receipt" in activity) && name, when && time(when)].filter(Boolean);
   const isVoid = activity.state === "beaten" || activity.state === "cancelled";
@@ -157,7 +170,7 @@ function row(account: Account, book: Payees["book"], activity: Activity): HTMLEl
     "button",
     { onclick: () => showActivity(account, activity) },
     h("span", { className: "arrow", ariaHidden: "true" }, isToSelf ? "↻" : incoming ? "↓" : "↑"),
-    h("span", {}, shop ? hostOf(shop) : upkeep ? name : who, h("small", {}, details.join(" · "))),
+    h("span", {}, upkeep ? name : who, h("small", {}, details.join(" · "))),
     upkeep !== "opening" &&
       h(
         "span",
@@ -165,35 +178,5 @@ function row(account: Account, book: Payees["book"], activity: Activity): HTMLEl
         isToSelf ? "±" : incoming ? "+" : "−",
         ...money(account.network, transfer.amount),
       ),
-  );
-}
-
-function showAddress(account: Account): void {
-  const { address } = account.wallet;
-  const link = formatLink(account.network, { recipient: address });
-  const copy = button("Copy address", "primary", async () => {
-    await navigator.clipboard.writeText(address);
-    copy.textContent = "Copied";
-  });
-
-  // Whoever shows this code is waiting to see the money come.
-  const arrival = h("p", { className: "verdict good", role: "status" });
-  const before = account.balance?.credited;
-  account.isExpecting = () => arrival.isConnected;
-  account.onChange = () => {
-    const arrived = before === undefined ? 0n : account.balance!.credited - before;
-    if (arrived > 0n) arrival.textContent = `✓ ${account.network.formatMoney(arrived)} has arrived.`;
-  };
-
-  show(
-    card(
-      "Receive",
-      arrival,
-      qrCode(link, "Your address as a QR code"),
-      h("code", { id: "address" }, address),
-      // Browsers offer the clipboard only to secure pages.
-      isSecureContext && copy,
-      button("Back", "quiet", () => showHome(account)),
-    ),
   );
 }

@@ -5,6 +5,7 @@ import { loadConfig } from "./config.ts";
 import { button, card, explain, h, show, showNetwork } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { isPaying, openLink } from "./pay.ts";
+import { rememberedLink, stepAway } from "./place.ts";
 import { obtainKey } from "./unlock.ts";
 
 try {
@@ -12,8 +13,8 @@ try {
   showNetwork(config.client.network);
   const account = await Account.open(config, await obtainKey());
   const route = () => {
-    const link = location.hash.slice(1);
-    // Once a link is open, a reload must not offer it again.
+    const link = location.hash.slice(1) || rememberedLink();
+    // Once a link is paid, a reload must not offer it again.
     history.replaceState(null, "", location.pathname + location.search);
     // The payer must see how a payment ends before being offered another.
     if (isPaying) return;
@@ -21,6 +22,11 @@ try {
     else showHome(account);
   };
   addEventListener("hashchange", route);
+  addEventListener("popstate", () => {
+    if (location.hash) return;
+    if (isPaying) stepAway();
+    else if (!document.querySelector(".home")) showHome(account);
+  });
   route();
 } catch (error) {
   show(

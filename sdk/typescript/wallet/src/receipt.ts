@@ -7,6 +7,7 @@ import { showShortReceipt } from "./counter.ts";
 import { button, card, facts, h, money, saveReceipt, show, time, warning } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { hostOf, shopOf } from "./payees.ts";
+import { refundedBy } from "./refunds.ts";
 
 const FINAL = "This is final. The receipt proves it to anyone, even offline.";
 
@@ -79,7 +80,9 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
   const when = issued(activity);
   const isIncoming = activity.state === "received";
   const other = isIncoming ? transfer.sender : transfer.recipient;
-  const shop = !isIncoming && shopOf(payees.book, transfer);
+  const refunded = refundedBy(activity, account.activity);
+  const order = isIncoming ? refunded : transfer;
+  const shop = order && shopOf(payees.book, order);
 
   const name = h("input", { className: "optional", value: payees.book.names[other] ?? "", maxLength: 40 });
   name.oninput = () => payees.rename(other, name.value);
@@ -96,6 +99,7 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
     h("p", {}, state.meaning),
     facts({
       Shop: shop && h("strong", {}, hostOf(shop)),
+      "Refund for": refunded && `Your payment of ${network.formatMoney(refunded.amount)}`,
       [isIncoming ? "From" : "To"]: h("code", {}, other),
       Reference:
         transfer.reference !== NO_REFERENCE && !upkeepOf(transfer) && h("code", {}, transfer.reference),

@@ -1,9 +1,8 @@
-// The screens that end with a key. Only the sealed key is ever stored.
+// The screens that end with a key. The key and its phrase are only ever stored sealed.
 
 import { Key, newPhrase, type SealedKey } from "../../src/index.ts";
+import { keepPhrase, noteChecked, phraseField, STORED_KEY, wordList } from "./backup.ts";
 import { button, card, h, Plain, show, warning } from "./dom.ts";
-
-const STORED = "lantern-pay/key";
 
 type Done = (key: Key) => void;
 
@@ -12,7 +11,7 @@ export function obtainKey(): Promise<Key> {
 }
 
 function start(done: Done): void {
-  const stored = localStorage.getItem(STORED);
+  const stored = localStorage.getItem(STORED_KEY);
   show(stored ? unlock(JSON.parse(stored), done) : create(done));
 }
 
@@ -34,7 +33,7 @@ function create(done: Done): HTMLElement {
     const key = Key.fromPhrase(phrase);
     const sealed = await seal(key, passphrase.value);
     // Stored only after the phrase was seen, so that no wallet exists without its backup.
-    show(backUp(phrase, () => keep(sealed, key, done)));
+    show(backUp(phrase, () => keep(sealed, key, phrase, done)));
   };
   return card(
     "Make a wallet",
@@ -54,17 +53,19 @@ function backUp(phrase: string, next: () => void): HTMLElement {
       {},
       "Write these words down, in order. They are the only way back in if you lose this browser or your passphrase. Whoever has them has your money.",
     ),
-    h("ol", { className: "words" }, ...phrase.split(" ").map((word) => h("li", {}, word))),
+    wordList(phrase),
     button("I have written them down", "primary", next),
   );
 }
 
 function restore(done: Done): HTMLElement {
   const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "new-password" })];
-  const phrase = h("textarea", { rows: 3, autocomplete: "off", autocapitalize: "off", spellcheck: false });
+  const phrase = phraseField();
   const submit = async () => {
-    const key = Key.fromPhrase(phrase.value);
-    keep(await seal(key, passphrase.value), key, done);
+    const words = phrase.value;
+    const key = Key.fromPhrase(words);
+    noteChecked(key.address);
+    keep(await seal(key, passphrase.value), key, words, done);
   };
   return card(
     "Restore a wallet",
@@ -91,14 +92,15 @@ function seal(key: Key, passphrase: string): Promise<SealedKey> {
   return key.seal(passphrase);
 }
 
-function keep(sealed: SealedKey, key: Key, done: Done): void {
-  const other: SealedKey | null = JSON.parse(localStorage.getItem(STORED) ?? "null");
+function keep(sealed: SealedKey, key: Key, phrase: string, done: Done): void {
+  const other: SealedKey | null = JSON.parse(localStorage.getItem(STORED_KEY) ?? "null");
   const question = `This replaces the wallet ${other?.address} in this browser. Only its own recovery phrase can bring it back. Go on?`;
   if (other && other.address !== key.address && !confirm(question)) {
     start(done);
     return;
   }
-  localStorage.setItem(STORED, JSON.stringify(sealed));
+  localStorage.setItem(STORED_KEY, JSON.stringify(sealed));
+  keepPhrase(key, phrase);
   // Asks the browser not to evict the outbox when its disk is full.
   void navigator.storage?.persist();
   done(key);
