@@ -83,3 +83,61 @@ fn a_start_that_is_killed_as_it_writes_loses_no_file() {
         assert_eq!(resumed["peers"]["validators"].as_array().unwrap().len(), 4);
     }
 }
+
+#[tokio::test]
+async fn the_demo_shop_keeps_its_keys_over_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = async || {
+        let mut command = lantern(
+            folder.path(),
+            "localnet --port 0 --shop --shop-port 0 --json",
+        );
+        let mut process = Process::spawn(command.stdout(Stdio::piped()));
+        let open = BufReader::new(process.stdout.as_mut().unwrap())
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap())
+            .find(|said| said["api_key"].is_string())
+            .unwrap();
+        let url = format!(
+            "{}{}",
+            open["shop"].as_str().unwrap(),
+            lantern_client::ShopKeys::PATH
+        );
+        let link_keys: Value = reqwest::get(url)
+            .await
+            .unwrap()
+            .error_for_status()
+            .unwrap()
+            .json()
+            .await
+            .unwrap();
+        kill_process(Pid::from_child(&process), Signal::INT).unwrap();
+        process.wait().unwrap();
+        (open["api_key"].clone(), link_keys)
+    };
+    assert_eq!(keys().await, keys().await);
+}
+
+#[test]
+fn a_wallet_joins_by_url_only_the_network_whose_id_it_was_given() {
+    let folder = tempfile::tempdir().unwrap();
+    let settings = [("LANTERN_TIMEOUT", "120"), ("LANTERN_NETWORK", "network")];
+    let run = |args: &str| Outcome::of(lantern(folder.path(), args).envs(settings));
+    let (_localnet, ready) = start(folder.path());
+    let url = ready["peers"]["gateways"][0].as_str().unwrap();
+    let id = ready["network"].as_str().unwrap();
+
+    let unpinned = lantern(folder.path(), &format!("join {url}")).output();
+    assert!(!unpinned.unwrap().status.success());
+    run(&format!("join {url} --id {}", "0".repeat(64))).fails("another network");
+    run(&format!("join {url}/shop --id {id}")).fails("cannot get a genesis");
+    assert!(!folder.path().join("network").exists());
+
+    run(&format!("join {url} --id {id}")).ok();
+    run(&format!("join {url} --id {id}")).fails("not empty");
+    let bob = ready["receipt"]["inclusion"]["transfer"]["recipient"]
+        .as_str()
+        .unwrap();
+    run(&format!("pay {bob} 5")).ok();
+    assert_eq!(run(&format!("balance {bob}")).ok()["balance"], "101750");
+}

@@ -149,6 +149,11 @@ impl NetworkFolder {
         Ok(folder.peers)
     }
 
+    /// Reads only the addresses in `folder`. A wallet's may list no validators.
+    pub fn load_peers(folder: &Path) -> Result<Peers, FileError> {
+        read_toml(&folder.join(PEERS))
+    }
+
     /// Reads only the genesis of `folder`, which is enough to verify anything offline, and whether a saved roster lets it thaw.
     pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
         let path = &folder.join(GENESIS);

@@ -4,7 +4,10 @@ use super::{
     folder::{Folder, opening_balance, take_port},
     reach::{Reach, qr_code},
 };
-use crate::output::Output;
+use crate::{
+    options::{create_json, read_json},
+    output::Output,
+};
 use anyhow::Result;
 use lantern_client::{Client, Wallet};
 use lantern_demo::WALLET_PATH;
@@ -34,6 +37,16 @@ impl Args {
     }
 }
 
+/// Gives the shop the keys of its first start, so that open checkouts and the back office outlive a restart.
+fn keep_keys(config: &mut Config, folder: &Folder) -> Result<()> {
+    let path = folder.path().join("shop-keys.json");
+    if !path.exists() {
+        create_json(&path, &(&config.api_key, &config.link_key))?;
+    }
+    (config.api_key, config.link_key) = read_json(&path, "the demo shop's keys")?;
+    Ok(())
+}
+
 /// Serves the shop, if it was asked for, for as long as the localnet runs.
 pub async fn serve(
     args: &Args,
@@ -54,7 +67,7 @@ pub async fn serve(
     let listen = reach.listen(local);
     let listener = TcpListener::bind(listen).await?;
 
-    let config = Config {
+    let mut config = Config {
         opening_balance: opening_balance("shop").into(),
         indexers: network.peers.indexers.clone(),
         database: folder.path().join("shop.db").display().to_string(),
@@ -70,6 +83,7 @@ pub async fn serve(
             listen,
         )
     };
+    keep_keys(&mut config, folder)?;
     let url = config.public_url.clone();
     let api_key = config.api_key.clone();
     let merchant = Merchant::open(config, client, Some(shop)).await?;
