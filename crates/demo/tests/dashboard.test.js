@@ -99,7 +99,7 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   for (const [link, name] of [
     ["Refunds", "refunds"],
     ["Payments", "payments"],
-    ["Payment 1", "payment"],
+    ["Deposit", "payment"],
     ["Deposit links", "links"],
     ["alice", "customer"],
   ]) {
@@ -116,9 +116,13 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await unfold("Statement");
   await page.getByLabel("From").fill("2020-01-01");
   await page.getByLabel("Until").fill("2020-02-01");
+  await page.getByLabel("Offset").fill("+02:00");
   await look("statement");
   const [download] = await Promise.all([page.waitForEvent("download"), press("Download")]);
-  assert.equal(readFileSync(await download.path(), "utf8").trim().split("\n").length, 1);
+  assert.deepEqual(readFileSync(await download.path(), "utf8").trim().split("\n").slice(1), [
+    "2020-01-01T00:00:00+02:00,opening,,,,,0.00,",
+    "2020-02-01T00:00:00+02:00,closing,,,,,0.00,",
+  ]);
 
   // A form that has been opened stays, however often the page looks for news.
   const looked = () => page.waitForResponse((response) => response.request().resourceType() === "fetch");

@@ -32,3 +32,9 @@ CREATE TABLE deliveries (
     id TEXT PRIMARY KEY,
     bytes TEXT NOT NULL
 );
+
+-- Statements in order of time, and the lists of what needs attention.
+CREATE INDEX payments_by_date ON payments (made_at, number);
+CREATE INDEX payments_by_age ON payments (created_at, number);
+CREATE INDEX exceptional_invoices ON invoices (position, created_at, id) WHERE exception IS NOT NULL;
+CREATE INDEX unmatched_in_order ON payments (number) WHERE invoice IS NULL AND customer IS NULL;

@@ -14,6 +14,7 @@
 mod answers;
 mod books;
 mod config;
+mod dates;
 mod error;
 mod feed;
 mod handed_in;

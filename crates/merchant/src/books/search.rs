@@ -6,8 +6,10 @@
 use super::{Books, HELD, IN_DOUBT, PAGE, PENDING, Record, words::Matcher};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
+    dates::parse_time,
     records::{DepositLink, Payment, check_text},
 };
+use jiff::tz::Offset;
 use lantern_protocol::{Address, Reference};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -36,6 +38,13 @@ pub struct Filter {
     pub invoice: Option<String>,
     /// Refunds of this payment.
     pub payment: Option<String>,
+    /// Payments made at this time or later: a day in UTC, or a time such as 2027-01-31T18:00:00+02:00.
+    pub from: Option<String>,
+    /// Payments made before this day or time.
+    pub until: Option<String>,
+    /// Invoices that were underpaid, overpaid or paid late, and payments that match nothing, until that money is refunded.
+    #[serde(default)]
+    pub attention: bool,
     /// Invoices that are held open past their deadline.
     #[serde(default)]
     pub held: bool,
@@ -64,6 +73,8 @@ pub trait Listed: Record {
     const BY_ID: &[&str];
     /// The columns that words are looked for in.
     const TEXTS: &[&str];
+    /// The condition under which it needs a person's attention.
+    const ATTENTION: &str = "false";
 
     /// Refuses a status that no such record can have.
     fn check_status(_status: &str) -> Result<(), Error> {
@@ -72,7 +83,9 @@ pub trait Listed: Record {
 }
 
 impl Listed for Invoice {
-    const FILTERS: &[&str] = &["status", "order_id", "held"];
+    const FILTERS: &[&str] = &["status", "order_id", "held", "attention"];
+    const ATTENTION: &str = "exception IS NOT NULL AND CAST(received AS NUMERIC) - CAST(refunded AS NUMERIC) \
+        > CASE status WHEN 'paid' THEN CAST(amount AS NUMERIC) ELSE 0 END";
     const BY_ID: &[&str] = &[
         "id IN {}",
         "order_id IN {}",
@@ -87,7 +100,8 @@ impl Listed for Invoice {
 
 impl Listed for Payment {
     const IS_NUMBERED: bool = true;
-    const FILTERS: &[&str] = &["customer", "invoice"];
+    const FILTERS: &[&str] = &["customer", "invoice", "from", "until", "attention"];
+    const ATTENTION: &str = "invoice IS NULL AND customer IS NULL AND refunded <> amount";
     const BY_ID: &[&str] = &[
         "id IN {}",
         "sender IN {}",
@@ -95,7 +109,12 @@ impl Listed for Payment {
         "customer IN {}",
         "(invoice IS NULL AND reference IN {})",
     ];
-    const TEXTS: &[&str] = &["id", "customer", "reference"];
+    const TEXTS: &[&str] = &[
+        "id",
+        "customer",
+        "reference",
+        "(SELECT order_id FROM invoices WHERE invoices.id = payments.invoice)",
+    ];
 }
 
 impl Listed for Payout {
@@ -202,7 +221,18 @@ impl Conditions {
             check_name::<PayoutKind>("kind", kind)?;
         }
 
+        for (name, text, comparison) in
+            [("from", &filter.from, ">="), ("until", &filter.until, "<")]
+        {
+            if let Some(time) = parse_time(text.as_deref(), Offset::UTC)? {
+                check(name)?;
+                let time = self.bind(time);
+                self.terms.push(format!("made_at {comparison} {time}"));
+            }
+        }
+
         for (name, is_set, term) in [
+            ("attention", filter.attention, R::ATTENTION),
             ("held", filter.held, HELD),
             ("pending", filter.pending, PENDING),
             ("in_doubt", filter.in_doubt, IN_DOUBT),
@@ -298,6 +328,14 @@ impl Books {
         let filter = &filter.in_our_case();
         let mut conditions = Conditions::default();
         conditions.filter::<R>(filter)?;
+        if filter.attention && R::TABLE == Payment::TABLE {
+            // Refills and upkeep are meant to match nothing.
+            let cold = self.config.cold.iter().map(|cold| cold.account);
+            for own in cold.chain([self.config.account]) {
+                let own = conditions.bind(own.to_string());
+                conditions.terms.push(format!("sender <> {own}"));
+            }
+        }
         if let Some(text) = &filter.q {
             self.search::<R>(text.trim(), &mut conditions).await?;
         }

@@ -292,6 +292,9 @@ pub async fn take_receipt(State(merchant): Service, caller: Key, body: Bytes) ->
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct EventPage {
+    /// Only events of this type.
+    #[serde(rename = "type")]
+    kind: Option<Kind>,
     /// The `number` of the last event of the page before.
     #[serde(default)]
     after: u64,
@@ -352,10 +355,14 @@ pub async fn events(
     options: Options<EventPage>,
 ) -> Answer<Vec<Delivery>> {
     caller.needs(&[Scope::Read])?;
-    let Query(EventPage { after }) = options?;
-    let clause = format!("WHERE number > $1 ORDER BY number LIMIT {PAGE}");
-    let (books, after) = (&merchant.books, [after.into()]);
-    let events: Vec<Event> = books.shown(|| books.select(&clause, &after)).await?;
+    let Query(EventPage { kind, after }) = options?;
+    // A body begins with its type.
+    let pattern = kind.map_or("%".into(), |kind| {
+        format!("{{\"type\":{}%", serde_json::json!(kind))
+    });
+    let clause = format!("WHERE number > $1 AND body LIKE $2 ORDER BY number LIMIT {PAGE}");
+    let (books, values) = (&merchant.books, [after.into(), pattern.into()]);
+    let events: Vec<Event> = books.shown(|| books.select(&clause, &values)).await?;
     Ok(Json(events.into_iter().map(Delivery::from).collect()))
 }
 

@@ -1,11 +1,16 @@
-//! The statement: the opening balance, every payment, and then every confirmed payout, as CSV. Its amounts add
-//! up to the balance. It is streamed a page at a time, and a failure breaks the connection, so a short statement
-//! never looks whole.
+//! The statement: every payment and confirmed payout of a period, in order of time, as CSV. It is streamed a page at a
+//! time, and a failure breaks the connection, so a short statement never looks whole.
 
 use super::{Key, Options, Service};
 use crate::{
-    Error, Invoice, Merchant, Payout, PayoutKind, Scope, answers::patiently, books::PAGE, now,
-    reconcile::checked_totals, records::Payment, timestamp,
+    Error, Invoice, Merchant, Payout, PayoutKind, Scope,
+    answers::patiently,
+    books::PAGE,
+    dates::{parse_offset, parse_time},
+    now,
+    reconcile::checked_totals,
+    records::Payment,
+    timestamp,
 };
 use axum::{
     body::Body,
@@ -13,13 +18,17 @@ use axum::{
     http::{Version, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
-use futures_util::stream;
-use jiff::Timestamp;
+use futures_util::{StreamExt as _, stream};
+use jiff::{Timestamp, tz::Offset};
 use lantern_client::format_amount;
 use lantern_protocol::{Address, Millis, Reference};
 use serde::Deserialize;
-use serde_json::{Value, json};
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use serde_json::json;
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 use utoipa::{IntoParams, ToSchema};
 
 const HEADER: &str = "time,type,id,invoice,order_id,counterparty,amount,customer\n";
@@ -31,10 +40,16 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Period {
-    /// The first day, such as 2027-01-01, in UTC. Without it, the statement starts with the opening balance.
+    /// The first day, such as 2027-01-01, or a time, such as 2027-01-01T18:00. Without it, the statement starts with
+    /// what the account held when the books were opened.
     from: Option<String>,
-    /// The day after the last.
+    /// The day after the last, or the first time that is left out.
     until: Option<String>,
+    /// The offset from UTC, such as +02:00, of each line's time, and of `from` and `until` unless they name their own.
+    offset: Option<String>,
+    /// Begin with a line of the type `opening` and end with one of the type `closing`, whose amounts are the balances then.
+    #[serde(default)]
+    balances: bool,
     /// Which time dates each line.
     #[serde(default)]
     #[param(inline)]
@@ -53,25 +68,12 @@ enum Dated {
 }
 
 impl Dated {
-    fn payments(self) -> String {
-        let time = match self {
-            Self::Made => "made_at",
-            Self::Recorded => "created_at",
-        };
-        format!(
-            "WHERE {time} >= $1 AND {time} < $2 AND number > $3 AND number <= $4 ORDER BY number LIMIT {PAGE}"
-        )
-    }
-
-    fn payouts(self) -> String {
-        let time = match self {
-            Self::Made => "coalesce(made_at, confirmed_at)",
-            Self::Recorded => "confirmed_at",
-        };
-        format!(
-            "WHERE confirmed_at IS NOT NULL AND {time} >= $1 AND {time} < $2 AND {time} >= $3 AND ({time}, id) > ($3, $4) \
-             ORDER BY {time}, id LIMIT {PAGE}"
-        )
+    /// The time of a payment and that of a payout, in SQL.
+    fn columns(self) -> [&'static str; 2] {
+        match self {
+            Self::Made => ["made_at", "coalesce(made_at, confirmed_at)"],
+            Self::Recorded => ["created_at", "confirmed_at"],
+        }
     }
 
     fn payment(self, payment: &Payment) -> Millis {
@@ -89,12 +91,40 @@ impl Dated {
     }
 }
 
-/// What comes next.
-enum Place {
-    Header,
-    Opening,
-    Payments(u64),
-    Payouts(Millis, String),
+/// A statement that is being sent. It merges the payments with the payouts.
+struct Statement {
+    merchant: Arc<Merchant>,
+    until: i64,
+    offset: Offset,
+    dated: Dated,
+    has_closing: bool,
+    /// The number of the last payment that counts.
+    last: u64,
+    payments: Side<u64>,
+    payouts: Side<String>,
+    /// The sum of the lines so far.
+    balance: i128,
+}
+
+/// The lines of one table, in order of time.
+struct Side<K> {
+    read: VecDeque<Line>,
+    /// The time and the key after which more are to be read, unless there are no more.
+    after: Option<(Millis, K)>,
+}
+
+impl<K: Default> Side<K> {
+    fn starting(from: Millis) -> Self {
+        Self {
+            read: VecDeque::new(),
+            after: Some((from, K::default())),
+        }
+    }
+
+    /// Where to read on, if the lines in hand might not fill a page.
+    fn wanted(&mut self) -> Option<(Millis, K)> {
+        self.after.take_if(|_| self.read.len() < PAGE)
+    }
 }
 
 #[derive(Default)]
@@ -104,8 +134,7 @@ struct Line {
     id: String,
     invoice: Option<Reference>,
     counterparty: Option<Address>,
-    is_debit: bool,
-    amount: u128,
+    amount: i128,
     customer: Option<String>,
 }
 
@@ -114,7 +143,7 @@ struct Line {
 /// Scope: `read`.
 #[utoipa::path(
     get, path = "/statement.csv", tag = "Books", params(Period),
-    responses((status = 200, description = "Payments, then payouts", body = String, content_type = "text/csv")),
+    responses((status = 200, description = "Payments and payouts, in order of time", body = String, content_type = "text/csv")),
 )]
 pub async fn download(
     State(merchant): Service,
@@ -130,7 +159,13 @@ pub async fn download(
 pub async fn respond(
     merchant: Arc<Merchant>,
     version: Version,
-    Period { from, until, dated }: Period,
+    Period {
+        from,
+        until,
+        offset,
+        balances,
+        dated,
+    }: Period,
 ) -> Result<Response, Error> {
     if version < Version::HTTP_11 {
         return Err(Error::Invalid(
@@ -138,43 +173,55 @@ pub async fn respond(
                 .into(),
         ));
     }
-    // A form sends an empty day for "any".
-    let day =
-        |day: Option<String>, any| day.filter(|day| !day.is_empty()).map_or(Ok(any), midnight);
-    let period = [day(from, 0)?, day(until, i64::MAX)?];
-    if period[0] >= period[1] {
+    let offset = parse_offset(offset.as_deref())?;
+    let from = parse_time(from.as_deref(), offset)?.unwrap_or(0);
+    let until = parse_time(until.as_deref(), offset)?.unwrap_or(i64::MAX);
+    if from >= until {
         return Err(Error::Invalid(
             "`until` is the day after the last, so it must come after `from`.".into(),
         ));
     }
+    let from = Millis::try_from(from).unwrap_or(0);
     merchant.caught_up(true).await?;
-    if let (Dated::Made, Ok(until)) = (dated, Millis::try_from(period[1])) {
+    if let (Dated::Made, Ok(until)) = (dated, Millis::try_from(until)) {
         patiently(|| check_reconciled(&merchant, until)).await?;
     }
     let check_ins = merchant.books.check_ins();
-    let (credited, last) = match period[0] {
-        0 => opened_with(&merchant).await?,
-        _ => (0, i64::MAX as u64),
+    let (balance, last) = if from == 0 || balances {
+        balance_at(&merchant, from, dated).await?
+    } else {
+        (0, i64::MAX as u64)
     };
-    let pages = stream::try_unfold(Place::Header, move |place| {
-        let merchant = merchant.clone();
-        async move {
-            let page = page(
-                &merchant,
-                period.map(Value::from),
-                dated,
-                (credited, last),
-                place,
-            )
-            .await?;
-            // Pages from before a restore and from after it do not add up.
-            merchant.caught_up(false).await?;
-            let is_unbroken = merchant.books.check_ins() == check_ins;
-            is_unbroken.then_some(page).ok_or(Error::CatchingUp)
+    let opening = (balances || balance != 0)
+        .then(|| Line::of_balance("opening", (from > 0).then_some(from), balance));
+    let opening = write(&merchant, offset, Vec::from_iter(opening)).await?;
+    let head = [HEADER.as_bytes(), &opening].concat();
+
+    let statement = Statement {
+        merchant,
+        until,
+        offset,
+        dated,
+        has_closing: balances,
+        last,
+        payments: Side::starting(from),
+        payouts: Side::starting(from),
+        balance,
+    };
+    let pages = stream::try_unfold(Some(statement), move |statement| async move {
+        let Some(mut statement) = statement else {
+            return Ok(None);
+        };
+        let (page, has_more) = statement.page().await?;
+        // Pages from before a restore and from after it do not add up.
+        statement.merchant.caught_up(false).await?;
+        if statement.merchant.books.check_ins() != check_ins {
+            return Err(Error::CatchingUp);
         }
+        Ok(Some((page, has_more.then_some(statement))))
     });
-    let kind = [(CONTENT_TYPE, "text/csv; charset=utf-8")];
-    Ok((kind, Body::from_stream(pages)).into_response())
+    let body = Body::from_stream(stream::iter([Ok(head)]).chain(pages));
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
 }
 
 /// Refuses a period that has ended until the books have been compared with a quorum since. After an outage they may not
@@ -194,73 +241,91 @@ async fn opened_with(merchant: &Merchant) -> Result<(u128, u64), Error> {
     is_exact.then_some(opened_with).ok_or(Error::CatchingUp)
 }
 
-fn midnight(day: String) -> Result<i64, Error> {
-    let time = format!("{day}T00:00Z").parse::<Timestamp>();
-    let time = time.or(Err(Error::Invalid("Write a day as 2027-01-31.".into())))?;
-    Ok(time.as_millisecond())
-}
-
-async fn page(
-    merchant: &Merchant,
-    [from, until]: [Value; 2],
-    dated: Dated,
-    (credited, last): (u128, u64),
-    place: Place,
-) -> Result<Option<(Vec<u8>, Place)>, Error> {
+/// What the account held just before `time`, and the number of the last payment that may be added to that.
+async fn balance_at(merchant: &Merchant, time: Millis, dated: Dated) -> Result<(i128, u64), Error> {
     let books = &merchant.books;
-    let (lines, next): (Vec<_>, _) = match place {
-        Place::Header if from == 0 => return Ok(Some((HEADER.into(), Place::Opening))),
-        Place::Header => return Ok(Some((HEADER.into(), Place::Payments(0)))),
-        Place::Opening => (
-            opening(merchant, credited).await?.into_iter().collect(),
-            Place::Payments(0),
-        ),
-        Place::Payments(after) => {
-            let payments: Vec<Payment> = books
-                .select(&dated.payments(), &[from, until, after.into(), last.into()])
-                .await?;
-            let next = payments.last().map(|last| Place::Payments(last.number));
-            let lines = payments
-                .into_iter()
-                .map(|payment| Line::of_payment(merchant, payment, dated));
-            (
-                lines.collect(),
-                next.unwrap_or(Place::Payouts(0, String::new())),
-            )
-        }
-        Place::Payouts(time, id) => {
-            let payouts: Vec<Payout> = books
-                .select(&dated.payouts(), &[from, until, json!(time), json!(id)])
-                .await?;
-            let Some(last) = payouts.last() else {
-                return Ok(None);
-            };
-            let next = Place::Payouts(dated.payout(last).unwrap_or_default(), last.id.to_string());
-            (
-                payouts
-                    .into_iter()
-                    .map(|payout| Line::of_payout(payout, dated))
-                    .collect(),
-                next,
-            )
-        }
-    };
-    Ok(Some((write(merchant, lines).await?, next)))
+    let (credited, last) = opened_with(merchant).await?;
+    let spent = books.standing().await?.treasury.opening_spent;
+    let [paid_in, paid_out] = dated.columns();
+    let payments = format!("WHERE {paid_in} < $1 AND number <= $2");
+    let payouts = format!("WHERE confirmed_at IS NOT NULL AND {paid_out} < $1");
+    let received = books
+        .sum::<Payment>(&payments, &[time.into(), last.into()])
+        .await?;
+    let sent = books.sum::<Payout>(&payouts, &[time.into()]).await?;
+    Ok(((credited + received) as i128 - (spent + sent) as i128, last))
 }
 
-/// What the account held when the books were opened, less any part of that which they list as payments.
-async fn opening(merchant: &Merchant, credited: u128) -> Result<Option<Line>, Error> {
-    let spent = merchant.books.standing().await?.treasury.opening_spent;
-    let line = Line {
-        kind: "opening",
-        is_debit: spent > credited,
-        amount: credited.abs_diff(spent),
-        ..Line::default()
-    };
-    Ok((line.amount > 0).then_some(line))
+impl Statement {
+    /// Reads until each side holds a page, or all that it has left.
+    async fn read(&mut self) -> Result<(), Error> {
+        let (merchant, dated) = (&self.merchant, self.dated);
+        let [paid_in, paid_out] = dated.columns();
+        if let Some((time, number)) = self.payments.wanted() {
+            let clause = format!(
+                "WHERE ({paid_in}, number) > ($1, $2) AND {paid_in} < $3 AND number <= $4 \
+                 ORDER BY {paid_in}, number LIMIT {PAGE}"
+            );
+            let values = [
+                json!(time),
+                json!(number),
+                json!(self.until),
+                json!(self.last),
+            ];
+            for payment in merchant.books.select::<Payment>(&clause, &values).await? {
+                self.payments.after = Some((dated.payment(&payment), payment.number));
+                self.payments
+                    .read
+                    .push_back(Line::of_payment(merchant, payment, dated));
+            }
+        }
+        if let Some((time, id)) = self.payouts.wanted() {
+            let clause = format!(
+                "WHERE confirmed_at IS NOT NULL AND {paid_out} >= $1 AND ({paid_out}, id) > ($1, $2) \
+                 AND {paid_out} < $3 ORDER BY {paid_out}, id LIMIT {PAGE}"
+            );
+            let values = [json!(time), json!(id), json!(self.until)];
+            for payout in merchant.books.select::<Payout>(&clause, &values).await? {
+                self.payouts.after = dated
+                    .payout(&payout)
+                    .map(|time| (time, payout.id.to_string()));
+                self.payouts.read.push_back(Line::of_payout(payout, dated));
+            }
+        }
+        Ok(())
+    }
+
+    /// The earliest line in hand. Money comes in before it goes out.
+    fn next_line(&mut self) -> Option<Line> {
+        let sides = [&mut self.payments.read, &mut self.payouts.read];
+        let waiting = sides.into_iter().filter(|lines| !lines.is_empty());
+        waiting.min_by_key(|lines| lines[0].time)?.pop_front()
+    }
+
+    /// The next page, and whether another follows.
+    async fn page(&mut self) -> Result<(Vec<u8>, bool), Error> {
+        self.read().await?;
+        let mut lines = Vec::from_iter(std::iter::from_fn(|| self.next_line()).take(PAGE));
+        self.balance += lines.iter().map(|line| line.amount).sum::<i128>();
+        let has_more = lines.len() == PAGE;
+        if !has_more && self.has_closing {
+            let end = Millis::try_from(self.until)
+                .ok()
+                .filter(|&end| end <= now());
+            lines.push(Line::of_balance("closing", end, self.balance));
+        }
+        Ok((write(&self.merchant, self.offset, lines).await?, has_more))
+    }
 }
 
-async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> {
+fn local_time(time: Millis, offset: Offset) -> String {
+    match Timestamp::from_millisecond(time as i64) {
+        Ok(time) if offset != Offset::UTC => time.display_with_offset(offset).to_string(),
+        _ => timestamp(time),
+    }
+}
+
+async fn write(merchant: &Merchant, offset: Offset, lines: Vec<Line>) -> Result<Vec<u8>, Error> {
     let ids: Vec<_> = lines.iter().filter_map(|line| line.invoice).collect();
     let invoices: Vec<Invoice> = merchant.books.find(&ids).await?;
     let orders: HashMap<_, _> = invoices
@@ -272,15 +337,18 @@ async fn write(merchant: &Merchant, lines: Vec<Line>) -> Result<Vec<u8>, Error> 
     let mut csv = csv::Writer::from_writer(Vec::new());
     for line in lines {
         let order = line.invoice.and_then(|invoice| orders.get(&invoice));
-        let sign = if line.is_debit { "-" } else { "" };
+        let sign = if line.amount < 0 { "-" } else { "" };
         let row = (
-            line.time.map(timestamp),
+            line.time.map(|time| local_time(time, offset)),
             line.kind,
             line.id,
             line.invoice,
             order.map(|order| inert(order)),
             line.counterparty,
-            format!("{sign}{}", format_amount(line.amount, decimals)),
+            format!(
+                "{sign}{}",
+                format_amount(line.amount.unsigned_abs(), decimals)
+            ),
             line.customer.as_deref().map(inert),
         );
         csv.serialize(row)
@@ -299,6 +367,15 @@ fn inert(text: &str) -> String {
 }
 
 impl Line {
+    fn of_balance(kind: &'static str, time: Option<Millis>, amount: i128) -> Self {
+        Self {
+            time,
+            kind,
+            amount,
+            ..Self::default()
+        }
+    }
+
     fn of_payment(merchant: &Merchant, payment: Payment, dated: Dated) -> Self {
         Self {
             time: Some(dated.payment(&payment)),
@@ -306,7 +383,6 @@ impl Line {
             id: payment.id,
             invoice: payment.invoice,
             counterparty: Some(payment.sender),
-            is_debit: false,
             amount: payment.amount.into(),
             customer: payment.customer,
         }
@@ -319,8 +395,7 @@ impl Line {
             id: payout.id.to_string(),
             invoice: payout.invoice,
             counterparty: (payout.kind != PayoutKind::WrittenOff).then_some(payout.recipient),
-            is_debit: true,
-            amount: payout.amount.into(),
+            amount: -i128::from(payout.amount),
             customer: payout.customer,
         }
     }

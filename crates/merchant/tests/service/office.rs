@@ -271,6 +271,102 @@ async fn the_dashboard_offers_only_the_excess_of_an_overpaid_invoice_and_keeps_t
 }
 
 #[tokio::test]
+async fn the_dashboard_lists_odd_payments_until_they_are_refunded() {
+    let shop = Shop::funded(500).await;
+    let terms = json!({"amount": "700", "description": "Moby-Dick", "order_id": "order-77"});
+    let invoice = shop.post("/v1/invoices", "a", terms).await;
+    let id = invoice["id"].as_str().unwrap();
+    shop.pay(id, 1_000);
+    shop.invoice_once(id, "status", "paid").await;
+    let old = shop.transfer(&"1".repeat(32), 1);
+    shop.show(&shop.committee.certify(old, 1_583_064_000_000));
+    shop.once("/v1/account", "received", "1501").await;
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    visitor.log_in(&shop.config.api_key).await.unwrap();
+    let text = async |path: &str| visitor.send(path, None).await.text().await.unwrap();
+
+    let overview = text("").await;
+    let (_, rest) = overview.split_once("Taken today").unwrap();
+    let (tile, _) = rest.split_once("Received in all").unwrap();
+    let first = shop.get("/v1/payments").await[0].clone();
+    let is_same_day =
+        first["made_at"].as_u64().unwrap() / 86_400_000 == crate::gateway::now() / 86_400_000;
+    assert!(tile.contains("15.00") || !is_same_day, "{tile}");
+    assert!(
+        text("invoices?attention=true&q=moby+dick")
+            .await
+            .contains("Paid, excess")
+    );
+    assert_eq!(shop.count("/v1/payments?q=order-77").await, 1);
+    assert_eq!(shop.count("/v1/payments?attention=true").await, 2);
+
+    for (payment, amount) in [
+        (first["id"].clone(), "500"),
+        (shop.payment_of(id).await, "300"),
+    ] {
+        shop.post(
+            "/v1/refunds",
+            amount,
+            json!({"payment": payment, "amount": amount}),
+        )
+        .await;
+        let path = format!("/v1/payments/{}", payment.as_str().unwrap());
+        shop.once(&path, "refunded", amount).await;
+    }
+    assert_eq!(shop.count("/v1/invoices?attention=true").await, 0);
+    assert_eq!(shop.count("/v1/payments?attention=true").await, 1);
+    assert!(!text("invoices").await.contains("badge warn"));
+    assert_eq!(text("payments").await.matches("badge warn").count(), 1);
+}
+
+#[tokio::test]
+async fn a_customers_page_leads_on_to_their_older_deposits() {
+    let shop = Shop::funded(1_000).await;
+    let link = shop
+        .post("/v1/deposit-links", "k", json!({"customer": "ada"}))
+        .await;
+    let id = link["id"].as_str().unwrap();
+    for _ in 0..52 {
+        shop.pay(id, 1);
+    }
+    shop.once("/v1/account", "received", "1052").await;
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    visitor.log_in(&shop.config.api_key).await.unwrap();
+    let text = async |path: &str| visitor.send(path, None).await.text().await.unwrap();
+    let page = text(&format!("deposit-links/{id}")).await;
+    let (_, rest) = page
+        .split_once(r#"class="more" href="/dashboard/"#)
+        .unwrap();
+    let older = text(&rest.split_once('"').unwrap().0.replace("&#38;", "&")).await;
+    assert_eq!(older.matches("/dashboard/payments/").count(), 2, "{older}");
+}
+
+#[tokio::test]
+async fn a_cookie_is_worthless_once_it_has_logged_out() {
+    let shop = Shop::funded(1_000).await;
+    let mut visitors = [(); 3].map(|()| Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    });
+    for visitor in &mut visitors {
+        visitor.log_in(&shop.config.api_key).await.unwrap();
+        shop.linger().await;
+    }
+    for visitor in &visitors[..2] {
+        visitor.send("logout", Some(String::new())).await;
+    }
+    for (visitor, status) in visitors.iter().zip([303, 303, 200]) {
+        assert_eq!(visitor.send("", None).await.status(), status);
+    }
+}
+
+#[tokio::test]
 async fn books_of_the_second_version_are_migrated_once_no_refund_is_pending() {
     let mut shop = Shop::funded(1_000).await;
     let payment = shop.get("/v1/payments").await[0]["id"].clone();

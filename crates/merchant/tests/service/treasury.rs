@@ -207,10 +207,9 @@ async fn what_is_above_the_ceiling_is_swept_and_the_statement_shows_it() {
         ("sweep", -300),
         ("sweep", -1_501),
     ];
-    assert_eq!(
-        shop.statement().await,
-        lines.map(|(kind, units)| (kind.into(), units))
-    );
+    let mut stated = shop.statement().await;
+    stated.sort_by_key(|&(_, units)| units < 0);
+    assert_eq!(stated, lines.map(|(kind, units)| (kind.into(), units)));
     shop.assert_balanced().await;
 }
 

@@ -12,6 +12,7 @@ use crate::{
     books::{Filter, Listed, TreasuryState},
     http::{health::troubles, payouts::TreasuryView},
     keys::Caller,
+    now,
     orders::scope_of,
     records::{DepositLink, Metadata, Payment},
 };
@@ -109,6 +110,10 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
     );
     let tiles = vec![
         ("Balance", Cell::money(merchant, treasury.balance)),
+        (
+            "Taken today (UTC)",
+            Cell::money(merchant, taken_today(merchant).await?),
+        ),
         ("Received in all", Cell::money(merchant, received)),
         (
             "Towards today's limit",
@@ -152,6 +157,26 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
     })
 }
 
+/// What others have paid since midnight in UTC, before any refunds.
+async fn taken_today(merchant: &Merchant) -> Result<u128, Error> {
+    const DAY_MS: u64 = 86_400_000;
+    let midnight = now() / DAY_MS * DAY_MS;
+    let own = merchant.config.account;
+    let cold = merchant
+        .config
+        .cold
+        .as_ref()
+        .map_or(own, |cold| cold.account);
+    let values = [
+        midnight.into(),
+        (midnight + DAY_MS).into(),
+        own.to_string().into(),
+        cold.to_string().into(),
+    ];
+    let clause = "WHERE made_at >= $1 AND made_at < $2 AND sender NOT IN ($3, $4)";
+    merchant.books.sum::<Payment>(clause, &values).await
+}
+
 /// The overview's tables, without those that would be empty.
 async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
     let books = &merchant.books;
@@ -160,6 +185,10 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
         ..newest(ROWS_IN_THE_OVERVIEW)
     };
     let latest = newest(ROWS_IN_THE_OVERVIEW);
+    let attention = Filter {
+        attention: true,
+        ..latest.clone()
+    };
     let with_all = |table, list: &str| Table {
         more: Some(("See all", format!("{HOME}{list}"))),
         ..table
@@ -172,6 +201,22 @@ async fn latest(merchant: &Merchant) -> Result<Vec<Table>, Error> {
                 &books.list::<Payout>(&awaiting).await?,
             ),
             "payouts?status=awaiting_approval",
+        ),
+        with_all(
+            Table::of(
+                "Underpaid, overpaid or late",
+                merchant,
+                &books.list::<Invoice>(&attention).await?,
+            ),
+            "invoices?attention=true",
+        ),
+        with_all(
+            Table::of(
+                "Unmatched payments",
+                merchant,
+                &books.list::<Payment>(&attention).await?,
+            ),
+            "payments?attention=true",
         ),
         with_all(
             Table::of(
@@ -216,6 +261,10 @@ pub async fn list(
         kind: (section == "refunds").then(|| "refund".into()),
         q: asked.q,
         after: asked.after,
+        customer: asked.customer,
+        from: asked.from,
+        until: asked.until,
+        attention: asked.attention,
         held: asked.held,
         pending: asked.pending,
         in_doubt: asked.in_doubt,
@@ -231,7 +280,7 @@ pub async fn list(
         ),
         "payments" => (
             page_of::<Payment>(merchant, &filter).await?,
-            "Sender, customer, invoice or id",
+            "Order, sender, customer or id",
             &[][..],
         ),
         "deposit-links" => (
@@ -252,12 +301,25 @@ pub async fn list(
 
     Ok(Page {
         section: Some(section),
-        title: title.into(),
+        title: filter
+            .customer
+            .map_or(title.into(), |customer| format!("{title} of {customer}")),
         search: Some(Search {
             words: filter.q.unwrap_or_default(),
             hint,
             status: filter.status.unwrap_or_default(),
             statuses,
+            attention: match section {
+                "invoices" => Some(("Only underpaid, overpaid or late", filter.attention)),
+                "payments" => Some(("Only unmatched", filter.attention)),
+                _ => None,
+            },
+            period: (section == "payments").then(|| {
+                (
+                    filter.from.unwrap_or_default(),
+                    filter.until.unwrap_or_default(),
+                )
+            }),
         }),
         actions,
         tables: vec![table],
@@ -287,7 +349,18 @@ async fn page_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter) -> Resul
 fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]) -> Table {
     let older = records.get(ROWS_IN_A_LIST - 1).map(|last| {
         let mut url = Url::parse("http://any").expect("this is a URL");
+        let texts = [
+            ("customer", &filter.customer),
+            ("from", &filter.from),
+            ("until", &filter.until),
+        ];
         url.query_pairs_mut()
+            .extend_pairs(
+                texts
+                    .iter()
+                    .filter_map(|(name, text)| Some((name, text.as_ref()?))),
+            )
+            .append_pair("attention", &filter.attention.to_string())
             .append_pair("q", filter.q.as_deref().unwrap_or_default())
             .append_pair("status", filter.status.as_deref().unwrap_or_default())
             .append_pair("held", &filter.held.to_string())
@@ -345,7 +418,10 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         for payment in &payments {
             let label = match payments.len() {
                 1 => "Refund".into(),
-                _ => format!("Refund payment {}", payment.number),
+                _ => format!(
+                    "Refund the payment of {}",
+                    merchant.money(payment.amount.into())
+                ),
             };
             actions.extend(refund_form(
                 merchant,
@@ -589,9 +665,25 @@ pub async fn deposit_link(merchant: &Merchant, id: &str) -> Result<Page, Error> 
         title: link.customer,
         facts: facts.0,
         tables: vec![
-            Table::of("Deposits", merchant, &deposits),
-            Table::of("Payouts", merchant, &payouts),
+            continued_in(
+                "payments",
+                "Deposits",
+                table_of(merchant, &theirs, &deposits),
+            ),
+            continued_in("payouts", "Payouts", table_of(merchant, &theirs, &payouts)),
         ],
         ..Page::default()
     })
+}
+
+/// `table` under `title`, with its older rows on the pages of `list`.
+fn continued_in(list: &str, title: &'static str, table: Table) -> Table {
+    let more = table
+        .more
+        .map(|(words, query)| (words, format!("{HOME}{list}{query}")));
+    Table {
+        title,
+        more,
+        ..table
+    }
 }

@@ -1,8 +1,7 @@
 //! Logging in. A session is a cookie that names a key and a time, with a MAC over both and over the key's hash.
 //!
-//! Nothing is stored, so a session holds at every instance, and it ends when its key is revoked or its time is up.
-//! Logging out only deletes the browser's cookie. Every form carries a token that is derived from the cookie, so
-//! another site cannot submit one.
+//! A session holds at every instance. It ends when its key is revoked, its time is up, or the books note that it has
+//! logged out. Every form carries a token that is derived from the cookie, so another site cannot submit one.
 
 use super::HOME;
 use crate::{Config, Error, Merchant, Scope, http::Service, keys::Caller, now};
@@ -34,6 +33,7 @@ pub struct Session {
     pub caller: Caller,
     /// What their forms must carry.
     pub token: String,
+    expires: u64,
 }
 
 impl Session {
@@ -47,7 +47,13 @@ impl Session {
         (is_genuine && now() < expires && caller.has(Scope::Read)).then(|| Self {
             token: mac(config, &format!("form {cookie}")),
             caller,
+            expires,
         })
+    }
+
+    /// What the books call it. This is no secret.
+    fn name(&self) -> String {
+        format!("{}.{}", self.caller.name(), self.expires)
     }
 
     pub fn check(&self, token: &str) -> Result<(), Error> {
@@ -58,18 +64,24 @@ impl Session {
 }
 
 impl FromRequestParts<Arc<Merchant>> for Session {
-    type Rejection = Redirect;
+    type Rejection = Response;
 
     async fn from_request_parts(
         parts: &mut Parts,
         merchant: &Arc<Merchant>,
-    ) -> Result<Self, Redirect> {
+    ) -> Result<Self, Response> {
         let headers = parts.headers.get_all(COOKIE).iter();
         let cookies = headers.flat_map(|header| header.to_str().unwrap_or_default().split(';'));
-        cookies
+        let session = cookies
             .filter_map(|cookie| cookie.trim().strip_prefix(NAME)?.strip_prefix('='))
-            .find_map(|cookie| Self::from_cookie(&merchant.config, cookie))
-            .ok_or(Redirect::to(LOGIN))
+            .find_map(|cookie| Self::from_cookie(&merchant.config, cookie));
+        if let Some(session) = session {
+            let has_ended = merchant.books.is_logged_out(&session.name()).await;
+            if !has_ended.map_err(IntoResponse::into_response)? {
+                return Ok(session);
+            }
+        }
+        Err(Redirect::to(LOGIN).into_response())
     }
 }
 
@@ -142,6 +154,10 @@ pub async fn log_in(
         .into_response()
 }
 
-pub async fn log_out(State(merchant): Service, _: Session) -> Response {
-    set_cookie(&merchant.config, "", 0, LOGIN)
+pub async fn log_out(State(merchant): Service, session: Session) -> Result<Response, Error> {
+    merchant
+        .books
+        .log_out(&session.name(), session.expires)
+        .await?;
+    Ok(set_cookie(&merchant.config, "", 0, LOGIN))
 }

@@ -66,6 +66,10 @@ pub struct Search {
     pub hint: &'static str,
     pub status: String,
     pub statuses: &'static [&'static str],
+    /// The box that picks what needs attention: its words, and whether it is ticked.
+    pub attention: Option<(&'static str, bool)>,
+    /// The first day and the day after the last, for a list that has dates.
+    pub period: Option<(String, String)>,
 }
 
 /// A button that opens a form, so that nothing happens on one click.
@@ -209,13 +213,13 @@ pub trait Row {
 
 pub fn invoice_badge(invoice: &Invoice) -> Cell {
     let status = serde_json::json!(invoice.status);
-    match (invoice.status, invoice.exception, invoice.hold) {
+    match (invoice.status, invoice.open_exception(), invoice.hold) {
         (_, _, Some(_)) => Cell::badge("held", "badge warn"),
         (_, Some(exception), _) => {
             let both = format!("{status}, {}", serde_json::json!(exception));
             Cell::badge(both.replace('"', ""), "badge warn")
         }
-        (Status::Paid, ..) if invoice.refunded == invoice.received => {
+        _ if invoice.received > 0 && invoice.refunded == invoice.received => {
             Cell::badge("refunded", "badge")
         }
         (Status::Paid, ..) if invoice.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
@@ -264,22 +268,28 @@ impl Row for Invoice {
 }
 
 impl Row for Payment {
-    const COLUMNS: &[&str] = &["Payment", "From", "Recorded", "Kind", "Amount"];
+    const COLUMNS: &[&str] = &["Kind", "From", "Made", "Status", "Amount"];
 
     fn cells(&self, merchant: &Merchant) -> Vec<Cell> {
         let kind = match payment_kind(merchant, self) {
-            "payment" if self.invoice.is_none() => Cell::badge("unmatched", "badge warn"),
-            "payment" => Cell::badge("sale", "badge good"),
-            "deposit" => Cell::badge("deposit", "badge good"),
-            kind => Cell::badge(kind, "badge"),
+            "payment" if self.invoice.is_some() => "sale",
+            kind => kind,
+        };
+        let status = match kind {
+            _ if self.refunded > 0 && self.refunded == self.amount => {
+                Cell::badge("refunded", "badge")
+            }
+            "payment" => Cell::badge("unmatched", "badge warn"),
+            _ if self.refunded > 0 => Cell::badge("partly_refunded", "badge good"),
+            _ => Cell::badge("received", "badge good"),
         };
         vec![
-            Cell::text(format!("Payment {}", self.number)).link("payments", &self.id),
+            Cell::text(in_words(kind)).link("payments", &self.id),
             self.customer
                 .as_ref()
                 .map_or_else(|| Cell::short(self.sender), Cell::text),
-            Cell::time(self.created_at),
-            kind,
+            Cell::time(self.made_at),
+            status,
             Cell::money(merchant, self.amount),
         ]
     }
