@@ -115,11 +115,13 @@ impl Leaves {
     }
 
     /// Whether `leaf`, which must have a bit, is one of them.
+    #[inline]
     pub fn contains(&self, leaf: usize) -> bool {
         self.0[leaf / 64] >> (leaf % 64) & 1 == 1
     }
 
     /// Takes out `leaf`, which must have a bit.
+    #[inline]
     pub fn remove(&mut self, leaf: usize) {
         self.0[leaf / 64] &= !(1 << (leaf % 64));
     }

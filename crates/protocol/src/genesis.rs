@@ -248,6 +248,7 @@ impl Network {
     }
 
     /// The parameters.
+    #[inline]
     pub fn parameters(&self) -> &Parameters {
         &self.genesis.parameters
     }

@@ -33,7 +33,7 @@ pub(super) fn account_info(replica: &Replica, address: &Address) -> AccountInfo 
     let locks = safety.locks().of(lane).into_iter();
     AccountInfo {
         account: (safety.ledger().get(address)).map(|highest| Account { next, ..*highest }),
-        depth: safety.depth(lane),
+        depth: replica.depth(lane),
         locks: locks
             .flat_map(|locked| locked.iter())
             .map(|lock| lock.signed)
@@ -90,7 +90,7 @@ pub(super) fn on_lanes(
         })
     });
     let shown = found.chain(locked.into_iter().flat_map(candidates));
-    let with_depth = |row: &&Account| (**row, replica.safety().depth(&row.lane()));
+    let with_depth = |row: &&Account| (**row, replica.depth(&row.lane()));
     let mut info = LanesInfo {
         rows: rows.iter().map(with_depth).collect(),
         locks: shown.take(LanesInfo::MAX_LOCKS).collect(),

@@ -36,16 +36,19 @@ impl Index {
     }
 
     /// How many items it has been told of.
+    #[inline]
     pub fn count(&self) -> usize {
         self.len
     }
 
     /// A fifth of the cells stay empty, so that every search soon ends.
+    #[inline]
     pub fn is_full(&self) -> bool {
         self.len + self.len / 4 + 2 > self.cells.len()
     }
 
     /// Takes note of the list's next item.
+    #[inline]
     pub fn push(&mut self, hash: u64) {
         assert!(!self.is_full(), "there is room");
         let empty = self
@@ -74,15 +77,18 @@ impl Index {
         prefetch_index(&self.cells, hash as usize & self.mask());
     }
 
+    #[inline]
     fn search(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
         let mask = self.mask();
         (hash as usize & mask..).map(move |at| at & mask)
     }
 
+    #[inline]
     fn tag(&self, hash: u64) -> u32 {
         (hash >> 32) as u32 & !(self.mask() as u32)
     }
 
+    #[inline]
     fn mask(&self) -> usize {
         self.cells.len() - 1
     }

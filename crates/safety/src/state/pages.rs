@@ -39,6 +39,7 @@ impl Pages {
         }
     }
 
+    #[inline]
     pub fn get_mut(&mut self, at: usize) -> Option<&mut Account> {
         match at.checked_sub(self.first.len()) {
             None => Some(&mut self.first[at]),

@@ -93,7 +93,7 @@ impl Waits {
 
         let mut work: usize = found.values().map(|found| found.slots.len()).sum();
         let mut unattended = Vec::new();
-        for (transfer, source) in replica.recent_locks() {
+        replica.recent_locks().for_each(|(transfer, source)| {
             work += 1;
             let is_read = |account| found.contains_key(account);
             if matches!(source, Source::Stranger(_))
@@ -108,7 +108,7 @@ impl Waits {
                 });
                 slots.push(transfer.slot());
             }
-        }
+        });
 
         for (slot, recipient) in replica.overdue().newly_frozen() {
             work += 1;
@@ -211,6 +211,10 @@ impl Waits {
             }
             wait.locks.pop_front();
             wait.listed.remove(&slot);
+            if wait.locks.len().is_multiple_of(Locks::GROUP) {
+                let next = wait.locks.iter().map(|one| one.slot.lane());
+                replica.safety().locks().prefetch(next);
+            }
         }
         Some(Waited {
             has_skipped: pass <= wait.skipped_through,

@@ -135,7 +135,9 @@ impl Replica {
         let lane = settled.lane();
         if settled.slot().opens() {
             self.overdue.forget(&lane);
-        } else if self.indexes.contests.blocked.remove(&lane).is_some() {
+        } else if self.indexes.contests.blocked.contains_key(&lane) {
+            // To ask an empty map costs nothing, but to remove from one costs a hash.
+            self.indexes.contests.blocked.remove(&lane);
             self.overdue.thaw(lane, None, self.now.steady);
         }
     }

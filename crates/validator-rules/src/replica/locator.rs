@@ -12,25 +12,47 @@ use lantern_safety::{Index, Locator, Row, Rows};
 /// How many searches are begun before the first is finished, so that their cache misses overlap.
 const TOGETHER: usize = 256;
 
-/// The rows of every transfer in one batch.
+/// What another thread has worked out for the next request.
 #[derive(Debug)]
-pub struct Located {
-    header: Header,
-    rows: Vec<Rows>,
+pub struct Located(Found);
+
+#[derive(Debug)]
+enum Found {
+    /// The rows of every transfer in one batch.
+    Rows(Header, Vec<Rows>),
+    Stake {
+        owner: Address,
+        stake: Address,
+    },
 }
 
 impl Located {
     /// Finds the accounts of `batch`.
     pub fn new(locator: &Locator, batch: &Batch) -> Self {
-        Self {
-            header: batch.header(),
-            rows: find_rows(locator, batch.transfers()),
-        }
+        let rows = find_rows(locator, batch.transfers());
+        Self(Found::Rows(batch.header(), rows))
+    }
+
+    /// Finds where `owner` holds its stake, which is most of the work of describing its account.
+    pub fn stake(owner: Address) -> Self {
+        let stake = owner.stake_address();
+        Self(Found::Stake { owner, stake })
     }
 
     /// The rows, if they are those of `batch`.
     pub(super) fn rows_of(self, batch: &Batch) -> Option<Vec<Rows>> {
-        (self.header == batch.header()).then_some(self.rows)
+        match self.0 {
+            Found::Rows(header, rows) if header == batch.header() => Some(rows),
+            _ => None,
+        }
+    }
+
+    /// The stake address, if it is that of `staker`.
+    pub(super) fn stake_of(&self, staker: &Address) -> Option<Address> {
+        match self.0 {
+            Found::Stake { owner, stake } if owner == *staker => Some(stake),
+            _ => None,
+        }
     }
 }
 

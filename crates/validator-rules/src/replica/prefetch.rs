@@ -5,14 +5,22 @@
 //! address, and the processor runs only a few hundred instructions past a prefetch that waits for one.
 
 use lantern_protocol::{Address, Transfer};
-use lantern_safety::{Ledger, Row, Rows, Safety};
+use lantern_safety::{Ledger, Locks, Row, Rows, Safety};
 
-/// How many transfers are loaded together. With 256, many of their lines were not in the cache when they were used.
-pub(super) const GROUP: usize = 32;
+/// How many transfers are loaded together.
+pub(super) const GROUP: usize = Locks::GROUP;
 
 /// Starts to load the cache line that holds `value`, and does not wait for it.
 fn prefetch<T>(value: &T) {
     prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
+}
+
+/// Starts to load the first group of `transfers` themselves.
+pub(super) fn prefetch_bodies(transfers: &[Transfer]) {
+    for transfer in transfers.iter().take(GROUP) {
+        prefetch(&transfer.sender);
+        prefetch(&transfer.recipient);
+    }
 }
 
 /// Starts to load the senders' accounts and locks, and the recipients' accounts if the amount is below `recipients_below`.
@@ -22,11 +30,6 @@ pub(super) fn prefetch_transfers(
     rows: &[Rows],
     recipients_below: u64,
 ) {
-    for transfer in transfers {
-        prefetch(&transfer.sender);
-        prefetch(&transfer.recipient);
-    }
-
     let mut accounts = Vec::with_capacity(2 * transfers.len());
     for (transfer, &[sender, recipient]) in transfers.iter().zip(rows) {
         accounts.push((&transfer.sender, sender));
@@ -34,8 +37,8 @@ pub(super) fn prefetch_transfers(
             accounts.push((&transfer.recipient, recipient));
         }
     }
+    (safety.locks()).prefetch(transfers.iter().map(Transfer::lane));
     prefetch_accounts(safety.ledger(), &accounts);
-    safety.locks().prefetch(transfers);
 }
 
 /// Starts to load the account at each row. Where there is none, it starts on the search for the address instead.

@@ -37,6 +37,15 @@ impl Replica {
             })
     }
 
+    /// [`Safety::depth`](lantern_safety::Safety::depth), which is quicker if another thread has found the stake address.
+    pub fn depth(&self, lane: &Lane) -> u16 {
+        let located = self.indexes.caches.expected.as_ref();
+        self.safety.depth_by(lane, |staker| {
+            let found = located.and_then(|located| located.stake_of(staker));
+            found.unwrap_or_else(|| staker.stake_address())
+        })
+    }
+
     /// Whether all that a verified `entry` certifies has settled.
     pub fn has_settled(&self, entry: &Entry) -> bool {
         // Lookups are quicker in groups, but the first group usually gives the answer.

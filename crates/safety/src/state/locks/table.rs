@@ -1,31 +1,45 @@
-//! A hash table: open addressing, with linear probing.
+//! A hash table whose buckets are each one cache line.
 //!
 //! Every transfer's lock enters it and leaves it, each time at a place that is not in the cache. A library's table does not
-//! say where a hash will land, so that place could not be prefetched.
+//! say where a hash will land, so that place could not be prefetched. And most searches must end within that one line.
 
 use prefetch_index::prefetch_index;
 
-const FIRST_SIZE: usize = 8;
-/// A table this small is not worth shrinking, and a few batches would make it grow again.
-const SMALL_SIZE: usize = 1 << 13;
+/// With their hashes, this many items of 16 bytes fill a line.
+const CELLS: usize = 3;
+/// A table of this many buckets is not worth shrinking, and a few batches would make it grow again.
+const SMALL_SIZE: usize = 1 << 12;
 
-/// An item is in the first cell, from the one that its hash names, that was empty when it came. No cell between the
-/// two is ever empty, and at least three eighths of all cells are.
+/// An item is in the first bucket, from the one that its hash names, that had room when it came. At least half of all
+/// cells are empty.
 #[derive(Debug)]
 pub(super) struct Table<T> {
-    /// Each item is beside its hash, so that the table can grow without reading what the items point to.
-    cells: Vec<Option<(u64, T)>>,
+    /// Their number is a power of two.
+    buckets: Vec<Bucket<T>>,
     len: usize,
+}
+
+#[derive(Debug)]
+#[repr(align(64))]
+struct Bucket<T> {
+    /// With these, the table can grow without reading what the items point to.
+    hashes: [u32; CELLS],
+    items: [Option<T>; CELLS],
+    /// How many items found this bucket full, and are in a later one. If none did, a search ends here.
+    passed_on: u32,
 }
 
 /// Where an item is, until the next one is inserted or removed.
 #[derive(Clone, Copy)]
-pub(super) struct Place(usize);
+pub(super) struct Place {
+    bucket: usize,
+    cell: usize,
+}
 
 impl<T> Table<T> {
     pub fn new() -> Self {
         Self {
-            cells: empty_cells(FIRST_SIZE),
+            buckets: empty_buckets(2),
             len: 0,
         }
     }
@@ -35,89 +49,125 @@ impl<T> Table<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.cells.iter().flatten().map(|(_, item)| item)
+        (self.buckets.iter()).flat_map(|bucket| bucket.items.iter().flatten())
     }
 
-    /// A search usually ends within the first two cells, which may lie across two cache lines.
+    #[inline]
     pub fn prefetch(&self, hash: u64) {
-        prefetch_index(&self.cells, self.wrap(hash as usize));
-        prefetch_index(&self.cells, self.wrap((hash as usize).wrapping_add(2)));
+        prefetch_index(&self.buckets, self.home(hash as u32));
     }
 
     /// The item that has `hash`, and `is_wanted`.
+    #[inline(always)]
     pub fn find(&self, hash: u64, is_wanted: impl Fn(&T) -> bool) -> Option<Place> {
-        let mut at = self.wrap(hash as usize);
-        loop {
-            let (its_hash, item) = self.cells[at].as_ref()?;
-            if *its_hash == hash && is_wanted(item) {
-                return Some(Place(at));
+        for bucket in self.search(hash as u32) {
+            let here = &self.buckets[bucket];
+            for cell in cells_where(|cell| here.hashes[cell] == hash as u32) {
+                if here.items[cell].as_ref().is_some_and(&is_wanted) {
+                    return Some(Place { bucket, cell });
+                }
             }
-            at = self.wrap(at + 1);
+            if here.passed_on == 0 {
+                break;
+            }
         }
+        None
     }
 
-    pub fn get(&self, Place(at): Place) -> &T {
-        &self.cells[at].as_ref().expect("a place holds an item").1
+    #[inline]
+    pub fn get(&self, Place { bucket, cell }: Place) -> &T {
+        (self.buckets[bucket].items[cell].as_ref()).expect("a place holds an item")
     }
 
-    pub fn get_mut(&mut self, Place(at): Place) -> &mut T {
-        &mut self.cells[at].as_mut().expect("a place holds an item").1
+    #[inline]
+    pub fn get_mut(&mut self, Place { bucket, cell }: Place) -> &mut T {
+        (self.buckets[bucket].items[cell].as_mut()).expect("a place holds an item")
     }
 
     /// Adds an item that is not here yet.
+    #[inline]
     pub fn insert(&mut self, hash: u64, item: T) -> Place {
         self.len += 1;
-        if self.len * 8 > self.cells.len() * 5 {
-            self.resize(self.cells.len() * 2);
+        if self.len * 2 > self.buckets.len() * CELLS {
+            self.resize(self.buckets.len() * 2);
         }
-        self.put(hash, item)
+        self.put(hash as u32, item)
     }
 
-    pub fn remove(&mut self, Place(mut hole): Place) {
-        self.cells[hole] = None;
+    #[inline]
+    pub fn remove(&mut self, Place { bucket, cell }: Place) {
+        let item = self.buckets[bucket].items[cell].take();
+        assert!(item.is_some(), "a place holds an item");
         self.len -= 1;
 
-        // A search stops at an empty cell. So an item whose search passes the hole moves back into it.
-        let mut at = self.wrap(hole + 1);
-        while let Some((hash, _)) = &self.cells[at] {
-            let from_its_start = self.wrap(at.wrapping_sub(*hash as usize));
-            if from_its_start >= self.wrap(at.wrapping_sub(hole)) {
-                self.cells.swap(hole, at);
-                hole = at;
-            }
-            at = self.wrap(at + 1);
+        let search = self.search(self.buckets[bucket].hashes[cell]);
+        for passed in search.take_while(|&at| at != bucket) {
+            self.buckets[passed].passed_on -= 1;
         }
 
         // After a backlog, listing the locks should not go on costing what it did then.
-        if self.cells.len() > SMALL_SIZE && self.len * 16 < self.cells.len() {
-            self.resize(self.cells.len() / 2);
+        if self.buckets.len() > SMALL_SIZE && self.len * 8 < self.buckets.len() {
+            self.resize(self.buckets.len() / 2);
         }
     }
 
-    fn put(&mut self, hash: u64, item: T) -> Place {
-        let mut at = self.wrap(hash as usize);
-        while self.cells[at].is_some() {
-            at = self.wrap(at + 1);
+    #[inline]
+    fn put(&mut self, hash: u32, item: T) -> Place {
+        for bucket in self.search(hash) {
+            let here = &mut self.buckets[bucket];
+            let empty = cells_where(|cell| here.items[cell].is_none()).next();
+            if let Some(cell) = empty {
+                here.hashes[cell] = hash;
+                here.items[cell] = Some(item);
+                return Place { bucket, cell };
+            }
+            here.passed_on += 1;
         }
-        self.cells[at] = Some((hash, item));
-        Place(at)
+        unreachable!("some cells stay empty")
     }
 
+    #[cold]
     fn resize(&mut self, size: usize) {
-        let old = std::mem::replace(&mut self.cells, empty_cells(size));
-        for (hash, item) in old.into_iter().flatten() {
-            self.put(hash, item);
+        for old in std::mem::replace(&mut self.buckets, empty_buckets(size)) {
+            for (hash, item) in old.hashes.into_iter().zip(old.items) {
+                if let Some(item) = item {
+                    self.put(hash, item);
+                }
+            }
         }
     }
 
-    /// The size is a power of two.
-    fn wrap(&self, at: usize) -> usize {
-        at & (self.cells.len() - 1)
+    /// Every bucket, from the one that `hash` names.
+    #[inline]
+    fn search(&self, hash: u32) -> impl Iterator<Item = usize> + use<T> {
+        let (home, size) = (self.home(hash), self.buckets.len());
+        (home..home + size).map(move |at| at & (size - 1))
+    }
+
+    #[inline]
+    fn home(&self, hash: u32) -> usize {
+        hash as usize & (self.buckets.len() - 1)
     }
 }
 
-fn empty_cells<T>(size: usize) -> Vec<Option<T>> {
-    std::iter::repeat_with(|| None).take(size).collect()
+/// It tests every cell first, so as to need no branch for each, which the processor could not predict.
+#[inline(always)]
+fn cells_where(test: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+    let mut bits = (0..CELLS).fold(0, |bits, cell| bits | u32::from(test(cell)) << cell);
+    std::iter::from_fn(move || {
+        let cell = bits.trailing_zeros() as usize;
+        bits &= bits.checked_sub(1)?;
+        Some(cell)
+    })
+}
+
+fn empty_buckets<T>(size: usize) -> Vec<Bucket<T>> {
+    let empty = || Bucket {
+        hashes: [0; CELLS],
+        items: [const { None }; CELLS],
+        passed_on: 0,
+    };
+    std::iter::repeat_with(empty).take(size).collect()
 }
 
 #[cfg(test)]

@@ -81,3 +81,17 @@ fn a_copy_walks_the_shards_in_order_of_address() {
     assert_eq!(first, [account(3), account(90)]);
     assert_eq!(replica.copy_shards(end, 2), (vec![account(200)], SHARDS));
 }
+
+#[test]
+fn a_stake_address_that_was_found_for_another_account_is_not_used() {
+    let mut replica = voting();
+    let mut stake = pay(ALICE, 0, RESERVE);
+    stake.transfer.recipient = ALICE.stake_address();
+    settle(&mut replica, &[stake]);
+
+    for located in [ALICE, BOB] {
+        replica.expect(Located::stake(located));
+        let depths = [ALICE, BOB].map(|owner| replica.depth(&owner.lane(0)));
+        assert_eq!(depths, [2 * BASE_DEPTH, BASE_DEPTH]);
+    }
+}

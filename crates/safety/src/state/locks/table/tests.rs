@@ -50,5 +50,11 @@ fn it_shrinks_again_and_loses_nothing() {
         let place = table.find(hasher.hash_one(number), is_numbered(number));
         table.remove(place.unwrap());
     }
-    assert_eq!(table.cells.len(), SMALL_SIZE);
+    assert_eq!(table.buckets.len(), SMALL_SIZE);
+    assert!(table.buckets.iter().all(|bucket| bucket.passed_on == 0));
+}
+
+#[test]
+fn a_bucket_of_locks_is_one_cache_line() {
+    assert_eq!(size_of::<Bucket<crate::Locked>>(), 64);
 }
