@@ -5,11 +5,13 @@
 //!
 //! **The window.** What validators cannot take yet should wait in the gateway, where it holds no locks and keeps its
 //! order. So the window is the receipts that come in one *span*: the network's own delay, plus the queueing that we
-//! accept. By Little's law, a batch then takes about one span however heavy the load.
+//! accept. By Little's law, a batch then takes about one span however heavy the load. A late batch leaves it no smaller than the span
+//! before that batch left: a validator that pauses has not become slower.
 //!
 //! **Haste.** Small batches and repeated runs both save time, and both make work for validators. That is a good trade
 //! until validators have a *standing queue*: a wait that no batch of the last span escaped. A burst or a pause makes
-//! none. More batches would only wait in that queue, so the time between them grows with it, and repeats grow rarer.
+//! none. More batches would only wait in that queue, so the time between them grows with it. A repeat costs far less than
+//! it saves, so repeats stop only once that queue is most of a batch's time.
 //!
 //! **Byzantine validators cannot steer it.**
 //!
@@ -107,11 +109,8 @@ impl Flow {
         let fallen = self.standing_queue * 3 / 4;
         self.standing_queue = waits.min().unwrap_or_default().max(fallen);
 
-        // Receipts pay for repeats, and for far fewer once validators have a queue.
         let earned = tuning::repeats_earned(receipts, context.network.quorum());
-        let calm = tuning::CALM_INTERVAL.0;
-        let queue = self.standing_queue.0.max(calm);
-        self.last_refund = tuning::FREE_REPEAT.0 * earned * calm.pow(2) / queue.pow(2);
+        self.last_refund = tuning::FREE_REPEAT.0 * earned;
         self.repeats.refund(self.last_refund);
     }
 
@@ -128,14 +127,16 @@ impl Flow {
         } else {
             span
         };
-        let count: usize = self.receipts.since(now - sampled).sum();
+        let since = |time| self.receipts.since(time).sum::<usize>();
+        let count = since(now - sampled);
         let carried = tuning::PROBE + count * span.0 as usize / sampled.0.max(1) as usize;
+        let before_it_left = since(now - took - span) - since(now - took);
 
         // Only late receipts show that the network was the limit. Otherwise there may have been few because the
         // load was light, or because the window was full of transfers that failed.
         let regrown = (self.window + tuning::REGROWTH).min(tuning::FIRST_WINDOW);
         self.window = if took > span {
-            carried
+            carried.max(before_it_left)
         } else {
             carried.max(self.window).max(regrown)
         };
@@ -180,9 +181,15 @@ impl Flow {
         // A light client goes even if the window is full, and must not wait for much longer than a full batch does.
         let even = Duration(context.settings.queueing_ms) / batches_in_a_window(context) as u64;
         let longest = even.max(tuning::EASING_PER_VALIDATOR * context.network.size() as u64);
-        (self.standing_queue - tuning::CALM_INTERVAL)
-            .min(longest)
-            .max(self.pace.interval())
+
+        // Part of that queue is the work on the batch itself, which a longer interval adds to. In a backlog, only the rate matters.
+        let eased = if context.siblings.is_backlog(context.now) {
+            self.standing_queue
+        } else {
+            self.standing_queue / 2
+        };
+        let excess = self.standing_queue - tuning::CALM_INTERVAL;
+        eased.min(excess).min(longest).max(self.pace.interval())
     }
 
     /// Whether the next batch may repeat runs that are out for votes. That saves time on the network, and none in a queue.

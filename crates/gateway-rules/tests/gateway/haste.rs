@@ -56,6 +56,34 @@ fn a_pause_of_a_needed_validator_slows_no_later_payment() {
     assert!(slowest <= 220 + 25, "{slowest} ms");
 }
 
+#[test]
+fn a_pause_of_a_needed_validator_leaves_the_window_a_span_of_the_load() {
+    let mut world = wide_area();
+    world.cost_us = 50;
+    for step in 0..200 {
+        if step == 100 {
+            world.stall(2, 500);
+        }
+        world.submit(0, 1, pay(&world, 30 * step..30 * (step + 1), 1));
+        for _ in 0..10 {
+            world.run(1);
+            let window = world.gateways[0].load().1;
+            assert!(window >= 1_500, "{window}");
+        }
+    }
+}
+
+/// Of a round trip of 300 ms, 80 are a needed validator's queue, which does not grow.
+#[test]
+fn a_short_queue_costs_a_busy_sender_no_second_round_trip() {
+    let mut world = wide_area();
+    pay_beside_a_busy_sender(&mut world, 0..100);
+    (world.round_trips[2], world.standing) = (300, (2, 80));
+    pay_beside_a_busy_sender(&mut world, 100..300);
+    let slowest = pay_beside_a_busy_sender(&mut world, 300..400);
+    assert!(slowest <= 300 + 100, "{slowest} ms");
+}
+
 /// They are near, and begin to vote just ahead of the far honest ones. So every receipt holds votes that seem to have queued.
 #[test]
 fn liars_that_feign_a_queue_neither_hold_batches_back_nor_stop_repeats() {
