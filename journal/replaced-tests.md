@@ -1398,3 +1398,18 @@ A model that wrote none of `189a9d74` read its diff and ran its tests. The verdi
 | `long_account_information_is_given_once_more_than_a_third_have_shown_it` became `…is_not_fetched_from_all_because_of_one_near_validator` | Right, for the same reason. It is looser on time with no dark validator, the same with one, and stricter on whole answers. Neither test saw [Z692](bugs/Z692-a-busy-liar-made-every-turn-last.md). |
 
 Nobody else has checked this model's own change. For [Z690](bugs/Z690-a-stand-in-gives-the-all-clear.md), the devices that give an all-clear in both SDKs' tests and in the recorded cases now first sign a rival. They were empty folders, which is that bug. No assertion was lost.
+
+## Tenures
+
+A model that wrote none of `e9f4cdf5` or `b72f1fc9` read their diffs. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The tests of Z401 and Z463 are no longer expected to fail | As strict. Nothing else in them changed. |
+| Z462's test is played again after pruning | Stricter. The first play is unchanged. |
+| Z402's test waits for the twin to vote or be barred | Right: the old wait needed the bug. Stricter on the rival's answer, and a twin that votes still fails it. |
+| The scripted liars of `locks.rs` and `pockets.rs` refuse the question about tenures | As strict. Their false reports are the same. Without that refusal no recovery among four could end. |
+| The planted bug `a-recovery-logs-no-successors-position` gained a second edit | **Weaker.** It now shows only that one of two rules is needed. Its test passes without the logging of positions. |
+| New: a liar that hides an enrolment, in `one_honest_peer_bars…` | **Weaker than it looked.** Its answers lack the twin's tenure, so they do not count for a twin that has yet to hear of the enrolment. The test now also plays a liar whose answers do. |
+
+Nobody else has checked this model's own change. For [Z601](bugs/Z601-a-late-recovery-beside-doubters.md), the simulator's operators look again when a recovery begins in the calm. No seed or limit changed.

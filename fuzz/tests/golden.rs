@@ -280,7 +280,7 @@ fn records_keep_their_bytes() {
         Record::Late(lantern_protocol::Entry::from(receipt).into()),
         Record::StillMissing(LogIndex(7), LogIndex(9)),
         Record::Anchor(Mark::enrolling([7; 32])),
-        Record::Unanchored,
+        Record::Unanchored(lantern_protocol::time::WallTime(7)),
         Record::Asked(vec![(2, lantern_protocol::time::WallTime(7))]),
         Record::Overdue(7, 2),
         Record::Learnt(seal.unwrap().into()),

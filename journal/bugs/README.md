@@ -338,4 +338,11 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z692](Z692-a-busy-liar-made-every-turn-last.md) |  | One busy liar made questions about long accounts time out | Fixed |
 | [Z693](Z693-liars-took-turns-to-restart-an-audit.md) |  | Liars took turns to restart an audit, and so raised a false gap | Fixed |
 | [Z600](Z600-a-roll-call-just-after-joining.md) |  | A roll call just after joining ends in a panic | Fixed |
-| [Z601](Z601-a-late-recovery-beside-doubters.md) |  | A recovery that begins late leaves doubters waiting | Open |
+| [Z601](Z601-a-late-recovery-beside-doubters.md) |  | A recovery that begins late leaves doubters waiting | Fixed |
+| [Z602](Z602-a-pocketed-tenure-from-a-fast-clock.md) |  | A pocketed tenure from a fast clock shut a validator out | Fixed |
+| [Z603](Z603-a-fast-clocks-fence-hides-successors.md) |  | A fence from a fast clock hid later successors | Fixed |
+| [Z604](Z604-a-trusted-disk-told-nobody.md) |  | With `trust_disk`, an anchored validator voted before any peer knew of its anchor | Fixed |
+| [Z605](Z605-a-doubt-needed-too-few-tenures.md) |  | A doubt needed fewer tenures than reports | Fixed |
+| [Z606](Z606-an-old-disk-acknowledges-an-enrolment.md) |  | A peer on an old disk acknowledges an enrolment | Open |
+| [Z607](Z607-an-enrolment-during-an-upgrade.md) |  | An enrolment during an upgrade bars no older key file | Open |
+| [Z608](Z608-a-word-of-leaving-never-lapsed.md) |  | An old word of leaving undid a later enrolment | Fixed |

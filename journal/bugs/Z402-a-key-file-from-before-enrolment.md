@@ -23,14 +23,14 @@ A recovery or a doubt hears from `2f + 1`, so from an honest one of those, and w
 
 ## What no design closes
 
-These arguments are the author's, and await an independent reader. Take A, B, C and a liar L. In each case an unanchored process A′ sees just what it sees in a history where it must vote.
+The author argued three limits. A model that wrote none of the code judged them, so these verdicts are model-labelled. Take A, B, C, a liar L, and an unanchored process A′.
 
-1. **Peers on `8cf3c353`.** A enrols while C is dark and B is not yet upgraded. A rolling upgrade must pay, so A votes. B's build keeps nothing of that. Then A′ starts on an empty store, and hears from B, C and L, who hides what it knows.
-   In another history A never enrolled, L is honest, and A has lost its disk, so it must recover. The same holds after B's upgrade, until A next reaches it, which A tries every few seconds. Only to forbid enrolling during an upgrade would close this.
+1. **Peers on `8cf3c353`.** Not beyond design, since enrolling can wait for the upgrade. It is open as [Z607](Z607-an-enrolment-during-an-upgrade.md).
 2. **A word of leaving.** `lantern anchor leave --lost` must work from an old key file, with no database. If the anchored process still runs, but is cut off from its peers, they and A′ see what they would had it died with its database.
-   An exact copy of the store, taken between any `leave` and the recovery after it, holds the same word. A clock could date that word, so this last case is not shown to be impossible.
+   That stands, for as long as a validator may vote without reaching its peers. A copy of the store that holds an old word was mendable, and is [Z608](Z608-a-word-of-leaving-never-lapsed.md).
 3. **A start that is vouched for.** A snapshot of memory from before enrolment has no start, and asks nobody. It sees what a running validator with no anchor sees, which must vote at once.
    Nor does an ordinary restart ask, as after a false `lantern init`. It must pay beside `f` dark, so it hears from C and L, while only B and L heard of the enrolment.
+   That stands as a limit on any promise. It does not excuse never asking: a question would stop such a process whenever it reached B.
 
 ## Tests
 

@@ -1,17 +1,20 @@
 # Z601: A recovery that begins late leaves doubters waiting
 
-> 2027-01-08, `e9f4cdf5`. **Open.**
+> 2027-01-08, `e9f4cdf5`. **Fixed.**
 
 ## How it showed
 
-In seed 1061, with anchors and takeovers. Of four validators, 1 and 3 doubt their disks because their rows were emptied. Validator 2's takeover was undone, and it begins to recover only once the calm has begun.
-Three of four are then away, and no payment ends. No safety check fails. The seed passed before [tenures](../decisions/tenures.md), which change every schedule, and let peers hear of a standby sooner.
+In seed 1061, with anchors and takeovers. Of four validators, 1 and 3 doubt their disks because their rows were emptied, and 2's takeover was undone. No payment ended. No safety check failed.
 
-## Why it is open
+## The cause
 
-By its narration alone, this is the stated wait: a recovery that is only suspected gives doubters no excuse, so they need `lantern trust`. The simulator's operators seem not to count validator 2 as away, as in [Z463](Z463-a-split-roll-call.md).
-That has not been traced, and the remedy has not been tried on this seed.
+It was the simulator's. Its operators decided once, at 33,600 ms, whether to vouch. Validator 2 was then restarting, and looked sound. At 33,923 its peers' objections began its recovery.
+Each doubter then had two peers that could report, and needs three. That is [the stated wait](../../docs/operating.md#after-a-reboot), with or without [tenures](../decisions/tenures.md), and its remedy is `lantern trust`.
+
+## The fix
+
+The operators look again whenever another recovery begins in the calm. They vouch by the same rule as before, and the stage gets no more time. No rule of a validator changed.
 
 ## Tests
 
-`a_recovery_that_begins_late_leaves_no_doubter_waiting`, in `seeds.rs`, is expected to fail.
+`a_recovery_that_begins_late_leaves_no_doubter_waiting`, in `seeds.rs`.

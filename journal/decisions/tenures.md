@@ -25,6 +25,12 @@ The model has a counterexample for each.
 - **`2f + 1` answers are too few among `3f + 3`.** A reporter's recovery may share only liars with them. So a key that has had an anchor needs `n − f − 1`, which `f` dark peers still allow.
 - **A peer that recovers cannot be one of those.** The first draft counted it, since it keeps what it is told. But it may have forgotten that another peer lost its disk. Only the model found that.
 
+## What a review found
+
+Three faults let two processes vote, and were fixed: [Z603](../bugs/Z603-a-fast-clocks-fence-hides-successors.md), [Z605](../bugs/Z605-a-doubt-needed-too-few-tenures.md) and [Z608](../bugs/Z608-a-word-of-leaving-never-lapsed.md).
+So were [Z602](../bugs/Z602-a-pocketed-tenure-from-a-fast-clock.md) and [Z604](../bugs/Z604-a-trusted-disk-told-nobody.md). [Z606](../bugs/Z606-an-old-disk-acknowledges-an-enrolment.md) and [Z607](../bugs/Z607-an-enrolment-during-an-upgrade.md) are open.
+Each lay outside the model, which has no clocks, doubts, older builds or operators.
+
 ## What was run
 
 On `e9f4cdf5`, seeds 0 to 5,999 with anchors, reboots, lanes and takeovers passed, as did 4,613,000 to 4,614,999 with rosters, anchors and takeovers. On a draft, seeds 4234 and 4614555 hit the panic of [Z600](../bugs/Z600-a-roll-call-just-after-joining.md).

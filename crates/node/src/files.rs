@@ -9,10 +9,10 @@ use crate::{
     writer,
 };
 use lantern_net::{KeyFile, NetworkFolder};
-use lantern_protocol::Digest;
+use lantern_protocol::{Digest, time::WallTime};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Identity, PARKED_BYTES, Record};
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 /// How many good signatures are remembered: several seconds of the fullest load.
 const SIGNATURE_CACHE: usize = 1 << 20;
@@ -110,7 +110,9 @@ pub(crate) fn declare_old(config: &Config, store: &Store) -> Result<(), Error> {
 
 /// Makes the next start recover, and lets it do so with no anchor.
 pub(crate) fn declare_unanchored(config: &Config, store: &Store) -> Result<(), Error> {
-    declare(config, store, &[Record::Suspect, Record::Unanchored])
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let left = Record::Unanchored(WallTime(now.as_millis() as u64));
+    declare(config, store, &[Record::Suspect, left])
 }
 
 fn declare(config: &Config, store: &Store, records: &[Record]) -> Result<(), Error> {

@@ -54,6 +54,14 @@ impl Safety {
         }
     }
 
+    /// Its fence has fallen to this. One from a fast clock, which no honest peer took, would hide every successor until its time.
+    pub(crate) fn lower_own_fence(&mut self, fence: WallTime) {
+        if self.takeovers.asked.get(&self.me) > Some(&fence) {
+            self.takeovers.asked.insert(self.me, fence);
+            self.wal.append(Record::Asked(vec![(self.me, fence)]));
+        }
+    }
+
     /// An older build did not log the fences that it asked for. Its own fence is past each that it joined with.
     pub(crate) fn bound_unlogged_fences(&mut self) {
         if self.wal.is_anchored() && !self.takeovers.asked.contains_key(&self.me) {

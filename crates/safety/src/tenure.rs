@@ -7,10 +7,10 @@
 //!    is shown a greater one in its name.
 //! 2. It *tells* its peers. Each logs the tenure, and answers with all that it holds. An answer stops counting when its sender is
 //!    found to have begun another tenure, since that may be on an empty disk.
-//! 3. It joins on a fence only with answers from `2f + 1` peers whose disks it may rely on, as it would for their locks. If its key
+//! 3. It joins on a fence only with as many answers as it needs reports: `2f + 1` voters, or nearly all in a doubt. If its key
 //!    has ever had an anchor, it joins at all only with answers from `n - f - 1` that do not recover.
 //! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
-//!    operator's word that the key has left lifts that. The next tenure passes that word on, and joining uses it up.
+//!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
 //!
 //! # Why that is safe
 //!
@@ -21,8 +21,10 @@
 //!
 //! So every honest one of the `n - f - 1` knows of it whenever its disk is relied on. They share `f + 1` with any later recovery, which
 //! bars a key file from before enrolment. With a fence there are `2f + 1`, who share as many with a roll call (`takeover.rs`).
+//!
+//! The induction fails for a peer that answers from an old disk (bug Z606), and an older build counts as a liar (Z607).
 
-use crate::{Record, Safety, WallTime};
+use crate::{Record, Safety, WallTime, recovery::most_missing};
 use lantern_protocol::{
     Signed, ValidatorId, Verify,
     wire::{Phase, Tenure, Tenures},
@@ -41,8 +43,8 @@ pub(crate) struct Tenancy {
     is_undated: bool,
     /// The peers that hold ours, each with the phase in which it said so.
     told: BTreeMap<ValidatorId, Phase>,
-    /// Whether an operator has freed the key from its anchor since this log last joined.
-    pub has_left: bool,
+    /// When an operator freed the key from its anchor, unless this log has joined since.
+    pub left_at: Option<WallTime>,
 }
 
 impl Tenancy {
@@ -74,7 +76,8 @@ impl Safety {
 
     /// Whether its key is enrolled in an anchor that it runs without.
     pub fn is_barred(&self) -> bool {
-        self.greatest_tenure().is_anchored && !self.wal.is_anchored() && !self.tenancy.has_left
+        let has_left = self.tenancy.left_at >= Some(WallTime(self.greatest_tenure().attested));
+        !self.wal.is_anchored() && self.greatest_tenure().is_anchored && !has_left
     }
 
     /// Whether its last tenure no longer describes it.
@@ -93,7 +96,7 @@ impl Safety {
             let (fence, last) = (self.fence_to_request(), self.greatest_tenure());
             let is_anchored = self.wal.is_anchored();
             // A liar could keep one from a fast clock, and pass it off as a successor's later. A standby that reaches too few
-            // peers to tell signs one with no date, which any later process's outranks.
+            // peers to tell signs one with no date and no fence, which any later process's outranks.
             let may_sign = match now {
                 Some(now) => fence <= Some(now + self.max_skew()),
                 None => is_anchored && fence.is_some() && last.attested > 0,
@@ -102,15 +105,17 @@ impl Safety {
                 return None;
             }
             self.tenancy.is_undated = now.is_none();
+            let known_at = match is_anchored {
+                true => Some(now.unwrap_or_default()),
+                false => self.tenancy.left_at.min(now),
+            };
             let tenure = Tenure {
-                attested: match is_anchored || self.tenancy.has_left {
-                    true => now
-                        .unwrap_or_default()
-                        .0
-                        .max(last.attested.saturating_add(1)),
-                    false => last.attested,
+                attested: match known_at {
+                    Some(time) => time.0.max(last.attested.saturating_add(1)),
+                    None => last.attested,
                 },
                 since: match fence {
+                    Some(_) if now.is_none() => last.since.saturating_add(1),
                     Some(fence) => fence.0.max(last.since.saturating_add(1)),
                     None => self.takeovers.asked.get(&self.me)?.0,
                 },
@@ -137,6 +142,7 @@ impl Safety {
     pub fn wants_tenures_of(&self, peer: ValidatorId) -> bool {
         let phase = self.has_told(peer).then(|| self.tenancy.told[&peer]);
         match self.fence_to_request() {
+            Some(_) if self.has_reported_as_voter(peer) => phase != Some(Phase::Voting),
             Some(_) => !phase.is_some_and(|phase| self.may_rely_on(phase)),
             None => {
                 self.wal.is_anchored()
@@ -154,16 +160,29 @@ impl Safety {
     pub fn is_tenure_lodged(&self) -> bool {
         let told = &self.tenancy.told;
         let reliable = told.values().filter(|&&phase| self.may_rely_on(phase));
-        let has_heard = reliable.count() > 2 * self.network.faults();
-        // One that recovers would keep ours, but may have forgotten that another has lost it.
-        let keepers = told.values().filter(|&&phase| phase != Phase::Recovering);
-        let is_kept = keepers.count() + 1 >= self.network.quorum();
+        let voters = told.values().filter(|&&phase| phase == Phase::Voting);
+        let missing = self.network.size() - 1 - told.len();
+        let has_heard = voters.count() > 2 * self.network.faults()
+            || (reliable.count() > 2 * self.network.faults()
+                && missing <= most_missing(&self.network));
+        let is_kept = self.is_tenure_kept();
         !self.needs_tenure()
             && !self.tenancy.is_undated
             && match self.fence_to_request() {
                 Some(_) => has_heard && (is_kept || self.greatest_tenure().attested == 0),
                 None => is_kept || !self.wal.is_anchored(),
             }
+    }
+
+    /// The caller must not [count itself](Self::count_itself) without this. A word about the disk tells no peer of an anchor.
+    pub fn may_count_itself(&self) -> bool {
+        !self.is_barred() && (!self.wal.is_anchored() || self.is_tenure_kept())
+    }
+
+    fn is_tenure_kept(&self) -> bool {
+        // One that recovers would keep ours, but may have forgotten that another has lost it.
+        let keepers = (self.tenancy.told.values()).filter(|&&phase| phase != Phase::Recovering);
+        !self.needs_tenure() && keepers.count() + 1 >= self.network.quorum()
     }
 
     /// Takes the answer of `peer`, whose own tenure was `asked_under` when we asked. Returns whether that holds ours.
@@ -235,8 +254,10 @@ impl Safety {
         if !self.tenancy.known.is_empty() {
             self.wal.append(Record::Tenures(self.tenures().held));
         }
-        if self.tenancy.has_left && !self.wal.is_anchored() {
-            self.wal.append(Record::Unanchored);
+        if let Some(time) = self.tenancy.left_at
+            && !self.wal.is_anchored()
+        {
+            self.wal.append(Record::Unanchored(time));
         }
     }
 }

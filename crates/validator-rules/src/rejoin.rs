@@ -415,7 +415,7 @@ impl Rejoin {
                 // We may have forgotten the fences of our peers' successors. The positions that those have signed make up for that.
                 replica.log_cursors(follower.cursors());
             }
-            if has_asked_for(replica, TRUSTED_DISK_WAIT) && !replica.safety().is_barred() {
+            if has_asked_for(replica, TRUSTED_DISK_WAIT) && replica.safety().may_count_itself() {
                 replica.count_itself();
             }
         }

@@ -21,7 +21,7 @@ pub fn record_weight(record: &Record) -> u64 {
         Record::Recovery(_)
         | Record::Ballot(_)
         | Record::Anchor(_)
-        | Record::Unanchored
+        | Record::Unanchored(_)
         | Record::Asked(_)
         | Record::Tenures(_)
         | Record::Founded

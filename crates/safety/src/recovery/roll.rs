@@ -23,6 +23,11 @@ use super::words::Words;
 use lantern_protocol::{Network, ValidatorId};
 use std::collections::BTreeSet;
 
+/// `m`.
+pub(crate) fn most_missing(network: &Network) -> usize {
+    network.faults().saturating_sub(1) / 2
+}
+
 /// The peers that have answered for one fence.
 #[derive(Debug, Default)]
 pub(super) struct Roll {
@@ -70,6 +75,10 @@ impl Roll {
         self.reported.len()
     }
 
+    pub fn has_voter(&self, peer: ValidatorId) -> bool {
+        self.voters.contains(&peer)
+    }
+
     pub fn clear_restart(&self, network: &Network) -> Option<Clearance> {
         (self.reported.len() + 1 >= network.quorum()).then_some(Clearance::BY_OWN_DISK)
     }
@@ -81,7 +90,7 @@ impl Roll {
     pub fn clear_doubt(&self, network: &Network) -> Option<Clearance> {
         let present = self.voters.len() + self.words.most_at_once(&self.voters);
         let missing = network.size() - 1 - present;
-        let may_be_missing = network.faults().saturating_sub(1) / 2;
+        let may_be_missing = most_missing(network);
         let is_enough = self.reported.len() > 2 * network.faults() && missing <= may_be_missing;
         (self.clear_recovery(network)).or(is_enough.then_some(Clearance::BY_PEERS))
     }

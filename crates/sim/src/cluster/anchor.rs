@@ -5,7 +5,7 @@ use super::{
     Action, Cluster, Party,
     host::{Load, Loaded, Task},
 };
-use lantern_protocol::{Digest, Millis, ValidatorId};
+use lantern_protocol::{Digest, Millis, ValidatorId, time::WallTime};
 use lantern_validator_rules::{
     Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
@@ -80,6 +80,7 @@ impl Cluster {
         }
         let mark = Mark::enrolling(self.dice.bytes());
         let host = self.host_mut(validator);
+        host.shuns_anchor = false;
         host.disk.append(&Record::Anchor(mark));
         let end = host.disk.end();
         host.disk.sync(end);
@@ -114,8 +115,9 @@ impl Cluster {
     pub fn leave_anchor(&mut self, validator: Party) {
         self.roll_back(validator, self.disk(validator).clone(), true);
         self.forget_anchor(validator);
+        let now = WallTime(self.time(validator).wall);
         let disk = &mut self.host_mut(validator).disk;
-        disk.append(&Record::Unanchored);
+        disk.append(&Record::Unanchored(now));
         disk.sync(disk.end());
     }
 

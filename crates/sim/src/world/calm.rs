@@ -34,6 +34,8 @@ pub struct Calm {
     stage: Stage,
     since: Millis,
     longest: Millis,
+    /// How many were recovering at the last beat.
+    recovering: usize,
 }
 
 impl Calm {
@@ -56,6 +58,12 @@ impl Calm {
     ) {
         if matches!(self.stage, Stage::Checkpoint(_)) && scene.happens(300) {
             wallets.pay_some(scene, gateways);
+        }
+
+        // A replaced process may hear of its successor only after the operators have looked. They look again, and get no more time.
+        let before = std::mem::replace(&mut self.recovering, recovering(scene));
+        if self.recovering > before && !matches!(self.stage, Stage::Storm | Stage::Anchoring) {
+            vouch_if_stuck(scene, self.stage == Stage::Truce);
         }
 
         // Liars may draw several turns in a row, so a checkpoint gets longer.
@@ -184,27 +192,8 @@ impl Calm {
                 .skew(party, scene.dice.within(0..=widest_skew / 2).cast_signed());
         }
 
-        let recovering = recovering(scene);
-        let faults = scene.cluster.founding.network.faults();
-        let doubting = doubting(scene);
-        let away = recovering + usize::from(!doubting.is_empty());
-        let needs_truce = away > 0 && away + scene.plan.faulty.len() > faults;
-        let forgetful_faulty =
-            (scene.plan.faulty.values()).filter(|role| !matches!(role, Role::Liar(_)));
-        let unhelpful = recovering + forgetful_faulty.count();
-
-        // Doubters count each other only if nearly everyone answers.
-        let missing = match needs_truce {
-            true => unhelpful,
-            false => recovering + scene.plan.faulty.len(),
-        };
-        let voters = scene.cluster.founding.network.size() - missing - doubting.len();
-        let is_deadlocked = voters <= 2 * faults && missing > faults.saturating_sub(1) / 2;
-        if unhelpful >= faults || is_deadlocked {
-            doubting
-                .into_iter()
-                .for_each(|id| scene.cluster.vouch_for_disk(id));
-        }
+        let needs_truce = needs_truce(scene);
+        vouch_if_stuck(scene, needs_truce);
         for (&validator, role) in &scene.plan.faulty {
             if let Role::Liar(kind) = role
                 && (needs_truce || self.stage == Stage::Truce)
@@ -220,6 +209,34 @@ impl Calm {
             (false, true) => Stage::Islands,
             (false, false) => Stage::Whole,
         }
+    }
+}
+
+fn needs_truce(scene: &Scene) -> bool {
+    let away = recovering(scene) + usize::from(!doubting(scene).is_empty());
+    away > 0 && away + scene.plan.faulty.len() > scene.cluster.founding.network.faults()
+}
+
+/// Operators vouch for the doubters' disks, but only if too few peers can answer those.
+fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
+    let recovering = recovering(scene);
+    let faults = scene.cluster.founding.network.faults();
+    let doubting = doubting(scene);
+    let forgetful_faulty =
+        (scene.plan.faulty.values()).filter(|role| !matches!(role, Role::Liar(_)));
+    let unhelpful = recovering + forgetful_faulty.count();
+
+    // Doubters count each other only if nearly everyone answers.
+    let missing = match is_truce {
+        true => unhelpful,
+        false => recovering + scene.plan.faulty.len(),
+    };
+    let voters = scene.cluster.founding.network.size() - missing - doubting.len();
+    let is_deadlocked = voters <= 2 * faults && missing > faults.saturating_sub(1) / 2;
+    if unhelpful >= faults || is_deadlocked {
+        doubting
+            .into_iter()
+            .for_each(|id| scene.cluster.vouch_for_disk(id));
     }
 }
 

@@ -386,3 +386,56 @@ fn a_declared_recovery_ends_a_split_roll_call() {
     joins(&mut cluster, 0);
     assert!(votes_for(&mut cluster, 0, SHOP));
 }
+
+/// Bug Z603. The sleeper once began a recovery on a clock that was an hour fast, while too few peers could tell it so.
+#[test]
+fn a_fence_from_a_fast_clock_hides_no_later_successor() {
+    let mut cluster = anchored();
+    cluster.replace_machine(0, 3_600_000);
+    cluster.cut(0, LIAR);
+    cluster.start(0);
+    cluster.run(30_000);
+    cluster.skew(0, 0);
+    cluster.heal();
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+
+    let sleeper = Sleeper::new(&mut cluster);
+    (1..4).for_each(|peer| tenures::lose_answers(&mut cluster, peer, 1));
+    let standby = cluster.add_twin(0);
+    cluster.replace_machine(standby, 0);
+    cluster.start(standby);
+    joins(&mut cluster, standby);
+    cluster.run(100);
+    cluster.divert(cluster.client(), standby);
+    cluster.isolate(standby);
+    pocket_alices(&mut cluster);
+    sleeper.wakes(&mut cluster, standby, &[2, LIAR]);
+    refuses_the_rival(&mut cluster, 10_000);
+}
+
+/// A standby reaches only the liar, which passes its tenure on once the takeover has been undone.
+#[test]
+fn a_dead_standbys_tenure_costs_one_recovery_and_no_more() {
+    let mut cluster = anchored();
+    let sleeper = Sleeper::new(&mut cluster);
+    let standby = cluster.add_twin(0);
+    cluster.wipe(standby);
+    (1..3).for_each(|peer| cluster.cut(standby, peer));
+    cluster.start(standby);
+    cluster.run(30_000);
+    sleeper.wakes(&mut cluster, standby, &[1, 2]);
+    cluster.run(2_000);
+    bob_pays(&mut cluster, HONEST);
+
+    cluster.heal();
+    for validator in [1, 0] {
+        reboot(&mut cluster, validator);
+        cluster.run(30_000);
+    }
+    assert_eq!(cluster.count(0, Event::Recovering), 1);
+    cluster.crash(LIAR);
+    reboot(&mut cluster, 0);
+    assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
+    bob_pays(&mut cluster, HONEST);
+}

@@ -6,15 +6,16 @@ use super::{
 };
 use lantern_protocol::{
     Signed,
-    wire::{Reply, Tenure},
+    wire::{Reply, RequestError, Tenure},
 };
 use lantern_sim::Party;
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
+use std::sync::{Arc, OnceLock};
 
-/// Changes the tenures in each of its answers.
+/// Changes each of its answers about tenures.
 struct Editor {
     honest: Box<dyn Machine>,
-    edit: fn(&mut Vec<Signed<Tenure>>),
+    edit: Box<dyn FnMut(&mut Reply) + Send>,
 }
 
 impl Machine for Editor {
@@ -25,9 +26,9 @@ impl Machine for Editor {
     fn poll(&mut self) -> Option<Effect> {
         let mut effect = self.honest.poll()?;
         if let Effect::Reply(_, frame) = &mut effect
-            && let Reply::Tenures(tenures) = &mut frame.reply
+            && let Reply::Tenures(_) = frame.reply
         {
-            (self.edit)(&mut tenures.held);
+            (self.edit)(&mut frame.reply);
         }
         Some(effect)
     }
@@ -37,8 +38,42 @@ impl Machine for Editor {
     }
 }
 
-fn edit_tenures(cluster: &mut Cluster, liar: ValidatorId, edit: fn(&mut Vec<Signed<Tenure>>)) {
-    cluster.wrap(liar, |honest| Box::new(Editor { honest, edit }));
+fn edit_answers(
+    cluster: &mut Cluster,
+    peer: ValidatorId,
+    edit: impl FnMut(&mut Reply) + Send + 'static,
+) {
+    let edit = Box::new(edit);
+    cluster.wrap(peer, |honest| Box::new(Editor { honest, edit }));
+}
+
+fn edit_tenures(
+    cluster: &mut Cluster,
+    liar: ValidatorId,
+    edit: impl Fn(&mut Vec<Signed<Tenure>>) + Send + 'static,
+) {
+    edit_answers(cluster, liar, move |reply| {
+        if let Reply::Tenures(tenures) = reply {
+            edit(&mut tenures.held);
+        }
+    });
+}
+
+/// Unlike a liar that only hides an enrolment, this one's answers count for a process with no anchor.
+fn pass_for_older(cluster: &mut Cluster, peer: ValidatorId) {
+    edit_answers(cluster, peer, |reply| {
+        *reply = Reply::Rejected(RequestError::NotKept)
+    });
+}
+
+/// The next `count` answers of an honest `peer` about tenures say nothing, as if they had been lost.
+pub(super) fn lose_answers(cluster: &mut Cluster, peer: ValidatorId, mut count: u32) {
+    edit_answers(cluster, peer, move |reply| {
+        if count > 0 {
+            count -= 1;
+            *reply = Reply::Rejected(RequestError::Busy);
+        }
+    });
 }
 
 pub(super) fn hide_enrolment(cluster: &mut Cluster, liar: ValidatorId) {
@@ -65,11 +100,16 @@ fn is_barred(cluster: &mut Cluster, twin: Party) {
 /// Bug Z402. Only validator 1 and the liar hear of the enrolment.
 #[test]
 fn one_honest_peer_bars_a_key_file_from_before_enrolment() {
+    one_honest_peer_bars_it(hide_enrolment);
+    one_honest_peer_bars_it(pass_for_older);
+}
+
+fn one_honest_peer_bars_it(lie: fn(&mut Cluster, ValidatorId)) {
     let mut cluster = honest_cluster();
     cluster.cut(0, 2);
     cluster.anchor(0);
     joins(&mut cluster, 0);
-    hide_enrolment(&mut cluster, LIAR);
+    lie(&mut cluster, LIAR);
     let twin = old_key_on_an_empty_store(&mut cluster);
     is_barred(&mut cluster, twin);
 
@@ -148,4 +188,159 @@ fn a_forged_enrolment_bars_nobody() {
     cluster.crash(LIAR);
     cluster.start(LIAR);
     joins(&mut cluster, 0);
+}
+
+/// Bug Z602. A machine whose clock is an hour fast reaches only the liar, and is replaced.
+#[test]
+fn a_pocketed_tenure_from_a_fast_clock_makes_no_honest_peer_object() {
+    let mut cluster = anchored();
+    cluster.replace_machine(0, 3_600_000);
+    start_beside_the_liar(&mut cluster, 0);
+    let pocket = Arc::new(OnceLock::new());
+    let kept = pocket.clone();
+    edit_tenures(&mut cluster, LIAR, move |held| {
+        let first = kept.get_or_init(|| held[0].clone());
+        held.retain(|it| it != first);
+    });
+    cluster.replace_machine(0, 0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+
+    let pocketed = pocket.get().expect("the liar was asked").clone();
+    edit_tenures(&mut cluster, LIAR, move |held| held[0] = pocketed.clone());
+    cluster.wipe(1);
+    start_beside_the_liar(&mut cluster, 1);
+    joins(&mut cluster, 1);
+
+    cluster.crash(LIAR);
+    reboot(&mut cluster, 0);
+    assert!(
+        cluster.run_until(60_000, |it| it.is_voting(0)),
+        "it is shut out"
+    );
+    bob_pays(&mut cluster, HONEST);
+}
+
+fn start_beside_the_liar(cluster: &mut Cluster, validator: ValidatorId) {
+    cluster.isolate(validator);
+    cluster.mend(validator, LIAR);
+    cluster.start(validator);
+    cluster.run(30_000);
+    cluster.heal();
+}
+
+/// Bug Z604.
+#[test]
+fn a_trusted_disk_votes_with_an_anchor_only_once_peers_know_of_that() {
+    let mut cluster = honest_cluster();
+    cluster.crash(0);
+    cluster.crash(LIAR);
+    cluster.trust_disk(0);
+    cluster.anchor(0);
+    cluster.set_anchor_row(0, lantern_validator_rules::anchor::Row::Empty);
+    (1..3).for_each(|peer| lose_answers(&mut cluster, peer, u32::MAX));
+    reboot(&mut cluster, 0);
+    assert!(
+        !cluster.run_until(40_000, |it| it.is_voting(0)),
+        "no peer would bar an old key file"
+    );
+
+    for peer in 1..3 {
+        cluster.crash(peer);
+        cluster.start(peer);
+    }
+    joins(&mut cluster, 0);
+}
+
+fn seven_with_no_anchors() -> Cluster {
+    let mut cluster = Cluster::new(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
+    cluster.run(10_000);
+    cluster
+}
+
+#[track_caller]
+fn at_most_one_votes(cluster: &mut Cluster, twin: Party) {
+    cluster.start(twin);
+    let both_vote = cluster.run_until(40_000, |it| it.is_voting(0) && it.is_voting(twin));
+    assert!(!both_vote, "two processes vote");
+}
+
+/// Bug Z605. Of seven, 5 and 6 lie, and only 1 and 2 hear of the enrolment. Then 1's disk goes back.
+#[test]
+fn a_doubter_that_counts_doubters_needs_the_tenures_of_nearly_all() {
+    let mut cluster = seven_with_no_anchors();
+    cluster.isolate(1);
+    cluster.mend(0, 1);
+    let [ours, theirs] = [0, 1].map(|id| cluster.disk(id).clone());
+    (3..5).for_each(|peer| cluster.cut(0, peer));
+    cluster.anchor(0);
+    joins(&mut cluster, 0);
+    cluster.isolate(0);
+
+    (5..7).for_each(|liar| pass_for_older(&mut cluster, liar));
+    lose_answers(&mut cluster, 2, u32::MAX);
+    cluster.roll_back_in_silence(1, theirs);
+    reboot(&mut cluster, 1);
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    cluster.roll_back(twin, ours, false);
+    cluster.reboot(twin);
+    at_most_one_votes(&mut cluster, twin);
+}
+
+/// Bug Z606. Of seven, 5 and 6 lie. Validator 1 answers and loses its disk, and 2 has forgotten that when it answers.
+#[test]
+#[should_panic(expected = "two processes vote")]
+fn an_old_disk_hides_no_lost_one_from_an_enrolment() {
+    let mut cluster = seven_with_no_anchors();
+    let backup = cluster.disk(2).clone();
+    (2..5).for_each(|peer| cluster.cut(0, peer));
+    cluster.anchor(0);
+    cluster.run(3_000);
+    cluster.isolate(0);
+
+    (5..7).for_each(|liar| pass_for_older(&mut cluster, liar));
+    cluster.wipe(1);
+    cluster.start(1);
+    joins(&mut cluster, 1);
+    cluster.roll_back_in_silence(2, backup);
+    cluster.isolate(2);
+    cluster.mend(0, 2);
+    reboot(&mut cluster, 2);
+    cluster.run(20_000);
+
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    cluster.cut(twin, 2);
+    at_most_one_votes(&mut cluster, twin);
+}
+
+/// Bug Z607. Validator 1 answers as a build from before tenures does.
+#[test]
+#[should_panic(expected = "two processes vote")]
+fn an_enrolment_during_an_upgrade_bars_an_old_key_file() {
+    let mut cluster = honest_cluster();
+    pass_for_older(&mut cluster, 1);
+    cluster.cut(0, 2);
+    cluster.anchor(0);
+    cluster.run(10_000);
+    pass_for_older(&mut cluster, LIAR);
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    at_most_one_votes(&mut cluster, twin);
+}
+
+/// Bug Z608. Nobody lies, and every peer knows of the second enrolment.
+#[test]
+fn a_word_of_leaving_does_not_undo_a_later_enrolment() {
+    let mut cluster = anchored();
+    cluster.leave_anchor(0);
+    let backup = cluster.disk(0).clone();
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    cluster.anchor(0);
+    joins(&mut cluster, 0);
+
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    cluster.roll_back(twin, backup, false);
+    cluster.reboot(twin);
+    at_most_one_votes(&mut cluster, twin);
 }
