@@ -263,6 +263,7 @@ pub fn requests() -> Vec<Request> {
         Request::Coverage,
         Request::ShortKey,
         Request::Shorten(receipt().into()),
+        Request::MayWait(80),
         Request::Payments {
             accounts: vec![query().account],
             from: START,

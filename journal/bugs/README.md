@@ -320,14 +320,14 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z431](Z431-a-slow-opening-is-followed-by-another.md) |  | An opening that settled late was followed by another | Fixed |
 | [Z580](Z580-a-replay-moves-a-link.md) |  | A replayed datagram moved a link to another port | Fixed |
 | [Z581](Z581-a-push-left-no-proof.md) |  | A push moved a cursor, and left no proof of an old disk | Fixed |
-| [Z582](Z582-compact-votes-expand-for-free.md) |  | Compact votes expand 246-fold, and nobody is charged | Open |
-| [Z583](Z583-a-lost-vouch-loses-its-certificate.md) |  | A lost vouch loses its certificate too | Open |
+| [Z582](Z582-compact-votes-expand-for-free.md) |  | Compact votes expand 246-fold, and nobody is charged | Fixed |
+| [Z583](Z583-a-lost-vouch-loses-its-certificate.md) |  | A lost vouch loses its certificate too | Fixed |
 | [Z584](Z584-a-late-miss-lost-a-vote.md) |  | A validator that was late to say `NotKept` was never sent the batch again | Fixed |
 | [Z585](Z585-a-push-ended-the-rest.md) |  | Each push made a validator search that feed again | Fixed |
 | [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Open |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
-| [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Open |
+| [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Fixed |
 | [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |
 | [Z461](Z461-bonds-put-by.md) |  | Bonds that liars put by can block rosters for ever | Fixed |
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |

@@ -9,8 +9,8 @@ It found no way to a vote on an unchecked signature, a false certificate or a pa
 |---|---|---|
 | [Z580](../bugs/Z580-a-replay-moves-a-link.md) | A replayed datagram moved a link to another port | Fixed |
 | [Z581](../bugs/Z581-a-push-left-no-proof.md) | A push moved a cursor, and left no proof of an old disk | Fixed |
-| [Z582](../bugs/Z582-compact-votes-expand-for-free.md) | Compact votes expand 246-fold, and nobody is charged | Open |
-| [Z583](../bugs/Z583-a-lost-vouch-loses-its-certificate.md) | A lost vouch loses its certificate too | Open |
+| [Z582](../bugs/Z582-compact-votes-expand-for-free.md) | Compact votes expand 246-fold, and nobody is charged | Fixed |
+| [Z583](../bugs/Z583-a-lost-vouch-loses-its-certificate.md) | A lost vouch loses its certificate too | Fixed |
 | [Z584](../bugs/Z584-a-late-miss-lost-a-vote.md) | A validator that was late to say `NotKept` was never sent the batch again | Fixed |
 | [Z585](../bugs/Z585-a-push-ended-the-rest.md) | Each push made a validator search that feed again | Fixed |
 

@@ -23,6 +23,17 @@ const COVERAGE: u64 = 1 << 63;
 /// About what a name saves.
 const BYTES_SAVED: usize = 28;
 
+/// How many abridged certificates are kept: several round trips' worth.
+const KEPT_CERTIFICATES: usize = 64;
+
+/// A certificate that was sent without the votes of its vouch.
+struct Abridged {
+    id: u64,
+    certificate: Certificate,
+    /// Who was sent it so, and has not been sent it again.
+    to: Vec<ValidatorId>,
+}
+
 /// Makes a gateway's requests compact.
 pub struct Packer {
     links: Links,
@@ -32,6 +43,7 @@ pub struct Packer {
     sweeps_id: u64,
     batchs_id: u64,
     sent: Sent,
+    abridged: VecDeque<Abridged>,
     seed: u64,
     outbox: VecDeque<(Vec<ValidatorId>, RequestFrame)>,
     misses: u64,
@@ -60,6 +72,7 @@ impl Packer {
             sweeps_id: COVERAGE,
             batchs_id: 0,
             sent: Sent::new(hasher),
+            abridged: VecDeque::new(),
             seed,
             outbox: VecDeque::new(),
             misses: 0,
@@ -134,7 +147,10 @@ impl Packer {
                 self.sweep.hear(now, from, reply, &mut self.known)
             }
             (id, _) if id > COVERAGE => {}
-            (id, Reply::Rejected(RequestError::NotKept)) => return !self.send_again(now, from, id),
+            (id, Reply::Rejected(RequestError::NotKept)) => {
+                // A batch and its last certificate have one id, so either may be meant.
+                return !(self.send_again(now, from, id) | self.certify_again(from, id));
+            }
             _ => return true,
         }
         false
@@ -239,7 +255,13 @@ impl Packer {
             let has_vouch = |to: &mut ValidatorId| {
                 vouched.binary_search(to).is_ok() && self.links.has(now, *to, serial)
             };
-            let vouched = to.extract_if(.., has_vouch).collect();
+            let vouched: Vec<_> = to.extract_if(.., has_vouch).collect();
+            self.abridged.truncate(KEPT_CERTIFICATES - 1);
+            self.abridged.push_front(Abridged {
+                id,
+                certificate: certificate.clone(),
+                to: vouched.clone(),
+            });
             self.push_votes(vouched, id, head.clone(), votes, &vouch);
         }
         self.push_votes(to, id, head, votes, &[]);
@@ -262,6 +284,19 @@ impl Packer {
         }
         self.misses += 1;
         self.push(vec![validator], id, || request);
+        true
+    }
+
+    /// Sends `validator` the certificate with this `id` once more, whole, since it may have lost the vouch. Returns whether it did.
+    fn certify_again(&mut self, validator: ValidatorId, id: u64) -> bool {
+        let is_meant = |it: &&mut Abridged| it.id == id && it.to.contains(&validator);
+        let Some(abridged) = self.abridged.iter_mut().find(is_meant) else {
+            return false;
+        };
+        abridged.to.retain(|&to| to != validator);
+        let Certificate { header, votes } = abridged.certificate.clone();
+        let head = encode(&(kind::CERTIFY, header));
+        self.push_votes(vec![validator], id, head, &votes, &[]);
         true
     }
 

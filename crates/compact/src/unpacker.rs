@@ -1,7 +1,7 @@
 //! A validator's end of one gateway's connection.
 //!
-//! Frames pass through it in order, which is quick. Votes come out plain. A batch comes out with all that it refers to,
-//! so that any thread can expand it later, in any order, or not at all.
+//! Frames pass through it in order, which is quick. Votes come out sharing their shortfalls, and a batch with all that it refers to.
+//! So nothing grows here, and any thread can expand it later, in any order, or not at all.
 
 use crate::{Directory, batches::Packed, kind, votes, window::Window};
 use borsh::BorshDeserialize;
@@ -18,11 +18,17 @@ const KEPT_VOUCH_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub struct Unpacker(Window<(Arc<Packed>, Vec<Vote>)>);
 
-/// A frame. As bytes it is always a plain one, but of a compact batch only the start: its id, its kind and its header.
+/// A frame. As bytes it is always a plain one, but of a compact request only the start: its id, its kind and any header.
 pub struct Arrived {
     bytes: Vec<u8>,
+    rest: Option<Rest>,
+}
+
+enum Rest {
     /// A compact batch, and those that came before it.
-    packed: Option<(Arc<Packed>, Vec<Arc<Packed>>)>,
+    Batch(Arc<Packed>, Vec<Arc<Packed>>),
+    /// A request's id, and the votes of a vouch or, with a header, of a certificate.
+    Votes(u64, Option<Header>, Vec<Vote>),
 }
 
 impl Unpacker {
@@ -38,8 +44,7 @@ impl Unpacker {
         let arrived = match kind {
             _ if length as usize != rest.len() + 1 => Err(Invalid::Encoding.into()),
             kind::VOTE => self.receive_batch(id, frame, start),
-            _ => (self.read_votes(id, kind, rest))
-                .map(|request| encode(&RequestFrame { id, request }).into()),
+            _ => self.receive_votes(id, kind, rest),
         };
         arrived.map_err(|error| (id, error))
     }
@@ -56,17 +61,25 @@ impl Unpacker {
         self.0.push(packed.serial, leaves as usize, kept, |_, _| {});
         Ok(Arrived {
             bytes: encode(&(id, kind::VOTE, packed.header)),
-            packed: Some((packed, earlier)),
+            rest: Some(Rest::Batch(packed, earlier)),
         })
     }
 
-    fn read_votes(&mut self, id: u64, kind: u8, mut bytes: &[u8]) -> Result<Request, RequestError> {
+    fn receive_votes(
+        &mut self,
+        id: u64,
+        kind: u8,
+        mut bytes: &[u8],
+    ) -> Result<Arrived, RequestError> {
         match kind {
             kind::CERTIFY => {
                 let header = Header::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)?;
                 let kept = self.0.find(|(batch, _)| batch.header == header);
                 let votes = votes::read(bytes, kept.map_or(&[], |(_, (_, vouch))| vouch))?;
-                Ok(Request::Certify(Certificate { header, votes }))
+                Ok(Arrived {
+                    bytes: encode(&(id, kind, header)),
+                    rest: Some(Rest::Votes(id, Some(header), votes)),
+                })
             }
             kind::VOUCH => {
                 let votes = votes::read(bytes, &[])?;
@@ -76,7 +89,10 @@ impl Unpacker {
                 {
                     vouch.clone_from(&votes);
                 }
-                Ok(Request::Vouch(votes))
+                Ok(Arrived {
+                    bytes: encode(&(id, kind)),
+                    rest: Some(Rest::Votes(id, None, votes)),
+                })
             }
             _ => Err(Invalid::Encoding.into()),
         }
@@ -84,32 +100,42 @@ impl Unpacker {
 }
 
 pub(crate) fn is_worth_keeping(vouch: &[Vote]) -> bool {
-    borsh::object_length(vouch).is_ok_and(|bytes| bytes <= KEPT_VOUCH_BYTES)
+    votes::plain_bytes(vouch) <= KEPT_VOUCH_BYTES
 }
 
 impl Arrived {
     /// About how long it would be if it had come plain. Memory and time are charged by this.
     pub fn weight(&self) -> usize {
-        let leaves = (self.packed.as_ref()).map_or(0, |(batch, _)| batch.header.leaves as usize);
-        self.bytes.len() + leaves * size_of::<SignedTransfer>()
+        let rest = match &self.rest {
+            None => 0,
+            Some(Rest::Batch(batch, _)) => {
+                batch.header.leaves as usize * size_of::<SignedTransfer>()
+            }
+            Some(Rest::Votes(.., votes)) => votes::plain_bytes(votes),
+        };
+        self.bytes.len() + rest
     }
 
     /// Decodes it as a request. [`RequestError::NotKept`] means that it refers to something that this validator lacks.
     pub fn request(&self, directory: &Directory) -> Result<RequestFrame, RequestError> {
-        let Some((batch, earlier)) = &self.packed else {
-            return Ok(decode(&self.bytes)?);
+        let (id, request) = match self.rest {
+            None => return Ok(decode(&self.bytes)?),
+            Some(Rest::Batch(ref batch, ref earlier)) => {
+                (batch.id, Request::Vote(batch.expand(directory, earlier)?))
+            }
+            Some(Rest::Votes(id, None, ref votes)) => (id, Request::Vouch(votes.clone())),
+            Some(Rest::Votes(id, Some(header), ref votes)) => {
+                let votes = votes.clone();
+                (id, Request::Certify(Certificate { header, votes }))
+            }
         };
-        Ok(RequestFrame {
-            id: batch.id,
-            request: Request::Vote(batch.expand(directory, earlier)?),
-        })
+        Ok(RequestFrame { id, request })
     }
 }
 
 impl From<Vec<u8>> for Arrived {
     fn from(bytes: Vec<u8>) -> Self {
-        let packed = None;
-        Self { bytes, packed }
+        Self { bytes, rest: None }
     }
 }
 

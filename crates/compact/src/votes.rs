@@ -19,6 +19,15 @@ const AS_VOUCHED: u32 = 3;
 /// What a plain vote takes, apart from its shortfalls.
 const VOTE_BYTES: usize = 70;
 
+/// What a plain list of `votes` takes.
+pub fn plain_bytes(votes: &[Vote]) -> usize {
+    size_of::<u32>() + votes.iter().map(plain_vote_bytes).sum::<usize>()
+}
+
+fn plain_vote_bytes(vote: &Vote) -> usize {
+    VOTE_BYTES + size_of_val(&*vote.shortfalls)
+}
+
 /// Whether `votes` can be written. An honest gateway's always can.
 pub fn are_in_order(votes: &[Vote]) -> bool {
     votes.is_sorted_by(|a, b| a.voter < b.voter)
@@ -74,7 +83,7 @@ pub fn read(mut bytes: &[u8], vouch: &[Vote]) -> Result<Vec<Vote>, RequestError>
                 signature: Signature(read_array(bytes)?),
             },
         };
-        let plain = VOTE_BYTES + size_of_val(&*vote.shortfalls);
+        let plain = plain_vote_bytes(&vote);
         room = room.checked_sub(plain).ok_or(Invalid::Size)?;
         votes.push(vote);
     }

@@ -429,7 +429,6 @@ fn a_certificate_repeats_neither_shortfalls_nor_its_vouch() {
 
 /// Bug Z582.
 #[test]
-#[should_panic(expected = "times as long")]
 fn a_vouch_for_no_batch_is_not_expanded_a_hundredfold() {
     // One vote with 8,000 shortfalls, and 249 that have the same.
     let mut bytes = vec![22, 1];
@@ -442,14 +441,27 @@ fn a_vouch_for_no_batch_is_not_expanded_a_hundredfold() {
     let request = Request::Compact(bytes);
     let frame = encode(&RequestFrame { id: 1, request });
 
-    let arrived = Unpacker::default().receive(frame.clone());
-    let growth = arrived.map_or(0, |plain| plain.len()) / frame.len();
+    let arrived = Unpacker::default().receive(frame.clone()).unwrap();
+    let growth = arrived.len() / frame.len();
     assert!(growth < 100, "it became {growth} times as long");
+
+    let plain = arrived.request(&Directory::default()).unwrap();
+    assert_eq!(
+        arrived.weight(),
+        encode(&plain).len(),
+        "it is charged in full"
+    );
+    let Request::Vouch(votes) = plain.request else {
+        panic!("it is no vouch");
+    };
+    assert!(std::sync::Arc::ptr_eq(
+        &votes[0].shortfalls,
+        &votes[249].shortfalls
+    ));
 }
 
 /// Bug Z583.
 #[test]
-#[should_panic(expected = "the certificate never arrived")]
 fn a_certificate_arrives_though_its_vouch_was_lost() {
     let mut world = World::new();
     let run = world.run(1);

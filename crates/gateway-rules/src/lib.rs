@@ -38,6 +38,7 @@ mod submit;
 mod tally;
 mod tuning;
 mod verdict;
+mod vouching;
 
 pub use clients::Checking;
 pub use cursor::Cursor;

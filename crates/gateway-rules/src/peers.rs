@@ -165,6 +165,24 @@ impl Peers {
         wait.unwrap_or_default()
     }
 
+    /// Notes that its latest vote had leave to wait for a vouch, which `took` so long. That wait was no queue.
+    pub fn excuse(&mut self, validator: ValidatorId, took: Duration) {
+        if let Some((_, wait)) = &mut self.peers[usize::from(validator)].waited {
+            *wait = *wait - took;
+        }
+    }
+
+    /// Those whose votes have lately made receipts, and refused little, each with its least round trip.
+    pub fn helpers(&self, now: Instant) -> Vec<(ValidatorId, Duration)> {
+        let helps = |peer: &Peer| {
+            !peer.down && peer.was_useful && peer.helped.is_some_and(|at| now < at + tuning::PROMPT)
+        };
+        ((0..).zip(&self.peers))
+            .filter(|(_, peer)| helps(peer))
+            .filter_map(|(id, peer)| Some((id, peer.least_round_trip?)))
+            .collect()
+    }
+
     /// Notes that it is being sent the batch that was `issued` then once more. As in Karn's algorithm, its vote
     /// on that batch then says nothing of the network's delay.
     pub fn resent(&mut self, validator: ValidatorId, issued: WallTime) {

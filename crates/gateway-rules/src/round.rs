@@ -20,6 +20,7 @@ use super::{
     tally::Tally,
     tuning::{flow::LONGEST_SPAN, round as tuning},
     verdict::Verdict,
+    vouching::Vouching,
 };
 use lantern_protocol::{
     Certificate, Lane, SignedBatch, Slot, ValidatorId,
@@ -85,7 +86,7 @@ pub struct Round {
     /// Whether a reply has come since the votes were last counted.
     has_new_replies: bool,
     next_resend_check: Instant,
-    is_vouched: bool,
+    vouching: Vouching,
 }
 
 impl Round {
@@ -96,6 +97,7 @@ impl Round {
         batch: SignedBatch,
         interval: Duration,
     ) -> Self {
+        let vouching = Vouching::plan(context, id, batch.signatures.len());
         context.ask_again(
             id,
             context.peers.up().collect(),
@@ -135,7 +137,7 @@ impl Round {
             early: Vec::new(),
             has_new_replies: false,
             next_resend_check: now + tuning::RESEND_BACKOFF.first,
-            is_vouched: false,
+            vouching,
         }
     }
 
@@ -184,12 +186,15 @@ impl Round {
             self.vote_times.insert(from, context.now - self.issued);
             let not_yet = self.tally.add(vote, refusals);
             self.find_early(context, &not_yet);
-            if !self.is_vouched {
+            if self.vouching.vouchers.is_empty() {
                 let awaited = self.awaited.iter().map(|awaited| awaited.validator);
                 let reachable = awaited
                     .filter(|validator| context.peers.is_up(*validator))
                     .collect();
-                self.is_vouched = self.vouch(context, reachable);
+                self.vouching.vouch(context, &self.tally, reachable);
+            } else if self.vouching.is_spared(from) {
+                let times = self.vouching.vouchers.iter().map(|it| self.vote_times[it]);
+                context.peers.excuse(from, times.max().unwrap_or_default());
             }
         }
     }
@@ -262,9 +267,15 @@ impl Round {
     ///
     /// A Byzantine validator can claim any delay. So only the votes that receipts needed count, and none for longer
     /// than it took in this round.
+    ///
+    /// A wait for the vouch counts as the network's. A slow validator keeps up only by being that far behind, and a window
+    /// that forbade it would have it check every signature.
     pub fn time_network(&mut self, context: &Context, certificate: &Certificate) {
-        let delay = |voter| context.peers.delay(voter).min(self.vote_times[&voter]);
-        let delays = certificate.votes.iter().map(|vote| delay(vote.voter));
+        let delay = |voter, wait| (context.peers.delay(voter) + wait).min(self.vote_times[&voter]);
+        let vouchers = self.vouching.vouchers.iter();
+        let vouch = vouchers.map(|&voter| delay(voter, Duration::ZERO)).max();
+        let vouch = vouch.unwrap_or_default();
+        let delays = (certificate.votes.iter()).map(|vote| delay(vote.voter, vouch));
         self.network_delay = delays.fold(self.network_delay, Duration::max);
     }
 
@@ -396,7 +407,7 @@ impl Round {
                 self.asked_at = now;
             }
             context.ask_again(self.id, lacking.clone(), Request::Vote(self.batch.clone()));
-            self.vouch(context, lacking);
+            self.vouching.vouch(context, &self.tally, lacking);
         }
     }
 
@@ -415,18 +426,6 @@ impl Round {
     pub fn is_over(&self, context: &Context) -> bool {
         let has_expired = context.now >= self.issued + tuning::LIFETIME;
         self.waiting == 0 && !self.has_new_replies && (has_expired || self.is_decided(context))
-    }
-
-    /// Shows `f + 1` votes, if it can, `to` some who have yet to reply. Any that has not begun on the batch is
-    /// spared its signatures, so the slowest validator that a quorum needs does not set the network's rate.
-    fn vouch(&self, context: &mut Context, to: Vec<ValidatorId>) -> bool {
-        let count = context.network.faults() + 1;
-        let is_worth_it = self.batch.signatures.len() >= tuning::WORTH_VOUCHING * count;
-        let Some(votes) = is_worth_it.then(|| self.tally.vouch(count)).flatten() else {
-            return false;
-        };
-        context.ask_again(self.id, to, Request::Vouch(votes));
-        true
     }
 
     /// Whether no vote that may yet come could cover anything more.

@@ -243,6 +243,9 @@ pub mod round {
     /// A batch is vouched for only if it has this many signatures for each vote that would be checked in their place.
     pub const WORTH_VOUCHING: usize = 4;
 
+    /// Nobody is told to wait for a smaller batch's vouch. It would save under a millisecond.
+    pub const WORTH_SPARING: usize = 100;
+
     /// The most shortfalls in a vouch, for each transfer. It is then about a fifth as long as its batch.
     pub const VOUCH_SHORTFALLS: usize = 8;
 }

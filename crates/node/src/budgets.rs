@@ -19,9 +19,9 @@ use lantern_validator_rules::Source;
 
 const MIB: usize = 1 << 20;
 
-/// Listed gateways' traffic, which they divide equally: 1.5 s of a full network's batches. That is two of each
+/// Listed gateways' traffic, which they divide equally: 1.3 s of batches at a million transfers a second. That is two of each
 /// gateway's windows, so an honest one never fills it, and one that ignores its window waits in its own socket.
-const GATEWAYS_TRAFFIC: usize = 48 * MIB;
+const GATEWAYS_TRAFFIC: usize = 192 * MIB;
 /// Three of the largest batches, to keep as many threads busy.
 const LEAST_TRAFFIC: usize = 4 * MIB;
 const MOST_TRAFFIC: usize = 24 * MIB;
@@ -52,6 +52,8 @@ struct Class {
 }
 
 pub(crate) struct Budgets {
+    /// Each listed gateway's share of traffic.
+    pub gateway_traffic: usize,
     gateways: Class,
     peers: Class,
     /// Validators' messages that listed gateways relay, and the answers to them. This is not their authors' usual
@@ -89,6 +91,7 @@ impl Budgets {
         let shares = Shares::default();
         let strangers = || Budget::new(STRANGERS, ONE_STRANGER);
         Self {
+            gateway_traffic,
             gateways: Class::reserved(gateways, gateway_traffic, GATEWAY_LOOKUPS),
             peers: Class::reserved(network.size(), PEER_TRAFFIC, PEER_LOOKUPS),
             relayed: Class::reserved(network.size(), LEAST_TRAFFIC, LEAST_TRAFFIC),

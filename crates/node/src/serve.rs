@@ -9,7 +9,7 @@ use crate::{
     fair::{Class, Lane},
     hub::Hub,
     jobs::start_lookups,
-    verify::{Inbound, Origin},
+    verify::{Inbound, Origin, PATIENCE},
 };
 use lantern_net::{
     Connection, Dialer, Error, Grant, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
@@ -21,7 +21,7 @@ use std::{
     convert::Infallible,
     pin::pin,
     sync::{Arc, atomic::Ordering::Acquire},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     sync::watch,
@@ -56,21 +56,30 @@ pub(crate) async fn serve(
     check_version()?;
     let _registered = hub.callers.register(connected.clone());
     let (stalls, is_stalled) = watch::channel(false);
+    let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
     tokio::select! {
-        ended = receive(hub, connection.reader, &connected, place, is_stalled) => ended,
+        ended = receive(hub, connection.reader, &connected, &inbound, place, is_stalled) => ended,
+        never = watch_put_off(hub, &inbound), if connected.lane.class == Class::Gateway => Ok(never),
         ended = send(connection.writer, &connected, &stalls, check_version) => ended,
         () = start_lookups(&connected, lookups) => Err(Error::Closed),
+    }
+}
+
+async fn watch_put_off(hub: &Hub, inbound: &Arc<Inbound>) -> Infallible {
+    loop {
+        sleep(PATIENCE / 4).await;
+        inbound.give_up_waiting(hub, Instant::now());
     }
 }
 
 async fn receive(
     hub: &Hub,
     mut reader: Reader,
-    connected: &Arc<Connected>,
+    connected: &Connected,
+    inbound: &Arc<Inbound>,
     place: &Place,
     mut is_stalled: watch::Receiver<bool>,
 ) -> Result<Infallible, Error> {
-    let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
     let Payer {
         identity, traffic, ..
     } = &connected.payer;

@@ -12,6 +12,13 @@ use crate::{
     wire::{Request, RequestFrame},
 };
 
+impl Network {
+    /// How many validators a gateway lets wait for one batch's vouch. With `f` dark, that can still do without a seventh of the rest.
+    pub fn most_spared(&self) -> usize {
+        self.faults() * 5 / 6
+    }
+}
+
 impl RequestFrame {
     /// Checks a request for a vote by the votes of others, in rising order of voter. Whatever passes would
     /// also pass [`Verify::verify`](crate::Verify::verify), unless more than `f` validators are Byzantine.

@@ -235,7 +235,7 @@ impl Validator {
             },
 
             // These are for the driver, and have done their work by the time that they get here.
-            Request::Padding(_) | Request::Vouch(_) => {}
+            Request::Padding(_) | Request::Vouch(_) | Request::MayWait(_) => {}
             // The driver sees to these for whoever may send them.
             Request::Coverage | Request::Compact(_) => return Err(RequestError::Forbidden),
             Request::ShortKey | Request::Shorten(_) => return Err(RequestError::Forbidden),

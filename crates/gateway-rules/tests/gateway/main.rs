@@ -23,4 +23,5 @@ mod siblings;
 mod span;
 mod starving;
 mod stragglers;
+mod vouching;
 mod world;

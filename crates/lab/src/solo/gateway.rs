@@ -1,6 +1,9 @@
 //! A played gateway: it batches one shard of the traffic, has the real validator vote, and certifies.
 //!
 //! What cannot leave its pool yet waits, and is timed from when it was due.
+//!
+//! The validator may wait for the vouches of as many batches as it could with `f` dark. It gets no others, since on a real
+//! network those who must check would be as far behind as it is.
 
 use super::{
     REAL, Stage,
@@ -31,6 +34,8 @@ use tokio::sync::{
 
 /// The most batches that await a vote. With the largest, this still fits in a link's queue.
 const MAX_FLIGHTS: usize = 4;
+/// Gateways are dealt out among this many regions, at even distances. The first is the validator's own.
+const REGIONS: u16 = 4;
 /// When to ask again for a vote that has not come, and for an account.
 const VOTE_AGAIN: Micros = 3 * SECOND;
 const LOOK_AGAIN: Micros = SECOND / 4;
@@ -58,6 +63,10 @@ struct Flight {
     new: Vec<Due>,
     /// When the real validator's vote came.
     voted_at: Option<Micros>,
+    /// When its vouch is to be sent, while the validator may be waiting for that.
+    vouch_at: Option<Micros>,
+    /// How long after the vote its certificate comes.
+    certified_after: Micros,
     /// A quorum of the played validators' votes.
     votes: Vec<Vote>,
     again_at: Micros,
@@ -73,6 +82,7 @@ struct Probe {
 /// One gateway.
 pub struct Gateway {
     stage: Arc<Stage>,
+    region: u16,
     link: Link,
     answers: UnboundedReceiver<Received>,
     schedule: Schedule,
@@ -108,6 +118,7 @@ impl Gateway {
             Default::default();
         Self {
             stage,
+            region: index % REGIONS,
             link,
             answers,
             schedule,
@@ -170,7 +181,25 @@ impl Gateway {
 
     fn unvoted(&self) -> usize {
         let flights = self.flights.values();
-        flights.filter(|flight| flight.voted_at.is_none()).count()
+        flights
+            .filter(|flight| flight.voted_at.or(flight.vouch_at).is_none())
+            .count()
+    }
+
+    /// The round trip to the validator. That of a quorum is the furthest region's.
+    fn distance(&self) -> Micros {
+        self.round_trip() * u64::from(self.region) / u64::from(REGIONS - 1)
+    }
+
+    /// Draws whether the validator is among those whom this gateway spares, its own region's first.
+    fn spares(&self) -> bool {
+        let network = self.stage.network();
+        let near = network.quorum().div_ceil(REGIONS.into());
+        let ranks = match self.region {
+            0 => 0..near,
+            _ => near..network.quorum().max(near + 1),
+        };
+        rand::random_range(ranks) < network.most_spared()
     }
 
     fn round_trip(&self) -> Micros {
@@ -179,7 +208,8 @@ impl Gateway {
 
     /// Batches are certified in order, so that each transfer is news in the batch that first had it.
     fn next_certificate_at(&self) -> Option<Micros> {
-        Some(self.flights.first_key_value()?.1.voted_at? + self.round_trip())
+        let (_, oldest) = self.flights.first_key_value()?;
+        Some(oldest.voted_at? + oldest.certified_after)
     }
 
     /// Sends what is due: one batch, and more while full ones wait. Returns whether there was room for all.
@@ -250,6 +280,11 @@ impl Gateway {
             id,
             request: Request::Vote(signed),
         });
+        let may_wait = self.spares();
+        if may_wait {
+            let request = Request::MayWait((self.distance() / 1_000).try_into()?);
+            self.link.send(Frame::new(&RequestFrame { id, request }));
+        }
         self.link.send(frame.clone());
 
         let votes = self.stage.votes(&batch.header());
@@ -260,6 +295,8 @@ impl Gateway {
                 batch,
                 new,
                 voted_at: None,
+                vouch_at: may_wait.then(|| now + self.round_trip()),
+                certified_after: self.round_trip(),
                 votes,
                 again_at: now + VOTE_AGAIN,
             },
@@ -396,8 +433,20 @@ impl Gateway {
             .and_modify(|flight| flight.again_at = 0);
     }
 
+    fn vouch(&mut self, now: Micros) {
+        let (faults, distance) = (self.stage.network().faults(), self.distance());
+        for (&id, flight) in &mut self.flights {
+            if flight.vouch_at.take_if(|at| *at <= now).is_some() && flight.voted_at.is_none() {
+                flight.certified_after = distance;
+                let request = Request::Vouch(flight.votes[..=faults].into());
+                self.link.send(Frame::new(&RequestFrame { id, request }));
+            }
+        }
+    }
+
     fn ask_again(&mut self, now: Micros) {
         self.reads.send(now, &self.link);
+        self.vouch(now);
         for flight in self
             .flights
             .values_mut()

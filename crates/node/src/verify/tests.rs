@@ -628,3 +628,93 @@ fn one_short_answer_of_each_peer_is_unread_so_that_none_seems_silent() {
     drop(waiting);
     assert_eq!(unread.list(), []);
 }
+
+/// A listed gateway of a validator that has long had no idle thread.
+fn busy() -> (Hub, Arc<Inbound>) {
+    let (hub, gateway) = listed();
+    hub.slack.begin(Instant::now(), 1);
+    hub.slack.begin(Instant::now() + Duration::from_secs(9), 1);
+    (hub, gateway)
+}
+
+fn may_wait(id: u64) -> Vec<u8> {
+    let request = Request::MayWait(100);
+    encode(&RequestFrame { id, request })
+}
+
+#[test]
+fn a_batch_waits_for_its_vouch_only_with_its_listed_gateways_leave_and_no_slack() {
+    let (hub, gateway) = busy();
+    let (idle, calm) = listed();
+    for (hub, inbound, id) in [
+        (&hub, &gateway, 6),
+        (&idle, &calm, 7),
+        (&hub, &dial(&hub, 0, 1), 7),
+    ] {
+        let [batch, _] = forgery(hub, 7, 2);
+        send(hub, inbound, may_wait(id));
+        send(hub, inbound, batch);
+        let last = std::iter::from_fn(|| try_next(hub)).last();
+        assert_eq!(peek(&last.unwrap().bytes), Some((7, BATCH)));
+    }
+}
+
+#[test]
+fn a_batch_that_is_put_off_holds_up_nothing_and_still_goes_ahead_of_its_certificate() {
+    let (hub, gateway) = busy();
+    let [batch, vouch] = forgery(&hub, 7, 2);
+    let [later, its_vouch] = forgery(&hub, 8, 2);
+    let [_, certificate] = certified(&hub, 7, 3);
+    let work = |message: Unverified| {
+        gateway.finish(message.place.unwrap(), verify(&hub, message), &hub.verified)
+    };
+    let next_ask = || match hub.verified.pop(Some(Instant::now())).ok()?? {
+        Work::Message(_, Input::Request(_, frame), ..) => peek(&encode(&*frame)),
+        _ => None,
+    };
+
+    for bytes in [may_wait(7), batch, status()] {
+        send(&hub, &gateway, bytes);
+    }
+    std::iter::from_fn(|| try_next(&hub)).for_each(work);
+    assert_eq!([next_ask(), next_ask()], [peek(&status()), None]);
+
+    for bytes in [later, its_vouch, vouch] {
+        send(&hub, &gateway, bytes);
+    }
+    work(next(&hub));
+    send(&hub, &gateway, certificate);
+    std::iter::from_fn(|| try_next(&hub)).for_each(work);
+    let order: Vec<_> = std::iter::from_fn(next_ask).collect();
+    assert_eq!(order, [(7, BATCH), (7, CERTIFICATE), (8, BATCH)]);
+}
+
+#[test]
+fn a_batch_whose_vouch_never_comes_has_its_signatures_checked() {
+    let (hub, gateway) = busy();
+    let [batch, _] = forgery(&hub, 7, 2);
+    let before = Instant::now();
+    send(&hub, &gateway, may_wait(7));
+    send(&hub, &gateway, batch);
+    gateway.give_up_waiting(&hub, before + PATIENCE / 2);
+    assert!(try_next(&hub).is_none());
+
+    gateway.give_up_waiting(&hub, Instant::now() + PATIENCE);
+    assert!(verify(&hub, try_next(&hub).unwrap()).is_none());
+    assert!(gateway.take_penalty() >= LEAST_PENALTY);
+}
+
+#[test]
+fn batches_that_are_put_off_leave_room_to_read_their_vouches() {
+    let (hub, gateway) = busy();
+    for id in 0..40 {
+        let [mut batch, _] = forgery(&hub, id, 0);
+        batch.resize(1 << 20, 0);
+        send(&hub, &gateway, may_wait(id));
+        send(&hub, &gateway, batch);
+        try_next(&hub);
+    }
+    let [(_, held), ..] = hub.budgets.held();
+    let share = hub.budgets.gateway_traffic;
+    assert!((share / 3..share * 2 / 3).contains(&held), "{held}");
+}

@@ -30,7 +30,7 @@ impl Request {
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
             Self::AwaitParts(_) | Self::Unseen(_) => 5,
             Self::Rosters(_) | Self::Ballot(_) | Self::Tenure(_) => 5,
-            Self::Coverage | Self::Compact(_) => 5,
+            Self::Coverage | Self::Compact(_) | Self::MayWait(_) => 5,
             Self::ShortKey | Self::Shorten(_) => 5,
             _ => super::VERSIONS.writes,
         }
@@ -47,6 +47,7 @@ impl Request {
             // A long list is sent again with every poll.
             Self::Payments { accounts, .. } => accounts.len() <= 128,
             Self::Notices { recipients, .. } => recipients.len() <= 512,
+            Self::MayWait(_) => true,
             Self::Vouch(_) | Self::Finish(_) | Self::Follow { .. } | Self::Fetch(_) => true,
             _ => matches!(self.purpose(), Purpose::Payment | Purpose::Read),
         }
@@ -101,6 +102,7 @@ impl Request {
             | Self::OfferToRelay(_)
             | Self::Relayed(_)
             | Self::Padding(_)
+            | Self::MayWait(_)
             | Self::Vouch(_) => Purpose::Link,
         }
     }

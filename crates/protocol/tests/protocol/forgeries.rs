@@ -220,6 +220,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |forger| Request::Vote(forger.batch()),
     |_| Request::Coverage,
     |_| Request::ShortKey,
+    |_| Request::MayWait(80),
     |forger| Request::Shorten(forger.receipt().into()),
     |_| Request::Compact(vec![0]),
     |forger| Request::Certify(forger.certificate()),
@@ -535,7 +536,7 @@ fn signatures_in_request(request: &Request) -> usize {
         Request::Vouch(_) => 0,
         // The rules refuse a compact request. They take what it expands to.
         Request::Coverage | Request::Compact(_) => 0,
-        Request::ShortKey => 0,
+        Request::ShortKey | Request::MayWait(_) => 0,
         Request::Shorten(receipt) => receipt.certificate.votes.len(),
         Request::Receipt(_)
         | Request::AccountInfo(_)
