@@ -16,5 +16,5 @@ So they shrank their windows until it could check nearly everything itself.
 
 ## The fix
 
-A gateway now counts up to one vouch's round trip as the network's delay. `a_needed_validator_may_stay_far_enough_behind_to_be_vouched_for`, in [`vouching.rs`](../../crates/gateway-rules/tests/gateway/vouching.rs), fails without that.
-A busy validator also [waits for some vouches by plan](../decisions/vouching-by-plan.md), which has the runs. One that cannot keep up even with vouches still sets the rate.
+Gateways now tell their slowest validators that they [may wait for every vouch](../decisions/vouching-by-plan.md). `the_slowest_validator_may_wait_for_every_vouch`, in [`vouching.rs`](../../crates/gateway-rules/tests/gateway/vouching.rs), fails without that.
+One that cannot keep up even with vouches still sets the rate.

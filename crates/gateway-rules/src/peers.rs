@@ -62,6 +62,16 @@ struct Peer {
     relay_limit: RelayLimit,
 }
 
+/// A validator whose votes have lately made receipts, and refused little.
+#[derive(Clone, Copy)]
+pub struct Helper {
+    pub id: ValidatorId,
+    /// The least that has been seen.
+    pub round_trip: Duration,
+    /// How much longer than that its votes have lately taken.
+    pub usual_wait: Duration,
+}
+
 pub struct Peers {
     peers: Vec<Peer>,
     quorum: usize,
@@ -172,14 +182,21 @@ impl Peers {
         }
     }
 
-    /// Those whose votes have lately made receipts, and refused little, each with its least round trip.
-    pub fn helpers(&self, now: Instant) -> Vec<(ValidatorId, Duration)> {
+    pub fn helpers(&self, now: Instant) -> Vec<Helper> {
         let helps = |peer: &Peer| {
             !peer.down && peer.was_useful && peer.helped.is_some_and(|at| now < at + tuning::PROMPT)
         };
         ((0..).zip(&self.peers))
             .filter(|(_, peer)| helps(peer))
-            .filter_map(|(id, peer)| Some((id, peer.least_round_trip?)))
+            .filter_map(|(id, peer)| {
+                let round_trip = peer.least_round_trip?;
+                let usual_wait = peer.vote_time? - round_trip;
+                Some(Helper {
+                    id,
+                    round_trip,
+                    usual_wait,
+                })
+            })
             .collect()
     }
 

@@ -268,14 +268,14 @@ impl Round {
     /// A Byzantine validator can claim any delay. So only the votes that receipts needed count, and none for longer
     /// than it took in this round.
     ///
-    /// A wait for the vouch counts as the network's. A slow validator keeps up only by being that far behind, and a window
-    /// that forbade it would have it check every signature.
+    /// A spared validator's wait for the vouch counts as the network's, since no smaller window would shorten it.
     pub fn time_network(&mut self, context: &Context, certificate: &Certificate) {
         let delay = |voter, wait| (context.peers.delay(voter) + wait).min(self.vote_times[&voter]);
         let vouchers = self.vouching.vouchers.iter();
         let vouch = vouchers.map(|&voter| delay(voter, Duration::ZERO)).max();
         let vouch = vouch.unwrap_or_default();
-        let delays = (certificate.votes.iter()).map(|vote| delay(vote.voter, vouch));
+        let wait = |voter| vouch * u64::from(self.vouching.is_spared(voter));
+        let delays = (certificate.votes.iter()).map(|vote| delay(vote.voter, wait(vote.voter)));
         self.network_delay = delays.fold(self.network_delay, Duration::max);
     }
 

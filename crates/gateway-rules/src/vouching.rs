@@ -1,19 +1,23 @@
 //! A round's vouch, and who may wait for it.
 //!
-//! Only `f + 1` validators need check a batch's signatures. So each round *spares* fewer than `f`: it tells them that they may
-//! wait for the vouch, which they do only while they are short of cores. Whichever `f` are faulty, over `f + 1` honest ones
-//! are then left to check. So no liar can hold up the vouch, and nor can the slowest honest checker.
+//! Only `f + 1` validators need check a batch's signatures. So each round tells up to `f` that they may wait for the vouch,
+//! which they do only while they are short of cores. Whichever `f` are faulty, `f + 1` honest ones are then left to check, so
+//! no liar can hold up the vouch.
 //!
-//! A near validator's wait is over before a far one's vote comes, so it costs nothing. Near ones are therefore spared
+//! Most of those places are *spared* by plan. A near validator's wait is over before a far one's vote comes, so near ones go
 //! first, and the rest in turn. If gateways are spread as validators are, each validator is spared the same share.
+//!
+//! The other places go to the *slowest*. A vouch helps any validator that has not begun on its batch. But the window keeps
+//! queues too short for that, so a starved validator would check nearly everything, and set the network's rate (Z590).
 
 use super::{
     context::{Context, RequestId},
+    peers::Helper,
     tally::Tally,
     tuning::round as tuning,
 };
 use lantern_protocol::{ValidatorId, wire::Request};
-use lantern_safety::Duration;
+use std::cmp::Reverse;
 
 pub struct Vouching {
     id: RequestId,
@@ -31,11 +35,12 @@ impl Vouching {
         let mut spared = Vec::new();
         if is_worth_it && signatures >= tuning::WORTH_SPARING {
             let helpers = context.peers.helpers(context.now);
-            for (validator, round_trip) in choose(helpers, most, context.meter.batches) {
-                let round_trip = round_trip.0.try_into().unwrap_or(u16::MAX);
-                context.ask_again(id, vec![validator], Request::MayWait(round_trip));
-                spared.push(validator);
+            let chosen = choose(helpers, faults, most, context.meter.batches);
+            for helper in chosen.iter().flatten() {
+                let round_trip = helper.round_trip.0.try_into().unwrap_or(u16::MAX);
+                context.ask_again(id, vec![helper.id], Request::MayWait(round_trip));
             }
+            spared.extend(chosen[0].iter().map(|helper| helper.id));
         }
         Self {
             id,
@@ -64,34 +69,35 @@ impl Vouching {
     }
 }
 
-/// Which of the `helpers`, each with its round trip, to spare in this `turn`.
-fn choose(
-    mut helpers: Vec<(ValidatorId, Duration)>,
-    most: usize,
-    turn: u64,
-) -> Vec<(ValidatorId, Duration)> {
-    let count = most.min(helpers.len() / 2);
-    if count == 0 {
-        return Vec::new();
+/// Whom to spare in this `turn`, up to `most`, and the slowest, who fill the rest of so many `places`.
+fn choose(mut helpers: Vec<Helper>, places: usize, most: usize, turn: u64) -> [Vec<Helper>; 2] {
+    if helpers.len() <= 2 * places {
+        return Default::default();
     }
 
-    let mut round_trips: Vec<_> = helpers.iter().map(|(_, time)| time.0).collect();
+    let mut round_trips: Vec<_> = helpers.iter().map(|it| it.round_trip.0).collect();
     let median = *round_trips.select_nth_unstable(helpers.len() / 2).1;
     // Times are rounded down, and on a local network nobody is nearer than the rest.
-    let is_near = |(_, time): &mut (_, Duration)| 2 * (time.0 + 1) < median;
-    let near: Vec<_> = helpers.extract_if(.., is_near).collect();
+    let is_near = |it: &Helper| 2 * (it.round_trip.0 + 1) < median;
+    let is_room_for_near = helpers.iter().filter(|it| is_near(it)).count() <= most;
 
-    let mut chosen = Vec::with_capacity(count);
-    for group in [near, helpers] {
-        let wanted = (count - chosen.len()).min(group.len());
+    helpers.sort_by_key(|it| (is_room_for_near && is_near(it), Reverse(it.usual_wait)));
+    let slowest = helpers.drain(..places - most).collect();
+    helpers.sort_unstable_by_key(|it| it.id);
+    let (near, far): (Vec<_>, _) = helpers.into_iter().partition(is_near);
+
+    let mut spared = Vec::with_capacity(most);
+    for group in [near, far] {
+        let wanted = (most - spared.len()).min(group.len());
         let first = turn as usize * wanted;
-        chosen.extend((first..first + wanted).map(|nth| group[nth % group.len()]));
+        spared.extend((first..first + wanted).map(|nth| group[nth % group.len()]));
     }
-    chosen
+    [spared, slowest]
 }
 
 #[test]
 fn near_validators_are_always_spared_and_over_all_regions_each_is_spared_alike() {
+    use lantern_safety::Duration;
     let round_trips = [
         [1, 65, 80, 160],
         [65, 1, 140, 110],
@@ -100,15 +106,27 @@ fn near_validators_are_always_spared_and_over_all_regions_each_is_spared_alike()
     ];
     let mut times = [0; 67];
     for (home, round_trips) in (0..).zip(round_trips) {
-        let helper = |id: ValidatorId| (id, Duration(round_trips[usize::from(id % 4)]));
+        let helper = |id: ValidatorId| Helper {
+            id,
+            round_trip: Duration(round_trips[usize::from(id % 4)]),
+            usual_wait: Duration(id.into()),
+        };
         for turn in 0..250 {
-            let spared = choose((0..67).map(helper).collect(), 27, turn);
-            assert_eq!(spared.len(), 27);
-            assert!((home..67).step_by(4).all(|id| spared.contains(&helper(id))));
-            for (id, _) in spared {
-                times[usize::from(id)] += 1;
+            let [spared, slowest] = choose((0..67).map(helper).collect(), 33, 27, turn);
+            assert_eq!([spared.len(), slowest.len()], [27, 6]);
+            assert!(slowest.iter().all(|it| it.id >= 59 && it.id % 4 != home));
+            assert!(
+                (home..67)
+                    .step_by(4)
+                    .all(|id| spared.iter().any(|it| it.id == id))
+            );
+            for helper in spared {
+                times[usize::from(helper.id)] += 1;
             }
         }
     }
-    assert!(times.iter().all(|it| (390..415).contains(it)), "{times:?}");
+    assert!(
+        times[..59].iter().all(|it| (410..435).contains(it)),
+        "{times:?}"
+    );
 }

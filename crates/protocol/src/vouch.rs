@@ -13,7 +13,7 @@ use crate::{
 };
 
 impl Network {
-    /// How many validators a gateway lets wait for one batch's vouch. With `f` dark, that can still do without a seventh of the rest.
+    /// A gateway lets `f` validators wait for a batch's vouch. It chooses this many by plan, and the rest for being slow.
     pub fn most_spared(&self) -> usize {
         self.faults() * 5 / 6
     }

@@ -1,23 +1,7 @@
-//! Validators that wait for vouches: those that are behind, and those that are told that they may.
+//! Who is told that it may wait for a vouch.
 
-use crate::{
-    load::{pay, share},
-    scripted::Role,
-    world::World,
-};
+use crate::{load::pay, scripted::Role, world::World};
 use lantern_protocol::{ValidatorId, wire::Request};
-
-/// Z590. A validator that every quorum needs keeps up if it has vouches. It waits 200 ms for each, and then takes 250 more.
-#[test]
-fn a_needed_validator_may_stay_far_enough_behind_to_be_vouched_for() {
-    let mut world = World::new(4, 200);
-    world.cast(0..1, Role::Dark);
-    world.round_trips[1] = 650;
-    world.standing = (1, 450);
-    share(&mut world, 1, 8_000, 6_000);
-    let (confirmed, p99) = share(&mut world, 1, 8_000, 2_000);
-    assert!(confirmed >= 15_000 && p99 < 1_000, "{confirmed}, {p99} ms");
-}
 
 /// Sends a batch of these `senders`. Returns who may wait for its vouch, and whose votes that held.
 fn spared(world: &mut World, senders: std::ops::Range<u64>) -> [Vec<ValidatorId>; 2] {
@@ -36,7 +20,7 @@ fn spared(world: &mut World, senders: std::ops::Range<u64>) -> [Vec<ValidatorId>
 }
 
 #[test]
-fn fewer_than_f_may_wait_and_no_place_goes_to_a_validator_whose_votes_do_not_help() {
+fn only_f_may_wait_and_no_place_goes_to_a_validator_whose_votes_do_not_help() {
     for (role, round_trip) in [(Role::Dark, 2), (Role::Settler, 2), (Role::Honest, 2_000)] {
         let mut world = World::new(16, 100);
         world.cast(0..5, role);
@@ -45,7 +29,22 @@ fn fewer_than_f_may_wait_and_no_place_goes_to_a_validator_whose_votes_do_not_hel
         assert!(spared(&mut world, 1..100)[0].is_empty(), "a small batch");
 
         let [spared, vouchers] = spared(&mut world, 100..600);
-        assert_eq!((spared.len(), vouchers.len()), (4, 6), "{role:?}");
+        assert_eq!((spared.len(), vouchers.len()), (5, 6), "{role:?}");
         assert!(spared.iter().all(|&id| id >= 5), "{role:?}: {spared:?}");
+    }
+}
+
+/// Z590. Every quorum needs it, and it begins on each batch before the vouch comes.
+#[test]
+fn the_slowest_validator_may_wait_for_every_vouch() {
+    for (size, dark) in [(4, 1), (16, 5)] {
+        let mut world = World::new(size, 100);
+        world.cast(0..dark, Role::Dark);
+        world.laggard = (usize::from(size) - 2, 500);
+        spared(&mut world, 0..100);
+        for first in (100..900).step_by(100) {
+            let [spared, _] = spared(&mut world, first..first + 100);
+            assert!(spared.contains(&(size - 2)), "{spared:?} of {size}");
+        }
     }
 }
