@@ -62,7 +62,7 @@ impl Files {
         let identity = Identity {
             network,
             me,
-            key,
+            key: key.with_aws_lc(),
             entropy: rand::random(),
             parked_bytes: PARKED_BYTES,
             memory_bytes: machine::memory(),
@@ -135,4 +135,15 @@ pub(crate) fn record(store: &Store, record: &Record) -> Result<u64, lantern_stor
     writer::append(&mut log, record);
     log.sync()?;
     Ok(log.end())
+}
+
+#[test]
+fn aws_lc_makes_the_same_signatures() {
+    for byte in 0..=u8::MAX {
+        let usual = lantern_protocol::SecretKey::from_seed(&[byte; 32]);
+        let quick = usual.clone().with_aws_lc();
+        let message = vec![byte; byte.into()];
+        assert_eq!(usual.address(), quick.address());
+        assert_eq!(usual.sign("test", &message), quick.sign("test", &message));
+    }
 }

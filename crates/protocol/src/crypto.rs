@@ -176,6 +176,11 @@ enum Signer {
     Conservative(Zeroizing<ed25519_zebra::SigningKey>),
     #[cfg(feature = "fast")]
     Fast(fast::Signer),
+    #[cfg(feature = "aws-lc")]
+    AwsLc(
+        Address,
+        std::sync::Arc<aws_lc_rs::signature::Ed25519KeyPair>,
+    ),
 }
 
 impl SecretKey {
@@ -194,12 +199,28 @@ impl SecretKey {
         return Self::from_seed(seed);
     }
 
+    /// The same key, for a server that signs all the time. AWS-LC gives the same signatures, also in constant time, and
+    /// several times as fast.
+    #[cfg(feature = "aws-lc")]
+    pub fn with_aws_lc(self) -> Self {
+        use aws_lc_rs::signature::Ed25519KeyPair;
+        let Signer::Conservative(key) = &self.0 else {
+            return self;
+        };
+        let address = self.address();
+        let pair = Ed25519KeyPair::from_seed_and_public_key(key.as_ref(), &address.0);
+        let pair = pair.expect("both libraries derive one key from a seed");
+        Self(Signer::AwsLc(address, pair.into()))
+    }
+
     /// The public half.
     pub fn address(&self) -> Address {
         match &self.0 {
             Signer::Conservative(key) => Address(key.verification_key().into()),
             #[cfg(feature = "fast")]
             Signer::Fast(key) => key.address(),
+            #[cfg(feature = "aws-lc")]
+            Signer::AwsLc(address, _) => *address,
         }
     }
 
@@ -210,6 +231,11 @@ impl SecretKey {
             Signer::Conservative(key) => Signature(key.sign(&framed(domain, message)).to_bytes()),
             #[cfg(feature = "fast")]
             Signer::Fast(key) => key.sign(domain, message),
+            #[cfg(feature = "aws-lc")]
+            Signer::AwsLc(_, key) => {
+                let signature = key.sign(&framed(domain, message));
+                Signature(signature.as_ref().try_into().expect("it has 64 bytes"))
+            }
         }
     }
 }
