@@ -173,7 +173,7 @@ impl Validator {
         Self {
             follower: Follower::new(&replica, cursors),
             finisher: Finisher::default(),
-            reads: Reads::new(first_id),
+            reads: Reads::new(first_id, replica.hasher().clone()),
             pusher: serve::Pusher::default(),
             rejoin: Rejoin::new(&replica, &mut net),
             reporter: Reporter::new(validators),

@@ -316,7 +316,8 @@ impl Peer {
                 let at = (self.lacking).binary_search_by_key(&index, |noted| noted.index);
                 at.is_ok_and(|at| self.lacking[at].id == id)
             };
-            if replica.feed().knows(&id) || is_noted() {
+            let is_later = self.lacking.back().is_none_or(|last| last.index < index);
+            if replica.feed().knows(&id) || (!is_later && is_noted()) {
                 continue;
             }
             let certified_set = match listing {

@@ -6,20 +6,22 @@
 use lantern_protocol::{PartBarrier, Position, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// One validator's barriers.
-#[derive(Debug, Default)]
-struct Signer {
-    /// Those that we have yet to reach: its earliest in part, and its earliest whole one. A validator that stays behind would
-    /// never reach the latest.
-    ahead: [Option<PartBarrier>; 2],
-    /// Once we have reached any: the queries that none of those covered.
-    uncovered: Option<Vec<u16>>,
+/// A barrier that we have yet to reach. Every tick goes over these, so they are small.
+#[derive(Debug)]
+struct Ahead {
+    position: Position,
+    skipped: Box<[u16]>,
+    waiting: Box<[u16]>,
 }
 
 #[derive(Debug)]
 pub(super) struct Barriers {
     queries: usize,
-    signers: BTreeMap<ValidatorId, Signer>,
+    /// By signer, and by whether it is whole. Of each kind it is the earliest, since a validator that stays behind would
+    /// never reach the latest.
+    ahead: BTreeMap<(ValidatorId, bool), Ahead>,
+    /// For each signer of which we have reached any: the queries that none of those covered.
+    uncovered: BTreeMap<ValidatorId, Vec<u16>>,
     /// The honest voter may be any signer, so a lock that any of them skipped makes its query undecided.
     pub skipped: BTreeSet<u16>,
 }
@@ -28,54 +30,59 @@ impl Barriers {
     pub fn new(queries: usize) -> Self {
         Self {
             queries,
-            signers: BTreeMap::new(),
+            ahead: BTreeMap::new(),
+            uncovered: BTreeMap::new(),
             skipped: BTreeSet::new(),
         }
     }
 
-    pub fn add(&mut self, signer: ValidatorId, mut part: PartBarrier) {
-        for listed in [&mut part.waiting, &mut part.barrier.skipped] {
+    pub fn add(&mut self, signer: ValidatorId, part: PartBarrier) {
+        let of_this_read = |mut listed: Vec<u16>| {
             listed.retain(|&query| usize::from(query) < self.queries);
-            listed.shrink_to_fit();
-        }
-        let signer = self.signers.entry(signer).or_default();
-        let kept = &mut signer.ahead[usize::from(part.waiting.is_empty())];
+            listed.into_boxed_slice()
+        };
+        let new = Ahead {
+            position: part.barrier.position,
+            skipped: of_this_read(part.barrier.skipped),
+            waiting: of_this_read(part.waiting),
+        };
+        let kind = (signer, new.waiting.is_empty());
 
         // The feed of an earlier incarnation is gone.
-        let rank = |part: &PartBarrier| {
-            let Position { incarnation, index } = part.barrier.position;
+        let rank = |one: &Ahead| {
+            let Position { incarnation, index } = one.position;
             (incarnation, std::cmp::Reverse(index))
         };
-        if kept.as_ref().map(rank) <= Some(rank(&part)) {
-            *kept = Some(part);
+        if self.ahead.get(&kind).map(rank) <= Some(rank(&new)) {
+            self.ahead.insert(kind, new);
         }
     }
 
     /// Counts the barriers that we have now reached. Returns whether there were any.
     pub fn follow(&mut self, mut has_reached: impl FnMut(ValidatorId, Position) -> bool) -> bool {
         let mut is_news = false;
-        for (&id, signer) in &mut self.signers {
-            for kept in &mut signer.ahead {
-                let Some(PartBarrier { barrier, waiting }) =
-                    kept.take_if(|part| has_reached(id, part.barrier.position))
-                else {
-                    continue;
-                };
-                is_news = true;
-                self.skipped.extend(barrier.skipped);
-                match &mut signer.uncovered {
-                    Some(before) => before.retain(|query| waiting.binary_search(query).is_ok()),
-                    None => signer.uncovered = Some(waiting),
-                }
-            }
+        let reached =
+            (self.ahead).extract_if(.., |&(signer, _), one| has_reached(signer, one.position));
+        for (
+            (signer, _),
+            Ahead {
+                skipped, waiting, ..
+            },
+        ) in reached
+        {
+            is_news = true;
+            self.skipped.extend(skipped);
+            (self.uncovered.entry(signer))
+                .and_modify(|before| before.retain(|query| waiting.binary_search(query).is_ok()))
+                .or_insert(waiting.into());
         }
         is_news
     }
 
     /// Once we have reached barriers of a `quorum`: for each query, whether as many cover it.
     pub fn ready(&self, quorum: usize) -> Option<Vec<bool>> {
-        let reached = (self.signers.values()).filter_map(|signer| signer.uncovered.as_ref());
-        let spare = reached.clone().count().checked_sub(quorum)?;
+        let reached = self.uncovered.values();
+        let spare = reached.len().checked_sub(quorum)?;
         let mut missing = vec![0; self.queries];
         for &query in reached.flatten() {
             missing[usize::from(query)] += 1;

@@ -4,23 +4,31 @@
 //! one that a reader passes on. Only listed gateways' reads go this way, since each costs a little on every link.
 
 use lantern_protocol::{Digest, ReadBarrier, ValidatorId, wire::Pushed};
-use lantern_safety::{Pending, Wal};
+use lantern_safety::{Hasher, Map, Pending, Wal};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The id of a read's request, and the read's own. With both, a reader that uses a nonce twice still gets new barriers.
 type ReadKey = (u64, Digest);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Direct {
     /// Ours, until they are durable. Those of other callers' reads are left blank: they only call for a push of the feed.
     outgoing: VecDeque<Pending<Option<(u64, ReadBarrier)>>>,
     /// Our peers', until their reads take them. A barrier may come ahead of its read.
-    incoming: BTreeMap<(ReadKey, ValidatorId), ReadBarrier>,
+    incoming: Map<ReadKey, Vec<(ValidatorId, ReadBarrier)>>,
     /// Each peer's latest, oldest first. So a liar pushes out only its own.
     latest: BTreeMap<ValidatorId, VecDeque<ReadKey>>,
 }
 
 impl Direct {
+    pub fn new(hasher: Hasher) -> Self {
+        Self {
+            outgoing: VecDeque::new(),
+            incoming: Map::with_hasher(hasher),
+            latest: BTreeMap::new(),
+        }
+    }
+
     pub fn send(&mut self, wal: &Wal, barrier: Option<(u64, ReadBarrier)>) {
         self.outgoing.push_back(wal.hold(barrier));
     }
@@ -41,20 +49,24 @@ impl Direct {
         for (request, barrier) in barriers {
             if latest.len() == Pushed::MAX_BARRIERS
                 && let Some(oldest) = latest.pop_front()
+                && let Some(untaken) = self.incoming.get_mut(&oldest)
             {
-                self.incoming.remove(&(oldest, peer));
+                untaken.retain(|(signer, _)| *signer != peer);
+                untaken.shrink_to(2 * untaken.len());
+                if untaken.is_empty() {
+                    self.incoming.remove(&oldest);
+                }
             }
             let read = (request, barrier.read);
             latest.push_back(read);
-            self.incoming.entry((read, peer)).or_insert(barrier);
+            let untaken = self.incoming.entry(read).or_default();
+            if untaken.iter().all(|(signer, _)| *signer != peer) {
+                untaken.push((peer, barrier));
+            }
         }
     }
 
-    pub fn take_incoming(
-        &mut self,
-        read: ReadKey,
-    ) -> impl Iterator<Item = (ValidatorId, ReadBarrier)> {
-        let all = (read, 0)..=(read, ValidatorId::MAX);
-        (self.incoming.extract_if(all, |_, _| true)).map(|((_, peer), barrier)| (peer, barrier))
+    pub fn take_incoming(&mut self, read: ReadKey) -> Vec<(ValidatorId, ReadBarrier)> {
+        self.incoming.remove(&read).unwrap_or_default()
     }
 }

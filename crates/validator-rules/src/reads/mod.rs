@@ -59,7 +59,7 @@ use lantern_protocol::{
     Signed, Slot, ValidatorId,
     wire::{Reply, RequestError},
 };
-use lantern_safety::{Instant, Pending};
+use lantern_safety::{Hasher, Instant, Pending};
 use std::collections::{BTreeMap, BTreeSet};
 use waits::{Pass, Waited, Waits};
 
@@ -119,14 +119,14 @@ pub(super) struct Reads {
 
 impl Reads {
     /// `secret` is new at each load of the ledger.
-    pub fn new(secret: u64) -> Self {
+    pub fn new(secret: u64, hasher: Hasher) -> Self {
         let Digest(hash) = Digest::of(&[b"numbering", &secret.to_le_bytes()]);
         let numbering = Nonce(*hash.first_chunk().expect("a hash is longer"));
         Self {
             readings: Vec::new(),
             waits: Waits::default(),
             answers: Answers::new(numbering),
-            direct: Direct::default(),
+            direct: Direct::new(hasher),
         }
     }
 
@@ -250,8 +250,10 @@ impl Reads {
 
     /// The same, for barriers in part. With none, it asks for ours.
     pub fn on_parts(&mut self, from: Return, parts: Vec<Signed<PartBarrier>>) {
-        for reading in &mut self.readings {
-            reading.wants_part |= parts.is_empty() && reading.to == from && !reading.is_list();
+        if parts.is_empty() {
+            for reading in self.readings.iter_mut().filter(|one| one.to == from) {
+                reading.wants_part |= !reading.is_list();
+            }
         }
         let parts = parts.into_iter().map(|part| (part.signer, part.statement));
         self.add_barriers(from, parts.collect());

@@ -132,6 +132,7 @@ impl Replica {
         let mut replica = Self {
             batches: Batches::new(parts.hasher.clone(), parts.scale),
             certified_sets: CertifiedSets::new(parts.hasher.clone(), parts.scale),
+            overdue: Overdue::new(parts.hasher.clone()),
             gate: Gate::new(parts.network.parameters()),
             network: parts.network,
             me: parts.me,
@@ -146,7 +147,6 @@ impl Replica {
             signed_end: None,
             indexes: parts.indexes,
             feed: parts.feed,
-            overdue: Overdue::default(),
             leftovers: Leftovers::default(),
             intake: Intake::default(),
             long_runs: LongRuns::default(),

@@ -17,7 +17,7 @@ use crate::{
     tuning::{finish::TRIES_BEFORE_FAILING, reads::FIRST_TRY_OF_FROZEN},
 };
 use lantern_protocol::{Address, Equivocation, Lane, Slot};
-use lantern_safety::{Duration, Instant, Locked};
+use lantern_safety::{Duration, Hasher, Instant, Locked, Map};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Where an account waits for its next try.
@@ -78,9 +78,10 @@ impl Account {
 
 type ByRecipient = Turns<Option<Address>, VecDeque<Lane>>;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Overdue {
-    accounts: BTreeMap<Lane, Account>,
+    /// Boxed, since up to half of a table is empty.
+    accounts: Map<Lane, Box<Account>>,
     resting: BTreeSet<(Instant, Lane)>,
     /// An account that has left its line is still listed there, and is passed over in its turn.
     lines: [Turns<Source, ByRecipient>; 3],
@@ -93,6 +94,18 @@ pub(crate) struct Overdue {
 }
 
 impl Overdue {
+    pub(super) fn new(hasher: Hasher) -> Self {
+        Self {
+            accounts: Map::with_hasher(hasher),
+            resting: BTreeSet::new(),
+            lines: Default::default(),
+            rows: BTreeSet::new(),
+            frozen: 0,
+            newly_frozen: BTreeMap::new(),
+            failed_at: None,
+        }
+    }
+
     /// Makes all of an account's present locks overdue.
     pub(super) fn insert(
         &mut self,
@@ -102,7 +115,7 @@ impl Overdue {
         now: Instant,
     ) {
         let sender = locked.sender();
-        let mut account = self.remove(&sender).unwrap_or(Account {
+        let new = || Account {
             through: 0,
             locks: (0, 0),
             recipients: Vec::new(),
@@ -114,7 +127,8 @@ impl Overdue {
             tries: 0,
             tried_at: None,
             stuck_at: (0, 0),
-        });
+        };
+        let mut account = self.remove(&sender).unwrap_or_else(|| new().into());
 
         // Its tries succeeded, so its new locks need not back off.
         if account.tries > 0 && account.through < extent(locked).0 {
@@ -273,16 +287,9 @@ impl Overdue {
                 through: account.through,
             }));
         }
-        self.put(
-            sender,
-            Account {
-                line: Line::Usual,
-                due: Some(now),
-                tries: 0,
-                tried_at: None,
-                ..account
-            },
-        );
+        (account.line, account.due) = (Line::Usual, Some(now));
+        (account.tries, account.tried_at) = (0, None);
+        self.put(sender, account);
     }
 
     pub fn last_thaw(&self, sender: &Lane) -> Option<&Thaw> {
@@ -314,7 +321,7 @@ impl Overdue {
         account.line = line;
     }
 
-    fn put(&mut self, sender: Lane, account: Account) {
+    fn put(&mut self, sender: Lane, account: Box<Account>) {
         self.frozen += usize::from(account.is_frozen());
         self.resting.extend(account.due.map(|due| (due, sender)));
         self.rows.extend(
@@ -326,7 +333,7 @@ impl Overdue {
         self.accounts.insert(sender, account);
     }
 
-    fn remove(&mut self, sender: &Lane) -> Option<Account> {
+    fn remove(&mut self, sender: &Lane) -> Option<Box<Account>> {
         let account = self.accounts.remove(sender)?;
         self.frozen -= usize::from(account.is_frozen());
         if let Some(due) = account.due {

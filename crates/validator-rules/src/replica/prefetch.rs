@@ -10,6 +10,9 @@ use lantern_safety::{Ledger, Locks, Row, Rows, Safety};
 /// How many transfers are loaded together.
 pub(super) const GROUP: usize = Locks::GROUP;
 
+/// A list with room on the stack for a group's accounts.
+type Few<T> = smallvec::SmallVec<[T; 2 * GROUP]>;
+
 /// Starts to load the cache line that holds `value`, and does not wait for it.
 fn prefetch<T>(value: &T) {
     prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
@@ -30,7 +33,7 @@ pub(super) fn prefetch_transfers(
     rows: &[Rows],
     recipients_below: u64,
 ) {
-    let mut accounts = Vec::with_capacity(2 * transfers.len());
+    let mut accounts = Few::new();
     for (transfer, &[sender, recipient]) in transfers.iter().zip(rows) {
         accounts.push((&transfer.sender, sender));
         if transfer.amount < recipients_below {
@@ -43,8 +46,8 @@ pub(super) fn prefetch_transfers(
 
 /// Starts to load the account at each row. Where there is none, it starts on the search for the address instead.
 pub(super) fn prefetch_accounts(ledger: &Ledger, wanted: &[(&Address, Row)]) {
-    let mut accounts = Vec::with_capacity(wanted.len());
-    let mut searches = Vec::new();
+    let mut accounts = Few::new();
+    let mut searches = Few::new();
     for &(address, row) in wanted {
         match ledger.peek(address, row) {
             Some(account) => accounts.push(account),
@@ -52,10 +55,10 @@ pub(super) fn prefetch_accounts(ledger: &Ledger, wanted: &[(&Address, Row)]) {
         }
     }
 
-    for (index, hash) in searches {
+    for &(index, hash) in &searches {
         index.prefetch(hash);
     }
-    for account in accounts {
+    for account in &accounts {
         // An account may lie across two cache lines.
         prefetch(&account.debited);
         prefetch(&account.address.0[31]);
