@@ -141,6 +141,12 @@ pub fn json(bytes: &[u8]) {
         .as_ref()
         .map(use_entry);
     parsed::<ReadProof>(bytes).map(|proof| proof.verify(&NETWORK, &query()));
+    let many = lantern_protocol::ManyQuery {
+        nonce: query().nonce,
+        accounts: vec![query().account],
+    };
+    parsed::<lantern_protocol::ManyProof>(bytes).map(|proof| proof.verify(&NETWORK, &many));
+    parsed::<lantern_protocol::ManyQuery>(bytes);
     parsed::<Vec<Signed<UndecidedPage>>>(bytes)
         .iter()
         .flatten()

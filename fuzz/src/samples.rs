@@ -690,7 +690,8 @@ pub fn json() -> Vec<Vec<u8>> {
         json!(PaymentEvent {
             bundles: vec![bundle()],
             cursor: "oldest".into(),
-            gap: false
+            gap: false,
+            missing: 0
         }),
         json!(query()),
         json!(UndecidedQuery {

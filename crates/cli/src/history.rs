@@ -239,7 +239,7 @@ fn undecided_lines(network: &Network, list: &UndecidedList) -> String {
 }
 
 /// What `account` held at genesis, if the network folder has the opening state. Wallets can do without it.
-fn opening_balance(folder: &Path, network: &Network, account: Address) -> Option<u64> {
+pub fn opening_balance(folder: &Path, network: &Network, account: Address) -> Option<u64> {
     let blob = |name: Digest| {
         let bytes = fs::read(NetworkFolder::state(folder).join(name.to_string())).ok()?;
         (Digest::of(&[&bytes]) == name).then_some(bytes)

@@ -143,6 +143,40 @@ async fn a_subscriber_is_told_of_a_gateways_gap_only_if_it_lacks_a_payment() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_of_many_accounts_settles_a_gap_from_its_own_sums() {
+    let net = Net::start("");
+    let client = Client::new(net.network().clone(), &[hostile(&net).await]).unwrap();
+    let accounts = [net.address("bob"), Address([7; 32])];
+    let mut payments = client
+        .payments_to_many(&accounts, None)
+        .unwrap()
+        .holding(100_000, []);
+
+    pay_bob(&net, 0, BESIDE_A_GAP, Reference::default()).await;
+    assert_eq!(
+        timeout(PATIENCE, reports_the_gap(&mut payments)).await,
+        Ok(false)
+    );
+
+    pay_bob(&net, 1, HIDDEN, Reference::default()).await;
+    pay_bob(&net, 2, BESIDE_A_GAP, Reference::default()).await;
+    let missing = async |mut payments: Payments| loop {
+        let paid = payments.next().await;
+        if paid.gap {
+            return paid.missing;
+        }
+    };
+    // One that has not said what the genesis gave it must not take that for a lost payment.
+    let both = async {
+        tokio::join!(
+            missing(payments),
+            missing(client.payments(accounts[0], None))
+        )
+    };
+    assert_eq!(timeout(PATIENCE, both).await, Ok((HIDDEN.into(), 0)));
+}
+
 /// The merchant service's API.
 struct Api {
     url: String,

@@ -62,6 +62,19 @@ fn the_commands_work_in_order() {
 }
 
 #[test]
+fn a_file_of_addresses_is_read_as_the_guide_says() {
+    let guide = include_str!("../../../docs/many-accounts.md");
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &blocks(guide, "sh\n").concat());
+    let printed = std::fs::read_to_string(net.path("balances.txt")).unwrap();
+    let bob = format!("{} 1", net.address("bob"));
+    assert!(
+        printed.lines().nth(1).unwrap().starts_with(&bob),
+        "{printed}"
+    );
+}
+
+#[test]
 fn the_counters_short_receipt_verifies_with_the_network_stopped() {
     let [save, pay, verify] = blocks(include_str!("../../../docs/counter.md"), "sh\n")[..] else {
         panic!("the guide has other examples")

@@ -143,6 +143,8 @@ pub enum Error {
     Token(String, &'static str),
     #[error("no gateway is known; name at least one, or speak to the validators directly")]
     NoGateway,
+    #[error("one feed follows from 1 to 1,024 accounts, not {0}")]
+    FeedSize(usize),
     #[error("no indexer is known; name one, or list it under `indexers` in peers.toml")]
     NoIndexer,
 
@@ -273,6 +275,7 @@ impl Error {
             | Self::Token(..)
             | Self::NoLanes
             | Self::NoGateway
+            | Self::FeedSize(_)
             | Self::NoIndexer
             | Self::Phrase(_) => "invalid",
             Self::InsufficientFunds { .. } => "insufficient_funds",

@@ -7,8 +7,8 @@ use super::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
     Address, Blocked, Bundle, Credits, CreditsQuery, DoubleVote, Equivocation, LaneProof,
-    LaneQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer, Slot, UndecidedPage,
-    ValidatorId, Verified,
+    LaneQuery, ManyProof, ManyQuery, Millis, Query, ReadProof, Receipt, Signed, SignedTransfer,
+    Slot, UndecidedPage, ValidatorId, Verified,
     api::{AccountView, Code, Delivered, LanesView, PaymentEvent, UndecidedQuery},
     wire::{ReplyFrame, RequestFrame},
 };
@@ -144,6 +144,8 @@ pub enum Call {
     AccountInfo(Address),
     /// Read an account from a quorum.
     Read(Query),
+    /// Read from 1 to 1,024 accounts from a quorum.
+    ReadMany(ManyQuery),
     /// Read an account and one of its lanes from a quorum.
     LaneRead(LaneQuery),
     /// Take the validators' word on an account's lanes.
@@ -159,6 +161,7 @@ impl Call {
     pub(super) fn cost(&self, size: usize) -> u64 {
         match self {
             Self::Read(_) | Self::LaneRead(_) => cost::READ,
+            Self::ReadMany(query) => cost::READ + query.accounts.len() as u64 / cost::LISTED,
             Self::AccountInfo(_) | Self::Lanes(_) => {
                 cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64
             }
@@ -183,6 +186,7 @@ pub enum Response {
     /// It may be long, and all who asked together share it.
     AccountInfo(Arc<AccountView>),
     Read(ReadProof),
+    ReadMany(ManyProof),
     LaneRead(LaneProof),
     Lanes(Arc<LanesView>),
     Undecided(Vec<Signed<UndecidedPage>>),

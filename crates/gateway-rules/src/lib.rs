@@ -51,7 +51,7 @@ use clients::Owner;
 use context::Context;
 use feed::Feed;
 use lantern_protocol::{
-    LaneQuery, Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
+    Address, LaneQuery, Millis, Network, SignedTransfer, Slot, ValidatorId, Verified,
     api::ValidatorView,
     wire::{Reply, ReplyFrame, Request},
 };
@@ -59,7 +59,7 @@ use lantern_safety::Instant;
 use lookups::Asker;
 use pool::Submitter;
 use quorum_calls::QuorumCalls;
-use reads::Reads;
+use reads::{Reads, Wanted};
 use std::sync::Arc;
 use submit::Submit;
 
@@ -113,10 +113,7 @@ impl Gateway {
                 ticket,
                 account,
                 cursor,
-            } => {
-                self.feed
-                    .subscribe(context, client, ticket, account, cursor);
-            }
+            } => self.subscribe(now, client, ticket, vec![account], cursor),
             Input::Holds { ticket, sum } => self.feed.state_sum(ticket, sum),
             Input::Pause { ticket, is_paused } => self.feed.pause(ticket, is_paused),
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
@@ -147,6 +144,20 @@ impl Gateway {
             ..submitter(context, client, ticket)
         };
         self.submit.submit(context, by, transfers);
+    }
+
+    /// As [`Input::Subscribe`], for one feed of from 1 to 1,024 `accounts`.
+    pub fn subscribe(
+        &mut self,
+        now: Time,
+        client: Client,
+        ticket: Ticket,
+        accounts: Vec<Address>,
+        cursor: Option<Cursor>,
+    ) {
+        let context = &mut self.context;
+        context.advance(now);
+        (self.feed).subscribe(context, client, ticket, accounts, cursor);
     }
 
     /// Replaces [`Settings::weights`], for what is submitted from now on.
@@ -304,8 +315,15 @@ impl Gateway {
             Call::Lanes(address) => {
                 (self.quorum_calls).look(context, client, ticket, Request::Lanes(address))
             }
-            Call::LaneRead(query) => self.lane_reads.call(context, client, query, ticket),
-            Call::Read(query) => self.reads.call(context, client, query, ticket),
+            Call::LaneRead(query) => {
+                self.lane_reads
+                    .call(context, client, Wanted::One(query), ticket)
+            }
+            Call::Read(query) => self.reads.call(context, client, Wanted::One(query), ticket),
+            Call::ReadMany(query) => {
+                let wanted = Wanted::List(query.queries().into());
+                self.reads.call(context, client, wanted, ticket)
+            }
             Call::Credits(query) => {
                 self.quorum_calls
                     .credits(context, client, ticket, query.into_inner())?

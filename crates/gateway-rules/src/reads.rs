@@ -22,10 +22,12 @@
 
 mod kinds;
 mod results;
+mod waiting;
+
+pub use waiting::Wanted;
 
 use super::{
     Client, Response, Ticket,
-    calls::Calls,
     context::{Context, RequestId},
     pace::Pace,
     relay,
@@ -33,7 +35,7 @@ use super::{
 };
 use kinds::Kind;
 use lantern_protocol::{
-    Digest, MAX_QUERIES, PartBarrier, Query, Read, ReadBarrier, Signed, ValidatorId,
+    Digest, PartBarrier, Query, Read, ReadBarrier, Signed, ValidatorId,
     api::Code,
     wire::{Reply, Request},
 };
@@ -41,8 +43,9 @@ use lantern_safety::{Duration, Instant};
 use results::Results;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter,
+    ops::Range,
 };
+use waiting::{Asked, Waiting};
 
 /// Who wants a query answered.
 #[derive(Clone, Copy)]
@@ -59,18 +62,13 @@ pub struct AuditId {
     pub started: Instant,
 }
 
-/// A query, and who asked it.
-#[derive(Clone, Copy)]
-struct Asked<Q> {
-    query: Q,
-    reader: Reader,
-}
-
 /// A read that has been sent to the validators.
 struct OpenRead<Q: Kind> {
     read: Read<Q>,
     digest: Digest,
-    /// One for each query, until they time out.
+    /// What each reader wants, and where in the read that lies.
+    spans: Vec<(Wanted<Q>, Range<usize>)>,
+    /// One for each of those, until they time out.
     readers: Vec<Asked<Q>>,
     started: Instant,
     asked_at: Instant,
@@ -92,20 +90,23 @@ struct OpenRead<Q: Kind> {
 }
 
 pub struct Reads<Q: Kind = Query> {
-    waiting: Calls<Asked<Q>>,
+    waiting: Waiting<Q>,
     open: BTreeMap<RequestId, OpenRead<Q>>,
     /// Who is owed an answer. The first read to prove the query gives it.
-    callers: BTreeSet<(Q, Ticket)>,
-    /// The queries that were proved after their callers timed out, each with its read and its leaf.
-    late: BTreeMap<Q, (RequestId, usize)>,
+    callers: BTreeSet<(Wanted<Q>, Ticket)>,
+    /// The queries that were proved after their callers timed out, each with its read and its span.
+    late: BTreeMap<Wanted<Q>, (RequestId, usize)>,
     pace: Pace,
+    /// Whether the last read had one query, and so gained nothing by any wait.
+    was_lone: bool,
 }
 
 impl<Q: Kind> Reads<Q> {
     pub fn new(context: &Context) -> Self {
         let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
-            waiting: Calls::new(tuning::MAX_WAITING),
+            waiting: Waiting::new(),
+            was_lone: false,
             open: BTreeMap::new(),
             callers: BTreeSet::new(),
             late: BTreeMap::new(),
@@ -122,19 +123,31 @@ impl<Q: Kind> Reads<Q> {
     }
 
     /// Takes a caller's query, which it may have asked before.
-    pub fn call(&mut self, context: &mut Context, client: Client, query: Q, ticket: Ticket) {
-        if let Some(&(id, leaf)) = self.late.get(&query) {
-            context.answer(ticket, Ok(self.open[&id].proof(context, leaf)));
+    pub fn call(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        wanted: Wanted<Q>,
+        ticket: Ticket,
+    ) {
+        if let Some(&(id, span)) = self.late.get(&wanted) {
+            context.answer(ticket, Ok(self.open[&id].proof(context, span)));
         } else {
-            self.callers.insert((query, ticket));
-            self.ask(context, client, query, Reader::Caller(ticket));
+            self.callers.insert((wanted.clone(), ticket));
+            self.ask(context, client, wanted, Reader::Caller(ticket));
         }
     }
 
     /// Queues a query for the next read. If that evicts a caller's, the caller is told. An audit is
     /// not, since the feed repeats it in time.
-    pub fn ask(&mut self, context: &mut Context, client: Client, query: Q, reader: Reader) {
-        if let Some(asked) = self.waiting.push(client, Asked { query, reader }) {
+    pub fn ask(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        wanted: Wanted<Q>,
+        reader: Reader,
+    ) {
+        if let Some(asked) = self.waiting.push(client, Asked { wanted, reader }) {
             self.fail(context, asked, Code::Overloaded);
         }
     }
@@ -146,7 +159,7 @@ impl<Q: Kind> Reads<Q> {
         from: ValidatorId,
         id: RequestId,
         reply: Reply,
-    ) -> Vec<(AuditId, Q::Counters, Digest)> {
+    ) -> Vec<(AuditId, Vec<Q::Counters>, Digest)> {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_late(context)) else {
             return Vec::new();
         };
@@ -159,8 +172,8 @@ impl<Q: Kind> Reads<Q> {
                     && answer.1.signer == from
                     && open.results.add(&open.read, answer)
                 {
-                    let answered = open.audits().filter_map(|(leaf, audit)| {
-                        let (counters, root) = open.results.answer(from, leaf)?;
+                    let answered = open.audits().filter_map(|(span, audit)| {
+                        let (counters, root) = open.results.answer(from, &open.spans[span].1)?;
                         Some((audit, counters, root))
                     });
                     let audits = answered.collect();
@@ -178,23 +191,23 @@ impl<Q: Kind> Reads<Q> {
     /// Answers the callers of those of a read's queries that a quorum has answered.
     fn answer(&mut self, context: &mut Context, id: RequestId) {
         let open = &self.open[&id];
-        for (leaf, &query) in open.read.queries.iter().enumerate() {
-            if open.results.witnesses(leaf) < context.network.quorum() {
+        for (span, (wanted, leaves)) in open.spans.iter().enumerate() {
+            if open.results.witnesses(leaves) < context.network.quorum() {
                 continue;
             }
-            let same_query = (query, Ticket::MIN)..=(query, Ticket::MAX);
+            let same_query = (wanted.clone(), Ticket::MIN)..=(wanted.clone(), Ticket::MAX);
             for (_, ticket) in self.callers.extract_if(same_query, |_| true) {
-                context.answer(ticket, Ok(open.proof(context, leaf)));
+                context.answer(ticket, Ok(open.proof(context, span)));
             }
             if open.is_late(context) {
-                self.late.insert(query, (id, leaf));
+                self.late.insert(wanted.clone(), (id, span));
             }
         }
     }
 
-    fn fail(&mut self, context: &mut Context, Asked { query, reader }: Asked<Q>, code: Code) {
+    fn fail(&mut self, context: &mut Context, Asked { wanted, reader }: Asked<Q>, code: Code) {
         if let Reader::Caller(ticket) = reader
-            && self.callers.remove(&(query, ticket))
+            && self.callers.remove(&(wanted, ticket))
         {
             context.answer(ticket, Err(code.into()));
         }
@@ -215,8 +228,8 @@ impl<Q: Kind> Reads<Q> {
         }
         ended.into_iter().for_each(|id| self.close(id));
 
-        if context.peers.is_outage(context.now) {
-            timed_out.extend(iter::from_fn(|| self.waiting.pop()));
+        while !self.waiting.is_empty() && context.peers.is_outage(context.now) {
+            timed_out.extend(self.waiting.take());
         }
         for asked in timed_out {
             self.fail(context, asked, Code::Unavailable);
@@ -230,15 +243,21 @@ impl<Q: Kind> Reads<Q> {
 
     /// Starts a read of the queries that wait.
     fn start(&mut self, context: &mut Context) {
-        let waiting = iter::from_fn(|| self.waiting.pop());
-        let readers: Vec<_> = waiting.take(MAX_QUERIES).collect();
-        self.pace.sent(context.now, readers.len());
-        let queries = readers.iter().map(|asked| asked.query).collect();
+        let readers = self.waiting.take();
+        let (mut queries, mut spans) = (Vec::new(), Vec::new());
+        for Asked { wanted, .. } in &readers {
+            let first = queries.len();
+            queries.extend_from_slice(wanted.queries());
+            spans.push((wanted.clone(), first..queries.len()));
+        }
+        self.pace.sent(context.now, queries.len());
+        self.was_lone = queries.len() == 1;
         let read = Read { queries };
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
             digest: read.id(),
             read,
+            spans,
             readers,
             started: context.now,
             asked_at: context.now,
@@ -267,7 +286,7 @@ impl<Q: Kind> Reads<Q> {
 
     fn close(&mut self, id: RequestId) {
         let open = self.open.remove(&id).expect("only an open read is closed");
-        for query in &open.read.queries {
+        for (query, _) in &open.spans {
             if self.late.get(query).is_some_and(|(by, _)| *by == id) {
                 self.late.remove(query);
             }
@@ -281,6 +300,8 @@ impl<Q: Kind> Reads<Q> {
     /// interval. Over a wide area a few are always unanswered, so those that are slow add most.
     ///
     /// One that a quorum has answered in part waits only for locks. Those add just enough that they cannot take every place.
+    ///
+    /// A lone reader who asks again once it is answered would wait for nobody, so it is not paced.
     fn due(&self, context: &Context) -> Instant {
         let quorum = context.network.quorum();
         let added = |open: &OpenRead<Q>| match open.results.heard() >= quorum {
@@ -293,6 +314,9 @@ impl<Q: Kind> Reads<Q> {
             .values()
             .filter(|open| open.results.whole() < quorum);
         let interval = unanswered.fold(Duration::ZERO, |sum, open| sum + added(open));
+        if self.was_lone && self.open.is_empty() {
+            return context.now;
+        }
         self.pace.due_after(interval)
     }
 }
@@ -300,8 +324,8 @@ impl<Q: Kind> Reads<Q> {
 impl<Q: Kind> OpenRead<Q> {
     fn audits(&self) -> impl Iterator<Item = (usize, AuditId)> {
         let readers = self.readers.iter().enumerate();
-        readers.filter_map(|(leaf, asked)| match asked.reader {
-            Reader::Audit(audit) => Some((leaf, audit)),
+        readers.filter_map(|(span, asked)| match asked.reader {
+            Reader::Audit(audit) => Some((span, audit)),
             Reader::Caller(_) => None,
         })
     }
@@ -471,8 +495,11 @@ impl<Q: Kind> OpenRead<Q> {
         }
     }
 
-    fn proof(&self, context: &Context, leaf: usize) -> Response {
-        self.results
-            .proof(&self.read, leaf, context.network.quorum())
+    fn proof(&self, context: &Context, span: usize) -> Response {
+        let quorum = context.network.quorum();
+        match &self.spans[span] {
+            (Wanted::One(_), leaves) => self.results.proof(&self.read, leaves.start, quorum),
+            (Wanted::List(_), leaves) => self.results.list_proof(&self.read, leaves, quorum),
+        }
     }
 }

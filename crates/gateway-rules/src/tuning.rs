@@ -181,6 +181,9 @@ pub mod cost {
     /// Quorum reads share a round, and so share its signatures.
     pub const READ: u64 = 1;
 
+    /// So many accounts in a list cost as much, since they share one request and one proof too.
+    pub const LISTED: u64 = 4;
+
     /// Account information is unsigned. This is for each seven validators, since all are asked.
     pub const ACCOUNT_INFO: u64 = 2;
 
@@ -398,6 +401,9 @@ pub mod reads {
 
     /// The most queries that wait for a read: eight full ones.
     pub const MAX_WAITING: usize = 8 * MAX_QUERIES;
+
+    /// The most lists of queries that wait. If all are full, they take 12 MB.
+    pub const MAX_WAITING_LISTS: usize = 256;
 
     /// The most reads under way. Each holds a Merkle tree for every validator that has answered.
     pub const MAX_OPEN: usize = 64;

@@ -9,7 +9,7 @@
 //! | The tables of an HTTP/2 connection | a place for each 64 KB that they have ever held | Whoever holds most is closed. |
 //! | A request, or a WebSocket message | bytes, taken before its body is read | It waits, and evicts what is stalled, or is slow and from a much heavier client. |
 //! | An answer, until it has been written | bytes | A client that does not read is hung up on. |
-//! | A streamed answer, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. |
+//! | A streamed answer, such as a feed | a place, and bytes for each part | The idlest of whoever holds most is ended. A handler may [refuse instead](Caller::stream_place). |
 //!
 //! Nothing is first come, first served, so a newcomer gets in even if it shares the attacker's address.
 //! A *stranger* is an unauthenticated client: one that shows no token.
@@ -28,7 +28,7 @@ pub mod websocket;
 mod yielding;
 
 pub use access::{Access, Token};
-pub use caller::Caller;
+pub use caller::{Caller, StreamPlace};
 pub use entrance::Entrance;
 pub use json::has_long_string;
 pub use request::Refusal;

@@ -15,6 +15,7 @@ pub mod scenario;
 pub mod sim;
 pub mod solo;
 pub mod state;
+pub mod subscribers;
 pub mod treasury;
 pub mod up;
 pub mod wan;

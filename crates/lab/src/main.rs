@@ -56,6 +56,8 @@ enum Command {
     Merchant(commands::merchant::Args),
     /// Ask for withdrawals while the service and its database fail, and check that each was paid once.
     Treasury(commands::treasury::Args),
+    /// Pay many subscribers of the SDK, and time each payment until its merchant has verified it.
+    Subscribers(commands::subscribers::Args),
     /// A bench with an indexer beside it: kill that once, time it, and check that it holds each payment once.
     History(Box<history::Args>),
     /// Run validators, gateways, wallets and liars in simulated time, under faults that each seed chooses.
@@ -105,6 +107,7 @@ fn main() -> Result<ExitCode> {
         Command::Solo(args) => until_stopped(commands::solo::run(*args, json)),
         Command::Merchant(args) => until_stopped(args.run()),
         Command::Treasury(args) => until_stopped(args.run()),
+        Command::Subscribers(args) => until_stopped(args.run()),
         Command::History(args) => until_stopped(history::run(*args, json)),
         Command::Sim(args) => commands::sim::run(args, json),
         Command::Requests(args) => until_stopped(args.run()),

@@ -23,3 +23,13 @@ fn no_withdrawal_is_lost_or_paid_twice_across_kills_and_a_restore() {
         --at 0.5:kill --at 1:back-up --at 2:kill --at 3:restore";
     assert_clean(&succeed(folder.path(), line), 800);
 }
+
+#[test]
+fn every_subscriber_verifies_its_payments_and_the_balances_add_up() {
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    let line = "subscribers --validators 4 --wallets 2000 --subscribers 20 --accounts 3 --shards 2 \
+        --rate 40 --seconds 1 --lead 0 --balances --out out";
+    let result = succeed(folder.path(), line);
+    assert_eq!((&result["due"], &result["unseen"]), (&40.into(), &0.into()));
+}

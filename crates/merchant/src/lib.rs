@@ -33,6 +33,7 @@ mod reconcile;
 pub mod records;
 mod reloading;
 mod send_log;
+mod shared_reads;
 mod tail;
 mod treasury;
 mod undecided;
@@ -86,6 +87,7 @@ pub struct Merchant {
     is_leader: watch::Sender<bool>,
     /// Held by whoever reads the books for a caller without the key.
     public_reads: Semaphore,
+    shared_reads: Arc<shared_reads::SharedReads>,
     /// The index of the gateway that last showed a payment which the feeds had not.
     gateway: watch::Sender<usize>,
     /// The books' `reconciled_at` when this instance started. Only a later comparison counts.
@@ -140,6 +142,7 @@ impl Merchant {
             is_searching: AtomicBool::new(false),
             indexers: Latest::new(Indexer::all(&config, client.network())?),
             is_leader: watch::Sender::new(wallet.is_none()),
+            shared_reads: Arc::default(),
             config: Latest::new(config),
             client: Latest::new(client),
             wallet,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 /// How long a request waits to learn whether its recipient is frozen. A first read of such an account takes a second.
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How many of a batch's recipients are read at once. The rest wait here, where their time does not run.
+/// How many of a batch's recipients are read at once, if each must be read alone. The rest wait here, where their time does not run.
 const READS_AT_ONCE: usize = 128;
 
 /// What is known of a recipient, from reads that began after the request came.
@@ -81,9 +81,38 @@ impl Merchant {
         Ok(checked.into_iter().map(|it| it.and_then(judge)).collect())
     }
 
-    /// Reads each of `wanted`, and whether it is open if that is asked too. Once one has used up its time, no more are
+    /// Reads each of `wanted`, and whether it is open if that is asked too. A frozen account's read is always undecided, so a
+    /// shared read clears nearly all. Anyone can make one account slow to read, so that has only part of the time.
+    async fn read_recipients(
+        &self,
+        mut wanted: HashMap<Address, bool>,
+    ) -> HashMap<Address, Recipient> {
+        let accounts = wanted.keys().copied().collect();
+        let shared = self
+            .shared_reads
+            .read(&self.client, accounts, FREEZE_TIMEOUT / 2)
+            .await;
+        let mut recipients = HashMap::new();
+        wanted.retain(|&address, _| {
+            let decided = shared.get(&address).filter(|it| !it.undecided);
+            recipients.extend(decided.map(|it| {
+                (
+                    address,
+                    Recipient {
+                        warning: None,
+                        is_unopened: it.credited == 0,
+                    },
+                )
+            }));
+            decided.is_none()
+        });
+        recipients.extend(self.read_each(wanted).await);
+        recipients
+    }
+
+    /// The same, with reads for each. Once one has used up its time, no more are
     /// begun. Those are left out, so that a silent network neither holds a batch for minutes nor lets it pass unasked.
-    async fn read_recipients(&self, wanted: HashMap<Address, bool>) -> HashMap<Address, Recipient> {
+    async fn read_each(&self, wanted: HashMap<Address, bool>) -> HashMap<Address, Recipient> {
         let is_silent = &AtomicBool::new(false);
         let read = |(address, must_be_open): (Address, bool)| async move {
             if is_silent.load(Relaxed) {

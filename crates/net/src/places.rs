@@ -6,6 +6,9 @@
 //!
 //! Among one identity's places, and between identities that hold equally many, the lowest rank goes first, and
 //! then the one that has been idle longest. That protects honest clients who share an attacker's address.
+//!
+//! Holders that come back at once, as subscribers do, would evict each other without end. For those there is
+//! [`Places::try_admit`], under which equals replace each other only slowly, and the rest are refused.
 
 use crate::Identity;
 use parking_lot::Mutex;
@@ -13,8 +16,12 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
+    time::{Duration, Instant},
 };
 use tokio::sync::watch;
+
+/// How often a place may pass between equals, once a quarter of all have done so in a burst.
+const TURNOVER: Duration = Duration::from_millis(100);
 
 /// A bounded number of places, for one class of callers. Clones share them.
 #[derive(Clone)]
@@ -44,6 +51,8 @@ struct Table {
     limit: usize,
     count: usize,
     clock: u64,
+    /// By when the places that have passed between equals would have done so at their steady rate.
+    turned_until: Option<Instant>,
     held: HashMap<Identity, PlacesOfOne>,
     /// Each identity, with how many places it holds and the lowest of them. The first is the next to lose one.
     order: BTreeSet<(Reverse<usize>, Priority, Identity)>,
@@ -60,12 +69,29 @@ impl Places {
 
     /// Gives `identity` a place of rank 0. If there is none free, another is evicted.
     pub fn admit(&self, identity: Identity) -> Place {
+        self.give(&mut self.0.lock(), identity, 0)
+    }
+
+    /// Gives `identity` a place of `rank`, if one is free, or can be taken from whoever holds more or ranks lower. Others
+    /// pass to newcomers too, so that nobody is kept out for ever, but only a few each second.
+    pub fn try_admit(&self, identity: Identity, rank: u8, now: Instant) -> Option<Place> {
         let mut table = self.0.lock();
+        if table.count >= table.limit && !table.owes(identity, rank) {
+            let until = table.turned_until.map_or(now, |it| it.max(now));
+            if until - now > TURNOVER * (table.limit / 4) as u32 {
+                return None;
+            }
+            table.turned_until = Some(until + TURNOVER);
+        }
+        Some(self.give(&mut table, identity, rank))
+    }
+
+    fn give(&self, table: &mut Table, identity: Identity, rank: u8) -> Place {
         if table.count >= table.limit {
             table.evict_for(identity);
         }
 
-        let priority = table.priority(0);
+        let priority = table.priority(rank);
         let (sender, evicted) = watch::channel(());
         table.change(identity, |held| held.insert(priority, sender));
         Place {
@@ -136,15 +162,33 @@ impl Table {
         }
     }
 
-    fn evict_for(&mut self, newcomer: Identity) {
-        let Some(&(Reverse(most), _, heaviest)) = self.order.first() else {
-            return;
-        };
+    fn held_by(&self, identity: Identity) -> usize {
+        self.held.get(&identity).map_or(0, PlacesOfOne::len)
+    }
 
+    fn victim_for(&self, newcomer: Identity) -> Option<Identity> {
+        let &(Reverse(most), _, heaviest) = self.order.first()?;
         // With its new place, the newcomer may be the one that holds most.
-        let own = self.held.get(&newcomer).map_or(0, PlacesOfOne::len);
-        let victim = if own >= most { newcomer } else { heaviest };
-        self.change(victim, PlacesOfOne::pop_first);
+        Some(if self.held_by(newcomer) >= most {
+            newcomer
+        } else {
+            heaviest
+        })
+    }
+
+    /// Whether the place that `newcomer` would take is one that its holder could not take straight back.
+    fn owes(&self, newcomer: Identity, rank: u8) -> bool {
+        self.victim_for(newcomer).is_some_and(|victim| {
+            let lowest = self.held[&victim].keys().next();
+            self.held_by(victim) > self.held_by(newcomer) + 1
+                || lowest.is_some_and(|it| it.rank < rank)
+        })
+    }
+
+    fn evict_for(&mut self, newcomer: Identity) {
+        if let Some(victim) = self.victim_for(newcomer) {
+            self.change(victim, PlacesOfOne::pop_first);
+        }
     }
 
     /// Changes one identity's places, and keeps the count and the order true.
@@ -166,6 +210,23 @@ impl Table {
         }
         outcome
     }
+}
+
+#[test]
+fn holders_that_come_back_at_once_cause_no_storm() {
+    let who = |number: u8| Identity::address([10, 0, 0, number].into());
+    let (places, now) = (Places::new(100), Instant::now());
+    let admit = |number, rank, now| places.try_admit(who(number), rank, now);
+    let low = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 0, now)));
+    assert_eq!(low.len(), 126);
+    let high = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 1, now)));
+    assert_eq!(high.len(), 100);
+    assert!(low.iter().all(Place::is_evicted) && !high.iter().any(Place::is_evicted));
+
+    let others = Vec::from_iter((0..1_000).filter_map(|_| admit(2, 1, now)));
+    assert_eq!(others.len(), 50);
+    let later = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 1, now + 10 * TURNOVER)));
+    assert_eq!(later.len(), 10);
 }
 
 #[cfg(test)]

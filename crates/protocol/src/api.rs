@@ -206,8 +206,25 @@ pub struct PaymentEvent {
     pub bundles: Vec<Bundle>,
     /// Where to resume, at this gateway or any other, once the receipts are stored.
     pub cursor: String,
-    /// Whether payments before this event may have been missed, because they are no longer kept.
+    /// Whether a missed payment cannot be ruled out, since validators no longer keep some stretch before this event.
+    /// By itself this does not say that any was missed.
     pub gap: bool,
+    /// With a gap: validators' sums prove that payments of at least this much have not been shown. It is left out
+    /// if they prove no loss.
+    #[serde(with = "decimal", default, skip_serializing_if = "is_zero")]
+    #[schema(value_type = Amount, required = false)]
+    pub missing: u128,
+}
+
+fn is_zero(amount: &u128) -> bool {
+    *amount == 0
+}
+
+/// The accounts of one payment feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Followed {
+    /// From 1 to 1,024 recipients.
+    pub accounts: Vec<Address>,
 }
 
 /// The network, as one gateway sees it. Only the double votes are proved.

@@ -4,6 +4,7 @@ use crate::{
     Digest,
     crypto::{join, tag},
 };
+use std::ops::Range;
 
 /// The hash of a leaf that holds `data`.
 pub fn leaf(data: &[u8]) -> Digest {
@@ -55,6 +56,47 @@ impl Tree {
         path.extend(levels.filter_map(|(height, level)| level.get((index >> height) ^ 1)));
         path
     }
+
+    /// The nodes beside some consecutive `leaves`, from the bottom up, and at each level the left before the right.
+    pub fn edges(&self, mut leaves: Range<usize>) -> Vec<Digest> {
+        let mut edges = Vec::new();
+        for level in &self.levels {
+            if leaves.start % 2 == 1 {
+                edges.push(level[leaves.start - 1]);
+            }
+            if leaves.end % 2 == 1 {
+                edges.extend(level.get(leaves.end));
+            }
+            leaves = leaves.start / 2..leaves.end.div_ceil(2);
+        }
+        edges
+    }
+}
+
+/// The root of a tree of `width` leaves that has `nodes` from index `start`, unless their [`edges`](Tree::edges) do not fit.
+pub fn climb_range(
+    mut nodes: Vec<Digest>,
+    mut start: usize,
+    mut width: usize,
+    edges: &[Digest],
+) -> Option<Digest> {
+    if nodes.is_empty() || nodes.len() > width.checked_sub(start)? {
+        return None;
+    }
+    let mut edges = edges.iter().copied();
+    while width > 1 {
+        let end = start + nodes.len();
+        if start % 2 == 1 {
+            nodes.insert(0, edges.next()?);
+        }
+        if end % 2 == 1 && end < width {
+            nodes.push(edges.next()?);
+        }
+        nodes = parents(&nodes);
+        start /= 2;
+        width = width.div_ceil(2);
+    }
+    edges.next().is_none().then_some(nodes[0])
 }
 
 /// The root that `path` leads to from leaf `index` of `leaves`, unless it has the wrong length.

@@ -7,7 +7,7 @@ use crate::{
 };
 use lantern_client::{self as client, Payments};
 use lantern_net::NetworkFolder;
-use lantern_protocol::{self as protocol, Slot, Verify as _};
+use lantern_protocol::{self as protocol, Address, Slot, Verify as _};
 use pyo3::prelude::*;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 use tokio::sync::Mutex;
@@ -115,6 +115,15 @@ impl Client {
         Ok(read.map_err(failed)?.into())
     }
 
+    fn balances(&self, py: Python<'_>, accounts: Vec<String>) -> PyResult<Vec<Balance>> {
+        let read = wait(py, self.0.read_many(&parse_all(&accounts)?))?;
+        Ok(read
+            .map_err(failed)?
+            .into_iter()
+            .map(Balance::from)
+            .collect())
+    }
+
     fn is_frozen(&self, py: Python<'_>, account: &str) -> PyResult<bool> {
         let proof = wait(py, self.0.freeze(parse("account", account)?))?;
         Ok(proof.map_err(failed)?.is_some())
@@ -126,12 +135,44 @@ impl Client {
         Ok(receipt.map_err(failed)?.into())
     }
 
-    #[pyo3(signature = (account, cursor=None))]
-    fn payments(&self, py: Python<'_>, account: &str, cursor: Option<String>) -> PyResult<Feed> {
-        let account = parse("account", account)?;
-        let payments = wait(py, async { self.0.payments(account, cursor) })?;
+    #[pyo3(signature = (account, cursor=None, *, opening=None, held=Vec::new()))]
+    fn payments(
+        &self,
+        py: Python<'_>,
+        account: Accounts,
+        cursor: Option<String>,
+        opening: Option<u64>,
+        held: Vec<Py<Receipt>>,
+    ) -> PyResult<Feed> {
+        let accounts = match account {
+            Accounts::One(account) => vec![parse("account", &account)?],
+            Accounts::Many(accounts) => parse_all(&accounts)?,
+        };
+        if opening.is_none() && !held.is_empty() {
+            return Err(invalid(
+                "with `held`, give `opening` too: the balance at the genesis",
+            ));
+        }
+        let payments = wait(py, async { self.0.payments_to_many(&accounts, cursor) })?;
+        let mut payments = payments.map_err(failed)?;
+        if let Some(opening) = opening {
+            payments = payments.holding(opening, held.iter().map(|it| it.get().0.transfer()));
+        }
         Ok(Feed(Mutex::new(payments)))
     }
+}
+
+#[derive(FromPyObject)]
+enum Accounts {
+    #[pyo3(annotation = "str")]
+    One(String),
+    #[pyo3(annotation = "Sequence[str]")]
+    Many(Vec<String>),
+}
+
+fn parse_all(accounts: &[String]) -> PyResult<Vec<Address>> {
+    let one = |(index, text): (usize, &String)| parse(&format!("accounts[{index}]"), text);
+    accounts.iter().enumerate().map(one).collect()
 }
 
 #[pyclass(module = "lantern_pay", frozen)]

@@ -27,7 +27,7 @@ record! { Balance { amount: u128, credited: u128, debited: u128, next_sequence: 
 record! { Sent { id: Option<String>, transfer: Transfer, fate: &'static str, time: u64 } }
 record! { Hold { amount: u128, claims: Vec<Transfer> } }
 record! { Cancellation { cancelled: bool, receipt: Option<Receipt> } }
-record! { Paid { receipts: Vec<Receipt>, cursor: String, gap: bool } }
+record! { Paid { receipts: Vec<Receipt>, cursor: String, gap: bool, missing: u128 } }
 record! {
     PaymentLink {
         recipient: String,
@@ -41,7 +41,7 @@ record! {
 
 #[pyclass(module = "lantern_pay", frozen, eq)]
 #[derive(Clone, PartialEq)]
-pub struct Receipt(protocol::Receipt);
+pub struct Receipt(pub protocol::Receipt);
 
 #[pymethods]
 impl Receipt {
@@ -143,6 +143,7 @@ impl From<client::Paid> for Paid {
             receipts: receipts.map(Receipt).collect(),
             cursor: paid.cursor,
             gap: paid.gap,
+            missing: paid.missing,
         }
     }
 }

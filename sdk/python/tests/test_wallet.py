@@ -196,3 +196,20 @@ def test_the_guide_runs(localnet, monkeypatch, capsys):
     monkeypatch.chdir(localnet.parent)
     exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), {})
     assert "received 12.50" in capsys.readouterr().out
+
+
+def test_the_guide_to_many_accounts_runs(localnet, monkeypatch, capsys):
+    guide = (Path(__file__).parents[3] / "docs/many-accounts.md").read_text()
+    monkeypatch.chdir(localnet.parent)
+    accounts = [address_of(localnet / "wallets" / name) for name in ("alice", "bob")]
+    Path("accounts.txt").write_text("\n".join(accounts))
+    names = {}
+    exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), names)
+    assert "received 250" in capsys.readouterr().out
+
+    client = names["client"]
+    assert client.balances(accounts) == [client.balance(account) for account in accounts]
+    with pytest.raises(errors.LanternError, match=r"accounts\[1\]"):
+        client.balances([accounts[0], "bob"])
+    with pytest.raises(errors.LanternError, match="from 1 to 1,024"):
+        client.payments([])

@@ -13,6 +13,7 @@ import { demand } from "./errors.ts";
 import type { Gateways } from "./gateways.ts";
 import type { Network } from "./network.ts";
 import { newQuery, verifyWitnessed, type ReadProof, type Witnessed } from "./read.ts";
+import { newManyQuery, verifyManyRead, type ManyProof } from "./read-many.ts";
 import { sleep, within } from "./time.ts";
 import { slotBytes, slotName, type Slot, type Transfer } from "./transfer.ts";
 
@@ -27,7 +28,7 @@ const MAX_SLOTS = 1024;
 
 /** All that a subscriber has been paid so far. */
 export interface Holding {
-  /** What the genesis gave the account. Too great a figure could hide a payment. */
+  /** What the genesis gave the accounts. Too great a figure could hide a payment. */
   opening: bigint;
   transfers: Iterable<Transfer>;
 }
@@ -35,6 +36,7 @@ export interface Holding {
 /** Whether a gap must be reported. Whoever passes that on calls `release`, which lets the cursor move past it. */
 export interface Verdict {
   isGap: boolean;
+  missing: bigint;
   release: () => void;
 }
 
@@ -77,18 +79,28 @@ export function creditsBytes({ asked, numbering, read, places }: SignedCredits["
 export class Gaps {
   readonly #network: Network;
   readonly #gateways: Gateways;
-  readonly #account: Address;
+  readonly #accounts: ReadonlySet<Address>;
   readonly #opening: bigint;
+  /** If the subscriber has not said what it holds, that is taken as nothing. That can disprove a loss, and cannot prove one. */
+  readonly #isStated: boolean;
+  /** A read has proved that the accounts were credited at least this much. */
+  #credited = 0n;
   /** Each payment once, oldest first. Undefined if there are too many, or the subscriber's are not known. */
   #held?: Map<string, Transfer>;
   /** The last cursor before each gap that is being checked. All but the first came after its read began, and share the next. */
   readonly #open: string[] = [];
   #wake = () => {};
 
-  constructor(network: Network, gateways: Gateways, account: Address, holding?: Holding) {
+  constructor(
+    network: Network,
+    gateways: Gateways,
+    accounts: ReadonlySet<Address>,
+    holding?: Partial<Holding>,
+  ) {
     this.#network = network;
     this.#gateways = gateways;
-    this.#account = account;
+    this.#accounts = accounts;
+    this.#isStated = holding?.opening !== undefined;
     this.#opening = holding?.opening ?? 0n;
     this.#held = holding && new Map();
     this.add(holding?.transfers ?? []);
@@ -102,7 +114,7 @@ export class Gaps {
   /** Counts payments that the subscriber holds. They may be repeats. */
   add(transfers: Iterable<Transfer>): void {
     for (const it of transfers)
-      if (it.recipient === this.#account) this.#held?.set(slotName(it), this.#held.get(slotName(it)) ?? it);
+      if (this.#accounts.has(it.recipient)) this.#held?.set(slotName(it), this.#held.get(slotName(it)) ?? it);
     if (this.#held && this.#held.size > MAX_HELD) this.#held = undefined;
   }
 
@@ -121,9 +133,49 @@ export class Gaps {
         await new Promise<void>((resolve) => (this.#wake = resolve));
         continue;
       }
-      const isProved = await within(PATIENCE_MS, signal, (inner) => this.#prove(inner)).catch(() => false);
-      if (!signal.aborted) yield { isGap: !isProved, release: () => void this.#open.shift() };
+      const prove = (inner: AbortSignal) =>
+        this.#accounts.size > 1 ? this.#proveMany(inner) : this.#prove(inner);
+      const isProved = await within(PATIENCE_MS, signal, prove).catch(() => false);
+      const missing = isProved ? 0n : this.#missing();
+      if (!signal.aborted) yield { isGap: !isProved, missing, release: () => void this.#open.shift() };
     }
+  }
+
+  /** What the subscriber is proved to lack. */
+  #missing(): bigint {
+    if (!this.#held || !this.#isStated) return 0n;
+    const sum = [...this.#held.values()].reduce((sum, { amount }) => sum + BigInt(amount), this.#opening);
+    return this.#credited > sum ? this.#credited - sum : 0n;
+  }
+
+  /**
+   * The proof for many accounts. A decided read counts all that was held before it began. What it shows beyond that is the
+   * account's opening balance, any payment that was missed, and any that is on its way. So each account needs one quiet read.
+   */
+  async #proveMany(signal: AbortSignal): Promise<boolean> {
+    const accounts = [...this.#accounts];
+    const least = new Map<Address, bigint>();
+    for (; this.#held && !signal.aborted; await sleep(5 * POLL_MS, signal)) {
+      const before = new Map<Address, bigint>();
+      for (const { recipient, amount } of this.#held.values())
+        before.set(recipient, (before.get(recipient) ?? 0n) + BigInt(amount));
+      const query = newManyQuery(accounts);
+      const read = async (gateway: string, inner: AbortSignal) => {
+        const proof = await this.#gateways.request<ManyProof>(`${gateway}/v1/reads/many`, inner, query);
+        return verifyManyRead(this.#network, query, proof);
+      };
+      const readings = await this.#gateways.first(PATIENCE_MS, read, signal);
+      this.#credited = readings.reduce((sum, { credited }) => sum + credited, 0n);
+      for (const [at, account] of accounts.entries()) {
+        const { credited, undecided } = readings[at]!;
+        const beyond = credited - (before.get(account) ?? 0n);
+        if (!undecided && beyond >= 0n && beyond <= (least.get(account) ?? beyond))
+          least.set(account, beyond);
+      }
+      const total = [...least.values()].reduce((sum, it) => sum + it, 0n);
+      if (least.size === accounts.length && total <= this.#opening) return true;
+    }
+    return false;
   }
 
   /** Whether the subscriber comes to hold every payment that was certified before this call. */
@@ -131,7 +183,7 @@ export class Gaps {
     const held = this.#held;
     if (!held) return false;
     const before = [...held.values()];
-    const query = newQuery(this.#account);
+    const query = newQuery([...this.#accounts][0]!);
     const read = async (gateway: string, inner: AbortSignal) =>
       verifyWitnessed(
         this.#network,
@@ -139,6 +191,8 @@ export class Gaps {
         await this.#gateways.request<ReadProof>(`${gateway}/v1/reads`, inner, query),
       );
     const witnesses = await this.#gateways.first(PATIENCE_MS, read, signal);
+    const credits = witnesses.map(({ credited }) => credited).sort((a, b) => Number(a - b));
+    this.#credited = credits[credits.length >> 1]!;
 
     // An undecided read may have left out even a payment that was held before it began.
     const sure = witnesses.some(({ undecided }) => undecided) ? [] : before;

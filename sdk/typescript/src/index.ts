@@ -13,7 +13,7 @@ export { upkeepOf } from "./lane.ts";
 export { formatLink, hasExpired, parseLink, type Link } from "./link.ts";
 export { Network, type Genesis, type Stake } from "./network.ts";
 export type { Store } from "./outbox.ts";
-export type { Balance, Undecided } from "./read.ts";
+export type { Balance, Reading, Undecided } from "./read.ts";
 export { verifyBundle, verifyReceipt, type Bundle, type Receipt } from "./receipt.ts";
 export type { ProvedRoster, Roster } from "./roster.ts";
 export type { Hold } from "./rules.ts";

@@ -111,7 +111,7 @@ test("a token goes with each request to its own gateway, and to no other", async
   const seen = new Set<string>();
   const refusing = (name: string) =>
     serve(t, async (request, response) => {
-      const line = `${name} ${request.url!.split("/").pop()} ${request.headers.authorization}`;
+      const line = `${name} ${request.url!.replace("?witness=true", "").split("/").pop()} ${request.headers.authorization}`;
       // A pulse may not outlast its call, so only a wrong one counts.
       if (!["ours pulse Bearer secret", "theirs pulse undefined"].includes(line)) seen.add(line);
       response.writeHead(400).end(JSON.stringify({ code: "invalid", detail: "no", retry: false }));

@@ -8,10 +8,17 @@ use super::{
     gateway::{Gateway, MAX_ANSWER, Miss},
 };
 use crate::Hint;
-use lantern_protocol::{Address, Bundle, Network, Verify as _, api::PaymentEvent};
+use lantern_protocol::{
+    Address, Bundle, Network, Verify as _,
+    api::{Followed, PaymentEvent},
+};
 use reqwest::{Response, StatusCode};
-use std::{sync::atomic::Ordering::Relaxed, time::Duration, vec};
-use tokio::{task::yield_now, time::timeout};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+    vec,
+};
+use tokio::{sync::watch, task::yield_now, time::timeout};
 
 /// How long a feed may be silent before it counts as dead. An idle one speaks twice as often.
 const SILENCE: Duration = Duration::from_secs(12);
@@ -22,19 +29,29 @@ const OLDEST: &str = "oldest";
 /// It reconnects by itself, at the next gateway, from its last cursor.
 pub struct Feed {
     pub client: Client,
-    pub account: Address,
+    /// In rising order.
+    pub accounts: Arc<[Address]>,
     pub cursor: String,
-    gateway: usize,
+    /// Whether it only checks on another feed, and so gives way at a gateway that is full.
+    pub is_witness: bool,
+    /// Is told each cursor, and dropped when the feed leaves its gateway.
+    pub home: Option<watch::Sender<String>>,
+    /// The shortest wait that a gateway asked for, when all last failed.
+    pub rest: Duration,
+    pub gateway: usize,
     events: Option<Events>,
     /// An event as far as it is verified, and the rest of its bundles.
     arriving: Option<(Paid, vec::IntoIter<Bundle>)>,
 }
 
 impl Feed {
-    pub fn new(client: Client, account: Address, cursor: Option<String>) -> Self {
+    pub fn new(client: Client, accounts: Arc<[Address]>, cursor: Option<String>) -> Self {
         let cursor = cursor.filter(|cursor| is_cursor(cursor, &client.network));
         Self {
-            account,
+            accounts,
+            is_witness: false,
+            home: None,
+            rest: Duration::ZERO,
             cursor: cursor.unwrap_or_else(|| OLDEST.into()),
             gateway: client.favourite.load(Relaxed),
             events: None,
@@ -46,6 +63,7 @@ impl Feed {
     /// Goes on at the gateway with this index. Indexes wrap round.
     pub fn move_to(&mut self, gateway: usize) {
         self.gateway = gateway % self.client.gateways.len();
+        self.home = None;
         self.events = None;
         self.arriving = None;
     }
@@ -54,11 +72,13 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Paid, Hint> {
         // The gateway in use gets a second chance, since a long-lived connection can break innocently.
         let mut chances = self.client.gateways.len() + usize::from(self.events.is_some());
+        self.rest = SILENCE;
         loop {
-            let Miss { hint, .. } = match self.receive().await {
+            let Miss { hint, retry, .. } = match self.receive().await {
                 Ok(paid) => return Ok(paid),
                 Err(miss) => miss,
             };
+            self.rest = self.rest.min(retry.unwrap_or_default());
             self.move_to(self.gateway + 1);
             chances -= 1;
             if chances == 0 {
@@ -73,8 +93,8 @@ impl Feed {
         let events = match &mut self.events {
             Some(events) => events,
             none => {
-                let opened =
-                    timeout(SILENCE, Events::open(gateway, self.account, &self.cursor)).await;
+                let opening = Events::open(gateway, &self.accounts, &self.cursor, self.is_witness);
+                let opened = timeout(SILENCE, opening).await;
                 none.insert(opened.map_err(|_| gateway.miss("it went silent"))??)
             }
         };
@@ -85,6 +105,7 @@ impl Feed {
                     bundles,
                     cursor,
                     gap,
+                    ..
                 } = events.next(gateway).await?;
                 if !is_cursor(&cursor, network) {
                     return Err(gateway.lied("its cursor is not one"));
@@ -93,6 +114,8 @@ impl Feed {
                     bundles: Vec::new(),
                     cursor,
                     gap,
+                    // The gateway's figure is only its word.
+                    missing: 0,
                 };
                 none.insert((paid, bundles.into_iter()))
             }
@@ -110,13 +133,16 @@ impl Feed {
         }
         if paid
             .transfers()
-            .any(|transfer| transfer.recipient != self.account)
+            .any(|transfer| self.accounts.binary_search(&transfer.recipient).is_err())
         {
             return Err(gateway.lied("a payment is to another account"));
         }
 
         let (paid, _) = self.arriving.take().expect("it has just arrived");
         self.cursor.clone_from(&paid.cursor);
+        if let Some(home) = &self.home {
+            home.send_replace(paid.cursor.clone());
+        }
         Ok(paid)
     }
 }
@@ -140,13 +166,25 @@ struct Events {
 }
 
 impl Events {
-    async fn open(gateway: &Gateway, account: Address, cursor: &str) -> Result<Self, Miss> {
-        let path = format!("/v1/accounts/{account}/payments");
+    async fn open(
+        gateway: &Gateway,
+        accounts: &[Address],
+        cursor: &str,
+        is_witness: bool,
+    ) -> Result<Self, Miss> {
         let open = |cursor: &str| {
-            gateway.send(
-                gateway.request(&path).query(&[("cursor", cursor)]),
-                StatusCode::OK,
-            )
+            let request = match accounts {
+                [account] => gateway.request(&format!("/v1/accounts/{account}/payments")),
+                _ => gateway.posting(
+                    "/v1/payments",
+                    &Followed {
+                        accounts: accounts.into(),
+                    },
+                ),
+            };
+            let role = is_witness.then_some(("witness", true));
+            let request = request.query(&[("cursor", cursor)]).query(role.as_slice());
+            gateway.send(request, StatusCode::OK)
         };
         let response = match open(cursor).await {
             Err(miss) if miss.retry.is_none() => open(OLDEST).await?,

@@ -8,7 +8,7 @@ use super::Client;
 use futures_util::{FutureExt as _, future::BoxFuture};
 use lantern_protocol::{Address, Slot, Transfer};
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     future::pending,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
@@ -27,10 +27,25 @@ const MAX_HELD: usize = 1 << 16;
 /// All that a subscriber holds.
 #[derive(Default)]
 struct Held {
-    opening: u128,
+    /// If the subscriber has not said, it is taken as nothing. That can disprove a loss, and cannot prove one.
+    opening: Option<u128>,
     /// Each once, oldest first.
     payments: Vec<(Slot, u64)>,
     slots: HashSet<Slot>,
+    /// What those come to, for each account.
+    sums: HashMap<Address, u128>,
+    /// A read has proved that the accounts were credited at least this much.
+    credited: u128,
+}
+
+impl Held {
+    /// What it is proved to lack.
+    fn missing(&self) -> u128 {
+        let sum = |opening| opening + self.sums.values().sum::<u128>();
+        (self.opening).map_or(0, |opening: u128| {
+            self.credited.saturating_sub(sum(opening))
+        })
+    }
 }
 
 /// A proof that is under way.
@@ -55,8 +70,8 @@ fn lock(held: &Mutex<Held>) -> MutexGuard<'_, Held> {
 }
 
 impl Gaps {
-    /// For a subscriber whose account began with `opening`.
-    pub fn of(opening: u128) -> Self {
+    /// For a subscriber whose accounts began with `opening`.
+    pub fn of(opening: Option<u128>) -> Self {
         let held = Held {
             opening,
             ..Held::default()
@@ -75,6 +90,7 @@ impl Gaps {
         for transfer in transfers {
             if held.slots.insert(transfer.slot()) {
                 held.payments.push((transfer.slot(), transfer.amount));
+                *held.sums.entry(transfer.recipient).or_default() += u128::from(transfer.amount);
             }
         }
         let is_full = held.payments.len() > MAX_HELD;
@@ -83,7 +99,7 @@ impl Gaps {
     }
 
     /// Takes on a gap that came after `cursor`, if it can be checked. Says whether it did.
-    pub fn check(&mut self, client: &Client, account: Address, cursor: String) -> bool {
+    pub fn check(&mut self, client: &Client, accounts: &[Address], cursor: String) -> bool {
         let Some(held) = self.held.clone() else {
             return false;
         };
@@ -91,7 +107,11 @@ impl Gaps {
             self.next.get_or_insert(cursor);
             return true;
         }
-        let proof = timeout(PATIENCE, prove(client.clone(), account, held));
+        let proof = match accounts {
+            &[account] => prove(client.clone(), account, held).boxed(),
+            _ => prove_many(client.clone(), accounts.into(), held).boxed(),
+        };
+        let proof = timeout(PATIENCE, proof);
         let outcome = proof.map(|proved| proved == Ok(true)).boxed();
         self.proof = Some(Proof { outcome, cursor });
         true
@@ -102,15 +122,16 @@ impl Gaps {
         self.proof.as_ref().map(|proof| &proof.cursor)
     }
 
-    /// Waits for a check to end, and says whether a gap must be reported. Cancelling this loses nothing.
-    pub async fn checked(&mut self, client: &Client, account: Address) -> bool {
+    /// Waits for a check to end, and if a gap must be reported, says how much is proved missing. Cancelling this loses nothing.
+    pub async fn checked(&mut self, client: &Client, accounts: &[Address]) -> Option<u128> {
         let Some(proof) = &mut self.proof else {
             return pending().await;
         };
         let is_proved = (&mut proof.outcome).await;
         self.proof = None;
         let next = self.next.take();
-        !is_proved || next.is_some_and(|cursor| !self.check(client, account, cursor))
+        let is_gap = !is_proved || next.is_some_and(|cursor| !self.check(client, accounts, cursor));
+        is_gap.then(|| self.held.as_deref().map_or(0, |held| lock(held).missing()))
     }
 }
 
@@ -120,12 +141,13 @@ async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool
     let Ok(mut reckoning) = client.reckon(account).await else {
         return false;
     };
+    lock(&held).credited = reckoning.balance.counters.credited;
     let is_flagged = reckoning.balance.counters.undecided;
     let mut asked = if is_flagged { 0 } else { before };
     let sure = {
         let held = lock(&held);
         let amounts = held.payments[..asked].iter().map(|it| u128::from(it.1));
-        amounts.fold(held.opening, u128::saturating_add)
+        amounts.fold(held.opening.unwrap_or(0), u128::saturating_add)
     };
 
     let mut unsure = Vec::new();
@@ -140,4 +162,28 @@ async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool
         }
     }
     true
+}
+
+/// The same for many accounts. A decided read counts all that was held before it began. What it shows beyond that is the
+/// account's opening balance, any payment that was missed, and any that is on its way. So each account needs one quiet read.
+async fn prove_many(client: Client, accounts: Vec<Address>, held: Arc<Mutex<Held>>) -> bool {
+    let mut beyond = vec![u128::MAX; accounts.len()];
+    let opening = lock(&held).opening.unwrap_or(0);
+    loop {
+        let before = lock(&held).sums.clone();
+        let Ok(balances) = client.read_many(&accounts).await else {
+            return false;
+        };
+        lock(&held).credited = balances.iter().map(|it| it.counters.credited).sum();
+        for ((account, balance), least) in accounts.iter().zip(balances).zip(&mut beyond) {
+            if !balance.counters.undecided {
+                let sum = before.get(account).copied().unwrap_or(0);
+                *least = balance.counters.credited.saturating_sub(sum).min(*least);
+            }
+        }
+        if beyond.iter().copied().fold(0, u128::saturating_add) <= opening {
+            return true;
+        }
+        sleep(5 * POLL).await;
+    }
 }

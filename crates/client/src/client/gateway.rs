@@ -129,7 +129,7 @@ impl Gateway {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, Miss> {
-        let request = self.http.post(format!("{}{path}", self.url)).json(body);
+        let request = self.posting(path, body);
         self.body(self.send(request, StatusCode::OK).await?).await
     }
 
@@ -157,6 +157,11 @@ impl Gateway {
     /// A `GET` of `path`, still to be sent.
     pub fn request(&self, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.url))
+    }
+
+    /// A `POST` of `body` to `path`, still to be sent.
+    pub fn posting(&self, path: &str, body: &impl Serialize) -> RequestBuilder {
+        self.http.post(format!("{}{path}", self.url)).json(body)
     }
 
     /// Sends `request`. Any status but the `expected` one is a miss.

@@ -7,14 +7,15 @@ use super::{
     gateway::{Gateway, Miss},
 };
 use crate::Error;
-use futures_util::future::join_all;
+use futures_util::{StreamExt as _, TryStreamExt as _, future::join_all, stream};
 use lantern_protocol::{
-    Address, Balance, MAX_RUN, Nonce, Query, ReadProof, Signed, SignedTransfer, Slot, Undecided,
-    UndecidedPage, Verify as _,
+    Address, Balance, MAX_QUERIES, MAX_RUN, ManyProof, ManyQuery, Nonce, Query, ReadProof, Signed,
+    SignedTransfer, Slot, Undecided, UndecidedPage, Verify as _,
     api::{AccountView, UndecidedQuery},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 use tokio::time::timeout;
@@ -25,6 +26,9 @@ const LOOK: Duration = Duration::from_secs(5);
 
 /// What it has however short the timeout. An honest gateway may wait a second for validators that have fallen silent.
 const LEAST_LOOK: Duration = Duration::from_secs(2);
+
+/// How many lists are read at once through each gateway. That keeps up with its reads over a wide area.
+const LISTS_AT_ONCE: usize = 6;
 
 /// A stretch of an account's undecided transfers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,6 +55,36 @@ impl Client {
             account,
         };
         Ok(self.prove(query).await?.0)
+    }
+
+    /// A quorum read of each of `accounts`, in their order. Each 1,024 share one request and one set of signatures, and the
+    /// timeout bounds each request. It is no snapshot: a payment between two of them that is made meanwhile may show in only one.
+    pub async fn read_many(&self, accounts: &[Address]) -> Result<Vec<Balance>, Error> {
+        let count = self.gateways.len();
+        let read = |(turn, accounts): (usize, &[Address])| {
+            let mut client = self.clone();
+            if turn > 0 {
+                client.favourite = Arc::new(((self.favourite.load(Relaxed) + turn) % count).into());
+            }
+            client.read_list(ManyQuery {
+                nonce: Nonce(rand::random()),
+                accounts: accounts.into(),
+            })
+        };
+        let reads = Vec::from_iter(accounts.chunks(MAX_QUERIES).enumerate().map(read));
+        stream::iter(reads)
+            .buffered(LISTS_AT_ONCE * count)
+            .try_concat()
+            .await
+    }
+
+    async fn read_list(self, query: ManyQuery) -> Result<Vec<Balance>, Error> {
+        let (query, network) = (&query, &self.network);
+        let attempt = |gateway: Gateway| async move {
+            let proof: ManyProof = gateway.post("/v1/reads/many", query).await?;
+            (proof.verify(network, query)).map_err(|invalid| gateway.lied(invalid))
+        };
+        (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }
 
     /// Answers `query`, whose nonce must be new, and keeps the proof, for a machine with no network to check.

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Ticket,
     context::Context,
-    reads::{AuditId, Reader, Reads},
+    reads::{AuditId, Reader, Reads, Wanted},
     tuning::feed as tuning,
 };
 use lantern_protocol::{Counters, Digest, MAX_QUERIES, Nonce, Query, ValidatorId};
@@ -33,19 +33,23 @@ impl Feed {
     pub fn audit_answered(
         &mut self,
         context: &Context,
-        (id, counters, root): (AuditId, Counters, Digest),
+        (id, counters, root): (AuditId, Vec<Counters>, Digest),
         validator: ValidatorId,
     ) {
         let Some(subscriber) = self.subscribers.under_audit(id) else {
             return;
         };
-        let credited = counters.credited;
-        let sum = Sum { credited, root };
+        // No account's credits ever fall, so their total is unchanged only if each is.
+        let sum = Sum {
+            credited: (counters.iter().map(|it| it.credited)).fold(0, u128::saturating_add),
+            undecided: counters.iter().any(|it| it.undecided),
+            root,
+        };
         let audit = subscriber.audit.as_mut().expect("it is under audit");
         if audit.follows_new_loss {
             self.sources[usize::from(validator)].hurry(context.now);
         }
-        if subscriber.sums.is_unchanged(validator, counters) {
+        if subscriber.sums.is_unchanged(validator, sum) {
             subscriber.vouch(validator, sum);
         } else {
             audit.answered.entry(validator).or_insert(Answer {
@@ -153,7 +157,7 @@ impl Feed {
             {
                 begin(context, reads, ticket, subscriber, false);
                 self.next_routine = context.now + tuning::QUICK_AUDIT;
-                room -= 1;
+                room = room.saturating_sub(subscriber.accounts.len());
             }
         }
     }
@@ -173,6 +177,19 @@ impl Feed {
         let sums = &subscriber.sums;
         let may_be_disproved = sums.has_base() || (sums.stated.is_some() && !is_denied);
         !may_be_disproved || context.now >= since + tuning::QUICK_AUDIT
+    }
+
+    /// What an honest validator must have credited, and can no longer show the subscriber.
+    pub(super) fn missing(&self, context: &Context, ticket: Ticket) -> u128 {
+        let subscriber = self.subscribers.get(ticket);
+        let answers = subscriber.audit.iter().flat_map(|audit| &audit.answered);
+        let mut amounts = Vec::from_iter(answers.filter_map(|(&validator, answer)| {
+            let is_read = self.sources[usize::from(validator)].is_read_since(ticket, answer.at);
+            (subscriber.sums.unshown(validator, answer.sum)).filter(|_| is_read)
+        }));
+        amounts.sort_unstable();
+        let proved = amounts.into_iter().nth_back(context.network.faults());
+        proved.unwrap_or(0)
     }
 
     fn has_gap(&self, context: &Context, ticket: Ticket) -> bool {
@@ -199,15 +216,16 @@ fn begin(
             .first_chunk()
             .expect("a digest is longer than a nonce"),
     );
-    let query = Query {
-        nonce,
-        account: subscriber.account,
-    };
+    let queries = subscriber
+        .accounts
+        .iter()
+        .map(|&account| Query { nonce, account });
+    let wanted = Wanted::List(queries.collect());
     let id = AuditId {
         subscriber: ticket,
         started: context.now,
     };
-    reads.ask(context, subscriber.client, query, Reader::Audit(id));
+    reads.ask(context, subscriber.client, wanted, Reader::Audit(id));
 
     subscriber.sums.forget_counted();
     subscriber.audit = Some(Audit {

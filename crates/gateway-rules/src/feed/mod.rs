@@ -16,9 +16,9 @@
 //! - A subscriber is told of a **gap** once one payment could lie in its losses at a quorum of sources. A payment is
 //!   missed only if every honest validator has lost it. The honest validators make a quorum by
 //!   themselves, and the `f` Byzantine ones do not, so those can neither hide a gap nor invent one.
-//!   It means only "unproved". The subscriber knows what it holds, and may yet prove that it lacks nothing.
+//!   It means only "unproved", unless sums show an amount to be *missing*. The subscriber knows what it holds, and may yet prove that it lacks nothing.
 //! - An **audit** shows that it has missed nothing, and then its holes and losses are dropped. That
-//!   is a quorum read of its account, for which `f + 1` validators [vouch](vouches). No clock is trusted.
+//!   is a quorum read of its accounts, for which `f + 1` validators [vouch](vouches). No clock is trusted.
 //!   One that has a loss can vouch by its [sums], so a gap waits for an audit if any are known.
 //!
 //! A cursor carries losses to the next gateway, but no vouches. So an audit follows each new loss closely and is
@@ -26,6 +26,7 @@
 
 mod audits;
 mod holes;
+mod room;
 mod source;
 mod subscriber;
 mod sums;
@@ -40,9 +41,10 @@ use super::{
 use lantern_protocol::{
     Address, Bundle, Position, ValidatorId,
     api::{Code, PaymentEvent},
-    wire::{MAX_NOTICED, Reply},
+    wire::Reply,
 };
 use lantern_safety::Instant;
+use room::Room;
 use source::FeedSource;
 use std::collections::{BTreeMap, BTreeSet};
 use subscriber::Subscribers;
@@ -52,7 +54,8 @@ use sums::Inquiries;
 pub struct Feed {
     subscribers: Subscribers,
     /// Those who want payments from now on, until enough validators have said where their feeds end now.
-    waiting: BTreeMap<Ticket, (Client, Address)>,
+    waiting: BTreeMap<Ticket, (Client, Vec<Address>)>,
+    room: Room,
     /// One for each validator, in order, while anyone subscribes.
     sources: Vec<FeedSource>,
     fast: Vec<ValidatorId>,
@@ -84,31 +87,35 @@ impl Feed {
         context: &mut Context,
         client: Client,
         ticket: Ticket,
-        account: Address,
+        mut accounts: Vec<Address>,
         cursor: Option<Cursor>,
     ) {
+        accounts.sort_unstable();
+        accounts.dedup();
+        let has_token = context.settings.weights.contains_key(&client);
         let mut named = cursor.iter().flat_map(|cursor| &cursor.0);
         let admitted =
             if named.any(|(validator, _)| context.network.committee().key(*validator).is_none()) {
                 Err(Code::Invalid.into())
-            } else if self.subscribers.len() + self.waiting.len() >= MAX_NOTICED {
-                // A server evicts subscribers long before this.
+            } else if !self.room.fits(client, has_token, accounts.len()) {
                 Err(Code::Overloaded.into())
             } else {
-                context.clients.charge(context.now, client, cost::SUBSCRIBE)
+                let cost = cost::SUBSCRIBE + accounts.len() as u64 / cost::LISTED;
+                context.clients.charge(context.now, client, cost)
             };
         if let Err(failure) = admitted {
             return context.answer(ticket, Err(failure));
         }
 
+        self.room.take(client, accounts.len());
         if self.sources.is_empty() {
             self.sources = context.network.validators().map(FeedSource::new).collect();
         }
         self.learn_positions(context);
         if cursor.is_none() && !self.has_enough_positions(context) {
-            self.waiting.insert(ticket, (client, account));
+            self.waiting.insert(ticket, (client, accounts));
         } else {
-            self.start(context, client, ticket, account, cursor);
+            self.start(context, client, ticket, accounts, cursor);
         }
     }
 
@@ -125,8 +132,12 @@ impl Feed {
     }
 
     pub fn unsubscribe(&mut self, ticket: Ticket) {
-        self.waiting.remove(&ticket);
+        if let Some((client, accounts)) = self.waiting.remove(&ticket) {
+            self.room.give_back(client, accounts.len());
+        }
         if let Some(subscriber) = self.subscribers.remove(ticket) {
+            self.room
+                .give_back(subscriber.client, subscriber.accounts.len());
             self.heartbeats.remove(&(subscriber.next_heartbeat, ticket));
             self.sources
                 .iter_mut()
@@ -168,8 +179,8 @@ impl Feed {
 
         self.learn_positions(context);
         if !self.waiting.is_empty() && self.has_enough_positions(context) {
-            for (ticket, (client, account)) in std::mem::take(&mut self.waiting) {
-                self.start(context, client, ticket, account, None);
+            for (ticket, (client, accounts)) in std::mem::take(&mut self.waiting) {
+                self.start(context, client, ticket, accounts, None);
             }
         }
 
@@ -235,7 +246,7 @@ impl Feed {
         context: &mut Context,
         client: Client,
         ticket: Ticket,
-        account: Address,
+        accounts: Vec<Address>,
         cursor: Option<Cursor>,
     ) {
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
@@ -245,7 +256,7 @@ impl Feed {
                 cursor.as_ref().map(|cursor| cursor.place(validator)),
             );
         }
-        self.subscribers.insert(context, client, ticket, account);
+        self.subscribers.insert(context, client, ticket, accounts);
         self.heartbeat(context, ticket);
     }
 
@@ -329,6 +340,11 @@ impl Feed {
 
     fn emit(&mut self, context: &mut Context, ticket: Ticket, bundles: Vec<Bundle>) {
         let gap = self.is_gap_due(context, ticket);
+        let missing = if gap {
+            self.missing(context, ticket)
+        } else {
+            0
+        };
         if gap && let Some(subscriber) = self.subscribers.get_mut(ticket) {
             subscriber.suspected = None;
             self.sources
@@ -347,6 +363,7 @@ impl Feed {
             bundles,
             cursor,
             gap,
+            missing,
         };
         context
             .effects

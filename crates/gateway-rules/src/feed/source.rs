@@ -328,9 +328,9 @@ impl FeedSource {
             .map(|hole| hole.from)
             .min()
             .expect("there is a hole");
-        let tickets = self.due.served_from(from, false, |_, _| true);
+        let mut tickets = self.due.served_from(from, false, |_, _| true);
         let request = Request::Payments {
-            accounts: subscribers.accounts(&tickets),
+            accounts: subscribers.fit_poll(&mut tickets),
             from: self.as_asked(from),
         };
         let id = context.ask(vec![self.validator], request);
@@ -393,10 +393,10 @@ impl FeedSource {
             self.former_turns.insert(client, context.now);
         }
 
-        let tickets = self.backlog.served_from(from, is_former, |ticket, hole| {
+        let mut tickets = self.backlog.served_from(from, is_former, |ticket, hole| {
             is_read(ticket) && (receipts || hole.has_news == has_news)
         });
-        let accounts = subscribers.accounts(&tickets);
+        let accounts = subscribers.fit_poll(&mut tickets);
         let request = if receipts || has_news {
             Request::Payments {
                 accounts,

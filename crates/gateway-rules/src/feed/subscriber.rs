@@ -11,14 +11,14 @@ use super::{
 use crate::{Client, Ticket, context::Context, reads::AuditId, tuning::feed as tuning};
 use lantern_protocol::{
     Address, Bundle, CreditsQuery, Inclusion, ValidatorId,
-    wire::{Notice, Notices},
+    wire::{MAX_WATCHED, Notice, Notices},
 };
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, BTreeSet};
 
 type Names = hashbrown::HashSet<u128, ahash::RandomState>;
 
-/// A quorum read of a subscriber's account.
+/// A quorum read of a subscriber's accounts.
 pub struct Audit {
     pub started: Instant,
     /// Whether a new loss came before it. More pages may yet tell of that loss, which this audit then does not cover.
@@ -37,7 +37,8 @@ pub struct Answer {
 }
 
 pub struct Subscriber {
-    pub account: Address,
+    /// Each once. Its sums are of them all together.
+    pub accounts: Vec<Address>,
     pub started: Instant,
     pub next_heartbeat: Instant,
     pub audit: Option<Audit>,
@@ -80,6 +81,8 @@ impl Subscriber {
 /// A payment in a page, with its name and the index of its bundle.
 struct PagePayment<'a> {
     bundle: usize,
+    /// Its index in that bundle.
+    place: usize,
     name: u128,
     inclusion: &'a Inclusion,
 }
@@ -144,9 +147,16 @@ impl Subscribers {
         self.all.keys().copied()
     }
 
-    pub fn insert(&mut self, context: &Context, client: Client, ticket: Ticket, account: Address) {
+    pub fn insert(
+        &mut self,
+        context: &Context,
+        client: Client,
+        ticket: Ticket,
+        accounts: Vec<Address>,
+    ) {
+        (self.by_prefix).extend(accounts.iter().map(|it| (Notices::prefix(it), ticket)));
         let subscriber = Subscriber {
-            account,
+            accounts,
             started: context.now,
             next_heartbeat: context.now,
             audit: None,
@@ -165,14 +175,14 @@ impl Subscribers {
             self.all.insert(ticket, subscriber).is_none(),
             "each subscription has its own ticket"
         );
-        self.by_prefix.insert((Notices::prefix(&account), ticket));
         *self.per_client.entry(client).or_default() += 1;
     }
 
     pub fn remove(&mut self, ticket: Ticket) -> Option<Subscriber> {
         let subscriber = self.all.remove(&ticket)?;
-        self.by_prefix
-            .remove(&(Notices::prefix(&subscriber.account), ticket));
+        for account in &subscriber.accounts {
+            self.by_prefix.remove(&(Notices::prefix(account), ticket));
+        }
         self.remembered -= subscriber.remembered();
 
         let held = self
@@ -192,11 +202,19 @@ impl Subscribers {
         prefixes
     }
 
-    pub fn accounts(&self, tickets: &[Ticket]) -> Vec<Address> {
-        let accounts: BTreeSet<_> = tickets
-            .iter()
-            .map(|ticket| self.all[ticket].account)
-            .collect();
+    /// Cuts `tickets` down to what one poll can ask about, and returns their accounts. The first stays, so that each has its
+    /// turn. Then those with fewest accounts do, so that long lists delay only each other.
+    pub fn fit_poll(&self, tickets: &mut Vec<Ticket>) -> Vec<Address> {
+        let of = |ticket: &Ticket| &self.all[ticket].accounts;
+        if let [_, rest @ ..] = &mut tickets[..] {
+            rest.sort_by_cached_key(|ticket| of(ticket).len());
+        }
+        let mut count = 0;
+        tickets.retain(|ticket| {
+            count += of(ticket).len();
+            count <= MAX_WATCHED
+        });
+        let accounts: BTreeSet<_> = tickets.iter().flat_map(of).copied().collect();
         accounts.into_iter().collect()
     }
 
@@ -236,8 +254,9 @@ impl Subscribers {
     pub fn share(&mut self, bundles: &[Bundle], tickets: &[Ticket]) -> Shared {
         let mut by_recipient: BTreeMap<Address, Vec<PagePayment<'_>>> = BTreeMap::new();
         for (index, bundle) in bundles.iter().enumerate() {
-            for inclusion in &bundle.inclusions {
+            for (place, inclusion) in bundle.inclusions.iter().enumerate() {
                 let found = PagePayment {
+                    place,
                     bundle: index,
                     name: Notice::of(&inclusion.transfer).name,
                     inclusion,
@@ -248,12 +267,13 @@ impl Subscribers {
                     .push(found);
             }
         }
-        let payments = |account: &Address| by_recipient.get(account).map_or(&[][..], Vec::as_slice);
+        let paying = |account: &Address| by_recipient.get(account).map_or(&[][..], Vec::as_slice);
+        let count = |it: &Subscriber| it.accounts.iter().map(|it| paying(it).len()).sum::<usize>();
 
         let mut tickets = tickets.to_vec();
         tickets.sort_by_cached_key(|ticket| {
             let subscriber = &self.all[ticket];
-            payments(&subscriber.account).len() * self.per_client[&subscriber.client]
+            count(subscriber) * self.per_client[&subscriber.client]
         });
 
         let mut shared = Shared::default();
@@ -262,18 +282,20 @@ impl Subscribers {
                 .all
                 .get_mut(&ticket)
                 .expect("a poll serves only subscribers");
-            let payments = payments(&subscriber.account);
+            let payments = subscriber.accounts.iter().flat_map(paying);
             let must_wait = subscriber.is_paused
                 && payments
-                    .iter()
+                    .clone()
                     .any(|found| !subscriber.has_seen(found.name));
-            if must_wait || (shared.bytes >= tuning::COPIED_PER_PAGE && !payments.is_empty()) {
+            if must_wait || (shared.bytes >= tuning::COPIED_PER_PAGE && count(subscriber) > 0) {
                 shared.left_out.push(ticket);
                 continue;
             }
 
+            let mut payments = Vec::from_iter(payments);
+            payments.sort_by_key(|found| (found.bundle, found.place));
             let before = subscriber.remembered();
-            let unseen = take_unseen(subscriber, bundles, payments);
+            let unseen = take_unseen(subscriber, bundles, &payments);
             self.remembered += subscriber.remembered() - before;
             shared.bytes += payments.len() * tuning::SEEN_COST;
             shared.bytes += borsh::object_length(&unseen).expect("a page's length fits in memory");
@@ -306,7 +328,7 @@ impl Subscribers {
 fn take_unseen(
     subscriber: &mut Subscriber,
     bundles: &[Bundle],
-    payments: &[PagePayment<'_>],
+    payments: &[&PagePayment<'_>],
 ) -> Vec<Bundle> {
     let mut unseen = Vec::new();
     for same_bundle in payments.chunk_by(|a, b| a.bundle == b.bundle) {

@@ -16,7 +16,7 @@ use crate::{
     tuning::feed as tuning,
 };
 use lantern_protocol::{
-    Counters, Credits, CreditsQuery, Digest, Nonce, Slot, Transfer, ValidatorId,
+    Credits, CreditsQuery, Digest, Nonce, Slot, Transfer, ValidatorId,
     wire::{Reply, Request},
 };
 use lantern_safety::Instant;
@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, VecDeque};
 #[derive(Clone, Copy)]
 pub struct Sum {
     pub credited: u128,
+    pub undecided: bool,
     /// What it signed, by which it remembers the read.
     pub root: Digest,
 }
@@ -39,6 +40,8 @@ pub struct Sums {
     bases: BTreeMap<ValidatorId, (Instant, Sum)>,
     /// The latest payments that it was shown, each with when. Leaving one out can only fail a proof.
     shown: VecDeque<(Instant, Slot, u64)>,
+    /// When the latest of those was shown that had to be left out.
+    dropped: Option<Instant>,
 }
 
 impl Sums {
@@ -51,7 +54,7 @@ impl Sums {
     }
 
     /// Whether `validator` has credited just what the subscriber was known to hold before the read began.
-    pub fn is_unchanged(&self, validator: ValidatorId, counters: Counters) -> bool {
+    pub fn is_unchanged(&self, validator: ValidatorId, counters: Sum) -> bool {
         let base = self.bases.get(&validator).map(|(_, base)| base.credited);
         !counters.undecided && [base, self.stated].contains(&Some(counters.credited))
     }
@@ -59,8 +62,19 @@ impl Sums {
     /// Notes a payment, and keeps the latest `most`.
     pub fn show(&mut self, now: Instant, transfer: &Transfer, most: usize) {
         let excess = (self.shown.len() + 1).saturating_sub(most.max(1));
-        self.shown.drain(..excess);
+        let dropped = self.shown.drain(..excess).next_back();
+        self.dropped = dropped.map(|(at, ..)| at).or(self.dropped);
         (self.shown).push_back((now, transfer.slot(), transfer.amount));
+    }
+
+    /// How much of what `validator` has credited since its base cannot have been shown. A decided base holds all that was
+    /// shown before its audit began. All that was shown since is taken to be new, so an old receipt can only lower this.
+    pub fn unshown(&self, validator: ValidatorId, later: Sum) -> Option<u128> {
+        let &(began, base) = self.bases.get(&validator)?;
+        let since = self.shown.iter().filter(|&&(at, ..)| at >= began);
+        let shown: u128 = since.map(|&(.., amount)| u128::from(amount)).sum();
+        let gained = later.credited.checked_sub(base.credited)?;
+        (gained.checked_sub(shown)).filter(|_| !base.undecided && self.dropped < Some(began))
     }
 
     pub fn was_paid_since(&self, time: Instant) -> bool {

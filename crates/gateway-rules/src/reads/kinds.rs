@@ -2,8 +2,8 @@
 
 use crate::Response;
 use lantern_protocol::{
-    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneWitness, Query, Question, Read,
-    ReadProof, Signature, Signed, ValidatorId, Witness,
+    Counters, Digest, LaneCounters, LaneProof, LaneQuery, LaneWitness, ManyProof, Query, Question,
+    Read, ReadProof, Signature, Signed, ValidatorId, Witness,
     wire::{Reply, Request},
 };
 
@@ -23,9 +23,24 @@ pub trait Kind: Question {
     fn result_in(reply: Reply) -> Option<Answer<Self>>;
 
     fn proof(leaf: u32, leaves: u32, all: impl Iterator<Item = Parts<Self::Counters>>) -> Response;
+
+    /// The same for the queries from `leaf` on, if this kind is read in lists.
+    fn list_proof(
+        leaf: u32,
+        leaves: u32,
+        all: impl Iterator<Item = Parts<Vec<Self::Counters>>>,
+    ) -> Option<Response>;
 }
 
 impl Kind for Query {
+    fn list_proof(
+        leaf: u32,
+        leaves: u32,
+        all: impl Iterator<Item = Parts<Vec<Counters>>>,
+    ) -> Option<Response> {
+        Some(Response::ReadMany(ManyProof::new(leaf, leaves, all)))
+    }
+
     fn request(read: Read) -> Request {
         Request::Read(read)
     }
@@ -55,6 +70,14 @@ impl Kind for Query {
 }
 
 impl Kind for LaneQuery {
+    fn list_proof(
+        _: u32,
+        _: u32,
+        _: impl Iterator<Item = Parts<Vec<LaneCounters>>>,
+    ) -> Option<Response> {
+        None
+    }
+
     fn request(read: Read<Self>) -> Request {
         Request::LaneRead(read)
     }

@@ -3,14 +3,24 @@
 use super::kinds::{Answer, Kind};
 use crate::Response;
 use lantern_protocol::{Digest, Read, Signature, ValidatorId, merkle::Tree};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// One validator's result, whose counters match the root that it signed.
 struct Checked<Q: Kind> {
     counters: Vec<Option<Q::Counters>>,
     unanswered: usize,
-    tree: Tree,
+    tree: Arc<Tree>,
     signature: Signature,
+}
+
+impl<Q: Kind> Checked<Q> {
+    fn answers(&self, leaves: &Range<usize>) -> bool {
+        self.unanswered == 0 || self.counters[leaves.clone()].iter().all(Option::is_some)
+    }
+
+    fn counters(&self, leaves: &Range<usize>) -> Option<Vec<Q::Counters>> {
+        self.counters[leaves.clone()].iter().copied().collect()
+    }
 }
 
 pub struct Results<Q: Kind> {
@@ -36,7 +46,12 @@ impl<Q: Kind> Results<Q> {
             return false;
         }
 
-        let tree = read.part_tree(counters.iter().copied());
+        let root_of = |tree: &Tree| Q::result(counters.len() as u32, tree.root());
+        let twin = (self.fullest.values()).find(|it| root_of(&it.tree) == result.statement);
+        let tree = match twin.filter(|twin| twin.counters == counters) {
+            Some(twin) => twin.tree.clone(),
+            None => Arc::new(read.part_tree(counters.iter().copied())),
+        };
         if Q::result(counters.len() as u32, tree.root()) != result.statement {
             return false;
         }
@@ -66,16 +81,37 @@ impl<Q: Kind> Results<Q> {
         (self.fullest.get(&validator)).is_some_and(|result| result.unanswered == 0)
     }
 
-    /// What `validator` says of the query at `leaf`, and the root that it signed.
-    pub fn answer(&self, validator: ValidatorId, leaf: usize) -> Option<(Q::Counters, Digest)> {
+    /// What `validator` says of the queries at `leaves`, and the root that it signed.
+    pub fn answer(
+        &self,
+        validator: ValidatorId,
+        leaves: &Range<usize>,
+    ) -> Option<(Vec<Q::Counters>, Digest)> {
         let result = self.fullest.get(&validator)?;
-        Some((result.counters[leaf]?, result.tree.root()))
+        Some((result.counters(leaves)?, result.tree.root()))
     }
 
-    /// How many have answered the query at `leaf`.
-    pub fn witnesses(&self, leaf: usize) -> usize {
+    /// How many have answered all the queries at `leaves`.
+    pub fn witnesses(&self, leaves: &Range<usize>) -> usize {
         let results = self.fullest.values();
-        results.filter(|one| one.counters[leaf].is_some()).count()
+        results.filter(|one| one.answers(leaves)).count()
+    }
+
+    pub fn list_proof(&self, read: &Read<Q>, leaves: &Range<usize>, quorum: usize) -> Response {
+        let witnesses = self.fullest.iter().filter(|(_, it)| it.answers(leaves));
+        let mut witnesses = Vec::from_iter(witnesses.take(quorum));
+        // Those that agree are then neighbours, and list no changes.
+        witnesses.sort_by_key(|(_, it)| it.tree.root());
+        let all = witnesses.into_iter().filter_map(|(&signer, it)| {
+            Some((
+                signer,
+                it.counters(leaves)?,
+                it.tree.edges(leaves.clone()),
+                it.signature,
+            ))
+        });
+        Q::list_proof(leaves.start as u32, read.queries.len() as u32, all)
+            .expect("no call lists another kind")
     }
 
     pub fn proof(&self, read: &Read<Q>, leaf: usize, quorum: usize) -> Response {

@@ -555,20 +555,24 @@ fn liars_that_lose_in_turn_do_not_keep_far_validators_from_vouching() {
     }
 }
 
-/// What is left of K11. Validators forget at a restart where their answers lay, though they keep their disks.
+/// K11. Validators forget at a restart where their answers lay, so no gateway can rule a loss out. It must not claim one.
 #[test]
-#[should_panic(expected = "a gap, though nothing was missed")]
-fn a_reboot_just_after_a_payment_does_not_make_an_empty_stretch_a_gap() {
-    let mut world = World::new(4, 20);
-    subscribe(&mut world, 1, 1, None);
-    trade(&mut world, 60);
-    world.run(400);
-    assert_eq!(amounts(&world, 1).len(), 60);
-    world.validators.iter_mut().for_each(Scripted::reboot);
-    lose_a_stretch(&mut world, false);
-    world.run(10_000);
-    let has_gap = events(&world, 1).any(|event| event.gap);
-    assert!(!has_gap, "a gap, though nothing was missed");
+fn after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing() {
+    // A base that is taken amid payments counts some twice, and so proves only a larger loss.
+    for (calm, payments, is_missed) in [(0, 60, false), (6_500, 3, false), (6_500, 3, true)] {
+        let mut world = World::new(4, 20);
+        subscribe(&mut world, 1, 1, None);
+        world.run(calm);
+        trade(&mut world, payments);
+        world.run(400);
+        assert_eq!(amounts(&world, 1).len() as u64, payments);
+        world.validators.iter_mut().for_each(Scripted::reboot);
+        lose_a_stretch(&mut world, is_missed);
+        world.run(10_000);
+        let gaps = events(&world, 1).filter(|event| event.gap);
+        let missing: u128 = gaps.map(|event| event.missing).sum();
+        assert_eq!(missing, 7 * u128::from(is_missed));
+    }
 }
 
 /// Every payment is for 7, so any that is counted wrongly makes the sums agree. Each spell of faults is judged by itself.
@@ -634,6 +638,13 @@ fn amid_random_losses_restarts_and_liars_sums_hide_no_payment() {
                 .any(|(it, _)| it.recipient == wallet(SHOP).address() && !shown.contains(it));
             let has_gap = events(&world, 1).skip(told).any(|event| event.gap);
             assert!(has_gap || !is_missed, "seed {seed}, spell {spell}");
+            let unshown = (world.confirmed[3..].iter().map(|(it, _)| it))
+                .filter(|it| it.recipient == wallet(SHOP).address() && !shown.contains(it));
+            let most = 7 * unshown.count() as u128;
+            assert!(
+                events(&world, 1).all(|it| it.missing <= most),
+                "seed {seed}"
+            );
             missed += usize::from(is_missed);
             spared += usize::from(!has_gap);
         }
@@ -1607,5 +1618,26 @@ fn no_payment_is_missed_through_restores_reboots_and_lost_pages() {
         world.run(20_000);
         println!("seed {seed}");
         assert_none_missed(&world, &Vec::from_iter(0..=ticket));
+    }
+}
+
+#[test]
+fn a_feed_of_many_accounts_has_a_gap_only_if_one_of_them_was_paid_in_the_lost_stretch() {
+    let accounts = Vec::from_iter((SHOP - 20..SHOP + 20).map(|it| wallet(it).address()));
+    for is_missed in [false, true] {
+        let mut world = World::new(4, 20);
+        world.cast(3..4, Role::Censor);
+        let now = world.time();
+        world.gateways[1].subscribe(now, 1, 1, accounts.clone(), None);
+        world.run(500);
+        let to_each = (SHOP - 20..SHOP).map(|it| world.transfer(it - 500_000, 0, it, 3));
+        world.submit(0, 1, to_each.collect());
+        trade(&mut world, 60);
+        world.run(if is_missed { 12_000 } else { 400 });
+        lose_a_stretch(&mut world, is_missed);
+        world.run(10_000);
+        assert_eq!(amounts(&world, 1).len(), 80);
+        let gaps = Vec::from_iter(events(&world, 1).filter(|it| it.gap).map(|it| it.missing));
+        assert_eq!(gaps, is_missed.then_some(7).as_slice());
     }
 }

@@ -289,7 +289,7 @@ impl World {
         self.confirmed.iter().map(|(_, wait)| *wait).max().unwrap()
     }
 
-    fn time(&self) -> Time {
+    pub fn time(&self) -> Time {
         Time {
             wall: EPOCH + self.now,
             steady: self.now,

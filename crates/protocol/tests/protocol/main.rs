@@ -12,6 +12,7 @@ mod fixture;
 mod forgeries;
 mod lanes;
 mod longest;
+mod many_reads;
 mod merkle;
 mod reads;
 mod receipts;

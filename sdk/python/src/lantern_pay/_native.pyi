@@ -74,10 +74,22 @@ class Client:
     ) -> Self: ...
     def balance(self, account: str) -> Balance:
         """A quorum's proof, which counts every payment that was final before the call, unless it is `undecided`."""
+    def balances(self, accounts: Sequence[str]) -> list[Balance]:
+        """The same for any number of accounts, in their order. Each 1,024 share one request."""
     def is_frozen(self, account: str) -> bool: ...
     def receipt(self, sender: str, sequence: int) -> Receipt: ...
-    def payments(self, account: str, cursor: str | None = None) -> Feed:
-        """Verified payments to `account`, from `cursor`, or else from the oldest that is kept."""
+    def payments(
+        self,
+        account: str | Sequence[str],
+        cursor: str | None = None,
+        *,
+        opening: int | None = None,
+        held: Sequence[Receipt] = ...,
+    ) -> Feed:
+        """Verified payments to `account`, or to up to 1,024, from `cursor`, or else from the oldest that is kept.
+
+        Given their `opening` balance at the genesis, and all receipts `held` so far, it checks each gap first.
+        """
 
 @final
 class Feed:
@@ -198,7 +210,10 @@ class Paid:
         """Where to resume, once the receipts are stored."""
     @property
     def gap(self) -> bool:
-        """Whether earlier payments may have been missed."""
+        """Whether a missed payment cannot be ruled out. It does not say that any was missed."""
+    @property
+    def missing(self) -> int:
+        """With a gap: a quorum proves that at least this much is lacking. It takes `opening` to prove any."""
 
 @final
 class PaymentLink:

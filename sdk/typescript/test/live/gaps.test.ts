@@ -19,7 +19,10 @@ test("a gap is disproved though a payment arrives during the read, and only if t
     }
     response.writeHead(307, { location: gateways[0] + request.url! }).end();
   });
-  const gaps = new Gaps(network, new Gateways([url]), carol.address, { opening: 0n, transfers: [] });
+  const gaps = new Gaps(network, new Gateways([url]), new Set([carol.address]), {
+    opening: 0n,
+    transfers: [],
+  });
   const verdicts = gaps.verdicts(t.signal);
   const isGap = async () => {
     gaps.check("oldest");
