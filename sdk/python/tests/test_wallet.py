@@ -198,16 +198,14 @@ def test_the_guide_runs(localnet, monkeypatch, capsys):
     assert "received 12.50" in capsys.readouterr().out
 
 
-def test_the_guide_to_many_accounts_runs(localnet, monkeypatch, capsys):
+def test_the_guide_to_many_accounts_runs(localnet, client, monkeypatch, capsys):
     guide = (Path(__file__).parents[3] / "docs/many-accounts.md").read_text()
     monkeypatch.chdir(localnet.parent)
-    accounts = [address_of(localnet / "wallets" / name) for name in ("alice", "bob")]
+    accounts = [Wallet(localnet / "wallets" / name, client).address for name in ("alice", "bob")]
     Path("accounts.txt").write_text("\n".join(accounts))
-    names = {}
-    exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), names)
+    exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), {})
     assert "received 250" in capsys.readouterr().out
 
-    client = names["client"]
     assert client.balances(accounts) == [client.balance(account) for account in accounts]
     with pytest.raises(errors.LanternError, match=r"accounts\[1\]"):
         client.balances([accounts[0], "bob"])
