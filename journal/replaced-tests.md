@@ -1412,4 +1412,14 @@ A model that wrote none of `e9f4cdf5` or `b72f1fc9` read their diffs. The verdic
 | The planted bug `a-recovery-logs-no-successors-position` gained a second edit | **Weaker.** It now shows only that one of two rules is needed. Its test passes without the logging of positions. |
 | New: a liar that hides an enrolment, in `one_honest_peer_bars…` | **Weaker than it looked.** Its answers lack the twin's tenure, so they do not count for a twin that has yet to hear of the enrolment. The test now also plays a liar whose answers do. |
 
-Nobody else has checked this model's own change. For [Z601](bugs/Z601-a-late-recovery-beside-doubters.md), the simulator's operators look again when a recovery begins in the calm. No seed or limit changed.
+Another model, which wrote none of `fd5e0d41` or `95b5c09c`, judged the reviewers' own changes. These verdicts are model-labelled too.
+
+| Change | Verdict |
+|---|---|
+| For [Z601](bugs/Z601-a-late-recovery-beside-doubters.md), the simulator's operators look again when a recovery begins in the calm, and seed 1061 is no longer expected to fail | Right: the old test asked for payments in a state where the documents promise a wait. No seed, limit or safety check changed. It is **a little easier on liveness:** the unchanged rule vouches once `f` are unhelpful, even where doubters could finish alone, and now has more chances to. |
+| `one_honest_peer_bars…` plays a second liar | Stricter. The first play and every assertion are the same. |
+| For Z690, the devices that gave an all-clear first signed a rival | Nothing still applies. `0e0b6603` removed the all-clear, and those tests with it. |
+
+Nobody else has checked this model's own changes. The tests of Z606 and Z607 are no longer expected to fail, and are otherwise the same.
+Their peers that pass for older now also report to any copy. [Z760](bugs/Z760-an-older-build-with-an-older-key-file.md)'s rule had made those withhold their reports, so that two planted bugs went unnoticed.
+`a-doubt-needs-few-tenures` now switches that rule off too, since an honest peer's withheld report stops the same copy. That is **weaker.**

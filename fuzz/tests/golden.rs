@@ -283,10 +283,11 @@ fn records_keep_their_bytes() {
         Record::Unanchored(lantern_protocol::time::WallTime(7)),
         Record::Asked(vec![(2, lantern_protocol::time::WallTime(7))]),
         Record::Overdue(7, 2),
+        Record::Established(true),
         Record::Learnt(seal.unwrap().into()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established);
     pin_kinds(
         STORE,
         "records",

@@ -343,6 +343,9 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z603](Z603-a-fast-clocks-fence-hides-successors.md) |  | A fence from a fast clock hid later successors | Fixed |
 | [Z604](Z604-a-trusted-disk-told-nobody.md) |  | With `trust_disk`, an anchored validator voted before any peer knew of its anchor | Fixed |
 | [Z605](Z605-a-doubt-needed-too-few-tenures.md) |  | A doubt needed fewer tenures than reports | Fixed |
-| [Z606](Z606-an-old-disk-acknowledges-an-enrolment.md) |  | A peer on an old disk acknowledges an enrolment | Open |
-| [Z607](Z607-an-enrolment-during-an-upgrade.md) |  | An enrolment during an upgrade bars no older key file | Open |
+| [Z606](Z606-an-old-disk-acknowledges-an-enrolment.md) |  | A peer on an old disk acknowledges an enrolment | Fixed |
+| [Z607](Z607-an-enrolment-during-an-upgrade.md) |  | An enrolment during an upgrade bars no older key file | Fixed |
 | [Z608](Z608-a-word-of-leaving-never-lapsed.md) |  | An old word of leaving undid a later enrolment | Fixed |
+| [Z760](Z760-an-older-build-with-an-older-key-file.md) |  | An older build with an older key file voted beside the anchored process | Fixed |
+| [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Open |
+| [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Open |

@@ -25,7 +25,7 @@ A recovery or a doubt hears from `2f + 1`, so from an honest one of those, and w
 
 The author argued three limits. A model that wrote none of the code judged them, so these verdicts are model-labelled. Take A, B, C, a liar L, and an unanchored process A′.
 
-1. **Peers on `8cf3c353`.** Not beyond design, since enrolling can wait for the upgrade. It is open as [Z607](Z607-an-enrolment-during-an-upgrade.md).
+1. **Peers on `8cf3c353`.** Not beyond design, since enrolling can wait for the upgrade. It was fixed as [Z607](Z607-an-enrolment-during-an-upgrade.md).
 2. **A word of leaving.** `lantern anchor leave --lost` must work from an old key file, with no database. If the anchored process still runs, but is cut off from its peers, they and A′ see what they would had it died with its database.
    That stands, for as long as a validator may vote without reaching its peers. A copy of the store that holds an old word was mendable, and is [Z608](Z608-a-word-of-leaving-never-lapsed.md).
 3. **A start that is vouched for.** A snapshot of memory from before enrolment has no start, and asks nobody. It sees what a running validator with no anchor sees, which must vote at once.

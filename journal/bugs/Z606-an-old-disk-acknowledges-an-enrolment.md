@@ -1,6 +1,6 @@
 # Z606: A peer on an old disk acknowledges an enrolment
 
-> 2027-01-08, `e9f4cdf5`. **Open.**
+> 2027-01-08, `e9f4cdf5`. **Fixed.**
 
 ## How it showed
 
@@ -9,11 +9,12 @@ It acknowledges while it doubts, and cannot show that 1's answer has lapsed. So 
 
 By reading alone, a replaced process that is restarting could answer as peer 2 does. And a doubter's answer about tenures, unlike its report, is not tied to one moment, so old disks count against it even if they come in turn.
 
-## Why it is open
+## The fix
 
-To count no doubter would deadlock an anchored reboot beside unanchored ones, which wait for it in turn. Only the first joining after enrolment needs the stricter count, and the log does not record that joining yet.
-The model of tenures has lost disks, but no old ones, and should have them first.
+The first joining with an anchor counts a doubter only if at most `m` peers have not answered. It then logs that the enrolment is *established*, and later starts count doubters as before.
+To count none at all would deadlock an enrolment beside a reboot of all. With nearly all, `f + 1 - m` disks must go back to hide a lost one: three of seven.
+That many at once defeat any doubt. Here they may also come in turn, during that first start.
 
 ## Tests
 
-`an_old_disk_hides_no_lost_one_from_an_enrolment`, in `traps/tenures.rs`, is expected to fail.
+`an_old_disk_hides_no_lost_one_from_an_enrolment` and `an_enrolment_and_a_reboot_of_all_do_not_wait_for_each_other`, in `traps/tenures.rs`, each with a planted bug. The model has one old disk beside one lost.

@@ -28,8 +28,11 @@ The model has a counterexample for each.
 ## What a review found
 
 Three faults let two processes vote, and were fixed: [Z603](../bugs/Z603-a-fast-clocks-fence-hides-successors.md), [Z605](../bugs/Z605-a-doubt-needed-too-few-tenures.md) and [Z608](../bugs/Z608-a-word-of-leaving-never-lapsed.md).
-So were [Z602](../bugs/Z602-a-pocketed-tenure-from-a-fast-clock.md) and [Z604](../bugs/Z604-a-trusted-disk-told-nobody.md). [Z606](../bugs/Z606-an-old-disk-acknowledges-an-enrolment.md) and [Z607](../bugs/Z607-an-enrolment-during-an-upgrade.md) are open.
-Each lay outside the model, which has no clocks, doubts, older builds or operators.
+So were [Z602](../bugs/Z602-a-pocketed-tenure-from-a-fast-clock.md) and [Z604](../bugs/Z604-a-trusted-disk-told-nobody.md). [Z606](../bugs/Z606-an-old-disk-acknowledges-an-enrolment.md) and [Z607](../bugs/Z607-an-enrolment-during-an-upgrade.md) needed a stricter first joining, which is logged.
+Each lay outside the model. It now has old disks and older builds, and a counterexample for each of Z604 to Z607. It still has no clocks, so Z602, Z603 and Z608 rest on the simulator.
+
+A second model read the first five fixes, and found no fault in them. That verdict is model-labelled. It found [Z760](../bugs/Z760-an-older-build-with-an-older-key-file.md) and [Z761](../bugs/Z761-a-copy-that-joined-first.md) beside them.
+To be strict at every start would need no record, but an anchored reboot would then wait beside one older peer and `f` dark.
 
 ## What was run
 

@@ -1,6 +1,7 @@
 //! One process tells its peers of a tenure, while they lose their disks and recover without hearing from it.
 //!
 //! Liars answer everyone, and show nothing. A lost disk begins a tenure too, which is passed on in the same way.
+//! A peer on an old disk *doubts*: it answers, having forgotten all, until it has done as a recovery does. An older build keeps nothing.
 
 use crate::{Set, members};
 use stateright::{Model, Property};
@@ -9,6 +10,8 @@ use stateright::{Model, Property};
 pub const NO_RECOVERY_MISSES_IT: &str = "no recovery misses it";
 /// Nor can a roll call, if the tenure came with a fence.
 pub const NO_ROLL_CALL_MISSES_IT: &str = "no roll call misses it";
+/// Nor can a doubt, with as many old or lost disks at once as any doubt survives.
+pub const NO_DOUBT_MISSES_IT: &str = "no doubt misses it";
 
 /// The process's own tenure. Each further bit is that of one lost disk.
 const TENURE: Set = 1;
@@ -20,6 +23,10 @@ pub struct Scenario {
     pub size: usize,
     /// How many times an honest peer may lose its disk.
     pub disks: usize,
+    /// How many times an honest peer's disk may go back in silence.
+    pub old_disks: usize,
+    /// How many honest peers run a build from before tenures. They keep their disks.
+    pub older: usize,
     /// Whether the process recovers. Otherwise it has just been enrolled, and restarts.
     pub has_fence: bool,
     /// The rule that is weakened.
@@ -37,6 +44,14 @@ pub enum Flaw {
     FewAnswers,
     /// The process counts a peer that recovers, since that will keep its tenure.
     CountsRecovering,
+    /// The process counts a doubter, however many are missing (bug Z606).
+    CountsDoubters,
+    /// The process counts an older build's refusal (bug Z607).
+    CountsOlder,
+    /// The process joins on its operator's word about its disk (bug Z604).
+    TrustsItsDisk,
+    /// A doubter counts doubters, however many are missing (bug Z605).
+    DoubtNeedsFew,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -46,6 +61,9 @@ struct Node {
     own: Set,
     /// Who has answered, until it joins.
     answers: Option<Set>,
+    /// Which of them doubted then.
+    doubters: Set,
+    is_doubting: bool,
 }
 
 /// The process, and then its honest peers.
@@ -53,6 +71,7 @@ struct Node {
 pub struct World {
     nodes: Vec<Node>,
     lost: usize,
+    gone_back: usize,
 }
 
 /// What happens to one of them.
@@ -64,6 +83,21 @@ pub enum Step {
     Join,
     /// It forgets, and begins a tenure.
     LoseDisk,
+    /// The same, but it only doubts.
+    GoBack,
+}
+
+impl World {
+    fn forget(&mut self, me: usize, is_doubting: bool) {
+        let own = self.nodes[me].own | TENURE << (self.lost + self.gone_back);
+        self.nodes[me] = Node {
+            knows: own,
+            own,
+            answers: Some(0),
+            doubters: 0,
+            is_doubting,
+        };
+    }
 }
 
 impl Scenario {
@@ -79,19 +113,48 @@ impl Scenario {
         self.size - self.faults() - 1
     }
 
+    fn nearly_all(&self) -> usize {
+        self.size - 1 - (self.faults() - 1) / 2
+    }
+
+    fn for_a_doubt(&self) -> usize {
+        match self.flaw {
+            Some(Flaw::DoubtNeedsFew) => self.for_a_recovery(),
+            _ => self.nearly_all(),
+        }
+    }
+
+    /// Whether an answer from `peer` is of any use to `me`.
+    fn counts(&self, world: &World, me: usize, peer: usize) -> bool {
+        let Node {
+            answers,
+            is_doubting,
+            ..
+        } = world.nodes[peer];
+        match me {
+            0 if peer <= self.older => self.flaw == Some(Flaw::CountsOlder),
+            0 => answers.is_none() || is_doubting || self.flaw == Some(Flaw::CountsRecovering),
+            _ => answers.is_none(),
+        }
+    }
+
     fn may_join(&self, world: &World, me: usize, answers: Set) -> bool {
-        let has_heard = members(answers).count() + self.faults() >= self.for_a_recovery();
-        let is_kept = members(answers).count() + self.faults() >= self.for_a_roll_call();
+        let all = members(answers).count() + self.faults();
+        let voters = all - members(answers & world.nodes[me].doubters).count();
+        let has_heard = voters >= self.for_a_recovery();
+        let counts_doubters = all >= self.nearly_all() || self.flaw == Some(Flaw::CountsDoubters);
+        let is_kept = if counts_doubters { all } else { voters } >= self.for_a_roll_call();
         match (world.nodes[me].own, self.has_fence) {
             (TENURE, true) => has_heard && (is_kept || self.flaw == Some(Flaw::FewAnswers)),
-            (TENURE, false) => is_kept,
+            (TENURE, false) => is_kept || self.flaw == Some(Flaw::TrustsItsDisk),
             _ => has_heard,
         }
     }
 
     /// How many peers would say that there is no such tenure, and be believed, though the process votes.
-    fn deniers(&self, world: &World) -> usize {
-        let denies = |node: &&Node| node.answers.is_none() && node.knows & TENURE == 0;
+    fn deniers(&self, world: &World, in_doubt: bool) -> usize {
+        let denies =
+            |node: &&Node| (node.answers.is_none() || in_doubt) && node.knows & TENURE == 0;
         match world.nodes[0].answers {
             None => world.nodes.iter().filter(denies).count() + self.faults(),
             Some(_) => 0,
@@ -109,14 +172,21 @@ impl Model for Scenario {
             knows: TENURE,
             own: TENURE,
             answers: Some(0),
+            ..Node::default()
         };
-        vec![World { nodes, lost: 0 }]
+        vec![World {
+            nodes,
+            lost: 0,
+            gone_back: 0,
+        }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Self::Action>) {
         for me in 0..world.nodes.len() {
             let peers = (1..world.nodes.len()).filter(|&peer| peer != me);
-            let steps = peers.map(Step::Tell).chain([Step::Join, Step::LoseDisk]);
+            let steps = peers
+                .map(Step::Tell)
+                .chain([Step::Join, Step::LoseDisk, Step::GoBack]);
             actions.extend(steps.map(|step| (me, step)));
         }
     }
@@ -124,12 +194,11 @@ impl Model for Scenario {
     fn next_state(&self, world: &World, (me, step): Self::Action) -> Option<World> {
         let (mut next, node) = (world.clone(), world.nodes[me]);
         match step {
-            Step::Tell(peer)
-                if (me == 0 && self.flaw == Some(Flaw::CountsRecovering))
-                    || world.nodes[peer].answers.is_none() =>
-            {
+            Step::Tell(peer) if self.counts(world, me, peer) => {
                 let mut answers = node.answers?;
-                next.nodes[peer].knows |= node.own;
+                if peer > self.older {
+                    next.nodes[peer].knows |= node.own;
+                }
                 let mut news = world.nodes[peer].knows & !node.knows;
                 if me != 0 && self.flaw == Some(Flaw::NotPassedOn) {
                     news = 0;
@@ -140,17 +209,24 @@ impl Model for Scenario {
                     }
                 }
                 next.nodes[me].knows |= news;
+                let doubts = Set::from(world.nodes[peer].is_doubting) << peer;
+                next.nodes[me].doubters = (node.doubters & answers & !(1 << peer)) | doubts;
                 next.nodes[me].answers = Some(answers | 1 << peer);
             }
-            Step::Join if self.may_join(world, me, node.answers?) => next.nodes[me].answers = None,
-            Step::LoseDisk if me != 0 && world.lost < self.disks => {
-                next.lost += 1;
-                let own = node.own | TENURE << next.lost;
+            Step::Join if self.may_join(world, me, node.answers?) => {
                 next.nodes[me] = Node {
-                    knows: own,
-                    own,
-                    answers: Some(0),
+                    knows: node.knows,
+                    own: node.own,
+                    ..Node::default()
                 };
+            }
+            Step::LoseDisk if me > self.older && world.lost < self.disks => {
+                next.lost += 1;
+                next.forget(me, false);
+            }
+            Step::GoBack if me > self.older && world.gone_back < self.old_disks => {
+                next.gone_back += 1;
+                next.forget(me, true);
             }
             _ => return None,
         }
@@ -160,10 +236,16 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_RECOVERY_MISSES_IT, |it: &Self, world| {
-                it.deniers(world) < it.for_a_recovery()
+                it.deniers(world, false) < it.for_a_recovery()
+            }),
+            Property::always(NO_DOUBT_MISSES_IT, |it: &Self, world: &World| {
+                let away = world.nodes.iter().filter(|node| node.answers.is_some());
+                let survives = it.nearly_all() - 2 * it.faults();
+                // The doubter's own disk is one more.
+                away.count() >= survives || it.deniers(world, true) < it.for_a_doubt()
             }),
             Property::always(NO_ROLL_CALL_MISSES_IT, |it: &Self, world| {
-                !it.has_fence || it.deniers(world) < it.for_a_roll_call()
+                !it.has_fence || it.deniers(world, false) < it.for_a_roll_call()
             }),
         ]
     }

@@ -78,6 +78,8 @@ fn told(size: usize, has_fence: bool, flaw: Option<tenure::Flaw>) -> tenure::Sce
     tenure::Scenario {
         size,
         disks: if size < 6 { 3 } else { 2 },
+        old_disks: 0,
+        older: 0,
         has_fence,
         flaw,
     }
@@ -105,6 +107,53 @@ fn each_rule_of_tenures_is_needed() {
         breaks(
             &format!("{flaw:?}"),
             told(size, has_fence, Some(flaw)),
+            property,
+        );
+    }
+}
+
+fn enrolled(size: usize, older: usize, flaw: Option<tenure::Flaw>) -> tenure::Scenario {
+    tenure::Scenario {
+        disks: 1,
+        old_disks: 1,
+        older,
+        ..told(size, false, flaw)
+    }
+}
+
+#[test]
+fn no_old_disk_or_older_build_hides_an_enrolment() {
+    for size in 4..=7 {
+        for (older, disks, old_disks) in [(0, 1, 1), (1, 1, 0), (1, 0, 1)] {
+            let scenario = tenure::Scenario {
+                disks,
+                old_disks,
+                ..enrolled(size, older, None)
+            };
+            holds(&format!("{scenario:?}"), scenario);
+        }
+    }
+}
+
+/// Bug Z762.
+#[test]
+#[should_panic(expected = "no recovery misses it")]
+fn no_two_forgotten_disks_beside_an_older_build_hide_an_enrolment() {
+    holds("6 validators", enrolled(6, 1, None));
+}
+
+#[test]
+fn each_rule_of_enrolment_is_needed() {
+    use tenure::{Flaw::*, *};
+    for (size, older, flaw, property) in [
+        (7, 0, CountsDoubters, NO_RECOVERY_MISSES_IT),
+        (4, 1, CountsOlder, NO_RECOVERY_MISSES_IT),
+        (4, 0, TrustsItsDisk, NO_RECOVERY_MISSES_IT),
+        (7, 0, DoubtNeedsFew, NO_DOUBT_MISSES_IT),
+    ] {
+        breaks(
+            &format!("{flaw:?}"),
+            enrolled(size, older, Some(flaw)),
             property,
         );
     }

@@ -59,6 +59,11 @@ pub enum Problem {
     )]
     HasRun,
     #[error(
+        "some peers run a build from before anchors, and only {upgraded} upgraded ones answer, of the {needed} that must hear of \
+         an enrolment; nothing has changed, so set anchor = \"none\" for now, and enrol once they have upgraded"
+    )]
+    OlderPeers { upgraded: usize, needed: usize },
+    #[error(
         "the anchor is on this machine, so a snapshot could take it back with the disk; use another machine"
     )]
     SameMachine,

@@ -10,11 +10,12 @@ use crate::{
     files::{Files, declare_old, declare_unanchored, record},
     home,
 };
+use futures_util::future::join_all;
 use lantern_net::KeyFile;
 use lantern_protocol::{Position, decode};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
-    LogIndex, Record, Testimony,
+    Identity, LogIndex, Record, Testimony,
     anchor::{Mark, Row},
 };
 use serde::Serialize;
@@ -22,6 +23,9 @@ use std::time::Duration;
 
 /// A holder swaps its row every second.
 const WATCH: Duration = Duration::from_millis(2_500);
+
+/// The first version of the wire on which a peer can be told of an enrolment.
+const TENURES_SINCE: u8 = 5;
 
 /// What the next start will be, after [`enrol`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -127,6 +131,7 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
         };
     }
 
+    check_peers_are_upgraded(&files).await?;
     let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
     let end = mend(&store).and_then(|()| end_of(&store.open_log()?));
@@ -156,6 +161,24 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
         database.overwrite(Row::Empty).await?;
     }
     Ok((name, Enrolled::Unproved))
+}
+
+/// An enrolment waits for peers that can keep it, so an early one would take a validator out for the rest of an upgrade.
+/// No safety rests on this. A network that is stopped shows no older peer, and may enrol.
+async fn check_peers_are_upgraded(files: &Files) -> Result<(), Problem> {
+    let Identity { network, me, .. } = &files.identity;
+    let peers = (0..).take(network.size()).filter(|peer| peer != me);
+    let versions = join_all(peers.map(|peer| async move {
+        let connection = files.folder.dialer(peer, None).connect().await;
+        connection.map(|connection| connection.version)
+    }));
+    let (upgraded, older): (Vec<u8>, Vec<u8>) =
+        (versions.await.into_iter().flatten()).partition(|&version| version >= TENURES_SINCE);
+    let (upgraded, needed) = (upgraded.len(), network.quorum() - 1);
+    match older.is_empty() || upgraded >= needed {
+        true => Ok(()),
+        false => Err(Problem::OlderPeers { upgraded, needed }),
+    }
 }
 
 /// Where a log ends. Its last recovery state names the incarnation.

@@ -11,6 +11,9 @@
 //!    has ever had an anchor, it joins at all only with answers from `n - f - 1` that do not recover.
 //! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
 //!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
+//! 5. With an anchor, no older build is among those `n - f - 1`, and no doubter unless nearly all have answered. The enrolment is
+//!    then *established*, which is logged. Later starts on that log may count both, until it recovers or another process signs.
+//! 6. An older build does not bar itself. So a peer that holds an enrolment reports for no fence that was taken after that was signed.
 //!
 //! # Why that is safe
 //!
@@ -22,14 +25,15 @@
 //! So every honest one of the `n - f - 1` knows of it whenever its disk is relied on. They share `f + 1` with any later recovery, which
 //! bars a key file from before enrolment. With a fence there are `2f + 1`, who share as many with a roll call (`takeover.rs`).
 //!
-//! The induction fails for a peer that answers from an old disk (bug Z606), and an older build counts as a liar (Z607).
+//! An older build keeps nothing, and a doubter's disk may have forgotten the peer's new tenure: hence rule 5. If only `m` are missing
+//! (`roll.rs`), `f + 1 - m` honest ones answer both the peer and the process, and all would have to forget.
 
 use crate::{Record, Safety, WallTime, recovery::most_missing};
 use lantern_protocol::{
     Signed, ValidatorId, Verify,
-    wire::{Phase, Tenure, Tenures},
+    wire::{Phase, RequestError, Tenure, Tenures},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Default)]
 pub(crate) struct Tenancy {
@@ -43,6 +47,10 @@ pub(crate) struct Tenancy {
     is_undated: bool,
     /// The peers that hold ours, each with the phase in which it said so.
     told: BTreeMap<ValidatorId, Phase>,
+    /// Those of them that only refused the question, as an older build does.
+    excused: BTreeSet<ValidatorId>,
+    /// Whether this log has joined by rule 5.
+    pub is_established: bool,
     /// When an operator freed the key from its anchor, unless this log has joined since.
     pub left_at: Option<WallTime>,
 }
@@ -104,6 +112,10 @@ impl Safety {
             if self.is_barred() || !may_sign {
                 return None;
             }
+            if self.phase() == Phase::Recovering || self.rival_tenure().is_some() {
+                // The key may have left its anchor since this log was written.
+                self.log_established(false);
+            }
             self.tenancy.is_undated = now.is_none();
             let known_at = match is_anchored {
                 true => Some(now.unwrap_or_default()),
@@ -147,7 +159,7 @@ impl Safety {
             None => {
                 self.wal.is_anchored()
                     && !self.is_doubting()
-                    && phase.is_none_or(|phase| phase == Phase::Recovering)
+                    && !phase.is_some_and(|phase| self.is_keeper(phase))
             }
         }
     }
@@ -179,10 +191,40 @@ impl Safety {
         !self.is_barred() && (!self.wal.is_anchored() || self.is_tenure_kept())
     }
 
+    fn is_enrolling(&self) -> bool {
+        self.wal.is_anchored() && !self.tenancy.is_established
+    }
+
+    /// One that recovers or doubts would keep ours, but may have forgotten that another has lost it.
+    fn is_keeper(&self, peer: Phase) -> bool {
+        peer != Phase::Recovering && !(peer == Phase::Doubting && self.is_enrolling())
+    }
+
     fn is_tenure_kept(&self) -> bool {
-        // One that recovers would keep ours, but may have forgotten that another has lost it.
-        let keepers = (self.tenancy.told.values()).filter(|&&phase| phase != Phase::Recovering);
+        let answers = (self.tenancy.told.iter())
+            .filter(|(peer, _)| !(self.is_enrolling() && self.tenancy.excused.contains(peer)))
+            .map(|(_, &phase)| phase);
+        // Doubters may be waiting for us, as after a reboot of all.
+        let is_nearly_all =
+            answers.clone().count() + 1 + most_missing(&self.network) >= self.network.size();
+        let keepers = answers
+            .filter(|&phase| self.is_keeper(phase) || (phase == Phase::Doubting && is_nearly_all));
         !self.needs_tenure() && keepers.count() + 1 >= self.network.quorum()
+    }
+
+    /// It is about to join.
+    pub(crate) fn settle_tenure(&mut self) {
+        self.tenancy.left_at = None;
+        if self.is_enrolling() && self.is_tenure_kept() {
+            self.log_established(true);
+        }
+    }
+
+    fn log_established(&mut self, is_established: bool) {
+        if self.tenancy.is_established != is_established {
+            self.tenancy.is_established = is_established;
+            self.wal.append(Record::Established(is_established));
+        }
     }
 
     /// Takes the answer of `peer`, whose own tenure was `asked_under` when we asked. Returns whether that holds ours.
@@ -209,13 +251,15 @@ impl Safety {
         let holds_ours = !self.needs_tenure() && ours >= self.tenure_of(self.me);
         if holds_ours && asked_under.max(theirs) == self.tenure_of(peer) {
             self.tenancy.told.insert(peer, answer.phase);
+            self.tenancy.excused.remove(&peer);
         }
         holds_ours
     }
 
-    /// `peer` runs a build from before tenures. It counts as a liar would, so that payments flow through an upgrade.
+    /// `peer` runs a build from before tenures. Outside rule 5 it counts as a liar would, so that payments flow through an upgrade.
     pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
         self.tenancy.told.insert(peer, Phase::Voting);
+        self.tenancy.excused.insert(peer);
     }
 }
 
@@ -226,6 +270,20 @@ impl Safety {
         if signed.signer != self.me && Some(signed.statement) > self.tenure_of(signed.signer) {
             self.tenancy.forget_answer(signed.signer);
             self.log_tenure(signed);
+        }
+    }
+
+    /// Rule 6. A process with an anchor tells us of a tenure that is dated no earlier than its fence was taken.
+    pub fn check_tenure_covers(
+        &self,
+        asker: ValidatorId,
+        fence: WallTime,
+    ) -> Result<(), RequestError> {
+        match self.tenure_of(asker) {
+            Some(held) if held.is_anchored && fence - self.max_skew() > WallTime(held.attested) => {
+                Err(RequestError::NotReady)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -253,6 +311,9 @@ impl Safety {
     pub(crate) fn relog_tenures(&mut self) {
         if !self.tenancy.known.is_empty() {
             self.wal.append(Record::Tenures(self.tenures().held));
+        }
+        if self.tenancy.is_established {
+            self.wal.append(Record::Established(true));
         }
         if let Some(time) = self.tenancy.left_at
             && !self.wal.is_anchored()

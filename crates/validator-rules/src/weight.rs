@@ -24,6 +24,7 @@ pub fn record_weight(record: &Record) -> u64 {
         | Record::Unanchored(_)
         | Record::Asked(_)
         | Record::Tenures(_)
+        | Record::Established(_)
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)

@@ -5,8 +5,8 @@ use super::{
     *,
 };
 use lantern_protocol::{
-    Signed,
-    wire::{Reply, RequestError, Tenure},
+    Network, Signed, Verify,
+    wire::{ASK_TENURES, Reply, Request, RequestError, RequestFrame, Tenure},
 };
 use lantern_sim::Party;
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
@@ -59,8 +59,55 @@ fn edit_tenures(
     });
 }
 
+/// Reports to any process with validator 0's key: each question about tenures hands it one that outranks every enrolment.
+struct Heedless {
+    honest: Box<dyn Machine>,
+    network: Arc<Network>,
+    blank: Signed<Tenure>,
+}
+
+impl Machine for Heedless {
+    fn handle(&mut self, now: Time, mut input: Input) {
+        if let Input::Request(caller, ask) = &mut input
+            && caller.source.validator() == Some(0)
+            && ask.request == Request::Blob(ASK_TENURES)
+        {
+            let (id, request) = (ask.id, Request::Tenure(self.blank.clone()));
+            *ask = RequestFrame { id, request }
+                .verified(&self.network)
+                .unwrap();
+        }
+        self.honest.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.honest.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.honest.validator()
+    }
+}
+
 /// Unlike a liar that only hides an enrolment, this one's answers count for a process with no anchor.
 fn pass_for_older(cluster: &mut Cluster, peer: ValidatorId) {
+    let network = cluster.founding.network.clone();
+    let blank = Tenure {
+        attested: u64::MAX,
+        ..Tenure::default()
+    };
+    let blank = Signed::new(&network, 0, &cluster.founding.keys[0], blank);
+    cluster.wrap(peer, |honest| {
+        Box::new(Heedless {
+            honest,
+            network,
+            blank,
+        })
+    });
+    show_no_tenures(cluster, peer);
+}
+
+fn show_no_tenures(cluster: &mut Cluster, peer: ValidatorId) {
     edit_answers(cluster, peer, |reply| {
         *reply = Reply::Rejected(RequestError::NotKept)
     });
@@ -289,7 +336,6 @@ fn a_doubter_that_counts_doubters_needs_the_tenures_of_nearly_all() {
 
 /// Bug Z606. Of seven, 5 and 6 lie. Validator 1 answers and loses its disk, and 2 has forgotten that when it answers.
 #[test]
-#[should_panic(expected = "two processes vote")]
 fn an_old_disk_hides_no_lost_one_from_an_enrolment() {
     let mut cluster = seven_with_no_anchors();
     let backup = cluster.disk(2).clone();
@@ -315,7 +361,6 @@ fn an_old_disk_hides_no_lost_one_from_an_enrolment() {
 
 /// Bug Z607. Validator 1 answers as a build from before tenures does.
 #[test]
-#[should_panic(expected = "two processes vote")]
 fn an_enrolment_during_an_upgrade_bars_an_old_key_file() {
     let mut cluster = honest_cluster();
     pass_for_older(&mut cluster, 1);
@@ -343,4 +388,60 @@ fn a_word_of_leaving_does_not_undo_a_later_enrolment() {
     cluster.roll_back(twin, backup, false);
     cluster.reboot(twin);
     at_most_one_votes(&mut cluster, twin);
+}
+
+/// Validator 1 is the last to be upgraded.
+#[test]
+fn an_established_enrolment_reboots_beside_an_older_peer_and_a_dark_one() {
+    for is_pruned in [false, true] {
+        let mut cluster = honest_cluster();
+        cluster.anchor(0);
+        joins(&mut cluster, 0);
+        cluster.run(1_000);
+        if is_pruned {
+            prune(&mut cluster, &[0, 1, 2, LIAR], 2);
+        }
+        pass_for_older(&mut cluster, 1);
+        cluster.crash(LIAR);
+        reboot(&mut cluster, 0);
+        assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
+    }
+}
+
+#[test]
+fn an_enrolment_and_a_reboot_of_all_do_not_wait_for_each_other() {
+    let mut cluster = honest_cluster();
+    (1..4).for_each(|peer| reboot(&mut cluster, peer));
+    cluster.anchor(0);
+    (0..4).for_each(|validator| joins(&mut cluster, validator));
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z760. The twin learns nothing from any answer about tenures, as a build from before them would not.
+#[test]
+fn an_old_key_file_on_an_older_build_gets_too_few_reports() {
+    let mut cluster = honest_cluster();
+    cluster.cut(0, 2);
+    cluster.anchor(0);
+    joins(&mut cluster, 0);
+    (1..3).for_each(|peer| show_no_tenures(&mut cluster, peer));
+    pass_for_older(&mut cluster, LIAR);
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    at_most_one_votes(&mut cluster, twin);
+}
+
+/// Bug Z761. Nobody lies.
+#[test]
+#[should_panic(expected = "two processes vote")]
+fn an_enrolment_stops_a_copy_that_joined_before_peers_heard_of_it() {
+    let mut cluster = honest_cluster();
+    cluster.crash(0);
+    cluster.anchor(0);
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    cluster.start(twin);
+    assert!(cluster.run_until(40_000, |it| it.is_voting(twin)));
+    cluster.isolate(twin);
+    cluster.start(0);
+    let both_vote = cluster.run_until(60_000, |it| it.is_voting(0) && it.is_voting(twin));
+    assert!(!both_vote, "two processes vote");
 }

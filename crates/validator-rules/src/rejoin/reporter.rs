@@ -96,6 +96,7 @@ impl Reporter {
         let mut report = replica.report_locks(fence, after, follower.signed_end(asker))?;
         if let Some(fence) = fence {
             report = replica.log_asked(asker, fence, report);
+            replica.safety().check_tenure_covers(asker, fence.time())?;
         }
         let reply = replica.safety().reply_with(report, fence.is_some());
         net.reply_pending(replica, to, reply);
