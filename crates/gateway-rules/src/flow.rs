@@ -196,7 +196,7 @@ impl Flow {
     pub fn may_repeat(&self, context: &Context) -> bool {
         self.repeats.debt(context.now) <= self.last_refund
             && self.standing_queue <= tuning::CALM_INTERVAL.max(self.round_trip() / 2)
-            && !self.has_backlog(context)
+            && !context.siblings.is_backlog(context.now)
     }
 
     /// Whether transfers miss batches, and wait for twice the queueing that we accept, here and at validators together.

@@ -11,6 +11,7 @@
 //! and at [`Gateway::deadline`], and carries out the effects from [`Gateway::poll`] in order.
 
 mod calls;
+mod certificates;
 mod clients;
 mod context;
 mod cursor;
@@ -118,7 +119,7 @@ impl Gateway {
             Input::Pause { ticket, is_paused } => self.feed.pause(ticket, is_paused),
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Reply(from, answer) => self.hear(from, answer.into_inner()),
-            Input::Link { validator, up } => context.peers.set_link(context.now, validator, up),
+            Input::Link { validator, up } => self.submit.set_link(context, validator, up),
             Input::Speaks { validator, version } => context.peers.set_version(validator, version),
             Input::Sibling(from, message) => self.submit.hear_sibling(context, from, message),
             Input::SiblingLink { sibling, up } => {

@@ -214,6 +214,11 @@ impl Peers {
         peer.connected > sent || peer.polled >= sent + tuning::PROMPT
     }
 
+    /// The newest request that it has replied to.
+    pub fn answered(&self, validator: ValidatorId) -> RequestId {
+        self.peer(validator).answered
+    }
+
     /// Whether its link has been opened anew since then.
     pub fn has_reconnected(&self, validator: ValidatorId, since: Instant) -> bool {
         self.peer(validator).connected > since

@@ -554,7 +554,9 @@ impl Pool {
                     continue;
                 }
                 // Early runs are few. One whose repeats stopped just short of its money would take a third round trip.
-                if !(limits.may_repeat || (run.is_early && length == 1)) {
+                // But in a backlog its money is seconds away, and each refusal lengthens every vote of a certificate.
+                let is_spared = run.is_early && length == 1 && !context.siblings.is_backlog(now);
+                if !(limits.may_repeat || is_spared) {
                     self.schedule.set_state(sender, State::Eager);
                     continue;
                 }

@@ -349,8 +349,8 @@ impl Round {
         })
     }
 
-    /// Sends the validators a certificate for all that is covered.
-    pub fn certify(&self, context: &mut Context) {
+    /// Sends the validators a certificate for all that is covered, and returns it.
+    pub fn certify(&self, context: &mut Context) -> Certificate {
         let last_covered =
             |run: &Range<usize>| run.clone().rfind(|leaf| self.tally.is_covered(*leaf));
         let certificate = self
@@ -363,11 +363,12 @@ impl Round {
             context.ask_again(
                 self.id,
                 context.peers.up().collect(),
-                Request::Certify(certificate),
+                Request::Certify(certificate.clone()),
             );
         } else {
-            context.ask_all(Request::Certify(certificate));
+            context.ask_all(Request::Certify(certificate.clone()));
         }
+        certificate
     }
 
     /// While runs wait, sends the batch again to each validator that lost it or could not take it.

@@ -7,6 +7,7 @@
 
 use super::{
     Effect, Failure, Quorum, Ticket,
+    certificates::Certificates,
     clients::Checking,
     context::{Context, RequestId},
     evidence::Evidence,
@@ -32,6 +33,7 @@ pub struct Submit {
     pool: Pool,
     rounds: BTreeMap<RequestId, Round>,
     recent: Recent,
+    certificates: Certificates,
     pub lookups: Lookups,
     evidence: Evidence,
     flow: Flow,
@@ -43,6 +45,7 @@ impl Submit {
             pool: Pool::new(context),
             rounds: BTreeMap::new(),
             recent: Recent::new(context.hasher()),
+            certificates: Certificates::default(),
             lookups: Lookups::default(),
             evidence: Evidence::new(context),
             flow: Flow::new(context),
@@ -192,6 +195,15 @@ impl Submit {
             }
         }
         context.siblings.hear(context.now, from);
+    }
+
+    /// The link to a validator has opened or broken.
+    pub fn set_link(&mut self, context: &mut Context, validator: ValidatorId, is_up: bool) {
+        let was_up = context.peers.is_up(validator);
+        context.peers.set_link(context.now, validator, is_up);
+        if !was_up && context.peers.is_up(validator) {
+            self.certificates.send_again(context, validator);
+        }
     }
 
     /// The link to a sibling has opened or broken. Either way, messages to it may have been lost.
@@ -407,7 +419,8 @@ impl Submit {
         });
 
         // Ahead of the receipts, so that whoever spends on seeing one finds the money there.
-        round.certify(context);
+        let sent = round.certify(context);
+        self.certificates.keep(context, sent);
         for (ticket, inclusions) in owed {
             let bundle = Bundle {
                 inclusions,

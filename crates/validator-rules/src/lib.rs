@@ -209,7 +209,8 @@ impl Validator {
                 let awaited =
                     self.reads
                         .take_stuck_locks(replica, period.stuck_since, period.budget);
-                self.finisher.hand_over(replica, net, period, awaited);
+                self.finisher
+                    .hand_over(replica, net, follower, period, awaited);
             }
             self.finisher.collect(replica, net);
             self.reads.tick(replica, net, follower);

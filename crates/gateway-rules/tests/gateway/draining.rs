@@ -6,6 +6,7 @@ use crate::{
     scripted::Role,
     world::World,
 };
+use lantern_protocol::wire::Request;
 
 /// As `scenarios/partition.toml`, with one gateway, whose links reopen the moment that they can. Offers `percent` of `capacity`.
 /// Returns the percentage of it at which the backlog drained, by the lab's rule: a second counts if a second's load still waits at its end.
@@ -54,6 +55,27 @@ fn a_long_backlog_drains_at_nine_tenths_of_capacity() {
 fn a_short_backlog_drains_at_nine_tenths_of_capacity() {
     let drained = drained_of_capacity(10_000, 15);
     assert!(drained >= 90, "a short backlog drained at {drained}%");
+}
+
+/// How many certificates a validator gets on a new link, if the old one broke so long after a payment's was sent.
+fn certificates_sent_again(after_ms: u64) -> usize {
+    let mut world = World::new(4, 100);
+    world.cast(0..1, Role::Dark);
+    world.submit(0, 1, pay(&world, 0..1, 1));
+    world.run(100 + after_ms);
+    assert_eq!(world.confirmed.len(), 1);
+
+    world.effects.clear();
+    set_links(&mut world, 0..1, 0..2, false);
+    set_links(&mut world, 0..1, 0..2, true);
+    let requests = world.requests();
+    (requests.filter(|(_, request)| matches!(request, Request::Certify(_)))).count()
+}
+
+/// Z740.
+#[test]
+fn a_certificate_that_a_broken_link_may_have_lost_is_sent_again() {
+    assert_eq!([10, 2_000].map(certificates_sent_again), [1, 0]);
 }
 
 /// Validators carry 500 transfers a second. A flood of forty seconds' worth comes from so many `addresses`, and then an honest payment.

@@ -5,7 +5,7 @@
 //! honest validator soon has it.
 //!
 //! Under overload every lock looks stuck, and to finish them all would add to the overload. So the timeout grows with
-//! the backlog, each account's tries back off, and a period's work is capped. Within that cap, what reads wait for
+//! the backlog, each account's tries back off, and a period's work is capped, the more so for a collector that is slow to answer. Within that cap, what reads wait for
 //! has half, and what will probably never settle goes last. `replica/overdue.rs` keeps each line fair among callers.
 
 mod collector;
@@ -15,6 +15,7 @@ mod rota;
 use super::{
     caller::Source,
     event::Event,
+    follow::Follower,
     interface::Audience,
     net::Net,
     replica::{Line, Replica},
@@ -31,8 +32,8 @@ use lantern_protocol::{
     Header, Lane, SignedBatch, SignedTransfer, Slot, ValidatorId, Vote,
     wire::{Request, VoteRefusal},
 };
-use lantern_safety::Instant;
-use pacing::{Pacing, budget, finishable_locks, frozen_per_period};
+use lantern_safety::{Duration, Instant};
+use pacing::{Pacing, budget, finishable_locks, frozen_per_period, room_at};
 use rota::Rota;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -86,6 +87,7 @@ impl Finisher {
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
+        follower: &Follower,
         period: Period,
         awaited: Vec<Slot>,
     ) {
@@ -94,10 +96,23 @@ impl Finisher {
         }
         replica.line_up();
 
+        let with_room = |collector| {
+            // Nothing piles up on a link that is down, and relays have their own limit.
+            let poll_time = match net.is_linked(collector) {
+                true => follower.poll_time(collector, replica.now().steady),
+                false => Duration::ZERO,
+            };
+            (collector, room_at(replica, period.budget, poll_time))
+        };
+        let collectors = self.rota.collectors(replica, net, period.number);
+        let collectors: Vec<_> = collectors.into_iter().map(with_room).collect();
+        let most = collectors.iter().map(|(_, room)| *room).max();
+        let most = most.unwrap_or(period.budget);
+
         let lines = [Line::Awaited, Line::Usual];
-        let mut stuck = self.try_lines(replica, &lines, period.budget);
+        let mut stuck = self.try_lines(replica, &lines, most);
         let ought_to_settle = !stuck.is_empty();
-        let room = (period.budget.saturating_sub(stuck.len())).min(frozen_per_period(replica));
+        let room = (most.saturating_sub(stuck.len())).min(frozen_per_period(replica));
         stuck.extend(self.try_lines(replica, &[Line::Hopeless], room));
         if stuck.is_empty() {
             return;
@@ -105,14 +120,19 @@ impl Finisher {
 
         replica.count(Event::Overdue);
         let batches = in_batches(replica, stuck, FEW);
-        for collector in self.rota.collectors(replica, net, period.number) {
+        for (collector, mut room) in collectors {
             if collector == replica.me() {
                 for batch in &batches {
                     self.collector.gather(replica, collector, batch);
                 }
                 continue;
             }
-            for batch in batches.iter().cloned() {
+            let is_cut = room < most;
+            for (nth, batch) in batches.iter().cloned().enumerate() {
+                if nth > 0 && batch.signatures.len() > room && is_cut {
+                    break;
+                }
+                room = room.saturating_sub(batch.signatures.len());
                 net.tell(replica, Audience::One(collector), Request::Finish(batch));
             }
             if ought_to_settle {

@@ -8,6 +8,7 @@ use crate::{
             MIN_LOCK_TIMEOUT, PERIOD, REFUSALS_PER_PERIOD, SLOW_ROUND, TRANSFERS_PER_PERIOD,
             TRIES_BEFORE_BACKOFF,
         },
+        intake::FEW,
         replica::PROMPT_CERTIFICATE,
     },
 };
@@ -117,6 +118,16 @@ impl Window {
 pub(super) fn budget(replica: &Replica, most: usize) -> usize {
     let [prompt, queue] = [PROMPT_CERTIFICATE, replica.queue_delay()].map(|time| time.0.pow(2));
     (most as u64 * prompt).div_ceil(prompt + queue) as usize
+}
+
+/// The part of a `budget` to hand to a collector that takes `poll_time` to answer us.
+///
+/// It reads our requests in order, and only as fast as it can spare the time. So our polls, fetches and votes wait behind
+/// whatever it has yet to read, and those are what would release the locks. The part halves for each period that it is late.
+pub(super) fn room_at(replica: &Replica, budget: usize, poll_time: Duration) -> usize {
+    let periods = (poll_time - FIRST_RETRY - replica.queue_delay()).0 / PERIOD.0;
+    let part = budget.unbounded_shr(periods.try_into().unwrap_or(u32::MAX));
+    part.max(FEW.min(budget))
 }
 
 /// The most frozen accounts that are tried in a period.

@@ -162,6 +162,11 @@ impl Follower {
             .filter_map(|peer| peer.checkpoint.as_ref())
     }
 
+    /// How long `peer` takes to answer our polls, as of `now`.
+    pub fn poll_time(&self, peer: ValidatorId, now: Instant) -> Duration {
+        self.peer(peer).poll_time(now)
+    }
+
     /// Whether a fetch with this `id` is under way from `peer`.
     pub fn awaits(&self, peer: ValidatorId, id: u64) -> bool {
         self.scheduler.awaits(peer, id)

@@ -121,6 +121,12 @@ impl Peer {
         }
     }
 
+    /// How long its last poll took, or the one under way has taken.
+    pub fn poll_time(&self, now: Instant) -> Duration {
+        let open = self.poll.map(|_| now - self.first_polled_at);
+        self.poll_took.max(open.unwrap_or_default())
+    }
+
     fn has_room(&self) -> bool {
         let certified_sets = self
             .lacking
