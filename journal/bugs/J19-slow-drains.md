@@ -22,11 +22,17 @@ We played `partition` with the gateway's real rules in virtual time, where capac
 The first loses at least a round trip, here 160 ms, since no vote can come sooner. It loses more if the window has far to open: at 40,000 a second it brought 30,191, and the drain was 87%. A long backlog makes that up, and drained at 98%.
 Every payment was confirmed, the slowest in 9.7 s. So the rules alone miss the limit when a backlog is short. That does not explain all of 63%. Real links must also be dialled again, and the capacity is measured only to about a quarter.
 
+Much of the rest was [Z740](Z740-buried-by-hand-overs.md). With that mended, `partition` [still misses](../decisions/haste-in-a-short-queue.md#outages), and three things remain:
+
+- The first second after it brings only about 55% of capacity.
+- The lab's polls for settling fill the strangers' queue, and take about a sixth of the validators' time. Its crashing senders share those connections. We take the slowest payments for those senders' next ones.
+- Reads that began in the outage still end only with the backlog. A fetch of a lost entry still took ten seconds, and we did not find why.
+
 With `f` validators dark, every batch needs every other link, so it waits for whichever has lost a packet. [Another transport](../decisions/links-that-lose-packets.md) missed the target at 1% too. The surge was not traced.
 
 ## The fix
 
-Lost packets are mended by [coded datagrams](../decisions/coded-datagrams.md), in `9be55c77`. For the drain there is none, and the limits stay as they are.
+Lost packets are mended by [coded datagrams](../decisions/coded-datagrams.md), in `9be55c77`. For the rest of the drain there is none, and the limits stay as they are.
 
 **We tried a wider window:** four times as large at first, and growing eight times as fast. In virtual time the short backlog then drained at 83% and not 81%, and one at 40,000 a second at 91% and not 87%.
 But six tests of fairness failed, among them `a_flood_from_a_few_addresses_starves_no_honest_payment`. What is out for votes can no longer give way to an honest payment. So it was not kept.

@@ -349,3 +349,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z760](Z760-an-older-build-with-an-older-key-file.md) |  | An older build with an older key file voted beside the anchored process | Fixed |
 | [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Open |
 | [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Open |
+| [Z740](Z740-buried-by-hand-overs.md) |  | After an outage, validators buried each other in hand-overs | Fixed |
