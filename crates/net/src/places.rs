@@ -20,7 +20,7 @@ use std::{
 };
 use tokio::sync::watch;
 
-/// How often a place may pass between equals, once a quarter of all have done so in a burst.
+/// How often a place may pass between equals.
 const TURNOVER: Duration = Duration::from_millis(100);
 
 /// A bounded number of places, for one class of callers. Clones share them.
@@ -51,8 +51,8 @@ struct Table {
     limit: usize,
     count: usize,
     clock: u64,
-    /// By when the places that have passed between equals would have done so at their steady rate.
-    turned_until: Option<Instant>,
+    /// When a place may next pass between equals.
+    next_turn: Option<Instant>,
     held: HashMap<Identity, PlacesOfOne>,
     /// Each identity, with how many places it holds and the lowest of them. The first is the next to lose one.
     order: BTreeSet<(Reverse<usize>, Priority, Identity)>,
@@ -69,7 +69,12 @@ impl Places {
 
     /// Gives `identity` a place of rank 0. If there is none free, another is evicted.
     pub fn admit(&self, identity: Identity) -> Place {
-        self.give(&mut self.0.lock(), identity, 0)
+        self.admit_at(identity, 0)
+    }
+
+    /// The same, for a place of `rank`.
+    pub fn admit_at(&self, identity: Identity, rank: u8) -> Place {
+        self.give(&mut self.0.lock(), identity, rank)
     }
 
     /// Gives `identity` a place of `rank`, if one is free, or can be taken from whoever holds more or ranks lower. Others
@@ -77,11 +82,10 @@ impl Places {
     pub fn try_admit(&self, identity: Identity, rank: u8, now: Instant) -> Option<Place> {
         let mut table = self.0.lock();
         if table.count >= table.limit && !table.owes(identity, rank) {
-            let until = table.turned_until.map_or(now, |it| it.max(now));
-            if until - now > TURNOVER * (table.limit / 4) as u32 {
+            if table.next_turn > Some(now) {
                 return None;
             }
-            table.turned_until = Some(until + TURNOVER);
+            table.next_turn = Some(now + TURNOVER);
         }
         Some(self.give(&mut table, identity, rank))
     }
@@ -218,15 +222,15 @@ fn holders_that_come_back_at_once_cause_no_storm() {
     let (places, now) = (Places::new(100), Instant::now());
     let admit = |number, rank, now| places.try_admit(who(number), rank, now);
     let low = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 0, now)));
-    assert_eq!(low.len(), 126);
+    assert_eq!(low.len(), 101);
     let high = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 1, now)));
     assert_eq!(high.len(), 100);
     assert!(low.iter().all(Place::is_evicted) && !high.iter().any(Place::is_evicted));
 
     let others = Vec::from_iter((0..1_000).filter_map(|_| admit(2, 1, now)));
     assert_eq!(others.len(), 50);
-    let later = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 1, now + 10 * TURNOVER)));
-    assert_eq!(later.len(), 10);
+    let later = Vec::from_iter((0..1_000).filter_map(|_| admit(1, 1, now + TURNOVER)));
+    assert_eq!(later.len(), 1);
 }
 
 #[cfg(test)]

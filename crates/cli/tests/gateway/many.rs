@@ -89,7 +89,7 @@ async fn a_full_gateway_says_so_and_witnesses_give_way_to_a_lead() {
         http.get(url(
             &net,
             0,
-            &format!("/v1/accounts/{bob}/payments?witness={witness}"),
+            &format!("/v1/accounts/{bob}/payments?patient=true&witness={witness}"),
         ))
         .send()
     };

@@ -38,6 +38,10 @@ pub struct Feed {
     pub home: Option<watch::Sender<String>>,
     /// The shortest wait that a gateway asked for, when all last failed.
     pub rest: Duration,
+    /// The most of that wait that a lead grants. It starts short, since a flood from its own address can keep a gateway full.
+    longest_rest: Duration,
+    /// Whether it has just lost a connection. It then evicts nobody, who would only evict another in turn.
+    is_patient: bool,
     pub gateway: usize,
     events: Option<Events>,
     /// An event as far as it is verified, and the rest of its bundles.
@@ -52,6 +56,8 @@ impl Feed {
             is_witness: false,
             home: None,
             rest: Duration::ZERO,
+            longest_rest: SILENCE / 8,
+            is_patient: false,
             cursor: cursor.unwrap_or_else(|| OLDEST.into()),
             gateway: client.favourite.load(Relaxed),
             events: None,
@@ -78,10 +84,16 @@ impl Feed {
                 Ok(paid) => return Ok(paid),
                 Err(miss) => miss,
             };
-            self.rest = self.rest.min(retry.unwrap_or_default());
+            if chances <= self.client.gateways.len() {
+                self.rest = self.rest.min(retry.unwrap_or_default());
+            }
             self.move_to(self.gateway + 1);
             chances -= 1;
             if chances == 0 {
+                if std::mem::take(&mut self.is_patient) && !self.is_witness {
+                    self.rest = self.rest.min(self.longest_rest);
+                    self.longest_rest = self.longest_rest.max(2 * self.rest);
+                }
                 return Err(hint);
             }
         }
@@ -93,7 +105,9 @@ impl Feed {
         let events = match &mut self.events {
             Some(events) => events,
             none => {
-                let opening = Events::open(gateway, &self.accounts, &self.cursor, self.is_witness);
+                let role =
+                    (self.is_witness.then_some("witness")).or(self.is_patient.then_some("patient"));
+                let opening = Events::open(gateway, &self.accounts, &self.cursor, role);
                 let opened = timeout(SILENCE, opening).await;
                 none.insert(opened.map_err(|_| gateway.miss("it went silent"))??)
             }
@@ -139,6 +153,7 @@ impl Feed {
         }
 
         let (paid, _) = self.arriving.take().expect("it has just arrived");
+        self.is_patient = true;
         self.cursor.clone_from(&paid.cursor);
         if let Some(home) = &self.home {
             home.send_replace(paid.cursor.clone());
@@ -170,7 +185,7 @@ impl Events {
         gateway: &Gateway,
         accounts: &[Address],
         cursor: &str,
-        is_witness: bool,
+        role: Option<&str>,
     ) -> Result<Self, Miss> {
         let open = |cursor: &str| {
             let request = match accounts {
@@ -182,7 +197,7 @@ impl Events {
                     },
                 ),
             };
-            let role = is_witness.then_some(("witness", true));
+            let role = role.map(|role| (role, true));
             let request = request.query(&[("cursor", cursor)]).query(role.as_slice());
             gateway.send(request, StatusCode::OK)
         };
