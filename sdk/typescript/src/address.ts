@@ -31,10 +31,17 @@ export function addressBytes(address: Address): Uint8Array {
 
 /** Checks an address that a person gave, and returns its one spelling. */
 export function parseAddress(input: string): Address {
+  const address = spellAddress(input);
+  if (isWeak(addressBytes(address))) throw new LanternError("address");
+  return address;
+}
+
+/** The same, for one that is only to be read. To look for a weak key costs far more than the rest. */
+export function spellAddress(input: string): Address {
   const typed = input.trim();
   // QR codes use capitals. Mixed case is an error in bech32m.
   const address = /^[0-9A-Z]+$/.test(typed) ? typed.toLowerCase() : typed;
-  if (isWeak(addressBytes(address))) throw new LanternError("address");
+  addressBytes(address);
   return address;
 }
 
