@@ -97,8 +97,6 @@ pub struct Reads<Q: Kind = Query> {
     /// The queries that were proved after their callers timed out, each with its read and its span.
     late: BTreeMap<Wanted<Q>, (RequestId, usize)>,
     pace: Pace,
-    /// Whether the last read had one query, and so gained nothing by any wait.
-    was_lone: bool,
 }
 
 impl<Q: Kind> Reads<Q> {
@@ -106,7 +104,6 @@ impl<Q: Kind> Reads<Q> {
         let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
         Self {
             waiting: Waiting::new(),
-            was_lone: false,
             open: BTreeMap::new(),
             callers: BTreeSet::new(),
             late: BTreeMap::new(),
@@ -251,7 +248,6 @@ impl<Q: Kind> Reads<Q> {
             spans.push((wanted.clone(), first..queries.len()));
         }
         self.pace.sent(context.now, queries.len());
-        self.was_lone = queries.len() == 1;
         let read = Read { queries };
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
@@ -300,8 +296,6 @@ impl<Q: Kind> Reads<Q> {
     /// interval. Over a wide area a few are always unanswered, so those that are slow add most.
     ///
     /// One that a quorum has answered in part waits only for locks. Those add just enough that they cannot take every place.
-    ///
-    /// A lone reader who asks again once it is answered would wait for nobody, so it is not paced.
     fn due(&self, context: &Context) -> Instant {
         let quorum = context.network.quorum();
         let added = |open: &OpenRead<Q>| match open.results.heard() >= quorum {
@@ -314,9 +308,6 @@ impl<Q: Kind> Reads<Q> {
             .values()
             .filter(|open| open.results.whole() < quorum);
         let interval = unanswered.fold(Duration::ZERO, |sum, open| sum + added(open));
-        if self.was_lone && self.open.is_empty() {
-            return context.now;
-        }
         self.pace.due_after(interval)
     }
 }
