@@ -22,7 +22,7 @@ Past 6,144 subscriptions, each newcomer evicted another, which came straight bac
 |---|---|---|
 | 9,000 | 2, of `d6b11fbc` | 4,981, 6,160, 6,816 |
 | 9,000, in turn with those | 2 | 152, 170, 148 |
-| 50,000 | 9 | 533, 352 |
+| 50,000 | 9 | 533, 352, 365 |
 | 16, of 1,000 accounts each | 2 | 164 |
 
 At 50,000 most witnesses have no place, so most subscribers rely on one gateway at a time. Those runs took nine cores, mostly in the kernel, and that was not traced.
@@ -34,7 +34,7 @@ Validators already sign one root for 1,024 queries, so no message of theirs chan
 
 | 100,000 balances, read and verified | Seconds |
 |---|---|
-| Rust, 4 validators, 9 gateways | 1.0, 0.9 |
+| Rust, 4 validators, 9 gateways | 1.0, 0.9, 0.8 |
 | Rust, 100 validators on the same 16 cores, 2 gateways | 8.8, 10.1, 5.4 |
 | The command, and Python's debug module; 4 validators, 1 gateway | 3.8, and 3.6 |
 | TypeScript, likewise | 27.8 while it checked each address for a weak key, and then 3.8 |
