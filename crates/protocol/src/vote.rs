@@ -166,12 +166,20 @@ impl Certificate {
     /// What the votes, at least a quorum of them, fail to certify: the shortfalls of the quorum as a whole.
     pub fn shortfalls(&self, network: &Network) -> Vec<Shortfall> {
         let spare = self.votes.len() - network.quorum();
-        let mut all: Vec<_> = self
-            .votes
-            .iter()
-            .flat_map(|vote| vote.shortfalls.iter())
-            .copied()
-            .collect();
+
+        // Most votes refuse the same runs whole. Only `spare + 1` of those refusals can matter, so no more are sorted.
+        let mut refusals = Vec::new();
+        let mut all = Vec::new();
+        for &shortfall in self.votes.iter().flat_map(|vote| vote.shortfalls.iter()) {
+            let run = usize::from(shortfall.run);
+            if refusals.len() <= run {
+                refusals.resize(run + 1, 0_u32);
+            }
+            if refusals[run] as usize <= spare {
+                refusals[run] += u32::from(shortfall.accepted == 0);
+                all.push(shortfall);
+            }
+        }
         all.sort_unstable_by_key(|shortfall| (shortfall.run, shortfall.accepted));
         // A quorum remains if the `spare` votes that accept least of a run are set aside. The
         // shortest prefix among the rest is what that quorum covers.

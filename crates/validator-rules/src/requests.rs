@@ -136,7 +136,7 @@ impl Validator {
             Request::Unseen(unseen) => serve::on_unseen(replica, net, to, &unseen)?,
             Request::Payments { accounts, from } => {
                 serve::on_scan(replica, net, to, from, |stretch| {
-                    Lookup::Payments(accounts, stretch)
+                    Lookup::Payments(accounts, replica.hasher().clone(), stretch)
                 });
             }
             Request::Notices { recipients, from } => {

@@ -14,10 +14,7 @@ use lantern_protocol::{
     wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
 };
 use lantern_safety::{Hasher, LogIndex};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Debug)]
 pub(crate) enum Lookup {
@@ -25,7 +22,7 @@ pub(crate) enum Lookup {
     Receipt(Slot, LogIndex),
     /// The entries in the records at these indexes, and whether they may share their batches.
     Entries(Vec<LogIndex>, bool),
-    Payments(Vec<Address>, Stretch),
+    Payments(Vec<Address>, Hasher, Stretch),
     Notices(Vec<u64>, Hasher, Stretch),
     Export(Stretch),
     Blob(Digest),
@@ -55,9 +52,10 @@ impl Lookup {
                 })
                 .map_or(not_kept, |receipt| Reply::Receipt(Box::new(receipt))),
             Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
-            Self::Payments(accounts, mut stretch) => {
-                let accounts: BTreeSet<_> = accounts.into_iter().collect();
-                let is_wanted = |transfer: &Transfer| accounts.contains(&transfer.recipient);
+            Self::Payments(accounts, hasher, mut stretch) => {
+                let mut watched = hashbrown::HashSet::<Address, _>::with_hasher(hasher);
+                watched.extend(accounts);
+                let is_wanted = |transfer: &Transfer| watched.contains(&transfer.recipient);
                 let (bundles, until, gap) = stretch.scan(disk, is_wanted, |entry| {
                     let bundle = bundle(network, &entry, is_wanted)?;
                     Some((bundle.size(), bundle))
@@ -202,29 +200,29 @@ fn entries(disk: &dyn Disk, indexes: Vec<LogIndex>, may_share: bool) -> Reply {
 
 /// Notices of the certified transfers of `entry` that are `wanted`.
 fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<Notice> {
+    let notice = |leaf: usize| Notice::of(&entry.transfers()[leaf]);
+    Vec::from_iter(leaves(network, entry, wanted).into_iter().map(notice))
+}
+
+/// The leaves of `entry` that are certified and `wanted`. Few are wanted, so that is asked first.
+fn leaves(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<usize> {
     let transfers = entry.transfers();
-    if !transfers.iter().any(&wanted) {
-        return Vec::new();
+    let mut leaves = Vec::from_iter((0..transfers.len()).filter(|&leaf| wanted(&transfers[leaf])));
+    if !leaves.is_empty() {
+        let certified = entry.certified(network);
+        leaves.retain(|leaf| {
+            let at = certified.partition_point(|range| range.end <= *leaf);
+            certified.get(at).is_some_and(|range| range.contains(leaf))
+        });
     }
-    let certified = entry
-        .certified(network)
-        .into_iter()
-        .flatten()
-        .map(|leaf| &transfers[leaf]);
-    certified
-        .filter(|transfer| wanted(transfer))
-        .map(Notice::of)
-        .collect()
+    leaves
 }
 
 /// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.
 fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Option<Bundle> {
     match entry {
         Entry::Batch(batch, certificate) => {
-            let certified = entry.certified(network).into_iter().flatten();
-            let leaves: Vec<_> = certified
-                .filter(|&leaf| wanted(&batch.transfers()[leaf]))
-                .collect();
+            let leaves = leaves(network, entry, wanted);
             let builder = (!leaves.is_empty()).then(|| InclusionBuilder::new(batch))?;
             let inclusions = leaves
                 .into_iter()
