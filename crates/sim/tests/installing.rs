@@ -54,6 +54,22 @@ fn overgrown(mut cluster: Cluster) -> Cluster {
 }
 
 #[test]
+fn one_missed_checkpoint_costs_no_download_though_each_turn_logs_many_checkpoints_worth() {
+    let parameters = Parameters {
+        checkpoint_turn_ms: TURN,
+        checkpoint_bytes: 500,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::new(Founding::new(4, &[100; 200], parameters));
+    cluster.conditions.pruning = None;
+    make_checkpoints(&mut cluster, &ALL, 2);
+    let before = cluster.count(0, Event::Checkpointed);
+
+    let cluster = overgrown(cluster);
+    assert!(cluster.count(0, Event::Checkpointed) > before + 1);
+}
+
+#[test]
 fn a_validator_that_only_missed_checkpoints_never_stops_voting_and_leaves_no_gap() {
     let mut cluster = overgrown(cluster(200));
     while cluster.count(3, Event::Rebased) == 0 {

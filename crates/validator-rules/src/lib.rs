@@ -224,7 +224,7 @@ impl Validator {
 
         let is_rejoin_stalled = self.rejoin.is_stalled(replica);
         self.checkpoints
-            .tick_download(replica, net, follower, is_rejoin_stalled);
+            .tick_download(replica, net, follower, &self.room, is_rejoin_stalled);
         replica.log_new_equivocations();
         net.tick(replica);
     }

@@ -21,6 +21,10 @@ impl Room {
         (self.left, self.wanted) = (Some(bytes), None);
     }
 
+    pub fn has(&self, bytes: u64) -> bool {
+        self.left.is_none_or(|left| left >= bytes)
+    }
+
     pub fn wanted(&self) -> Option<u64> {
         self.wanted
     }

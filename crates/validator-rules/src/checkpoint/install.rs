@@ -66,6 +66,7 @@ impl Checkpoints {
         replica: &mut Replica,
         net: &mut Net,
         follower: &Follower,
+        room: &Room,
         is_rejoin_stalled: bool,
     ) {
         if (self.download.as_ref()).is_some_and(|download| !download.is_backed()) {
@@ -83,7 +84,8 @@ impl Checkpoints {
         let has_room = matches!(self.stage, Stage::Idle) && self.new_candidate(replica).is_none();
         if has_room
             && !self.is_bound_to_install()
-            && let Some(download) = self.next_download(replica, net, follower, is_rejoin_stalled)
+            && let Some(download) =
+                self.next_download(replica, net, follower, room, is_rejoin_stalled)
         {
             self.download = Some(download);
             self.candidate = None;
@@ -126,11 +128,13 @@ impl Checkpoints {
         replica: &Replica,
         net: &Net,
         follower: &Follower,
+        room: &Room,
         is_rejoin_stalled: bool,
     ) -> Option<Download> {
         // A cut comes first, unless we cannot hope to catch up with it.
         let is_wanted = |checkpoint: &Checkpoint| {
-            let reason = self.install_reason(replica, net, follower, checkpoint, is_rejoin_stalled);
+            let reason =
+                self.install_reason(replica, net, follower, checkpoint, room, is_rejoin_stalled);
             reason.is_some_and(|reason| {
                 self.schedule.awaited.is_none()
                     || reason == InstallReason::FarBehind
@@ -157,6 +161,7 @@ impl Checkpoints {
         net: &Net,
         follower: &Follower,
         checkpoint: &Checkpoint,
+        room: &Room,
         is_rejoin_stalled: bool,
     ) -> Option<InstallReason> {
         let now = replica.now();
@@ -185,7 +190,15 @@ impl Checkpoints {
         // A state of our own would be newer and cheaper. So a checkpoint that was made during our last download does not
         // count at first: we missed it only because of that download.
         let is_missed = made_at >= self.downloaded_at || is_old;
-        if is_missed && self.growth(replica) > log_share(replica, DOWNLOAD_AT_LOG_PERCENT) {
+        // At a million transfers a second, one turn's log is over the limit. One missed checkpoint must still cost no download,
+        // if there is room to wait for the next.
+        let growth = self.growth(replica);
+        let ours = replica
+            .snapshot()
+            .map(|it| WallTime(it.checkpoint.claim.time));
+        let can_wait = room.has(growth)
+            && ours.is_some_and(|ours| now.wall < ours + timing.turn * TURNS_BEFORE_DOWNLOAD);
+        if is_missed && !can_wait && growth > log_share(replica, DOWNLOAD_AT_LOG_PERCENT) {
             return Some(InstallReason::LogTooLarge);
         }
 
