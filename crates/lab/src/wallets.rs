@@ -3,6 +3,10 @@
 //! So machines that share nothing agree on every key, and on the opening state. The keys are public
 //! knowledge, which is why the lab only ever founds test networks.
 
+mod derive;
+
+pub use derive::secret;
+
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
@@ -171,13 +175,13 @@ impl Funds {
     }
 
     fn addresses(&self, folder: &Path) -> Vec<[u8; 32]> {
-        let open = || Directory::open(&folder.join(ADDRESSES));
-        (0..self.wallets as usize)
-            .into_par_iter()
-            .map_init(open, |directory, wallet| {
-                directory.address(wallet as Wallet).0
-            })
-            .collect()
+        let count = self.wallets as usize;
+        let listed = fs::File::open(folder.join(ADDRESSES)).and_then(|list| {
+            let mut addresses = vec![[0; 32]; count];
+            list.read_exact_at(addresses.as_flattened_mut(), 0)?;
+            Ok(addresses)
+        });
+        listed.unwrap_or_else(|_| derive::addresses(count))
     }
 
     fn accounts(&self, folder: &Path) -> impl Iterator<Item = Account> {

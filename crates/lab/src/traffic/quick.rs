@@ -5,9 +5,7 @@
 //! verifier has as much to do as for any others. **Such nonces reveal the keys,** which in the lab are public anyway.
 
 use crate::wallets::{self, Wallet};
-use curve25519_dalek::{
-    EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, scalar::clamp_integer,
-};
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT};
 use lantern_protocol::{Network, Signature, SignedTransfer, Transfer};
 use sha2::{Digest, Sha512};
 
@@ -44,7 +42,8 @@ pub fn sign_all(network: &Network, transfers: &[(Wallet, Transfer)]) -> Vec<Sign
             ]);
             let mut signature = Signature([0; 64]);
             signature.0[..32].copy_from_slice(&commitment.0);
-            signature.0[32..].copy_from_slice((nonce + challenge * secret(wallet)).as_bytes());
+            signature.0[32..]
+                .copy_from_slice((nonce + challenge * wallets::secret(wallet)).as_bytes());
             signed.push(SignedTransfer {
                 transfer,
                 signature,
@@ -52,14 +51,6 @@ pub fn sign_all(network: &Network, transfers: &[(Wallet, Transfer)]) -> Vec<Sign
         }
     }
     signed
-}
-
-/// The secret scalar of `wallet`, as RFC 8032 derives it.
-fn secret(wallet: Wallet) -> Scalar {
-    let hash = Sha512::digest(wallets::seed(wallet));
-    Scalar::from_bytes_mod_order(clamp_integer(
-        *hash.first_chunk().expect("a hash is longer"),
-    ))
 }
 
 fn hash_to_scalar(parts: &[&[u8]]) -> Scalar {
