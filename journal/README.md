@@ -202,6 +202,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | Page | What was run |
 |---|---|
 | [Small, compact batches at full size](runs/small-batches-at-full-size.md) | The flow controller, names and pushed feeds among 100 validators. One starved machine broke P5. |
+| [A million transfers a second](runs/the-peak.md) | A miss: 360,000 held, and 500,000 nearly did. The rules' thread is the limit, and overload collapses. |
 | [Checks of the promises, and three that failed at full size](runs/checks-of-the-promises.md) | Every independent check up to `260a6af`. |
 | [The last check](runs/the-last-check.md) | Its review, its rehearsals, and every run at full size. |
 | [Attacking a gateway for three minutes](runs/attacking-a-gateway.md) | Memory and payments under each attack, and the false gap traced. |
