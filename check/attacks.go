@@ -33,6 +33,7 @@ var attackActs = []Act{
 var actNeeds = map[string]map[string]string{
 	"merchant-snapshot":    {"send-log-table": "true"},
 	"indexers-away-vault":  {"vault": "true"},
+	"surge":                {"budget-mib": "256", "checkpoint-kib": "4096"},
 	"download-interrupted": {"budget-mib": "256", "checkpoint-kib": "4096", "idle-accounts": "20000"}, // Peers must still list what the laggard missed.
 	"replaying-gateway":    {"budget-mib": "512", "checkpoint-kib": "65536"},                          // Validators must still vote for old transfers.
 }
