@@ -193,6 +193,7 @@ These are in order of time.
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
 | [Attacking the gate](incidents/attacking-the-gate.md) | One liar could erase honest receipts, so the gate is off. | Holds |
 | [Attacking spells, merges and dated ids](incidents/attacking-spells-merges-and-dates.md) | The validators' rules held. Wallets and the treasury had three ways to pay twice. | Partly holds |
+| [Attacking holders and tills](incidents/attacking-holders-and-tills.md) | Two ways to a key's shares, a till that dropped its receipt, and six lesser holes. | Partly holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |
 
 ## Runs

@@ -333,6 +333,15 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
 | [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
+| [Z660](Z660-a-disk-image-brings-back-a-nonce.md) |  | A disk image brought back a holder's nonce | Fixed |
+| [Z661](Z661-one-person-with-two-shares.md) |  | One person could be given the shares of two seats | Fixed |
+| [Z662](Z662-a-till-dropped-its-receipt.md) |  | A till said Paid, and dropped the only receipt | Fixed |
+| [Z663](Z663-signing-offline-raced-a-payment.md) |  | `signOffline` could sign an order that had just been paid | Fixed |
+| [Z664](Z664-signing-offline-ignored-closed-lanes.md) |  | `signOffline` could sign an order that a closed lane had paid | Fixed |
+| [Z665](Z665-a-key-signed-planted-rows.md) |  | A wallet signed any blank row that was planted in its outbox | Fixed |
+| [Z666](Z666-a-malformed-repeat-said-unsigned.md) |  | Python said `signed=False` of a list that was partly paid | Fixed |
+| [Z667](Z667-a-padded-receipt-held-the-turn.md) |  | One padded receipt held up all of a gateway's short receipts | Fixed |
+| [Z668](Z668-shares-outlive-their-disks.md) |  | A short receipt can outlive every copy of its certificate | Open |
 | [Z690](Z690-a-stand-in-gives-the-all-clear.md) |  | A restored folder gave the all-clear for a lost device | Fixed |
 | [Z691](Z691-an-undecided-account-had-false-gaps.md) |  | An undecided account was told of every lost stretch | Fixed |
 | [Z692](Z692-a-busy-liar-made-every-turn-last.md) |  | One busy liar made questions about long accounts time out | Fixed |

@@ -1,6 +1,6 @@
 # Outside signers, and several holders
 
-> 2027-01-08, `d6b11fbc`. **Holds.** Nobody but its author has reviewed it.
+> 2027-01-08, `d6b11fbc`. **Partly holds.** [A review](../incidents/attacking-holders-and-tills.md) moved the tickets of nonces into memory.
 
 ## The problem
 

@@ -780,3 +780,35 @@ fn a_links_payment_that_timed_out_is_not_sent_unasked_and_can_be_cancelled() {
     assert_eq!([bob, shop].map(|it| net.balance(it)), [100_100, 100_000]);
     net.run("cancel --id next").fails("PAID");
 }
+
+/// Bug Z662.
+#[tokio::test]
+async fn a_scanned_transfer_settles_though_the_gateway_hides_its_certificate() {
+    use lantern_client::short::Code as _;
+    use lantern_protocol::{Certificate, InclusionBuilder, Receipt, Vote};
+
+    let net = Net::start("--gateways 1");
+    let bob = net.address("bob");
+    let (before, signed) = (net.balance(bob), net.sign("alice", 0, bob, 5));
+    let now = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let batch = SignedBatch::new(now, vec![signed]).unwrap().batch;
+    let header = batch.header();
+    // No validator could finish it, as when the payer has split the votes.
+    let vote = |id| {
+        let path = net.path(&format!("localnet/validators/{id}/validator.key"));
+        let key = lantern_net::KeyFile::load(&path).unwrap().key();
+        Vote::new(net.network(), id, &key, &header, Vec::new())
+    };
+    let votes = (0..3).map(vote).collect();
+    let receipt = json!(Receipt {
+        inclusion: InclusionBuilder::new(&batch).inclusion(0),
+        certificate: Certificate { header, votes },
+    });
+    let url = hostile(&net, "/v1/transfers", move |socket| {
+        reply(socket, &receipt.to_string())
+    });
+
+    fs::write(net.path("scanned.txt"), signed.to_code()).unwrap();
+    net.run(&format!("finish scanned.txt --gateway {url}")).ok();
+    assert_eq!(net.balance(bob), before + 5);
+}

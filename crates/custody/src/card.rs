@@ -90,6 +90,11 @@ impl Card {
         require(!self.key.is_weak(), "anyone can sign for a card's key")
     }
 
+    /// Whether the two may be one person's.
+    pub(crate) fn resembles(&self, other: &Self) -> bool {
+        self.name == other.name || self.key == other.key || self.inbox == other.inbox
+    }
+
     pub(crate) fn encrypt(
         &self,
         context: Digest,

@@ -6,7 +6,7 @@
 
 use crate::{
     Error, Plan,
-    card::{Round, digest, verify},
+    card::{Round, Seat, digest, verify},
     plan::Share,
     require,
     rounds::{Commitment, Dealing, Rounds},
@@ -54,6 +54,10 @@ impl Ceremony {
         let seats = (0..).zip(&self.plan.holders);
         let missing = seats.filter(|(seat, _)| !round.contains_key(seat));
         missing.map(|(_, card)| card.name.clone()).collect()
+    }
+
+    pub(crate) fn has_dealing_by(&self, seat: Seat) -> bool {
+        self.dealings.contains_key(&seat)
     }
 
     /// The holders whom its current round waits for.

@@ -4,7 +4,7 @@
 
 use crate::{
     Card, Ceremony, Error, Plan, Request, Signing,
-    card::{Identity, to_json},
+    card::{Identity, Seat, to_json},
     ceremony::Part,
     plan::Share,
     request::{Approval, Cosigner},
@@ -40,6 +40,9 @@ struct Memory {
     finished: Option<Ceremony>,
     part: Option<Part>,
     approval: Option<Approval>,
+    /// The newcomers whom it has helped to a share in ceremonies that have not ended. They may have that all the same.
+    #[serde(default)]
+    helped: Vec<(Seat, Card)>,
 }
 
 /// Where a ceremony stands.
@@ -90,6 +93,7 @@ impl Holder {
                 finished: None,
                 part: None,
                 approval: None,
+                helped: Vec::new(),
             },
         };
         holder.save().map(|()| holder)
@@ -164,6 +168,7 @@ impl Holder {
             share,
             finished,
             part,
+            helped,
             ..
         } = &mut self.memory;
         let plan = &ceremony.plan;
@@ -173,6 +178,7 @@ impl Holder {
         }
 
         plan.check()?;
+        (helped.iter()).try_for_each(|(seat, card)| plan.check_seat(*seat, card))?;
         let seat = identity.seat(&plan.holders)?;
         let expected = plan
             .before
@@ -204,8 +210,14 @@ impl Holder {
 
         let outcome = own.advance(&rounds, ceremony)?;
         let (record, is_done) = (own.record.clone(), outcome.is_some());
+        for newcomer in plan.newcomers() {
+            let entry = (newcomer, plan.holders[usize::from(newcomer)].clone());
+            if record.has_dealing_by(seat) && !helped.contains(&entry) {
+                helped.push(entry);
+            }
+        }
         match is_done {
-            true => (*share, *finished) = (outcome, Some(own.record)),
+            true => (*share, *finished, *helped) = (outcome, Some(own.record), Vec::new()),
             false => *part = Some(own),
         }
         self.save()?;

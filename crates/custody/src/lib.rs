@@ -31,8 +31,8 @@ pub enum Error {
     )]
     Altered(String),
     #[error(
-        "this holder's nonce for the request is gone: it was used or replaced, or the folder was copied. Nothing was \
-         signed; start again from the draft"
+        "this holder's nonce for the request is gone: it was used or replaced, the folder was copied, or the machine \
+         was restarted. Nothing was signed; start again from the draft"
     )]
     NonceGone,
     #[error(

@@ -1,58 +1,59 @@
 //! The leave to use a nonce once. A nonce that signs several times gives its holder's share away.
 //!
-//! The nonce is sealed with the share, where a backup would bring it back. So it counts only beside its *ticket*: a file,
-//! known by its inode and by when that last changed, which no copy keeps. The ticket is destroyed, durably, before the
-//! nonce is used. Only a snapshot of the whole file system brings one back.
+//! The nonce is sealed with the share, where a backup or a disk image would bring it back. So it counts only beside its
+//! *ticket*, which is on no disk: an empty file in shared memory. That is destroyed before the nonce is used, and
+//! by any reboot. Only a snapshot of a running machine's memory brings one back.
 
 use crate::{Error, card::digest};
 use lantern_protocol::Digest;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File},
-    io::{self, Write as _},
+    io,
     os::unix::fs::MetadataExt as _,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-const NAME: &str = "ticket";
+const MEMORY: &str = "/dev/shm";
+const TMPFS_MAGIC: i128 = 0x0102_1994;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Ticket(Digest);
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    path: PathBuf,
+    stamp: Digest,
+}
 
 impl Ticket {
-    /// A new ticket in `folder`, which voids the last.
+    /// A new ticket, which serves only `folder`, and no copy of that.
     pub fn issue(folder: &Path) -> Result<Self, Error> {
-        let write = || {
-            let mut file = File::create(folder.join(NAME))?;
-            file.write_all(&rand::random::<[u8; 32]>())?;
-            file.sync_all()?;
-            Self::read(folder)
+        let path = Path::new(MEMORY).join(format!("lantern-nonce-{:032x}", rand::random::<u128>()));
+        let create = || {
+            if i128::from(rustix::fs::statfs(MEMORY)?.f_type) != TMPFS_MAGIC {
+                return Err(io::Error::other("it is not a tmpfs"));
+            }
+            File::create_new(&path)?;
+            stamp(&path, folder)
         };
-        write().map_err(|error| Error::File(folder.into(), error))
+        let stamp = create().map_err(|error| Error::File(MEMORY.into(), error))?;
+        Ok(Self { path, stamp })
     }
 
-    fn read(folder: &Path) -> io::Result<Self> {
-        let path = folder.join(NAME);
-        let (file, bytes) = (path.metadata()?, fs::read(&path)?);
-        Ok(Self(digest(&(
-            bytes,
-            file.ino(),
-            file.ctime(),
-            file.ctime_nsec(),
-        ))))
-    }
-
-    pub fn is_good(self, folder: &Path) -> bool {
-        Self::read(folder).is_ok_and(|found| found == self)
+    pub fn is_good(&self, folder: &Path) -> bool {
+        stamp(&self.path, folder).is_ok_and(|found| found == self.stamp)
     }
 
     /// Succeeds at most once.
-    pub fn spend(self, folder: &Path) -> Result<(), Error> {
-        if !self.is_good(folder) {
-            return Err(Error::NonceGone);
-        }
-        fs::remove_file(folder.join(NAME))
-            .and_then(|()| File::open(folder)?.sync_all())
-            .map_err(|error| Error::File(folder.into(), error))
+    pub fn spend(&self, folder: &Path) -> Result<(), Error> {
+        let is_spent = self.is_good(folder) && fs::remove_file(&self.path).is_ok();
+        is_spent.then_some(()).ok_or(Error::NonceGone)
     }
+}
+
+/// What no copy of the ticket or of the folder keeps.
+fn stamp(ticket: &Path, folder: &Path) -> io::Result<Digest> {
+    let (ticket, folder) = (ticket.symlink_metadata()?, folder.metadata()?);
+    Ok(digest(&(
+        (ticket.ino(), ticket.ctime(), ticket.ctime_nsec()),
+        (folder.dev(), folder.ino()),
+    )))
 }

@@ -99,9 +99,19 @@ impl Plan {
             (before.threshold, before.holders.len()) == (self.threshold, count),
             "neither the threshold nor the number of holders can change",
         )?;
+        ((0..).zip(&before.holders)).try_for_each(|(seat, card)| self.check_seat(seat, card))?;
         require(
             self.stayers().len() >= threshold,
             "those who stay must be enough to sign; move the money to a new account instead",
+        )
+    }
+
+    /// A newcomer learns the old share of its seat. So one who knows that of `seat` may be given no other.
+    pub(crate) fn check_seat(&self, seat: Seat, knower: &Card) -> Result<(), Error> {
+        let moves = |new: Seat| new != seat && self.holders[usize::from(new)].resembles(knower);
+        require(
+            !self.newcomers().into_iter().any(moves),
+            "this would give one person the shares of two seats. First finish a ceremony that leaves them out",
         )
     }
 

@@ -80,7 +80,7 @@ impl Cosigner<'_> {
     /// Commits to a nonce. A repeat gives the same one, for as long as that is unused.
     fn approve(&mut self, context: Digest) -> Result<Signed<SigningCommitments>, Error> {
         if let Some(last) = self.approval.as_ref().filter(|it| it.context == context)
-            && matches!(last.nonce, Nonce::Ready(_, ticket) if ticket.is_good(self.folder))
+            && matches!(&last.nonce, Nonce::Ready(_, ticket) if ticket.is_good(self.folder))
         {
             return Ok(last.message.clone());
         }
@@ -111,6 +111,10 @@ impl Cosigner<'_> {
         let bytes = draft.transfer.signable(self.network).to_bytes();
         let context = digest(&(group, &bytes));
         verify(approvals, &group.holders, context)?;
+        require(
+            parts.keys().all(|seat| approvals.contains_key(seat)),
+            "the file has a part from a holder who has not approved it",
+        )?;
 
         if !approvals.contains_key(&seat) {
             require(

@@ -9,7 +9,7 @@ use crate::{
 use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
 use lantern_protocol::MAX_RUN;
 use pyo3::prelude::*;
-use std::{path::PathBuf, slice};
+use std::path::PathBuf;
 
 #[pyfunction]
 pub fn generate_phrase() -> String {
@@ -91,7 +91,8 @@ impl Wallet {
             amount,
             reference,
         };
-        self.pay_one(py, self.payment(asked)?)
+        let ids = [asked.id.clone()];
+        self.pay_one(py, self.parsed(py, &ids, self.payment(asked))?)
     }
 
     #[pyo3(signature = (link, amount=None, *, id=None, shop=None))]
@@ -104,21 +105,25 @@ impl Wallet {
         shop: Option<&str>,
     ) -> PyResult<Receipt> {
         let network = self.0.client().network();
-        let link = PaymentLink::parse(link, network).map_err(bad_link)?;
-        let amount =
-            (amount.or(link.amount)).ok_or_else(|| invalid("this link needs an `amount`"))?;
-        if link.amount.is_some_and(|linked| linked != amount) {
-            return Err(invalid("the link names another amount; leave yours out"));
-        }
-        let payment = self.payment(Asked {
-            id: id.or(link.order_key()).unwrap_or_default(),
-            recipient: link.recipient.to_string(),
-            amount,
-            reference: link.reference.map(|reference| reference.to_string()),
-        })?;
+        let link = PaymentLink::parse(link, network).map_err(bad_link);
+        let link = self.parsed(py, id.as_slice(), link)?;
+        let ids = [id.or(link.order_key()).unwrap_or_default()];
+        let payment = match amount.or(link.amount) {
+            None => Err(invalid("this link needs an `amount`")),
+            Some(amount) if link.amount.is_some_and(|linked| linked != amount) => {
+                Err(invalid("the link names another amount; leave yours out"))
+            }
+            Some(amount) => self.payment(Asked {
+                id: ids[0].clone(),
+                recipient: link.recipient.to_string(),
+                amount,
+                reference: link.reference.map(|reference| reference.to_string()),
+            }),
+        };
+        let payment = self.parsed(py, &ids, payment)?;
 
         if !self
-            .holds_any(py, slice::from_ref(&payment))?
+            .holds_any(py, &ids)?
             .map_err(|it| failed_after(it, true))?
         {
             if link.has_expired() {
@@ -128,7 +133,8 @@ impl Wallet {
                     false,
                 ));
             }
-            let signer = wait(py, link.check_payable(network, amount))?.map_err(bad_link)?;
+            let signer =
+                wait(py, link.check_payable(network, payment.amount))?.map_err(bad_link)?;
             if let Some(shop) = shop.filter(|shop| signer != Some(shop.trim_end_matches('/'))) {
                 return Err(raise(
                     "bad_link",
@@ -142,8 +148,9 @@ impl Wallet {
 
     #[pyo3(signature = (payments, *, in_order=false))]
     fn pay_all(&self, py: Python<'_>, payments: Vec<Asked>, in_order: bool) -> PyResult<Vec<Sent>> {
+        let ids = Vec::from_iter(payments.iter().map(|asked| asked.id.clone()));
         let payments = payments.into_iter().map(|asked| self.payment(asked));
-        let payments = payments.collect::<PyResult<Vec<_>>>()?;
+        let payments: Vec<_> = self.parsed(py, &ids, payments.collect())?;
         let wallet = if in_order {
             &self.0.in_order()
         } else {
@@ -238,17 +245,25 @@ impl Wallet {
         work: impl Future<Output = Result<T, Error>> + Send,
     ) -> PyResult<T> {
         wait(py, work)?.or_else(|error| {
-            let is_in_outbox = self.holds_any(py, payments)?.unwrap_or(true);
+            let ids = Vec::from_iter(payments.iter().filter_map(|it| it.key.clone()));
+            let is_in_outbox = self.holds_any(py, &ids)?.unwrap_or(true);
             Err(failed_after(error, is_in_outbox))
         })
     }
 
-    fn holds_any(&self, py: Python<'_>, payments: &[Payment]) -> PyResult<Result<bool, Error>> {
+    /// Arguments that are refused may still name `ids` that an earlier call signed.
+    fn parsed<T>(&self, py: Python<'_>, ids: &[String], arguments: PyResult<T>) -> PyResult<T> {
+        if let Err(error) = &arguments {
+            let is_in_outbox = self.holds_any(py, ids)?.unwrap_or(true);
+            error.value(py).setattr("signed", is_in_outbox)?;
+        }
+        arguments
+    }
+
+    fn holds_any(&self, py: Python<'_>, ids: &[String]) -> PyResult<Result<bool, Error>> {
         wait(py, async {
-            for payment in payments {
-                if let Some(key) = &payment.key
-                    && self.0.find(key).await?.is_some()
-                {
+            for id in ids {
+                if self.0.find(id).await?.is_some() {
                     return Ok(true);
                 }
             }

@@ -211,3 +211,16 @@ def test_the_guide_to_many_accounts_runs(localnet, client, monkeypatch, capsys):
         client.balances([accounts[0], "bob"])
     with pytest.raises(errors.LanternError, match="from 1 to 1,024"):
         client.payments([])
+
+
+def test_a_malformed_repeat_does_not_say_that_nothing_is_signed(wallet, shop):
+    """Bug Z666."""
+    wallet.pay(shop, 70, id="tea")
+    with fails(errors.Invalid, signed=True):
+        wallet.pay_all([Payment(shop, 70, id="tea"), Payment("oops", 5, id="cake")])
+    with fails(errors.Invalid, signed=True):
+        wallet.pay(shop, 70, id="tea", reference="oops")
+    with fails(errors.Invalid, signed=True):
+        wallet.pay_link("oops", id="tea")
+    with fails(errors.Invalid, signed=False):
+        wallet.pay("oops", 5, id="cake")

@@ -25,6 +25,8 @@ interface Kept {
   amount: Decimal;
   /** Whether a closed lane may yet pay something. */
   holds: boolean;
+  /** The next slot of each closed lane. */
+  closed?: number[];
 }
 
 type Order = Omit<Transfer, "sequence">;
@@ -54,7 +56,8 @@ export class Offline {
   }
 
   async keep({ next, amount, held }: Balance): Promise<void> {
-    const kept: Kept = { next, amount: `${amount}`, holds: held > 0n };
+    const closed = [...this.#view.closed.values()].map((row) => row.next);
+    const kept: Kept = { next, amount: `${amount}`, holds: held > 0n, closed };
     // The latest read has the last name.
     const name = [next, amount, Number(!kept.holds)].map((it) => `${it}`.padStart(20, "0")).join("-");
     if (!(await this.#store.read(this.#folder, name))) await this.#store.create(this.#folder, name, kept);
@@ -68,6 +71,8 @@ export class Offline {
       if (Date.now() >= expires * 1000) throw new LanternError("expired");
 
       const transfer = { ...order, sequence: await this.#slotFor(BigInt(order.amount), notPaidBefore) };
+      // Another call may just have paid this very order, in the slot before.
+      if (await this.#earlier(order)) continue;
       const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }) };
       if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till })) return transfer;
     }
@@ -97,8 +102,12 @@ export class Offline {
     const signed = [...(await this.#outbox.claims()), ...(await this.#outbox.known()).all()];
     if ([...signed.map(({ sequence }) => sequence), ...receipts.keys()].some((it) => it >= next))
       throw new LanternError("blocked", { message: ONE_AT_A_TIME });
-    const first = firstOf(laneOf(next));
-    const hasAll = [...receipts.keys()].filter((it) => it >= first).length === next - first;
+    const hasAllBefore = (end: number) => {
+      const first = firstOf(laneOf(end));
+      return [...receipts.keys()].filter((it) => first <= it && it < end).length === end - first;
+    };
+    const { closed = [] } = kept;
+    const hasAll = closed.length >= laneOf(next) && [...closed, next].every(hasAllBefore);
     if (!notPaidBefore && (kept.holds || !hasAll)) throw new LanternError("unsure");
     if (amount + this.#reserve > funds) throw new LanternError("insufficient_funds");
     // Only a read could show that the recipient's account is open.

@@ -12,6 +12,7 @@ import { hasCode, LanternError } from "./errors.ts";
 import { formatLink } from "./link.ts";
 import { checkAmount } from "./network.ts";
 import type { Store } from "./outbox.ts";
+import type { Receipt } from "./receipt.ts";
 import { ShortKeys } from "./short-keys.ts";
 import { fetchShortKeys } from "./shorten.ts";
 import { isSame, verifyTransfer, type SignedTransfer, type Transfer } from "./transfer.ts";
@@ -70,8 +71,8 @@ export class Till {
     if (recipient !== this.account || reference !== sale.reference || amount !== sale.amount)
       throw new LanternError("wrong_sale");
 
-    if (signed) await this.#confirm(signed);
-    if (!(await this.#store.create(this.#sold, reference, { transfer, code: code.trim() })))
+    const proof = signed && { receipt: await this.#confirm(signed) };
+    if (!(await this.#store.create(this.#sold, reference, { transfer, code: code.trim(), ...proof })))
       throw new LanternError("reused");
     return transfer;
   }
@@ -81,12 +82,17 @@ export class Till {
     return ((await this.#store.read(this.#sold, reference)) as { transfer: Transfer } | undefined)?.transfer;
   }
 
-  async #confirm(signed: SignedTransfer): Promise<void> {
+  async #confirm(signed: SignedTransfer): Promise<Receipt> {
     const receipt = await this.#client.submit(signed).catch((cause) => {
       const isOpen = hasCode(cause, "pending", "contested", "receipt_expired");
       throw isOpen ? new LanternError(cause.code, { message: UNCONFIRMED, cause }) : cause;
     });
     // The receipt is the slot's, and the payer may have given that to another transfer.
     if (!isSame(receipt.inclusion.transfer, signed.transfer)) throw new LanternError("beaten");
+    // If the payer has split the votes and the gateway hides the certificate, only this receipt can bring the money.
+    await this.#client.deliver(receipt).catch((cause) => {
+      throw new LanternError("pending", { message: UNCONFIRMED, cause });
+    });
+    return receipt;
   }
 }

@@ -4,8 +4,14 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Client, parseLink, parseTransferCode, shorten, ShortKeys, signTransfer } from "../src/index.ts";
 import { Till, transferCode, Wallet } from "../src/index.ts";
+import { firstOf } from "../src/lane.ts";
 import { fileStore } from "../src/node.ts";
-import { gateway, Ledger } from "./support/fake.ts";
+import { Offline } from "../src/offline.ts";
+import { Outbox, type Store } from "../src/outbox.ts";
+import { Rules } from "../src/rules.ts";
+import { Statement } from "../src/statement.ts";
+import { View } from "../src/view.ts";
+import { certify, gateway, Ledger } from "./support/fake.ts";
 import { scratch, serve } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, carol, network, vectors } from "./support/vectors.ts";
@@ -75,7 +81,7 @@ async function counter(t: TestContext) {
   const sale = till.sell(450n);
   const payment = { ...parseLink(network, sale.link), amount: 450n };
   const [online, offline] = [new Wallet(client, alice, store), () => new Wallet(nowhere, alice, store)];
-  return { ledger, client, till, sale, payment, online, offline };
+  return { ledger, store, client, till, sale, payment, online, offline };
 }
 
 test("a wallet with no connection signs one funded order, which only the till sends", async (t) => {
@@ -111,4 +117,51 @@ test("a till accepts no signed transfer whose slot went to another", async (t) =
   await client.submit(signTransfer(network, alice, { ...parseTransferCode(code).transfer, amount: "100" }));
   await assert.rejects(till.take(sale, code), { code: "beaten" });
   assert.equal(await till.paid(sale), undefined);
+});
+
+test("a till has the receipt settled before it takes a signed transfer (Z662)", async (t) => {
+  const ledger = new Ledger();
+  ledger.stalled = true;
+  const hider = await gateway(t, ledger, (answer, path) =>
+    path === "/v1/transfers" ? certify(transfer) : answer,
+  );
+  const till = await Till.open(new Client(network, [hider], PATIENT), carol.address, fileStore(scratch(t)));
+  const sale = till.sell(450n);
+  const { amount, reference } = sale;
+  const transfer = { sender: alice.address, sequence: 0, recipient: carol.address, amount, reference };
+  await till.take(sale, transferCode(signTransfer(network, alice, transfer)));
+  assert.deepEqual(amounts(ledger), [450]);
+});
+
+test("an order that is paid while it is being signed offline is not signed again (Z663)", async (t) => {
+  const { store, client, payment, online } = await counter(t);
+  await online.refresh({ forOffline: true });
+  const overtaken: Store = {
+    create: (...all) => store.create(...all),
+    read: (...all) => store.read(...all),
+    async list(folder) {
+      if (folder.endsWith("/reads")) await online.pay(payment);
+      return store.list(folder);
+    },
+  };
+  const code = await new Wallet(client, alice, overtaken).signOffline(payment);
+  assert.equal(parseTransferCode(code).transfer.sequence, 0);
+});
+
+test("no order is signed offline that a closed lane may have paid (Z664)", async (t) => {
+  const { store, client } = await counter(t);
+  const outbox = new Outbox(store, network.id, alice.address);
+  const statement = new Statement(client, alice.address, store, outbox);
+  const view = new View(alice.address, new Rules(alice.address, 1n), outbox, statement);
+  const offline = new Offline(network, alice.address, store, outbox, statement, view);
+  const wanted = { ...order(450), sender: alice.address, amount: "450" };
+  const settle = (sequence: number) => outbox.close(certify({ ...wanted, amount: "1", sequence }));
+
+  const row = { next: 1, credited: 0n, debited: 0n, undecided: false };
+  view.closed.set(0, row);
+  await offline.keep({ ...(await client.balance(alice.address)), next: firstOf(1) + 1 });
+  await settle(firstOf(1));
+  await assert.rejects(offline.claim(wanted, {}), { code: "unsure" });
+  await settle(0);
+  assert.equal((await offline.claim(wanted, {})).sequence, firstOf(1) + 1);
 });

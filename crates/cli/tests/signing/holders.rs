@@ -218,3 +218,54 @@ async fn holders_thaw_a_contest_and_take_back_what_is_no_longer_held() {
     assert_eq!(net.balance(cold), 50_000 - 1_000 - 100 - 1);
     assert!(net.run(&thaw).ok()["transfer"].is_null());
 }
+
+/// Bug Z660. An image brings back the very files, inodes and all. A link that is made again stands for that.
+#[test]
+fn a_disk_that_goes_back_brings_back_no_nonce() {
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &examples()[..3].concat());
+    let (cold, shop) = (cold(&net), net.address("shop"));
+    net.run(&format!("draft {shop} 5 --from {cold}")).ok();
+    run(&net, "ln -s ../inode finance/ticket");
+    sign(&net, "finance", "draft.json").ok();
+    run(&net, "cp request.json fork; cp -a finance image");
+    sign(&net, "legal", "request.json").ok();
+    sign(&net, "security", "fork").ok();
+    sign(&net, "finance", "request.json").ok();
+
+    run(&net, "rm finance/*; cp -a image/* finance");
+    sign(&net, "finance", "fork").fails("nonce");
+
+    alter(&net, "request.json", |it| {
+        it["parts"]["65535"] = it["parts"]["1"].clone()
+    });
+    sign(&net, "legal", "altered").fails("has not approved");
+}
+
+/// Bug Z661. Each plan would give one person the old shares of two seats.
+#[test]
+fn nobody_is_given_the_shares_of_two_seats() {
+    let net = Net::start(AS_LOCALNET);
+    run(&net, &examples()[..3].concat());
+    let join = |name, file| holder(&net, name, &format!("join {file} --yes"));
+    holder(&net, "audit", "create --name audit --out audit.card").ok();
+    for leaver in ["legal", "security"] {
+        let args = format!("replace --leaving {leaver} --joining audit.card --out {leaver}.plan");
+        holder(&net, "finance", &args).ok();
+    }
+
+    // The newcomer can now work out the first leaver's share, and says that the plan was a mistake.
+    for name in ["audit", "finance", "security", "finance"] {
+        join(name, "legal.plan").ok();
+    }
+    join("finance", "security.plan").fails("two seats");
+
+    let again = "replace --leaving legal --joining audit.card --out again";
+    holder(&net, "finance", again).ok();
+    join("finance", "again").ok();
+    join("finance", "security.plan").fails("two seats");
+
+    let moves =
+        "replace --leaving legal --joining security.card --leaving security --joining audit.card";
+    holder(&net, "finance", moves).fails("two seats");
+}

@@ -169,6 +169,23 @@ impl Wallet {
         Ok(run)
     }
 
+    /// The same, for rows of the outbox. No passphrase guards that, so a key at hand signs nothing that it only finds there.
+    pub(super) async fn ready_to_send(
+        &self,
+        rows: &[SignedTransfer],
+    ) -> Result<Vec<SignedTransfer>, Error> {
+        if let Some(Key::AtHand(_)) = self.key.as_deref()
+            && let Some(blank) = rows.iter().find(|row| row.is_blank())
+        {
+            return Err(held(format!(
+                "this key never signed the payment with sequence {}, so the folder may have been tampered with. Cancel \
+                 that payment, unless it waits for an outside signer",
+                blank.transfer.sequence
+            )));
+        }
+        self.fill_signatures(rows).await
+    }
+
     /// A secret for `purpose`, which only this wallet's key gives, and always gives. It is the hash of a signature, so
     /// with a signer whose signatures vary it is [`Error::Unrepeatable`].
     pub async fn secret_for(&self, purpose: &str) -> Result<Digest, Error> {

@@ -489,7 +489,7 @@ impl Wallet {
 
     /// Sends `pending`, and records whatever is proved about it.
     pub(super) async fn send(&self, pending: &[SignedTransfer]) -> Result<(), Error> {
-        let pending = &self.fill_signatures(pending).await?[..];
+        let pending = &self.ready_to_send(pending).await?[..];
         let first = pending[0].transfer.sequence;
         let mut bundles = Vec::new();
         // Every slot before this is known to be settled.

@@ -261,7 +261,7 @@ impl Wallet {
         let Some(signed) = signed.await? else {
             return Ok(true);
         };
-        let signed = self.fill_signatures(&[signed]).await?[0];
+        let signed = self.ready_to_send(&[signed]).await?[0];
         let receipt = match self.client.within(time).pay(&signed).await {
             Ok(receipt) => receipt.into_inner(),
             Err(Error::Beaten(winner)) => *winner,

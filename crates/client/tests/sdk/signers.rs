@@ -165,3 +165,27 @@ async fn no_secret_is_made_from_signatures_that_vary() {
     let secret = wallet.with_signer(signer).unwrap().secret_for("salt").await;
     assert!(matches!(secret, Err(Error::Unrepeatable)), "{secret:?}");
 }
+
+/// Bug Z665. No passphrase guards the outbox, so anyone who can alter the folder, or a backup, can add such a row.
+#[tokio::test]
+async fn a_key_at_hand_signs_no_row_that_it_finds_blank() {
+    let scene = Scene::thawing();
+    let forger = Device {
+        key: key(&scene),
+        once: Some(Fault::Fails),
+        asked: Asked::default(),
+    };
+    let locked = Wallet::open(scene.folder.path(), scene.fake.client(&[Honest]).await);
+    let planting = locked.unwrap().with_signer(forger).unwrap();
+    planting.pay(payment(100, "loot")).await.unwrap_err();
+
+    let wallet = scene.open(&[Honest]).await;
+    let outcome = wallet.finish().await;
+    assert!(scene.fake.ledger().seen.is_empty());
+    assert!(matches!(outcome, Err(Error::Pending(_))), "{outcome:?}");
+    assert!(matches!(
+        wallet.cancel(0).await,
+        Ok(Cancellation::Cancelled(_))
+    ));
+    wallet.pay(payment(200, "rent")).await.unwrap();
+}

@@ -30,6 +30,8 @@ use tokio::{
 /// A turn lasts this long for each byte of its request, which keeps them to 250 KB a second on each link.
 const TURN_PER_BYTE: Duration = Duration::from_micros(4);
 const SHORTEST_TURN: Duration = Duration::from_millis(10);
+/// A sender can pad its receipt to megabytes, so a long request takes many turns.
+const LONGEST_TURN: Duration = SHORTEST_TURN.saturating_mul(4);
 
 /// How long a short receipt may take, with the wait for its turn.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -110,20 +112,22 @@ impl Shortener {
         client: Client,
         receipt: Option<Receipt>,
     ) -> Option<watch::Receiver<Heard>> {
-        let turn = self.turns.take(client).await;
+        let id = rand::random();
+        let request = receipt.map(|receipt| Request::Shorten(receipt.into()));
+        let shorten = request.map(|request| Frame::new(&RequestFrame { id, request }));
+        let bytes = shorten.as_ref().map_or(0, Frame::size);
+        let cost = SHORTEST_TURN.max(TURN_PER_BYTE * bytes as u32);
+
+        let (turn, length) = self.turns.take_paced(client, cost, LONGEST_TURN).await;
         let lacking = self.work(|combiner, network| {
             let seats = network.validators();
             seats.filter(|&seat| combiner.lacks_key(seat)).collect()
         });
         let keys_of = lacking.await?;
 
-        let id = rand::random();
-        let request = receipt.map(|receipt| Request::Shorten(receipt.into()));
-        let shorten = request.map(|request| Frame::new(&RequestFrame { id, request }));
-        let bytes = shorten.as_ref().map_or(0, Frame::size);
         // The turn runs its length even if the caller hangs up.
         tokio::spawn(async move {
-            sleep(SHORTEST_TURN.max(TURN_PER_BYTE * bytes as u32)).await;
+            sleep(length).await;
             drop(turn);
         });
 

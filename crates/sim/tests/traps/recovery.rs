@@ -189,3 +189,25 @@ fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
     joins(&mut cluster, 0);
     assert_ne!(cluster.vote(0, &cluster.batch(&[other])).unwrap().1, []);
 }
+
+/// Bug Z668. A validator gives its share of a short receipt on this answer, so the liar's makes a quorum.
+#[test]
+#[should_panic(expected = "wallet 2 reaches 50")]
+fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
+    use lantern_protocol::wire::Delivery;
+
+    let mut cluster = honest_cluster();
+    let [paid, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 50));
+    cluster.collect(&cluster.batch(&[other]), &[2, 3], &[]);
+    let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
+    for signer in [0, 1] {
+        cluster.isolate(signer);
+        let answer = cluster.deliver(signer, receipt.clone());
+        assert_eq!(answer, Ok(Delivery::Settled));
+        cluster.wipe(signer);
+        cluster.heal();
+        cluster.start(signer);
+        joins(&mut cluster, signer);
+    }
+    settles(&mut cluster, HONEST, SHOP, 50);
+}

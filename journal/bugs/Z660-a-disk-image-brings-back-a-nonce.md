@@ -1,0 +1,15 @@
+# Z660: A disk image brought back a holder's nonce
+
+> 2027-01-08, `031a41dc`. **Fixed.**
+
+## How it showed
+
+A nonce counted beside a file in the holder's folder, known by its inode. An image restores both, and three uses of one nonce give the share away.
+
+## The fix
+
+The file is now in `/dev/shm`, which must be a tmpfs. The cost: a holder needs Linux, and a reboot between its two visits restarts the request. A snapshot of memory still defeats it. Binding the nonce to the message would not help, since the other signers' commitments can still vary.
+
+## Tests
+
+`a_disk_that_goes_back_brings_back_no_nonce`, in which a link stands for the image.
