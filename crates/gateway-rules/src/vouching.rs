@@ -71,7 +71,7 @@ impl Vouching {
 
 /// Whom to spare in this `turn`, up to `most`, and the slowest, who fill the rest of so many `places`.
 fn choose(mut helpers: Vec<Helper>, places: usize, most: usize, turn: u64) -> [Vec<Helper>; 2] {
-    if helpers.len() <= 2 * places {
+    if helpers.len() <= places {
         return Default::default();
     }
 
