@@ -11,12 +11,16 @@ use ahash::{AHashMap, AHashSet};
 use lantern_protocol::{MAX_RUN, SignedTransfer};
 
 const MAX_WAITING: usize = 4 * MAX_RUN;
+/// Up to this many more may wait for their senders' earlier transfers. On a real gateway, those hold up nobody else.
+const MAX_HELD: usize = 32 * MAX_RUN;
 
 #[derive(Default)]
 pub struct Pool {
     /// How many wallets the genesis opens.
     funded: u64,
     waiting: Vec<Due>,
+    /// How many of those the last batch had room for, and could not take.
+    held: usize,
     /// Each sender's transfers that have left, and are not yet certified.
     open: AHashMap<Wallet, Vec<SignedTransfer>>,
     /// The wallets that are being opened, or whose last transfer was abandoned.
@@ -40,7 +44,7 @@ impl Pool {
     }
 
     pub fn has_room(&self) -> bool {
-        self.waiting.len() < MAX_WAITING
+        self.waiting.len() < MAX_WAITING + self.held.min(MAX_HELD)
     }
 
     /// Whether all that it was given is certified.
@@ -57,6 +61,7 @@ impl Pool {
         let mut chosen = Chosen::default();
         let mut held = AHashSet::new();
         let mut begun = AHashSet::new();
+        self.held = 0;
         for due in std::mem::take(&mut self.waiting) {
             let Row { from, to, act, .. } = due.row;
             let opened = (to >= self.funded).then_some(to);
@@ -69,6 +74,7 @@ impl Pool {
                 && !self.blocked.contains(&from)
                 && !held.contains(&from);
             if !may_leave {
+                self.held += usize::from(chosen.new.len() < MAX_RUN);
                 held.extend(opened.into_iter().chain([from]));
                 self.waiting.push(due);
                 continue;
