@@ -66,10 +66,6 @@ impl Sleepers {
         }
     }
 
-    pub fn expects_batch(&self, now: Instant) -> bool {
-        Some(now) < self.0.lock().expected_by
-    }
-
     pub fn wake_all(&self) {
         let threads = std::mem::take(&mut self.0.lock().threads);
         for (thread, _) in threads {
