@@ -1,6 +1,6 @@
 # Towards a million transfers a second on eight cores
 
-> 2027-01-08, `5f437f7b`. **Partly holds.** No change has had its gain measured. Splitting among cores and waiting for vouches have been removed.
+> 2027-01-08, `5f437f7b`. **Partly holds.** No change has had its gain measured. Splitting among cores and waiting for vouches were removed. The second is back [in another form](vouching-by-plan.md).
 
 ## The roofline
 These are single short runs of `8cf3c353`, on a busy virtual Xeon with IFMA.
