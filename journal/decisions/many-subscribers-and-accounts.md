@@ -2,7 +2,7 @@
 
 > 2027-01-08, `77657cc3`. **Partly holds.** Withdrawals are still slower than at `8cf3c353`, and validators' cost at full load was not measured.
 
-All runs are of that commit's release build, on 8 or 16 pinned cores of a machine with a load average of 130 to 220. So only large differences count.
+Unless it says otherwise, runs are of that commit's release build, on 8 or 16 pinned cores of a machine with a load average of 130 to 220. So only large differences count.
 
 ## Subscribers
 
@@ -24,6 +24,9 @@ Past 6,144 subscriptions, each newcomer evicted another, which came straight bac
 | 9,000, in turn with those | 2 | 152, 170, 148 |
 | 50,000 | 9 | 533, 352, 365 |
 | 16, of 1,000 accounts each | 2 | 164 |
+
+**The design that was kept was not run at 50,000.** It had one run of each of these. With 9,000 on two gateways, p99 was 164 ms. Under `--abuse subscriptions`, all ten new merchants were served, within 102 ms.
+With 9,000 on one gateway, which is beyond its limit, subscribers took turns: the median was 93 ms and p99 5.8 s. Payers' p99 stayed at 25 ms, where the storm had made it 2 s.
 
 At 50,000 most witnesses have no place, so most subscribers rely on one gateway at a time. Those runs took nine cores, mostly in the kernel, and that was not traced.
 Validators already served feeds off the rules' thread. Each poll still names every followed account, and each page of receipts still hashes a whole batch.
