@@ -22,7 +22,7 @@ We played `partition` with the gateway's real rules in virtual time, where capac
 The first loses at least a round trip, here 160 ms, since no vote can come sooner. It loses more if the window has far to open: at 40,000 a second it brought 30,191, and the drain was 87%. A long backlog makes that up, and drained at 98%.
 Every payment was confirmed, the slowest in 9.7 s. So the rules alone miss the limit when a backlog is short. That does not explain all of 63%. Real links must also be dialled again, and the capacity is measured only to about a quarter.
 
-Much of the rest was [Z740](Z740-buried-by-hand-overs.md). With that mended, `partition` [still misses](../decisions/haste-in-a-short-queue.md#outages), and three things remain:
+Part of the rest was [Z740](Z740-buried-by-hand-overs.md). With that mended, `partition` and `freeze` [still miss](../decisions/haste-in-a-short-queue.md#outages), and three things remain:
 
 - The first second after it brings only about 55% of capacity.
 - The lab's polls for settling fill the strangers' queue, and take about a sixth of the validators' time. Its crashing senders share those connections. We take the slowest payments for those senders' next ones.

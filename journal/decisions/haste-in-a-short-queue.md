@@ -42,8 +42,8 @@ These are the model's p99 (`710664f8`, with pauses that now interrupt work), for
 The first seed's "all" had the first form of 3, below. Change 3 matters only for pauses of over 300 ms: with 400 ms, it cut the slowest 1%'s time in the queue from 195 to 133 ms by itself.
 The controller never capped those gateways, before or after. In overload, goodput was 81,700 a second against 82,400. **Validators pay up to 4% more.**
 
-Among 16 the standing queue is too short for any of this to act, and the machine's noise decides. p99 was 365 and 438 before, and **447 and 492** after. With 1% loss it was 369 before, and **541** after.
-In those slower runs the tail's time in the gateway's queue was no longer, and its time at validators was about three times as long.
+**On the emulator the new code was slower in every run.** We take that for the machine's noise, but have no quiet run to show it. p99 was 365, 438 and 410 before, and **447 and 492** after. With 1% loss it was 369 before, and **541 and 442** after.
+In those slower runs the tail's time in the gateway's queue was no longer, and its time at validators, or on the way to them, was longer.
 
 A lone early run used to be repeated even in a backlog. To stop that took a fifth off certificates' bytes, in the model with one laggard.
 
@@ -55,18 +55,18 @@ A lone early run used to be repeated even in a backlog. To stop that took a fift
 
 ## Outages
 
-Much of the slow drain was [Z740](../bugs/Z740-buried-by-hand-overs.md). These ran on 16 cores of a machine whose load average was about 200, each with its own seed. We did not run the old controller again.
+Part of the slow drain was [Z740](../bugs/Z740-buried-by-hand-overs.md). These ran on 16 cores of a machine whose load average was about 200, each with its own seed. We did not run the old controller again.
 "After" is a draft, which also handed over less on links that were down, and still repeated early runs in a backlog. The first two runs of `partition` before it are of `d6b11fbc`, with its lab.
 
 | | Limit | `partition`, before | After | `freeze`, before | After |
 |---|---|---|---|---|---|
-| Drained, thousands a second | | 40, 44, 43 | 50, 51 | 46 | 50 |
-| Of capacity | At least 0.9 | **0.65, 0.74, 0.80** | **0.89, 0.87** | **0.69** | 1.10 |
-| The slowest payment, s | At most 16 | **26.6,** 15.4, **18.3** | **16.8,** 15.4 | **18.9** | 10.4 |
-| p99.99, s | | 15.6, 14.8, 13.0 | 10.4, 10.6 | 11.3 | 9.8 |
-| A read's p99, s | | 34, 27, 32 | 21, 21 | 21 | 15 |
+| Drained, thousands a second | | 40, 44, 43 | 50, 51, 45 | 46 | 50, 47 |
+| Of capacity | At least 0.9 | **0.65, 0.74, 0.80** | **0.89, 0.87, 0.70** | **0.69** | 1.10, **0.73** |
+| The slowest payment, s | At most 16 | **26.6,** 15.4, **18.3** | **16.8,** 15.4, **20.4** | **18.9** | 10.4, 13.6 |
+| p99.99, s | | 15.6, 14.8, 13.0 | 10.4, 10.6, 11.5 | 11.3 | 9.8, 10.6 |
+| A read's p99, s | | 34, 27, 32 | 21, 21, 20 | 21 | 15, 20 |
 
-The measured capacity itself ranged from 46,000 to 66,000. [J19](../bugs/J19-slow-drains.md) has what is left.
+The measured capacity itself ranged from 46,000 to 66,000, and the one run that passed had the lowest. [J19](../bugs/J19-slow-drains.md) has what is left.
 
 One surge of 2.6 times the capacity, for ten seconds, carried 27,600 a second. That is as much as in the seconds after it, and 89.7% of its best second. One before the change kept 85% of its best.
 
