@@ -41,7 +41,6 @@ struct Awaited {
 struct Wait {
     /// Oldest first.
     locks: VecDeque<Awaited>,
-    listed: Map<Slot, ()>,
     /// The passes that found anything, from the oldest that a read still waits for.
     passes: VecDeque<Pass>,
     /// Which pass was the latest when a lock was last passed over as contested.
@@ -154,7 +153,6 @@ impl Waits {
     fn list(&mut self, replica: &mut Replica, account: Address, found: Found) {
         let wait = self.accounts.entry(account).or_insert_with(|| Wait {
             locks: VecDeque::new(),
-            listed: Map::with_hasher(replica.hasher().clone()),
             passes: VecDeque::new(),
             skipped_through: 0,
         });
@@ -166,12 +164,15 @@ impl Waits {
         // Behind one lock that is stuck, any number may have settled.
         if wait.locks.len() > 2 * found.slots.len() {
             let locks = replica.safety().locks();
-            wait.listed.retain(|&slot, ()| locks.has(slot));
-            wait.locks.retain(|one| wait.listed.contains_key(&one.slot));
+            wait.locks.retain(|one| locks.has(one.slot));
         }
 
+        // This is made afresh, since one that was kept would have left the cache by the time that its locks settled.
+        let most = wait.locks.len() + found.slots.len();
+        let mut listed = Map::with_capacity_and_hasher(most, replica.hasher().clone());
+        listed.extend(wait.locks.iter().map(|one| (one.slot, ())));
         for slot in found.slots {
-            if wait.listed.insert(slot, ()).is_some() {
+            if listed.insert(slot, ()).is_some() {
                 continue;
             }
             wait.locks.push_back(Awaited {
@@ -210,7 +211,6 @@ impl Waits {
                 }
             }
             wait.locks.pop_front();
-            wait.listed.remove(&slot);
             if wait.locks.len().is_multiple_of(Locks::GROUP) {
                 let next = wait.locks.iter().map(|one| one.slot.lane());
                 replica.safety().locks().prefetch(next);
@@ -251,10 +251,7 @@ impl Waits {
 
     /// About how much memory the lists take.
     pub fn bytes(&self) -> usize {
-        let bytes = |wait: &Wait| {
-            wait.locks.capacity() * size_of::<Awaited>()
-                + wait.listed.capacity() * size_of::<Slot>()
-        };
+        let bytes = |wait: &Wait| wait.locks.capacity() * size_of::<Awaited>();
         self.accounts.values().map(bytes).sum()
     }
 }
