@@ -5,7 +5,6 @@
 //! index of overdue locks is costly. So they stay here until finishing has room for them. Each caller's wait apart, so
 //! that a flood keeps nobody else's from being noticed.
 
-use super::prefetch::prefetch_later_body;
 use crate::{
     Source,
     memory::Scale,
@@ -114,11 +113,9 @@ impl Batches {
     /// The transfers that recent locks may be on, each with who brought it.
     pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
         self.listed().flat_map(|(source, _, seen)| {
-            let transfers = seen.batch.transfers();
-            seen.recent.iter().cloned().flatten().map(move |leaf| {
-                prefetch_later_body(transfers, leaf);
-                (&transfers[leaf], source)
-            })
+            let runs = seen.recent.iter();
+            let transfers = runs.flat_map(|run| &seen.batch.transfers()[run.clone()]);
+            transfers.map(move |transfer| (transfer, source))
         })
     }
 

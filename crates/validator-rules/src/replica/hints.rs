@@ -4,7 +4,7 @@
 use super::{
     history::History,
     locator::{Located, find_rows},
-    prefetch::{GROUP, prefetch_later_body, prefetch_transfers},
+    prefetch::{GROUP, prefetch_bodies, prefetch_transfers},
 };
 use crate::tuning::replica::{HISTORY_GENERATIONS, STAKE_ADDRESSES};
 use lantern_protocol::{Address, Batch, Slot, Transfer};
@@ -87,6 +87,7 @@ impl Pass<'_> {
             &self.rows[group],
             self.recipients_below,
         );
+        prefetch_bodies(&transfers[self.prefetched..]);
     }
 }
 
@@ -95,7 +96,6 @@ impl Hints for Pass<'_> {
         if leaf >= self.prefetched {
             self.prefetch_from(safety, transfers, leaf);
         }
-        prefetch_later_body(transfers, leaf);
         self.rows[leaf]
     }
 

@@ -18,10 +18,9 @@ fn prefetch<T>(value: &T) {
     prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
 }
 
-/// Starts to load the transfer that comes a group after `leaf`.
-#[inline]
-pub(super) fn prefetch_later_body(transfers: &[Transfer], leaf: usize) {
-    if let Some(transfer) = transfers.get(leaf + GROUP) {
+/// Starts to load the first group of `transfers` themselves.
+pub(super) fn prefetch_bodies(transfers: &[Transfer]) {
+    for transfer in transfers.iter().take(GROUP) {
         prefetch(&transfer.sender);
         prefetch(&transfer.recipient);
     }
