@@ -200,7 +200,7 @@ impl SecretKey {
     }
 
     /// The same key, for a server that signs all the time. AWS-LC gives the same signatures, also in constant time, and
-    /// several times as fast.
+    /// in about half as long.
     #[cfg(feature = "aws-lc")]
     pub fn with_aws_lc(self) -> Self {
         use aws_lc_rs::signature::Ed25519KeyPair;
