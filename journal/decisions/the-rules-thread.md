@@ -22,7 +22,7 @@ That makes about 0.2 µs. The permit's hash adds 0.03, and other hashes and chec
 | `b94b72de` | A verifying thread derives the stake address for account information | Not measured. We put it at 5% among seven real validators |
 | `70024d4b` | A validator signs with AWS-LC | 10% became 5%, at 200,000 a second |
 | `5570e50d` | A tick goes over only the barriers that are still ahead. Pushed barriers and overdue accounts are in hash maps. A busy sender's lock is found by arithmetic | These searches were about 8% at full size. Not measured there since |
-| `6574fc7d` | A read's list of locks keeps no table beside it | `Waits::wait` fell from 3.9% to under 1% |
+| `823038d9` | A read's list of locks keeps no table beside it | `Waits::wait` fell from 3.9% to under 1% |
 
 The list of copied locks costs 40 to 80 bytes for each account whose locks last. `70024d4b` and `5570e50d` left the hash of the simulator's effects over 400 seeds as it was.
 
@@ -31,7 +31,7 @@ The list of copied locks costs 40 to 80 bytes for each account whose locks last.
 These are `solo --committee 100 --gateways 30 --reads 300 --crash-rate 0.01`, for 5 to 8 s, with the builds in turn. The validator was linked alone, with the release profile.
 The machine's load average was 150 to 300, and one build varied by a third. Figures are the rules' µs for a transfer.
 
-| Offered, wallets, cores | Before | With `b94b72de` | And `70024d4b` | And `5570e50d` | And `6574fc7d` |
+| Offered, wallets, cores | Before | With `b94b72de` | And `70024d4b` | And `5570e50d` | And `823038d9` |
 |---|---|---|---|---|---|
 | 1,000,000, 40 million, 12 | 0.95, 0.88 | | | | **0.62, 0.60, 0.63** |
 | The same, earlier and under `perf` | 1.19 | | | 0.77 | 0.92 |
@@ -50,7 +50,7 @@ That is enough to explain why the rules went [from 1.8 to 2.2 µs](../runs/small
 |---|---|
 | Prefetching each row as its address is worked out | 59 ns a row, against 37 for a tight burst. The processor sees too few at once |
 | Groups of 17 to 129, and prefetching up to 33 ahead | All within 4% |
-| Prefetching the transfers in a read's pass (`6574fc7d`, removed in `a956eef6`) | Nothing |
+| Prefetching the transfers in a read's pass (`823038d9`, removed in `757ee853`) | Nothing |
 
 ## What is left
 
