@@ -71,7 +71,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Fewer cache misses in the rules](decisions/fewer-misses.md) | The second: locks that refer into their batches. | Partly holds |
 | [Cheap validators: fewer waits for memory, and fewer wake-ups](decisions/cheap-validators.md) | The third: accounts are found on other threads, and threads wake less often. | Holds |
 | [Towards a million transfers a second on eight cores](decisions/a-million-on-eight-cores.md) | Limits follow the machine. Sharing out the checking was removed. No gain is measured yet. | Partly holds |
-| [A cheaper transfer on the rules' thread](decisions/the-rules-thread.md) | A lock in one cache line, and quicker signing and reads, took it from about 0.9 to 0.6 µs in `solo`. | Partly holds |
+| [A lock in one cache line](decisions/a-lock-in-one-line.md) | With quicker signing and reads, it took the rules' thread from about 0.9 to 0.6 µs in `solo`. | Partly holds |
 | [Vouching by plan](decisions/vouching-by-plan.md) | A gateway lets `f` validators wait for each vouch, and they do while they are short of cores. | Holds |
 
 ### The gateway

@@ -1,58 +1,71 @@
-# A cheaper transfer on the rules' thread
+# A cheaper rules' thread
 
-> 2027-01-08, `5570e50d`. **Partly holds.** The target of 0.65 µs was met in three runs of `solo` in five, and not yet on a real network.
+> 2027-01-01, `6d17e6e`. **Partly holds.** The account index and the allocator's setting remain. Trails are [gone](paying-for-locks.md), and locks and
+> prefetching were [rewritten](cheap-validators.md).
 
-## The problem
+The rules run on one thread. It was 97% busy at 500,000 transfers a second, and on rented machines it limits a validator
+that [skips vouched signatures](vouching.md). `perf` showed almost no computing there. The thread waits for memory.
 
-One thread runs a validator's rules. To carry a million transfers a second with half as much again to spare, it may take 0.65 µs for each.
-It took about 1.1 in `solo`, and among 67 real validators it was the first thing to fill.
+**Every figure here is from a shared machine**, at a load average of 15 to 45. The same binary varied by half from one run to
+the next. [The results](../runs/runs-on-one-machine.md) are measured apart.
 
-## The roofline
+## On a scratch benchmark
+It had 40 million accounts and 6,000 batches of 750 in the lab's mix, with 40 batches locked at a time and no signatures.
+Variants ran side by side, several times each. Medians were too noisy, so these are the fastest twentieth of the batches, in
+nanoseconds a transfer. Each row includes those above it.
 
-A transfer needs seven random cache lines: its sender's row and its lock at the vote and again at settling, its recipient's row at settling and often at the vote, and a cell of the history.
-On our virtual EPYC a row costs about 40 ns even when prefetched. The time is spent in the prefetch instruction, so we take it for the walk of two page tables.
-That makes about 0.2 µs. The permit's hash adds 0.03, and other hashes and checks about 0.1. **So the floor is about 0.35 µs,** before any message or read.
+| Change | Vote | Settle | Runs |
+|---|---|---|---|
+| Before | 395 to 542 | 514 to 906 | 8 |
+| Our own index for the ledger; the sender looked up once; trails that grow in place | 336 to 357 | 513 to 599 | 4 |
+| Each account's locks in a box | 232 to 345 | 445 to 699 | 8 |
+| Settled slots filed 256 at a time | 246 to 296 | 372 to 420 | 4 |
 
-## What changed
+- **The index.** A hash table reads a tag, then a value, then the account: three misses. Ours keeps the tag and the place in one
+  cell. [We had said](../incidents/full-scale.md) that we needed no table of our own. It is 60 lines, with no `unsafe`.
+- **Boxes, which we expected to be slower.** The top symbol was `memmove`, copying a lock, and 95% of its time was its first load.
+  We think that load waited for earlier stores to a table of several megabytes. With pointers in the table, it fits in the cache,
+  and `memmove` fell from 14% to 2%.
+- **Filing together** lets the misses of the history's table overlap, in a loop that does nothing else.
 
-| Commit | Change | Its evidence, as a share of the thread's samples |
-|---|---|---|
-| `b94b72de` | A bucket of the locks' table is one cache line, and removing moves nothing. Locking, copying out and waiting reads prefetch it. Small functions are inlined | A scratch loop of votes and certificates, on 40 million accounts, went from 570 to 450 ns |
-| `b94b72de` | A report copies out the locks of old batches, once, and then goes over only copied locks | **Not measured.** The pass over all locks was a fifth under attack |
-| `b94b72de` | A verifying thread derives the stake address for account information | Not measured. We put it at 5% among seven real validators |
-| `70024d4b` | A validator signs with AWS-LC | 10% became 5%, at 200,000 a second |
-| `5570e50d` | A tick goes over only the barriers that are still ahead. Pushed barriers and overdue accounts are in hash maps. A busy sender's lock is found by arithmetic | These searches were about 8% at full size. Not measured there since |
-| `823038d9` | A read's list of locks keeps no table beside it | `Waits::wait` fell from 3.9% to under 1% |
+These did not earn their place:
 
-The list of copied locks costs 40 to 80 bytes for each account whose locks last. `70024d4b` and `5570e50d` left the hash of the simulator's effects over 400 seeds as it was.
-
-## Every run
-
-These are `solo --committee 100 --gateways 30 --reads 300 --crash-rate 0.01`, for 5 to 8 s, with the builds in turn. The validator was linked alone, with the release profile.
-The machine's load average was 150 to 300, and one build varied by a third. Figures are the rules' µs for a transfer.
-
-| Offered, wallets, cores | Before | With `b94b72de` | And `70024d4b` | And `5570e50d` | And `823038d9` |
-|---|---|---|---|---|---|
-| 1,000,000, 40 million, 12 | 0.95, 0.88 | | | | **0.62, 0.60, 0.63** |
-| The same, earlier and under `perf` | 1.19 | | | 0.77 | 0.92 |
-| 300,000, 40 million, 6 | 1.54 | 1.13 | | | |
-| 200,000, 2 million, 6 | 1.74, 1.53, 1.57, 1.95 | 1.43, 1.71, 1.69 | 1.52, 1.53, 1.51 | 1.45, 1.70, 1.47 | 1.31, 1.47, 1.66, 1.76 |
-
-**No run settled a million:** the old build settled 460,000 to 723,000 a second, and the new 367,000 to 775,000. The rules' thread was never full. In the last row each step is within the noise.
-
-At full size and 500,000 a second, with only `b94b72de`, the thread ran for 52 to 64% of the time, which is 1.0 to 1.3 µs. Gateways' messages were 55% of that.
-The rest was ticks, peers and strangers, which grow less with the rate. Peers alone took 0.1 of a core, much of it for pushed listings and barriers.
-That is enough to explain why the rules went [from 1.8 to 2.2 µs](../runs/small-batches-at-full-size.md) at 150,000 a second, but we did not bisect it.
-
-## What failed
-
-| Trial | Result |
+| Tried | Result |
 |---|---|
-| Prefetching each row as its address is worked out | 59 ns a row, against 37 for a tight burst. The processor sees too few at once |
-| Groups of 17 to 129, and prefetching up to 33 ahead | All within 4% |
-| Prefetching the transfers in a read's pass (`823038d9`, removed in `757ee853`) | Nothing |
+| Warm 256 transfers at a time, and not 64 | Medians of 378 to 451 to vote, beside 379 to 398 |
+| No warming of locks | Settling took 1.67 to 1.68 times as long as voting, beside 1.54 to 1.65. Weak evidence; the warming stays |
+| The history as a list with our index | 348 to 553 to settle: no better than filing together, and more code |
+| Work out a certificate's shortfalls once | Not built. All of `Entry::certified` was under 1% of the thread, with honest votes |
+
+## In the real process
+A thread that sleeps wakes to a cold cache, so the process gained less than the benchmark, and showed other costs. Addresses are now
+compared and hashed as two numbers: `memcmp` was a third of a checkpoint's time. Warming covers all of a lock. A shard is copied for
+a checkpoint into room of the right size. The timed sync waits 25 ms from the last sync of any kind. We made these four together.
+
+Then 13% of the heap was not in huge pages, and 43% on a rented machine. It was the newest part, where the batches and locks are.
+The allocator gives back idle memory 2 MiB at a time, but if part of that is in use again, it gives back the rest in pieces, which
+splits the page. So a validator now keeps what it frees, and 99.5% is in huge pages. The price is that its memory stays at its peak.
+That was 4,034 MiB after 190 s at the full rate, with two checkpoints. A reload of four million accounts reused the old ledger's
+memory. We did not try a reload of 40 million.
+
+`lantern-lab solo` at 500,000 a second for 8 s, with the lab on the same eight cores, in this order. "Before" also predates vouching.
+
+| | Before | After | Before | After |
+|---|---|---|---|---|
+| The rules' thread, µs a transfer | 1.34 | 1.10 | 1.68 | 1.13 |
+| Verifying, µs | 4.01 | 4.61 | 4.44 | 4.81 |
+| Whole process, µs | 5.80 | 6.09 | 6.49 | 6.50 |
+| Bare signature, µs | 3.21 | 3.20 | 3.07 | 4.43 |
+
+At 400,000 a second, one pair gave 2.24 µs and 1.01 for the rules, and 7.80 and 5.47 in all. So the rules are cheaper by a fifth to a
+half, and **the whole process is not shown to be**: verifying is most of it, and moves with the neighbours.
 
 ## What is left
+Over those 190 s at 150,000 a second a transfer cost 7.3 µs, and the bare signature had been timed at 2.9. That is 2.5 times, and
+the target is 2. Verifying took 4.9 µs, the rules 1.1, the sockets 0.5 and the log 0.4. Verifying includes decoding, the tree, and 67
+votes for every 750 transfers. The sockets and the log are mostly the kernel waking threads, which is dear in a virtual machine.
+Those costs come with each batch, so longer batches would lower them, and add to the latency.
 
-Prefetching rows is 14% of the thread, and the locks about 20%. The kernel's zeroing of new pages is 5 to 13%, which should end once the history is full. Nothing else is over 5%.
-Permits and hashes could move to the verifying threads, for about 0.06 µs, but the safety core would then have to trust them. We did not shard, nor shrink the log.
+## Without IFMA
+There the conservative verifier is the quicker, 27 µs against 33, so it is now the default on an x86 processor that lacks IFMA.
+We have measured no other kind of processor.
