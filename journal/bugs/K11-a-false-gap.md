@@ -1,6 +1,6 @@
 # K11: The feed reported a gap to a subscriber that had missed nothing
 
-> 2027-01-02, `41281c3`. **Fixed, with a limit.** [Comparing sums](#comparing-sums) spares most gaps. [The rest no longer pass for a loss](#saying-what-is-proved).
+> 2027-01-02, `41281c3`. **Partly fixed.** [Comparing sums](#comparing-sums) spares most gaps. [The rest no longer pass for a loss](#saying-what-is-proved).
 
 ## How it showed
 
@@ -162,4 +162,4 @@ The remainder was not mended: after a quorum reboot just after a payment, a gate
 The SDKs drop the gateway's figure, and work out their own from a quorum read, but only if they were told the opening balance. `lantern watch` finds that in the network folder. The merchant service never read `gap`.
 With a cursor and no word on what is held, an SDK can settle nothing, and says only that a loss cannot be ruled out.
 
-The test that was expected to fail is now `after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing`. **It is weaker:** it allows the `gap`. The 160 random spells now also check that `missing` is never too large.
+`after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing` shows that. It first replaced the test that is expected to fail, but it allows the `gap`, so we put that test back. The 160 random spells now also check that `missing` is never too large.

@@ -555,7 +555,23 @@ fn liars_that_lose_in_turn_do_not_keep_far_validators_from_vouching() {
     }
 }
 
-/// K11. Validators forget at a restart where their answers lay, so no gateway can rule a loss out. It must not claim one.
+/// What is left of K11. Validators forget at a restart where their answers lay, though they keep their disks.
+#[test]
+#[should_panic(expected = "a gap, though nothing was missed")]
+fn a_reboot_just_after_a_payment_does_not_make_an_empty_stretch_a_gap() {
+    let mut world = World::new(4, 20);
+    subscribe(&mut world, 1, 1, None);
+    trade(&mut world, 60);
+    world.run(400);
+    assert_eq!(amounts(&world, 1).len(), 60);
+    world.validators.iter_mut().for_each(Scripted::reboot);
+    lose_a_stretch(&mut world, false);
+    world.run(10_000);
+    let has_gap = events(&world, 1).any(|event| event.gap);
+    assert!(!has_gap, "a gap, though nothing was missed");
+}
+
+/// A gateway that cannot rule a loss out must not claim one.
 #[test]
 fn after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing() {
     // A base that is taken amid payments counts some twice, and so proves only a larger loss.
