@@ -243,6 +243,7 @@ impl Exam {
             crash_rate: 0.0,
             hot_sender_rate: 0,
             cheats: 0,
+            is_uniform: false,
         };
         let merchants = idle.rows(spec.funds, shard, spec.seed)?.merchants;
         let watched = merchants

@@ -175,6 +175,7 @@ impl Traffic {
             crash_rate: self.crash_rate,
             hot_sender_rate: self.hot_sender_rate,
             cheats,
+            is_uniform: false,
         }
         .rows_beside_sdk(funds, shard, seed, self.sdk_wallets)
     }

@@ -10,16 +10,18 @@ pub use derive::secret;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Account, Address, ChunkWriter, Digest, Manifest, Network, Parameters, Reference, SecretKey,
-    SignedTransfer, State, Transfer, decode, decode_chunk,
+    Account, Address, ChunkWriter, Digest, EncodedAccounts, Manifest, Network, Parameters,
+    Reference, SecretKey, SignedTransfer, State, Transfer, decode, decode_chunk,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs,
+    ops::Bound::{Excluded, Included, Unbounded},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 /// A wallet's number.
@@ -146,8 +148,16 @@ impl Funds {
             return Ok(Opening { state, blobs });
         }
 
-        let state = write_state(&blobs, std::iter::once(Ok(self.accounts(&folder))))
-            .context("writing the opening state")?;
+        let mut addresses = self.addresses(&folder);
+        addresses.par_sort_unstable();
+        let funded = |&address| Account {
+            address: Address(address),
+            balance: self.balance,
+            ..Account::default()
+        };
+        let parts = Vec::from_iter(addresses.chunks(Parameters::default().chunk_accounts as usize));
+        let part = |nth: usize| Ok(parts[nth].iter().map(funded).collect());
+        let state = write_state(&blobs, parts.len(), part).context("writing the opening state")?;
         // Written last, so that an interrupted derivation is never taken for a whole one.
         fs::write(index, serde_json::to_vec(&state)?)?;
         Ok(Opening { state, blobs })
@@ -183,37 +193,32 @@ impl Funds {
         });
         listed.unwrap_or_else(|_| derive::addresses(count))
     }
-
-    fn accounts(&self, folder: &Path) -> impl Iterator<Item = Account> {
-        let mut addresses = self.addresses(folder);
-        addresses.par_sort_unstable();
-        addresses.into_iter().map(|address| Account {
-            address: Address(address),
-            balance: self.balance,
-            ..Account::default()
-        })
-    }
 }
 
 impl Opening {
     /// This state with `credits` added, written to `blobs`. It derives no key, so it takes seconds at any size.
-    pub fn with(self, mut credits: BTreeMap<Address, u64>, blobs: &Path) -> Result<Self> {
+    pub fn with(self, credits: BTreeMap<Address, u64>, blobs: &Path) -> Result<Self> {
         if credits.is_empty() {
             return Ok(self);
         }
 
         let read = |name: &Digest| fs::read(self.blobs.join(name.to_string()));
         let chunks: Manifest = decode(&read(&self.state.manifest)?)?;
-        let credit_chunk = |(index, name): (usize, &Digest)| -> Result<Vec<Account>> {
-            let mut accounts = decode_chunk(&read(name)?)?;
-            // A chunk takes the credits up to its last address, and the last chunk takes the rest.
-            let end = accounts
-                .last()
-                .map(|last| last.address)
-                .filter(|_| index + 1 < chunks.len());
-            for (address, amount) in
-                credits.extract_if(.., |address, _| end.is_none_or(|end| *address <= end))
-            {
+        let chunk = |nth: usize| -> Result<_> { Ok(decode_chunk(&read(&chunks[nth])?)?) };
+        // A chunk takes the credits from its first address on, and the first chunk takes any before that.
+        let start = |nth: usize| -> Result<_> {
+            let Some(name) = chunks.get(nth).filter(|_| nth > 0) else {
+                return Ok(None);
+            };
+            let mut address = Address::default();
+            fs::File::open(self.blobs.join(name.to_string()))?.read_exact_at(&mut address.0, 0)?;
+            Ok(Some(address))
+        };
+        let credit_chunk = |nth: usize| {
+            let mut accounts = chunk(nth)?;
+            let from = start(nth)?.map_or(Unbounded, Included);
+            let until = start(nth + 1)?.map_or(Unbounded, Excluded);
+            for (&address, &amount) in credits.range((from, until)) {
                 match accounts.binary_search_by_key(&address, |account| account.address) {
                     Ok(found) => accounts[found].balance += amount,
                     Err(place) => accounts.insert(
@@ -230,7 +235,7 @@ impl Opening {
         };
 
         fs::create_dir_all(blobs)?;
-        let state = write_state(blobs, chunks.iter().enumerate().map(credit_chunk))?;
+        let state = write_state(blobs, chunks.len(), credit_chunk)?;
         Ok(Self {
             state,
             blobs: blobs.to_owned(),
@@ -238,25 +243,38 @@ impl Opening {
     }
 }
 
-/// Writes the blobs of the state that has the accounts in `parts`, which are in order.
+/// Writes the blobs of the state that has the accounts of so many `parts`, which are in order.
 fn write_state(
     folder: &Path,
-    parts: impl Iterator<Item = Result<impl IntoIterator<Item = Account>>>,
+    parts: usize,
+    part: impl Fn(usize) -> Result<Vec<Account>> + Sync,
 ) -> Result<State> {
-    let mut written = Ok(());
-    let mut put = |name: Digest, bytes: &[u8]| {
-        if written.is_ok() {
-            written = fs::write(folder.join(name.to_string()), bytes);
+    let failure = OnceLock::new();
+    let put = |name: Digest, bytes: &[u8]| {
+        if let Err(error) = fs::write(folder.join(name.to_string()), bytes) {
+            failure.get_or_init(|| error);
         }
+        name
     };
+    let encode = |&nth: &usize| -> Result<_> {
+        let accounts = part(nth)?;
+        let mut stretch = EncodedAccounts::with_capacity(accounts.len());
+        accounts.iter().for_each(|account| stretch.push(account));
+        Ok(stretch)
+    };
+
     let mut writer = ChunkWriter::new(Parameters::default().chunk_accounts);
-    for part in parts {
-        part?
-            .into_iter()
-            .for_each(|account| writer.push(&account, &mut put));
+    for together in Vec::from_iter(0..parts).chunks(4 * rayon::current_num_threads()) {
+        let stretches = Result::<Vec<_>>::from_par_iter(together.par_iter().map(encode))?;
+        writer.extend(&stretches, |chunks| {
+            (chunks
+                .par_iter()
+                .map(|chunk| put(Digest::of(&[chunk]), chunk)))
+            .collect()
+        });
     }
-    let state = writer.finish(&mut put);
-    Ok(written.map(|()| state)?)
+    let state = writer.finish(&mut |name, bytes| _ = put(name, bytes));
+    Ok(failure.into_inner().map_or(Ok(state), Err)?)
 }
 
 #[test]

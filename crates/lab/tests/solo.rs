@@ -16,6 +16,7 @@ fn it_votes_checkpoints_and_ends_with_the_right_state_and_can_be_plotted() {
     assert_clean(&result, 15_000);
     assert_eq!(result["missed"], 0);
     assert!(result["checkpoints"].as_u64() > Some(0));
+    assert!(result["checkpoint_s"].as_f64() > Some(0.0));
     assert!(result["bare_verify_us"].as_f64() > Some(0.0));
 
     for (plot, label) in [

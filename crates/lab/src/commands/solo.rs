@@ -49,6 +49,9 @@ pub struct Args {
     seconds: u64,
     #[command(flatten)]
     manner: Manner,
+    /// Draw every sender and recipient evenly from all wallets, so that no cache helps.
+    #[arg(long)]
+    uniform: bool,
     /// Pin the validator to this many cores, and the lab to the rest.
     #[arg(long)]
     cores: Option<usize>,
@@ -89,6 +92,9 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
         spec.seed, spec.validators, spec.funds.wallets
     );
     let scratch = Scratch::create(&args.out)?;
+    // The opening state is then made from this list, and no key is derived twice.
+    let list = |cache| spec.funds.list_addresses(cache);
+    let addresses = args.cache.as_deref().map(list).transpose()?;
     let (files, opening) = scratch.found(&spec, args.cache.as_deref())?;
     args.configure(&files)?;
 
@@ -104,7 +110,9 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let peers = Peers::start(&stage).await?;
     let mut host = cores.run(|| Host::start(files, &args.out.join("logs")))?;
     host.files.clone().ready(|| host.check()).await?;
-    let gateways = args.arm(&stage, &spec, &folder.network).await?;
+    let gateways = args
+        .arm(&stage, &spec, &folder.network, addresses.as_deref())
+        .await?;
     let played = args.play(gateways, &stage, &mut host, &cores, bare).await?;
 
     save_metrics(&host.files, &args.out).await?;
@@ -123,6 +131,7 @@ pub async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
     let mut more = args.figures(&played, &cores, bare_us);
     more["checkpoint_compared"] = compared.into();
+    more["checkpoint_s"] = stage.longest_build().map(|ms| ms as f64 / 1e3).into();
     more["stages_ms"] = stage.stages_ms();
     let start_ms = played.clock.start_ms;
     let span = args.seconds * SECOND;
@@ -174,6 +183,7 @@ impl Args {
             crash_rate: self.manner.crash_rate,
             hot_sender_rate: 0,
             cheats: 0,
+            is_uniform: self.uniform,
         };
         mix.rows(
             spec.funds,
@@ -202,17 +212,13 @@ impl Args {
         stage: &Arc<Stage>,
         spec: &Spec,
         network: &Network,
+        addresses: Option<&Path>,
     ) -> Result<Vec<Gateway>> {
         eprintln!("signing ahead");
-        let list = |cache| spec.funds.list_addresses(cache);
-        let addresses = self.cache.as_deref().map(list).transpose()?;
         let arm = |index: u16| {
             let schedule = Schedule::start(
                 Arc::new(network.clone()),
-                addresses
-                    .as_deref()
-                    .map(Directory::open)
-                    .unwrap_or_default(),
+                addresses.map(Directory::open).unwrap_or_default(),
                 self.rows(spec, index)?,
             )?;
             Ok(Gateway::arm(

@@ -5,6 +5,7 @@
 
 use crate::{line::Line, testnet::add_chunk};
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
 use lantern_checker::{Comparison, Ledger};
 use lantern_protocol::{
     Digest, Manifest, Millis, Transfer, decode,
@@ -18,6 +19,9 @@ use std::{
 
 /// How many batches may wait to be added up.
 const WAITING: usize = 16_384;
+
+/// A validator reads no more for one stranger at once.
+const CHUNKS_AT_ONCE: usize = 8;
 
 /// What happened next in the feed.
 pub enum Step {
@@ -105,8 +109,17 @@ async fn fetch_state(line: &Line, manifest: Digest, comparison: Comparison) -> R
         Ok(bytes)
     };
     let mut ledger = Ledger::new(comparison);
-    for name in decode::<Manifest>(&blob(manifest).await?)? {
-        add_chunk(&mut ledger, &blob(name).await?)?;
+    let part = async |name| {
+        let chunk = blob(name).await?;
+        let mut part = Ledger::new(comparison);
+        tokio::task::spawn_blocking(move || add_chunk(&mut part, &chunk).map(|()| part)).await?
+    };
+    let names = stream::iter(decode::<Manifest>(&blob(manifest).await?)?);
+    let mut parts = names
+        .map(|name| part(name))
+        .buffer_unordered(CHUNKS_AT_ONCE);
+    while let Some(part) = parts.next().await {
+        ledger.absorb(&part?);
     }
     Ok(ledger)
 }

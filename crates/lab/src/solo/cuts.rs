@@ -26,6 +26,7 @@ pub struct Cuts {
     written: u64,
     /// How many transfers the last checkpoint holds.
     pub checkpoint: u64,
+    longest_build: Option<Millis>,
 }
 
 impl Cuts {
@@ -72,9 +73,17 @@ impl Stage {
         });
     }
 
+    /// The longest time from a cut until the real validator's signature on its state.
+    pub fn longest_build(&self) -> Option<Millis> {
+        lock(&self.cuts).longest_build
+    }
+
     /// Whether the peers endorse the real validator's `claim`, which makes it a checkpoint.
     pub(super) fn endorses(&self, claim: &StateClaim) -> bool {
         let mut cuts = lock(&self.cuts);
+        cuts.longest_build = cuts
+            .longest_build
+            .max(Some(unix_ms().saturating_sub(claim.time)));
         let Some(&cut) = cuts.open.iter().find(|cut| cut.time == claim.time) else {
             return false;
         };

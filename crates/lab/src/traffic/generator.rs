@@ -39,6 +39,8 @@ pub struct Mix {
     pub crash_rate: f64,
     pub hot_sender_rate: u64,
     pub cheats: u64,
+    /// Whether there are no hot senders and no hot merchants.
+    pub is_uniform: bool,
 }
 
 impl Mix {
@@ -206,7 +208,7 @@ impl Generator {
         {
             self.arrivals.pop();
             (wallet, amount, Act::Pay)
-        } else if self.own.random_bool(FROM_HOT_SENDERS) {
+        } else if !self.mix.is_uniform && self.own.random_bool(FROM_HOT_SENDERS) {
             let rank = self.rank(HOT_SENDERS);
             (self.hot_sender(rank)?, 1, Act::Pay)
         } else {
@@ -313,7 +315,7 @@ impl Generator {
     }
 
     fn recipient(&mut self) -> Wallet {
-        if self.own.random_bool(TO_MERCHANTS) {
+        if !self.mix.is_uniform && self.own.random_bool(TO_MERCHANTS) {
             let rank = self.rank(MERCHANTS);
             return self.merchants[rank];
         }
@@ -354,6 +356,7 @@ mod tests {
         crash_rate: 0.01,
         hot_sender_rate: 500,
         cheats: 0,
+        is_uniform: false,
     };
 
     fn rows(shard: Shard, seed: u64) -> Vec<Row> {
