@@ -4,7 +4,8 @@
 use crate::hub::{Hub, halt};
 use lantern_protocol::{Digest, encode};
 use lantern_store::{Error, LogReader, Store};
-use lantern_validator_rules::{Disk, Snapshot};
+use lantern_validator_rules::{Disk, Snapshot, Threads};
+use rayon::prelude::*;
 use std::sync::Arc;
 
 /// The disk, as opened for one load of the ledger. Installing a checkpoint reloads the ledger, and
@@ -30,7 +31,18 @@ pub(crate) fn mend(store: &Store) -> Result<(), Error> {
     Ok(())
 }
 
+impl Threads for Storage {
+    /// It uses the pool in which the job runs.
+    fn for_each(&self, count: usize, work: &(dyn Fn(usize) + Sync)) {
+        (0..count).into_par_iter().for_each(work);
+    }
+}
+
 impl Disk for Storage {
+    fn threads(&self) -> Option<&dyn Threads> {
+        Some(self)
+    }
+
     fn first(&self) -> u64 {
         self.log.held().start
     }

@@ -27,6 +27,17 @@ pub trait Disk {
 
     /// Replaces the snapshot, atomically and durably.
     fn set_snapshot(&self, snapshot: &Snapshot);
+
+    /// The same disk, if a job may use it from several threads.
+    fn threads(&self) -> Option<&dyn Threads> {
+        None
+    }
+}
+
+/// A disk whose driver has threads to spare.
+pub trait Threads: Disk + Sync {
+    /// Calls `work` with each number below `count`, side by side, and waits for all.
+    fn for_each(&self, count: usize, work: &(dyn Fn(usize) + Sync));
 }
 
 /// How much of its disk a validator has left. With less it does less, so that it lives to see the next checkpoint.

@@ -50,7 +50,7 @@ pub use anchoring::{Anchoring, Held, Step};
 pub use budget::{DiskBudget, DiskDemand, DiskUsage, DiskVerdict};
 pub use caller::{Caller, Connection, Source};
 pub use continuity::{Continuity, RowVersions};
-pub use disk::{Disk, DiskPressure, Snapshot, VotingReserve, read_entry};
+pub use disk::{Disk, DiskPressure, Snapshot, Threads, VotingReserve, read_entry};
 pub use event::Event;
 pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};
@@ -402,13 +402,13 @@ impl Validator {
     /// Every row, in no particular order.
     pub fn accounts(&self) -> impl Iterator<Item = &Account> {
         let ledger = self.replica.safety().ledger();
-        (0..SHARDS).flat_map(|shard| ledger.shard(shard)).flatten()
+        (0..SHARDS).flat_map(|shard| ledger.shard(shard))
     }
 
     /// One part of [`Self::accounts`], by a number from zero up, for a driver that must not stop for all.
     pub fn shard(&self, shard: usize) -> Option<Vec<Account>> {
         let ledger = self.replica.safety().ledger();
-        (shard < SHARDS).then(|| ledger.shard(shard).flatten().copied().collect())
+        (shard < SHARDS).then(|| ledger.shard(shard).copied().collect())
     }
 
     /// The addresses in one shard, if there is such a shard, `from` a place on. New accounts are added at its end.

@@ -19,10 +19,10 @@ use super::{
 };
 use crate::Time;
 use lantern_protocol::{
-    Account, Batch, Digest, Entry, Manifest, Millis, Network, SecretKey, State, ValidatorId,
-    decode, decode_chunk,
+    Batch, Digest, Entry, Manifest, Millis, Network, SecretKey, State, ValidatorId, decode,
+    decode_chunk,
 };
-use lantern_safety::{Cursors, Hasher, LogIndex, MissingBatch, Record, Replay, Setup};
+use lantern_safety::{Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// What a validator is, apart from its disk.
@@ -147,9 +147,11 @@ impl Restore {
             disk.blob(name)
                 .ok_or(Damaged("a blob of the checkpoint is missing"))
         };
-        for chunk in decode::<Manifest>(&blob(&restore.state().manifest)?).map_err(malformed)? {
-            restore.accounts(&decode_chunk(&blob(&chunk)?).map_err(malformed)?);
-        }
+        let manifest: Manifest = decode(&blob(&restore.state().manifest)?).map_err(malformed)?;
+        restore.accounts(|load| {
+            let chunk = |name| decode_chunk(&blob(name)?).map_err(malformed);
+            (manifest.iter()).try_for_each(|name| chunk(name).map(|accounts| load(&accounts)))
+        })?;
 
         let record = |index| {
             let bytes = disk
@@ -183,9 +185,9 @@ impl Restore {
         self.replay.head()
     }
 
-    /// Loads the accounts of one chunk. Chunks come in order.
-    pub fn accounts(&mut self, accounts: &[Account]) {
-        self.replay.load_accounts(accounts);
+    /// Loads the accounts that `read` comes up with.
+    pub fn accounts<T>(&mut self, read: impl FnOnce(&Load) -> T) -> T {
+        self.replay.load_accounts(read)
     }
 
     /// Takes note of the receipts in a record from before [`Self::replay_from`]. This is optional, and comes before

@@ -145,6 +145,9 @@ pub mod jobs {
 
     /// How many records one job reads when a checkpoint is compared with the log, so that other jobs can come between.
     pub const RECORDS_PER_JOB: usize = 256;
+
+    /// The most shards, or chunks, that a job takes on for the sake of using several threads.
+    pub const SIDE_BY_SIDE: usize = 8;
 }
 
 /// Sending and relaying.

@@ -109,15 +109,14 @@ async fn fetch_state(line: &Line, manifest: Digest, comparison: Comparison) -> R
         Ok(bytes)
     };
     let mut ledger = Ledger::new(comparison);
-    let part = async |name| {
+    let blob = &blob;
+    let part = |name| async move {
         let chunk = blob(name).await?;
         let mut part = Ledger::new(comparison);
         tokio::task::spawn_blocking(move || add_chunk(&mut part, &chunk).map(|()| part)).await?
     };
     let names = stream::iter(decode::<Manifest>(&blob(manifest).await?)?);
-    let mut parts = names
-        .map(|name| part(name))
-        .buffer_unordered(CHUNKS_AT_ONCE);
+    let mut parts = names.map(part).buffer_unordered(CHUNKS_AT_ONCE);
     while let Some(part) = parts.next().await {
         ledger.absorb(&part?);
     }

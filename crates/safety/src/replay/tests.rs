@@ -1,8 +1,8 @@
 use crate::fixture::*;
 
 fn accounts(node: &Node) -> Vec<Account> {
-    let pages = (0..SHARDS).flat_map(|shard| node.safety.ledger().shard(shard));
-    pages.flatten().copied().collect()
+    let rows = (0..SHARDS).flat_map(|shard| node.safety.ledger().shard(shard));
+    rows.copied().collect()
 }
 
 /// A validator with one of everything that must last: a balance, a lock, a parked transfer and a fence.

@@ -6,11 +6,14 @@ use lantern_protocol::Account;
 /// would fit in a block that another had left, and the allocator would keep gigabytes of them.
 ///
 /// Finding a page is a cache miss of its own. So the accounts that were expected at the start share one large page.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Pages {
     /// It never grows beyond its capacity, and is full before there is any other.
     first: Vec<Account>,
     later: Vec<Vec<Account>>,
+    len: u32,
+    /// How many of the first accounts are in order of address, as those of a checkpoint are.
+    sorted: u32,
 }
 
 impl Pages {
@@ -22,7 +25,17 @@ impl Pages {
         Self {
             first: Vec::with_capacity(whole_pages),
             later: Vec::new(),
+            len: 0,
+            sorted: 0,
         }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len as usize
+    }
+
+    pub fn sorted(&self) -> usize {
+        self.sorted as usize
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &[Account]> {
@@ -51,7 +64,13 @@ impl Pages {
     }
 
     pub fn push(&mut self, account: Account) {
-        if self.first.len() < self.first.capacity() {
+        let last = || self.get(self.len().checked_sub(1)?);
+        if self.sorted == self.len && last().is_none_or(|last| last.address < account.address) {
+            self.sorted += 1;
+        }
+        self.len += 1;
+
+        if self.later.is_empty() && self.first.len() < self.first.capacity() {
             return self.first.push(account);
         }
 

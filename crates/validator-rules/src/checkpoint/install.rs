@@ -23,6 +23,7 @@ use crate::{
     tuning::checkpoint::{
         ACCOUNT_BYTES, DOWNLOAD_AT_LOG_PERCENT, FAR_BEHIND_LOG_PERCENT, TURNS_BEFORE_DOWNLOAD,
     },
+    tuning::jobs::SIDE_BY_SIDE,
 };
 use lantern_protocol::{
     Checkpoint, Digest, Transfer, ValidatorId,
@@ -251,7 +252,7 @@ impl Checkpoints {
     }
 
     /// Finds how much of the log the downloaded checkpoint holds.
-    fn reconcile(&self, replica: &Replica, net: &mut Net) {
+    fn reconcile(&self, replica: &mut Replica, net: &mut Net) {
         let download = self.download.as_ref().expect("a complete download is kept");
 
         // A parked transfer may settle while the ledger is being compared, and so be missed. So the search stops short
@@ -269,7 +270,8 @@ impl Checkpoints {
             from.0..until.0,
             self.backfill.is_some(),
         );
-        net.start_job(replica, reconcile_job(replica, Box::new(reconciler)));
+        let job = reconcile_job(replica, Box::new(reconciler));
+        net.start_job(replica, job);
     }
 
     pub fn on_reconciled(
@@ -279,9 +281,11 @@ impl Checkpoints {
         follower: &Follower,
         reconciled: Reconciled,
     ) {
+        replica.end_loans();
         match reconciled {
             Reconciled::Partly(reconciler) => {
-                net.start_job_at_once(replica, reconcile_job(replica, reconciler))
+                let job = reconcile_job(replica, reconciler);
+                net.start_job_at_once(replica, job)
             }
             Reconciled::Wholly {
                 covered,
@@ -356,9 +360,14 @@ fn is_far_behind(replica: &Replica, checkpoint: &Checkpoint) -> bool {
     lacking * Transfer::SIZE as u64 > cost
 }
 
-/// A job for the `reconciler`'s next step, with a copy of the next shards of the ledger.
-fn reconcile_job(replica: &Replica, reconciler: Box<Reconciler>) -> Job {
-    let chunk_accounts = replica.network().parameters().chunk_accounts;
-    let (ours, end) = replica.copy_shards(reconciler.next_shard(), chunk_accounts);
-    Job::reconcile(reconciler, ours, end)
+/// A job for the `reconciler`'s next step, with the next shards of the ledger.
+fn reconcile_job(replica: &mut Replica, reconciler: Box<Reconciler>) -> Job {
+    let (start, chunk_accounts) = (
+        reconciler.next_shard(),
+        replica.network().parameters().chunk_accounts,
+    );
+    Job::reconcile(
+        reconciler,
+        replica.lend_shards(start..start + SIDE_BY_SIDE, chunk_accounts),
+    )
 }

@@ -25,6 +25,7 @@ use super::{
     tuning::checkpoint::{
         ASK_AT_LOG_PERCENT, BUILD_SLACK_SHARDS, EMPTY_LOG_BYTES, TAKE_CUT_AT_LOG_PERCENT,
     },
+    tuning::jobs::SIDE_BY_SIDE,
 };
 use asking::CheckpointRequests;
 use backfill::Backfill;
@@ -290,6 +291,7 @@ impl Checkpoints {
             Built::Wholly(state) => state,
         };
         replica.stop_collecting_steps();
+        replica.end_loans();
         if let Some(state) = state {
             self.stage = Stage::Built(attempt, prune_point, state);
             self.sign_if_built(replica, net);
@@ -420,27 +422,30 @@ fn hint(replica: &Replica, cut: Cut, attempt: &Attempt) -> Hint {
 
     Hint {
         undoable: undoable.cloned().collect(),
-        listed: listed.into_values().collect(),
+        listed,
         unfetched: unfetched.cloned().collect(),
         parked: cut.parked,
     }
 }
 
-/// Copies about a chunk's worth of shards for the builder, with all that settled since the last copy. Votes wait only
-/// for the copy, and the ledger is never held still.
+/// Lends the builder its next shards, with all that settled since the last ones. The ledger is never held still.
 fn next_slice(replica: &mut Replica, net: &mut Net, attempt: &Attempt, builder: Box<Builder>) {
     // A build yields to votes only while it is on course to end in half a turn.
     let shards = (builder.next_shard() + BUILD_SLACK_SHARDS) as u64;
     let allowed = Timing::of(replica).turn / 2 * shards / SHARDS as u64;
     let can_wait = replica.now().steady < attempt.began() + allowed;
 
+    // It takes about a chunk's worth, or all that is due if it is to end in a third of a turn. So it uses no more threads
+    // than it must.
+    let due =
+        (replica.now().steady - attempt.began()).0 * 3 * SHARDS as u64 / Timing::of(replica).turn.0;
+    let start = builder.next_shard();
+    let at_least = start..(due as usize).min(start + SIDE_BY_SIDE);
     let chunk_accounts = replica.network().parameters().chunk_accounts;
-    let (accounts, end) = replica.copy_shards(builder.next_shard(), chunk_accounts);
     let slice = Slice {
         time: attempt.cut_time(),
         steps: replica.take_new_steps(),
-        accounts,
-        end,
+        shards: replica.lend_shards(at_least, chunk_accounts),
         can_wait,
     };
     net.start_job_at_once(replica, Job::build(builder, slice));

@@ -1,19 +1,21 @@
 //! Computing the state at a cut, off the validator's thread, while its ledger moves on.
 //!
-//! The builder gets the ledger a few shards at a time, each with all that has settled since the last.
+//! The builder borrows the ledger a few shards at a time, each with all that has settled since the last.
 //! It undoes that, and whatever had settled before but lies beyond the cut. What remains is the ledger of
 //! one set of certified transfers. If that leaves a balance negative, the cut holds a
 //! debit without the credit that funded it, and no state is signed.
 
+use super::shards::{in_order, side_by_side};
 use crate::{
     disk::Disk,
     replica::{Step, Unfetched},
 };
 use lantern_protocol::{
-    Account, Address, ChunkWriter, Digest, Entry, Lane, Leaves, Network, Slot, State, Transfer,
+    Account, Address, ChunkWriter, Digest, EncodedAccounts, Entry, EntryId, Lane, Leaves, Network,
+    Slot, State, Transfer,
 };
-use lantern_safety::{Hasher, Map, SHARDS, WallTime, shard_of};
-use std::sync::Arc;
+use lantern_safety::{Hasher, LentShard, Map, SHARDS, WallTime, shard_of};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// One side of a transfer that is to be undone.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +30,7 @@ struct Undo {
 #[derive(Debug)]
 pub(crate) struct Hint {
     pub undoable: Vec<Step>,
-    pub listed: Vec<Arc<Entry>>,
+    pub listed: BTreeMap<EntryId, Arc<Entry>>,
     pub unfetched: Vec<Unfetched>,
     pub parked: Vec<Slot>,
 }
@@ -39,9 +41,8 @@ pub(crate) struct Slice {
     pub time: WallTime,
     /// All that settled since the last slice.
     pub steps: Vec<Step>,
-    /// The shards up to `end`, as they were after those.
-    pub accounts: Vec<Account>,
-    pub end: usize,
+    /// The next shards, as they were after those.
+    pub shards: Vec<LentShard>,
     pub can_wait: bool,
 }
 
@@ -81,12 +82,7 @@ impl Builder {
 
     /// Writes out the next slice.
     pub fn build(mut self: Box<Self>, slice: Slice, disk: &dyn Disk) -> Built {
-        let Slice {
-            steps,
-            mut accounts,
-            end,
-            ..
-        } = slice;
+        let Slice { steps, shards, .. } = slice;
         if let Some(hint) = self.hint.take() {
             self.undo_beyond(&hint);
         }
@@ -95,60 +91,27 @@ impl Builder {
             .flat_map(Step::settled)
             .for_each(|transfer| self.undo(transfer));
 
-        // A stable sort is quick here: all but the accounts opened since the start are in order already.
-        accounts.sort_by_key(Account::lane);
-        let mut undo: Vec<_> = self.undo[self.next_shard..end]
-            .iter_mut()
-            .flat_map(std::mem::take)
-            .collect();
-        undo.sort_unstable_by_key(|undo| undo.address);
-        let mut undo = undo.into_iter().peekable();
-
-        let put = &mut |name: Digest, bytes: &[u8]| disk.put_blob(&name, bytes);
-        let mut balances = Vec::new();
-        for rows in accounts.chunk_by_mut(|a, b| a.address == b.address) {
-            balances.clear();
-            balances.extend(rows.iter().map(|row| i128::from(row.balance)));
-            while let Some(Undo { amount, debits, .. }) =
-                undo.next_if(|undo| undo.address == rows[0].address)
-            {
-                if let Some(number) = debits {
-                    let at = rows.partition_point(|row| row.lane().number < number);
-                    rows[at].next -= 1;
-                    rows[at].debited -= u128::from(amount);
-                    balances[at] += i128::from(amount);
-                } else {
-                    balances[rows.len() - 1] -= i128::from(amount);
-                }
-            }
-
-            // A row whose opening was undone goes back into the one below.
-            for at in (1..rows.len()).rev() {
-                if rows[at].next_slot().opens() {
-                    balances[at - 1] += balances[at];
-                }
-            }
-
-            let rows = rows.iter_mut().zip(&balances);
-            for (account, &balance) in rows.filter(|(row, _)| !row.next_slot().opens()) {
-                let Ok(balance) = balance.try_into() else {
-                    return Built::Wholly(None);
-                };
-                account.balance = balance;
-
-                // An account exists once it has been paid.
-                if account.credited() > 0 {
-                    self.writer.push(account, put);
-                }
-            }
-        }
-        assert!(
-            undo.next().is_none(),
-            "both sides of a settled transfer have accounts"
+        let start = self.next_shard;
+        self.next_shard += shards.len();
+        let undo = Vec::from_iter(
+            self.undo[start..self.next_shard]
+                .iter_mut()
+                .map(std::mem::take),
         );
-
-        self.next_shard = end;
-        if end < SHARDS {
+        let encoded = side_by_side(disk, shards.len(), |nth, _| {
+            encode(&shards[nth], &undo[nth])
+        });
+        let Some(encoded) = Option::<Vec<_>>::from_iter(encoded) else {
+            return Built::Wholly(None);
+        };
+        self.writer.extend(&encoded, |chunks| {
+            side_by_side(disk, chunks.len(), |nth, disk| {
+                let name = Digest::of(&[&chunks[nth]]);
+                disk.put_blob(&name, &chunks[nth]);
+                name
+            })
+        });
+        if self.next_shard < SHARDS {
             return Built::Partly(self);
         }
 
@@ -157,7 +120,9 @@ impl Builder {
             self.network.genesis().supply.into(),
             "the supply never changes"
         );
-        let state = self.writer.finish(put);
+        let state = self
+            .writer
+            .finish(&mut |name, bytes| disk.put_blob(&name, bytes));
         disk.sync_blobs();
         Built::Wholly(Some(state))
     }
@@ -167,14 +132,23 @@ impl Builder {
     fn undo_beyond(&mut self, hint: &Hint) {
         let mut frontier: Map<Lane, u64> = Map::with_hasher(self.hasher.clone());
         let undoable = || hint.undoable.iter().flat_map(Step::settled);
-        frontier.extend(undoable().map(|transfer| (transfer.lane(), 0)));
+
+        // What settled from a listed entry is within the cut, unless its lane is parked. That leaves few lanes in doubt.
+        let unlisted =
+            (hint.undoable.iter()).filter(|step| !hint.listed.contains_key(&step.entry.id));
+        let in_doubt = unlisted.flat_map(Step::settled).map(Transfer::lane);
+        frontier.extend(
+            in_doubt
+                .chain(hint.parked.iter().map(Slot::lane))
+                .map(|lane| (lane, 0)),
+        );
         let mut advance = |certified: &Transfer| {
             if let Some(next) = frontier.get_mut(&certified.lane()) {
                 *next = (certified.sequence + 1).max(*next);
             }
         };
 
-        for entry in &hint.listed {
+        for entry in hint.listed.values() {
             entry
                 .certified(&self.network)
                 .into_iter()
@@ -205,7 +179,11 @@ impl Builder {
         }
 
         undoable()
-            .filter(|transfer| transfer.sequence >= frontier[&transfer.lane()])
+            .filter(|transfer| {
+                frontier
+                    .get(&transfer.lane())
+                    .is_some_and(|next| transfer.sequence >= *next)
+            })
             .for_each(|transfer| self.undo(transfer));
     }
 
@@ -223,4 +201,62 @@ impl Builder {
             }
         }
     }
+}
+
+/// The rows of `shard` once `undo` is undone, unless that leaves a balance negative.
+fn encode(shard: &LentShard, undo: &[Undo]) -> Option<EncodedAccounts> {
+    let mut undo = Vec::from_iter(undo.iter().map(|undo| (undo.address.prefix(), undo)));
+    undo.sort_unstable_by_key(|&(prefix, undo)| (prefix, &undo.address));
+    let mut undo = undo.chunk_by(|a, b| a.1.address == b.1.address).peekable();
+
+    let mut encoded = EncodedAccounts::with_capacity(shard.count());
+    // An account exists once it has been paid, and a higher row once its opening has settled.
+    let exists = |row: &&Account| row.credited() > 0 && !row.next_slot().opens();
+    let (mut rows, mut changed) = (in_order(shard).peekable(), Vec::new());
+    while let Some(row) = rows.next() {
+        if let Some(undo) = undo.next_if(|undo| undo[0].1.address == row.address) {
+            let higher = std::iter::from_fn(|| rows.next_if(|next| next.address == row.address));
+            changed.clear();
+            changed.extend(
+                [row]
+                    .into_iter()
+                    .chain(higher)
+                    .map(|row| (*row, row.balance.into())),
+            );
+            take_back(&mut changed, undo.iter().map(|(_, undo)| **undo))?;
+            (changed.iter().map(|(row, _)| row).filter(exists)).for_each(|row| encoded.push(row));
+        } else if exists(&row) {
+            encoded.push(row);
+        }
+    }
+    assert!(
+        undo.next().is_none(),
+        "both sides of a settled transfer have accounts"
+    );
+    Some(encoded)
+}
+
+/// Undoes transfers in one account's `rows`, unless that leaves a balance negative. Meanwhile each row has its balance beside it.
+fn take_back(rows: &mut [(Account, i128)], undo: impl Iterator<Item = Undo>) -> Option<()> {
+    for Undo { amount, debits, .. } in undo {
+        if let Some(number) = debits {
+            let (row, balance) =
+                &mut rows[rows.partition_point(|(row, _)| row.lane().number < number)];
+            row.next -= 1;
+            row.debited -= u128::from(amount);
+            *balance += i128::from(amount);
+        } else {
+            rows[rows.len() - 1].1 -= i128::from(amount);
+        }
+    }
+
+    for at in (0..rows.len()).rev() {
+        let (row, balance) = rows[at];
+        match row.next_slot().opens() {
+            // A row whose opening was undone goes back into the one below.
+            true => rows[at - 1].1 += balance,
+            false => rows[at].0.balance = balance.try_into().ok()?,
+        }
+    }
+    Some(())
 }

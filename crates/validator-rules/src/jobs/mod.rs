@@ -4,6 +4,7 @@ mod build;
 mod gather;
 mod lookup;
 mod reconcile;
+mod shards;
 
 pub(super) use build::{Builder, Built, Hint, Slice};
 pub(super) use gather::{Gathered, WantedLeaves};
@@ -14,8 +15,8 @@ use super::{
     caller::{Connection, Return},
     disk::{Disk, Snapshot},
 };
-use lantern_protocol::{Account, Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
-use lantern_safety::WallTime;
+use lantern_protocol::{Digest, Manifest, Network, ValidatorId, decode, wire::Reply};
+use lantern_safety::{LentShard, WallTime};
 
 /// Something for the driver to run on another thread.
 #[derive(Debug)]
@@ -33,7 +34,7 @@ enum Work {
     Retain(Digest),
     StoreManifest(ValidatorId, Digest, Vec<u8>, Digest),
     StoreChunk(ValidatorId, Digest, Vec<u8>),
-    Reconcile(Box<Reconciler>, Vec<Account>, usize),
+    Reconcile(Box<Reconciler>, Vec<LentShard>),
     Adopt(Snapshot),
     Install(Snapshot),
 }
@@ -100,8 +101,8 @@ impl Job {
         Self(Work::StoreChunk(peer, name, bytes))
     }
 
-    pub(super) fn reconcile(reconciler: Box<Reconciler>, ours: Vec<Account>, end: usize) -> Self {
-        Self(Work::Reconcile(reconciler, ours, end))
+    pub(super) fn reconcile(reconciler: Box<Reconciler>, ours: Vec<LentShard>) -> Self {
+        Self(Work::Reconcile(reconciler, ours))
     }
 
     pub(super) fn adopt(snapshot: Snapshot) -> Self {
@@ -113,7 +114,7 @@ impl Job {
     }
 
     /// The connection that a lookup is for. Lookups only read: they may run side by side, and be dropped.
-    /// Every other job must run, one at a time and in order.
+    /// Every other job must run, one at a time and in order, unless it [can overlap](Self::can_overlap).
     pub fn lookup_for(&self) -> Option<Connection> {
         if let Work::Lookup(to, _) = &self.0 {
             Some(to.connection)
@@ -145,6 +146,11 @@ impl Job {
         matches!(&self.0, Work::Build(_, slice) if slice.can_wait)
     }
 
+    /// Whether it may run beside its neighbours that say the same.
+    pub fn can_overlap(&self) -> bool {
+        matches!(&self.0, Work::StoreChunk(..))
+    }
+
     /// Does the work.
     pub fn run(self, network: &Network, disk: &dyn Disk) -> Done {
         Done(match self.0 {
@@ -172,8 +178,8 @@ impl Job {
                 disk.put_blob(&name, &bytes);
                 Outcome::Stored(peer, name, Stored::Chunk)
             }
-            Work::Reconcile(reconciler, ours, end) => {
-                Outcome::Reconciled(reconciler.reconcile(ours, end, network, disk))
+            Work::Reconcile(reconciler, ours) => {
+                Outcome::Reconciled(reconciler.reconcile(ours, network, disk))
             }
             Work::Adopt(snapshot) => {
                 disk.set_snapshot(&snapshot);

@@ -6,21 +6,22 @@
 //! The ledger moves on meanwhile, and that is safe. It only grows, so what it held once it holds still. And
 //! only entries that had wholly settled before the comparison began are read, so it saw all their transfers.
 
+use super::shards::{in_order, side_by_side};
 use crate::{
     disk::{Disk, read_entry},
-    tuning::jobs::RECORDS_PER_JOB,
+    tuning::jobs::{RECORDS_PER_JOB, SIDE_BY_SIDE},
 };
 use lantern_protocol::{Account, Address, Digest, Entry, Manifest, Network, decode, decode_chunk};
-use lantern_safety::{Hasher, LogIndex, Map, SHARDS, shard_of};
+use lantern_safety::{Hasher, LentShard, LogIndex, Map, SHARDS, shard_of};
 use std::{collections::VecDeque, ops::Range};
 
 #[derive(Debug)]
 pub(crate) struct Reconciler {
     hasher: Hasher,
     manifest: Digest,
-    /// The chunks that are yet to be read, and the accounts that have been read and not compared.
+    /// The chunks that are yet to be read, and those that have been read and not wholly compared.
     chunks: Option<VecDeque<Digest>>,
-    theirs: VecDeque<Account>,
+    theirs: Vec<Vec<Account>>,
     /// For each shard compared so far: the checkpoint's next sequence, of each account that is beyond it. The
     /// key is a hash, to save memory. Of two that collide the lower is kept, which only keeps more log.
     beyond: Vec<Map<u64, u64>>,
@@ -28,6 +29,13 @@ pub(crate) struct Reconciler {
     /// Kept only for an archive.
     ahead: Option<Vec<(Address, u64)>>,
     unread: Range<u64>,
+}
+
+/// How one shard differs from the checkpoint. The fields are as in [`Reconciler`].
+struct Difference {
+    beyond: Map<u64, u64>,
+    is_held: bool,
+    ahead: Vec<(Address, u64)>,
 }
 
 #[derive(Debug)]
@@ -52,7 +60,7 @@ impl Reconciler {
             hasher,
             manifest,
             chunks: None,
-            theirs: VecDeque::new(),
+            theirs: Vec::new(),
             beyond: Vec::new(),
             is_held: true,
             ahead: is_archive.then(Vec::new),
@@ -64,22 +72,22 @@ impl Reconciler {
         self.beyond.len()
     }
 
-    /// Compares `ours`, which are the shards up to `end`. Once all are compared, reads some of the log.
+    /// Compares `ours`, which are the next shards. Once all are compared, reads some of the log.
     pub fn reconcile(
         mut self: Box<Self>,
-        ours: Vec<Account>,
-        end: usize,
+        ours: Vec<LentShard>,
         network: &Network,
         disk: &dyn Disk,
     ) -> Reconciled {
         if self.next_shard() < SHARDS {
             return self
-                .compare(ours, end, disk)
+                .compare(&ours, disk)
                 .map_or(Reconciled::Lost, |()| Reconciled::Partly(self));
         }
 
         // A record that cannot be read is kept, as one that goes beyond the checkpoint would be.
-        let is_news = |&index: &u64| match read_entry(disk, LogIndex(index)) {
+        let start = self.unread.start;
+        let is_news = |nth, disk: &dyn Disk| match read_entry(disk, LogIndex(start + nth as u64)) {
             Ok(entry) => entry.is_some_and(|entry| self.goes_beyond(&entry, network)),
             Err(_) => true,
         };
@@ -87,7 +95,8 @@ impl Reconciler {
             .unread
             .end
             .min(self.unread.start + RECORDS_PER_JOB as u64);
-        let covered = match (self.unread.start..stop).find(is_news) {
+        let news = side_by_side(disk, (stop - start) as usize, is_news);
+        let covered = match (start..stop).find(|index| news[(index - start) as usize]) {
             Some(first_news) => first_news,
             None if self.unread.start + RECORDS_PER_JOB as u64 > self.unread.end => self.unread.end,
             None => {
@@ -104,57 +113,77 @@ impl Reconciler {
         }
     }
 
-    fn compare(&mut self, mut ours: Vec<Account>, end: usize, disk: &dyn Disk) -> Option<()> {
+    fn compare(&mut self, ours: &[LentShard], disk: &dyn Disk) -> Option<()> {
         if self.chunks.is_none() {
             self.chunks = Some(decode::<Manifest>(&disk.blob(&self.manifest)?).ok()?.into());
         }
-        while self
-            .theirs
-            .back()
-            .is_none_or(|last| shard_of(&last.address) < end)
-            && let Some(chunk) = self.chunks.as_mut()?.pop_front()
-        {
-            self.theirs.extend(decode_chunk(&disk.blob(&chunk)?).ok()?);
+        let (start, unread) = (self.next_shard(), self.chunks.as_mut()?);
+        let goes_on = |chunk: &Vec<Account>| {
+            (chunk.last()).is_some_and(|last| shard_of(&last.address) >= start + ours.len())
+        };
+        while !unread.is_empty() && !self.theirs.last().is_some_and(goes_on) {
+            let names = Vec::from_iter(unread.drain(..unread.len().min(SIDE_BY_SIDE)));
+            let read = |nth, disk: &dyn Disk| decode_chunk(&disk.blob(&names[nth])?).ok();
+            for chunk in side_by_side(disk, names.len(), read) {
+                self.theirs.push(chunk?);
+            }
         }
 
-        self.beyond
-            .resize_with(end, || Map::with_hasher(self.hasher.clone()));
-        ours.sort_by_key(Account::lane);
-        for account in ours {
+        for shard in side_by_side(disk, ours.len(), |nth, _| {
+            self.compare_shard(start + nth, &ours[nth])
+        }) {
+            self.beyond.push(shard.beyond);
+            self.is_held &= shard.is_held;
+            if let Some(ahead) = &mut self.ahead {
+                ahead.extend(shard.ahead);
+            }
+        }
+        self.theirs.retain(goes_on);
+        Some(())
+    }
+
+    fn compare_shard(&self, shard: usize, ours: &LentShard) -> Difference {
+        let in_shard = self.theirs.iter().flat_map(|chunk| {
+            let [from, until] = [shard, shard + 1]
+                .map(|shard| chunk.partition_point(|row| shard_of(&row.address) < shard));
+            &chunk[from..until]
+        });
+        let mut theirs = in_shard.peekable();
+        let (mut beyond, mut is_held, mut ahead) =
+            (Map::with_hasher(self.hasher.clone()), true, Vec::new());
+        let mut note_ahead = |theirs: &Account| {
+            is_held = false;
+            ahead.extend(
+                self.ahead
+                    .is_some()
+                    .then_some((theirs.address, theirs.next)),
+            );
+        };
+
+        for account in in_order(ours) {
             let first = account.lane().first();
             let mut next = first;
-            while let Some(theirs) = self
-                .theirs
-                .pop_front_if(|theirs| theirs.lane() <= account.lane())
-            {
+            while let Some(theirs) = theirs.next_if(|theirs| theirs.lane() <= account.lane()) {
                 let is_same = theirs.lane() == account.lane();
                 if !is_same || theirs.next > account.next {
-                    self.note_ahead(&theirs);
+                    note_ahead(theirs);
                 }
                 next = if is_same { theirs.next } else { first };
             }
             if account.next > next {
-                let key = self.hasher.hash_one(account.lane());
-                let kept = self.beyond[shard_of(&account.address)]
-                    .entry(key)
+                let kept = beyond
+                    .entry(self.hasher.hash_one(account.lane()))
                     .or_insert(next);
                 *kept = next.min(*kept);
             }
         }
 
-        // Any account of theirs that is left in these shards is one that we lack.
-        while let Some(theirs) =
-            (self.theirs).pop_front_if(|theirs| shard_of(&theirs.address) < end)
-        {
-            self.note_ahead(&theirs);
-        }
-        Some(())
-    }
-
-    fn note_ahead(&mut self, theirs: &Account) {
-        self.is_held = false;
-        if let Some(ahead) = &mut self.ahead {
-            ahead.push((theirs.address, theirs.next));
+        // Any account of theirs that is left is one that we lack.
+        theirs.for_each(note_ahead);
+        Difference {
+            beyond,
+            is_held,
+            ahead,
         }
     }
 

@@ -51,7 +51,7 @@ impl Missing {
     /// The list is lost, so any receipt may be missing, from anywhere in a peer's log.
     pub fn list_all(&mut self, network: &Network, ledger: &Ledger) {
         self.exported = network.validators().map(|_| Position::default()).collect();
-        let accounts = (0..SHARDS).flat_map(|shard| ledger.shard(shard)).flatten();
+        let accounts = (0..SHARDS).flat_map(|shard| ledger.shard(shard));
         for account in accounts.filter(|account| account.next > 0) {
             self.add(account.address, account.lane().first(), account.next);
         }

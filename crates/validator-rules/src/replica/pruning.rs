@@ -1,9 +1,10 @@
-//! What the replica does for checkpoints: it lends its undo log, signs a state, and moves its snapshot.
+//! What the replica does for checkpoints: it lends its shards and its undo log, signs a state, and moves its snapshot.
 
 use super::{Listed, Replica, Step, Unfetched, undo::UndoLog};
 use crate::{disk::Snapshot, event::Event};
 use lantern_protocol::{Signed, State, StateClaim};
-use lantern_safety::{Attempt, Cursors, LogIndex, Pending};
+use lantern_safety::{Attempt, Cursors, LentShard, LogIndex, Pending, SHARDS};
+use std::ops::Range;
 
 /// How far the log may be pruned, once a state has become a checkpoint.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +41,25 @@ impl Replica {
 
     pub fn on_pruned(&mut self, first: LogIndex) {
         self.feed.on_pruned(first);
+    }
+
+    /// Lends the ledger's shards `at_least`, and more until they have `accounts` or all. The last loan ends.
+    pub fn lend_shards(&mut self, at_least: Range<usize>, accounts: u32) -> Vec<LentShard> {
+        self.end_loans();
+        let (mut shards, mut rows) = (Vec::new(), 0);
+        for shard in at_least.start..SHARDS {
+            if shard >= at_least.end && rows >= accounts as usize {
+                break;
+            }
+            let lent = self.safety.lend_shard(shard);
+            rows += lent.count();
+            shards.push(lent);
+        }
+        shards
+    }
+
+    pub fn end_loans(&mut self) {
+        self.safety.end_loans();
     }
 
     pub fn undo(&self) -> &UndoLog {

@@ -2,8 +2,8 @@
 
 use super::{Replica, locator::find_each, prefetch::prefetch_accounts};
 use crate::weight::record_weight;
-use lantern_protocol::{Account, Entry, Equivocation, Lane, SignedTransfer, Slot, Transfer};
-use lantern_safety::{Locked, LogIndex, Row, SHARDS};
+use lantern_protocol::{Entry, Equivocation, Lane, SignedTransfer, Slot, Transfer};
+use lantern_safety::{Locked, LogIndex, Row};
 
 /// Every locked transfer of an account, and every conflicting one.
 pub(crate) fn candidates(locked: &Locked) -> impl Iterator<Item = SignedTransfer> {
@@ -90,21 +90,6 @@ impl Replica {
     /// The most that a transfer can be for, of those that recovery was told of and did not keep. Usually zero.
     pub fn largest_dropped_amount(&self) -> u64 {
         self.indexes.dropped.largest()
-    }
-
-    /// A copy of the ledger's shards from `start` on, until it has `accounts` or all. Also returns where it stopped.
-    pub fn copy_shards(&self, start: usize, accounts: u32) -> (Vec<Account>, usize) {
-        let ledger = self.safety.ledger();
-        let mut copy = Vec::new();
-        let mut end = start;
-        while end < SHARDS && copy.len() < accounts as usize {
-            copy.reserve(ledger.shard(end).map(<[_]>::len).sum());
-            ledger
-                .shard(end)
-                .for_each(|page| copy.extend_from_slice(page));
-            end += 1;
-        }
-        (copy, end)
     }
 
     /// Roughly how many bytes of records have been replayed or appended since this process started, with long receipts counted whole.

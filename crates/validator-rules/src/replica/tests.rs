@@ -78,7 +78,7 @@ fn setup() -> Setup {
 fn start(accounts: &[Account], log: &[Record]) -> Replica {
     let hasher = setup().hasher;
     let mut replay = Replay::new(setup(), 2, LogIndex(0));
-    replay.load_accounts(accounts);
+    replay.load_accounts(|load| load(accounts));
 
     let mut indexes = Indexes::new(hasher.clone());
     for record in log {
@@ -208,4 +208,12 @@ fn adopt(
     replica
         .adopt_report(replica.safety().question(peer), &report, report.position)
         .unwrap();
+}
+
+fn rows(replica: &Replica) -> Vec<Account> {
+    let shards = 0..lantern_safety::SHARDS;
+    shards
+        .flat_map(|shard| replica.safety.ledger().shard(shard))
+        .copied()
+        .collect()
 }

@@ -25,7 +25,7 @@ fn a_shared_locator_gives_the_row_of_a_later_account_or_says_that_it_is_unknown(
     };
     let mut replay = Replay::new(setup(), 10 * SHARDS as u64, LogIndex(0));
     let early = replay.ledger().locator().share();
-    replay.load_accounts(&(0..100).map(account).collect::<Vec<_>>());
+    replay.load_accounts(|load| load(&Vec::from_iter((0..100).map(account))));
 
     let row =
         |locator, number| locator::find_each(locator, [&account(number).address].into_iter())[0].0;
@@ -70,16 +70,22 @@ fn the_cached_position_is_signed_only_once_joining_is_durable_and_follows_each_s
 }
 
 #[test]
-fn a_copy_walks_the_shards_in_order_of_address() {
+fn a_loan_walks_the_shards_in_order_of_address() {
     let account = |byte: u8| Account {
         address: Address([byte; 32]),
         ..Account::default()
     };
-    let replica = start(&[200, 3, 90].map(account), &[]);
+    let mut replica = start(&[200, 3, 90].map(account), &[]);
 
-    let (first, end) = replica.copy_shards(0, 2);
+    let mut lend = |start, until| {
+        let shards = replica.lend_shards(start..until, 2);
+        let rows = shards.iter().flat_map(|shard| shard.rows().0.copied());
+        (Vec::from_iter(rows), start + shards.len())
+    };
+    let (first, end) = lend(0, 0);
     assert_eq!(first, [account(3), account(90)]);
-    assert_eq!(replica.copy_shards(end, 2), (vec![account(200)], SHARDS));
+    assert_eq!(lend(end, end), (vec![account(200)], SHARDS));
+    assert_eq!(lend(0, end + 1), (first, end + 1));
 }
 
 #[test]

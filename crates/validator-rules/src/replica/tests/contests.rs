@@ -91,7 +91,7 @@ fn a_proof_for_a_later_slot_outlives_a_restart_and_pruning() {
 
     let point = replica.relog_state(replica.safety.wal().end(), Vec::new());
     replica.relog_locks(point);
-    let (accounts, _) = replica.copy_shards(0, u32::MAX);
+    let accounts = rows(&replica);
     assert!(start(&accounts, &take_records(&mut replica)).is_frozen(&ALICE.lane(0)));
 }
 

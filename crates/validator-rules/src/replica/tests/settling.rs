@@ -107,7 +107,7 @@ fn a_recalled_entry_has_its_receipts_found_and_moves_no_money() {
         installed: Default::default(),
     };
     let mut restore = Restore::new(identity, Some(snapshot));
-    restore.accounts(&opening_accounts());
+    restore.accounts(|load| load(&opening_accounts()));
 
     // The transfer is next in its account and is funded, so to replay this record would apply it.
     let recalled = pay(ALICE, 0, 5);
@@ -120,7 +120,7 @@ fn a_recalled_entry_has_its_receipts_found_and_moves_no_money() {
         Some(LogIndex(4))
     );
     assert_eq!(replica.safety.ledger().transfers(), 0);
-    assert_eq!(replica.copy_shards(0, u32::MAX).0, opening_accounts());
+    assert_eq!(rows(&replica), opening_accounts());
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn receipts_are_found_for_transfers_that_the_checkpoint_already_holds() {
     let records =
         [recalled, replayed].map(|signed| replica.record_that_settled(signed.transfer.slot()));
     assert_eq!(records, [Some(LogIndex(0)), Some(LogIndex(1))]);
-    assert_eq!(replica.copy_shards(0, u32::MAX).0, accounts);
+    assert_eq!(rows(&replica), accounts);
 }
 
 #[test]
