@@ -44,6 +44,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Anchoring the log's head in PostgreSQL](decisions/anchors.md) | A row on another machine confirms the log before a vote leaves, so copies are noticed and a reboot is a restart. | Holds |
 | [Tenures](decisions/tenures.md) | A validator signs its fence and its enrolment, and peers pass that on, so no lost disk forgets either. | Holds |
 | [Paying for locks](decisions/paying-for-locks.md) | Why a long run of transfers needs a stake, and why a receipt holds its whole run. | Holds |
+| [Lending shards](decisions/lending-shards.md) | Checkpoints borrow the ledger and use several threads. The first figures for 400 million wallets. | Holds |
 | [Agreeing on a state without an order](decisions/checkpoint-cuts.md) | Checkpoints without consensus: each signer undoes its last few seconds. | Holds |
 | [Who finishes a stuck transfer](decisions/finishing.md) | Two validators at a time finish everyone's abandoned transfers. | Partly holds |
 | [Compact batches](decisions/compact-batches.md) | Accounts go as prefixes with a checksum, and repeats as references. | Partly holds |
