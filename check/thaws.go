@@ -160,6 +160,15 @@ func (s *Scene) thaw() {
 	s.note(at, s.name, s.Home, nil)
 }
 
+// showUntilAnswered asks an honest validator again if it gives no vote, as when its disk is full for a moment.
+func (s *Scene) showUntilAnswered(b *Batch, nodes ...*Node) []Vote {
+	var votes [validators][]Vote
+	each(nodes, func(v *Node) {
+		await(patience, func() bool { votes[v.id] = s.showTo(b, v); return votes[v.id] != nil || v.byzantine })
+	})
+	return slices.Concat(votes[:]...)
+}
+
 func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan SignedTransfer) {
 	if !s.payAs(rng, o, "wallet", o.devices[0]) {
 		return
@@ -184,8 +193,10 @@ func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan Sign
 	honest, first := shuffled(rng, s.Honest), batchOf(rivals[0])
 	var votes []Vote
 	each([]func(){
-		func() { votes = s.showTo(first, honest[:faulty+1]...) },
-		func() { s.showTo(batchOf(rivals[1]), slices.Concat(honest[faulty+1:], s.Network.Byzantine)...) },
+		func() { votes = s.showUntilAnswered(first, honest[:faulty+1]...) },
+		func() {
+			s.showUntilAnswered(batchOf(rivals[1]), slices.Concat(honest[faulty+1:], s.Network.Byzantine)...)
+		},
 	}, func(show func()) { show() })
 	var receipt Receipt
 	if o.withheld {
