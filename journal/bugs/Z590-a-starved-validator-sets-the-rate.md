@@ -16,5 +16,5 @@ So they shrank their windows until it could check nearly everything itself.
 
 ## The fix
 
-Gateways now tell their slowest validators that they [may wait for every vouch](../decisions/vouching-by-plan.md). `the_slowest_validator_may_wait_for_every_vouch`, in [`vouching.rs`](../../crates/gateway-rules/tests/gateway/vouching.rs), fails without that.
+Gateways now tell their slowest validators that they [may wait for every vouch](../decisions/vouching-by-plan.md). `the_slowest_validator_may_wait_for_every_vouch`, in [`vouching.rs`](../../crates/gateway-rules/tests/gateway/vouching.rs), checks that.
 One that cannot keep up even with vouches still sets the rate.

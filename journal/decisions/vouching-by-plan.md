@@ -48,5 +48,5 @@ We changed that before the runs on four cores, but did not run a million again. 
 - **A wider window.** We first had gateways count a vouch's round trip as the network's delay for every voter, so that a slow one could fall far enough behind. Nine of the gateway's tests failed, five because
   a batch then took over a second in overload. Only a wait by plan counts so now.
 - **Leaving certificates for the next batch's thread.** In one profile of `solo` at 150,000 a second, equations of under 384 terms took about 6% of the process, and a thread that has just ended a group takes waiting certificates alone.
-  With those held back, a transfer cost 8.7, 10.6, 13.6, 12.0 and 11.2 µs, against 11.9, 11.0, 12.8, 10.8 and 11.9. The first had a disk stall, and the rest is noise. `7dde7c24` has the code.
+  With those held back, a transfer cost 8.7, 10.6, 13.6, 12.0 and 11.2 µs, against 11.9, 11.0, 12.8, 10.8 and 11.9. The first had a disk stall, and the rest is noise. `a610a23a` has the code.
   So what [smaller batches cost](../runs/small-batches-at-full-size.md#what-holds-the-tail) has not been won back.
