@@ -1420,6 +1420,29 @@ Another model, which wrote none of `fd5e0d41` or `95b5c09c`, judged the reviewer
 | `one_honest_peer_bars…` plays a second liar | Stricter. The first play and every assertion are the same. |
 | For Z690, the devices that gave an all-clear first signed a rival | Nothing still applies. `0e0b6603` removed the all-clear, and those tests with it. |
 
-Nobody else has checked this model's own changes. The tests of Z606 and Z607 are no longer expected to fail, and are otherwise the same.
+[The next section](#the-speed-work-and-feeds-for-many-accounts) judges this model's own changes. The tests of Z606 and Z607 are no longer expected to fail, and are otherwise the same.
 Their peers that pass for older now also report to any copy. [Z760](bugs/Z760-an-older-build-with-an-older-key-file.md)'s rule had made those withhold their reports, so that two planted bugs went unnoticed.
 `a-doubt-needs-few-tenures` now switches that rule off too, since an honest peer's withheld report stops the same copy. That is **weaker.**
+
+## The speed work, and feeds for many accounts
+
+A model that wrote none of these commits read what their diffs changed in tests. It ran none of those tests. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `ca4a74db`: the tests of Z606 and Z607 are no longer expected to fail | As strict. Their bodies are the same. |
+| `ca4a74db`: peers that pass for older report to any copy | Right, and stricter than leaving them. A truly older build would report, so the new rule must not help those tests. |
+| `ca4a74db`: the planted bug `a-doubt-needs-few-tenures` gained a second edit | **Weaker.** It no longer shows that the rule in its name is needed. Only the model's `DoubtNeedsFew` does, and that runs none of the product's code. |
+| `77657cc3`: K11's expected failure became `after_a_reboot_just_after_a_payment_only_a_true_loss_is_called_missing` | **Weaker, and the old test was not wrong.** The needless gap still comes: the promise was narrowed (W31), and the test with it. The old play now asserts only that `missing` is 0. A true loss is proved only with a calm start and 3 payments, and not amid 60. `87e33e6c` put the old test back, unchanged, so nothing is now lost. |
+| `77657cc3`: `amid_random_losses_restarts_and_liars…` bounds `missing`. A fake gateway reads many accounts, a constructor takes a set, and the test of tokens ignores `?witness=true` | The first is stricter. The rest are mechanical. |
+| `4c6aee66`: the test of a full gateway marks its subscribers `patient` | Narrower, as the rule is: one with no mark is no longer refused. Its author had not listed this. The counts in `holders_that_come_back_at_once_cause_no_storm` allow less turnover. |
+| `b94b72de`: the random test of locks also reports, and draws from 13 steps, and not 12 | Another sequence, with every assertion kept, and more. The table's test gained one too. |
+| `d1b3cb25`: the tests of Z582 and Z583 are no longer expected to fail | Z582's is stricter, and Z583's the same. |
+| `589ca243`: Z590's test, which `d1b3cb25` had added, became `the_slowest_validator_may_wait_for_every_vouch` | **Weaker,** and not listed. The old one went with its design, but it asserted a rate and a p99. The new one asserts only who is told to wait. So that test does not show that Z590's symptom is gone. |
+| `5570e50d`: the planted bug `places-outlive-a-restart` follows a new argument | Mechanical. |
+| `86a1be91`, `70024d4b`, `61766f35`, `049f149f`, `6994aacd`, `dead8bd8` | No line of an existing test was removed or altered. |
+| `ae602a63`: tests load and list accounts by new calls, and `a_copy_walks_the_shards…` became `a_loan_walks…` | Mechanical. The renamed one gained an assertion. |
+| The lab's `solo` sends `MayWait` and vouches, and since `947a6afc` no busy sender holds up its others | Not a fault test, but another workload, so its figures do not compare with older ones. This row is from its author's note. |
+
+Nobody else has checked this model's own changes. With `29a92501`, the act `thaw` [asks again](runs/checking-tills-and-backends.md#the-seeds-that-had-failed) when an honest validator gives no vote.
+With `3d358949`, every run of the outside check gained a till and a backend, and each timetable the act `reload`. No limit changed, and a seed gives the older acts the same faults.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The list of promises](../../docs/promise-list.md) marks it as W4: the design needs batches to arrive within W, and P5 has no such condition. An independent reviewer found that it was not among the known issues, and wrote the test.
+[The list of promises](../../docs/promises.md) marks it as W4: the design needs batches to arrive within W, and P5 has no such condition. An independent reviewer found that it was not among the known issues, and wrote the test.
 
 ## The cause
 

@@ -112,7 +112,7 @@ This scenario's audits are the old build's. After the failed run, the new build 
 
 [`full-size.toml`](../../scenarios/full-size.toml) ran once, unchanged, on `2efc42b`. It had 50 eight-core machines for validators and twelve six-core ones for gateways, all virtual and shared with other tenants.
 **No promise was broken, and every limit was met.** The witnesses saw every fault, within half a second of its time. Every client and `merge` exited with 0, and every machine had the same build.
-[The promises' page](../../docs/promises.md#the-latest-check) has the count for each promise.
+[The promises' page](promises-as-they-stood.md#the-checks) has the count for each promise.
 
 | | Measured | Limit |
 |---|---|---|
