@@ -33,6 +33,7 @@ type (
 		Epoch    uint64
 		Transfer Transfer
 		Issued   uint64
+		Dated    uint64
 	}
 	ShortReceipt struct {
 		Settled
@@ -192,7 +193,7 @@ func (t *Town) buyAtTill(rng *rand.Rand, till *Till, a *Account) bool {
 			named.Store(true)
 			return "unknown-key"
 		}
-		if err != nil || got != (Settled{t.Epoch, signed.Transfer, receipt.Certificate.Header.Issued}) {
+		if err != nil || got != (Settled{t.Epoch, signed.Transfer, receipt.Certificate.Header.Issued, got.Dated}) {
 			record.Wrong("D137/bad-short-receipt", "%v gave %s at %s for %v: %v", g, short.Code, path, signed.Transfer, err)
 			return "wrong"
 		}

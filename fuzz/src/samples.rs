@@ -152,7 +152,11 @@ fn proof() -> Equivocation {
 /// Every validator's short key, and a short receipt.
 pub static SHORT: LazyLock<(ShortKeys, ShortReceipt)> = LazyLock::new(|| {
     let (mut combiner, mut shares) = (Combiner::default(), BTreeMap::new());
-    let settled = Settled::of(&NETWORK, &receipt());
+    let settled = Settled::of(
+        &NETWORK,
+        &receipt(),
+        receipt().certificate.header.issued + 1,
+    );
     for id in NETWORK.validators() {
         let sharer = Sharer::new(&NETWORK, id, key(id));
         combiner.learn(&NETWORK, id, sharer.key());
@@ -262,7 +266,7 @@ pub fn requests() -> Vec<Request> {
         Request::Credits(credits_query()),
         Request::Coverage,
         Request::ShortKey,
-        Request::Shorten(receipt().into()),
+        Request::Shorten(receipt().into(), SHORT.1.settled.dated),
         Request::MayWait(80),
         Request::Payments {
             accounts: vec![query().account],

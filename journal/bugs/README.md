@@ -341,7 +341,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z665](Z665-a-key-signed-planted-rows.md) |  | A wallet signed any blank row that was planted in its outbox | Fixed |
 | [Z666](Z666-a-malformed-repeat-said-unsigned.md) |  | Python said `signed=False` of a list that was partly paid | Fixed |
 | [Z667](Z667-a-padded-receipt-held-the-turn.md) |  | One padded receipt held up all of a gateway's short receipts | Fixed |
-| [Z668](Z668-shares-outlive-their-disks.md) |  | A short receipt can outlive every copy of its certificate | Open |
+| [Z668](Z668-shares-outlive-their-disks.md) |  | A short receipt can outlive every copy of its certificate | Fixed |
 | [Z690](Z690-a-stand-in-gives-the-all-clear.md) |  | A restored folder gave the all-clear for a lost device | Fixed |
 | [Z691](Z691-an-undecided-account-had-false-gaps.md) |  | An undecided account was told of every lost stretch | Fixed |
 | [Z692](Z692-a-busy-liar-made-every-turn-last.md) |  | One busy liar made questions about long accounts time out | Fixed |

@@ -3,7 +3,7 @@
 > 2027-01-08, `d6b11fbc`. **Holds.**
 
 A receipt among 100 validators takes 5,204 bytes, and a QR code holds under 3,000. So a till with no connection could not be shown one.
-[The short form](../../docs/protocol.md#short-receipts) takes 364.
+[The short form](../../docs/protocol.md#short-receipts) takes 372.
 
 ## What is signed
 
@@ -17,7 +17,7 @@ A receipt among 100 validators takes 5,204 bytes, and a QR code holds under 3,00
 The shares' thread verifies the receipt and signs. It hands the rules an ordinary delivery, and releases the share on `Settled`, which waits for the disk. So the rules and the log
 are unchanged, and for a transfer that has settled the rules look up one account. The delivery has a connection and an id of its own. Under the asker's, the answer to some other delivery could have released the share.
 
-Shares are not fenced as votes are. If each honest signer lost its disk before anyone followed its feed, a short receipt would outlive every copy of the certificate. The model and the simulator have no shares.
+At first shares were not fenced as votes are, so a short receipt could outlive every copy of the certificate. They now sign a date, which the rules check. [Z668](../bugs/Z668-shares-outlive-their-disks.md) has the options.
 
 ## Which keys
 

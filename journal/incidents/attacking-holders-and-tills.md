@@ -16,7 +16,7 @@ A model that had written none of them reviewed several holders, short receipts, 
 | [Z665](../bugs/Z665-a-key-signed-planted-rows.md) | A wallet signed any blank row that was planted in its outbox | Fixed |
 | [Z666](../bugs/Z666-a-malformed-repeat-said-unsigned.md) | Python said `signed=False` of a list that was partly paid | Fixed |
 | [Z667](../bugs/Z667-a-padded-receipt-held-the-turn.md) | One padded receipt held up all of a gateway's short receipts | Fixed |
-| [Z668](../bugs/Z668-shares-outlive-their-disks.md) | A short receipt can outlive every copy of its certificate | Open |
+| [Z668](../bugs/Z668-shares-outlive-their-disks.md) | A short receipt can outlive every copy of its certificate | Fixed |
 
 A request with a part from seat 65535 also made a holder panic. It is now refused.
 

@@ -14,6 +14,7 @@
 //! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
 //! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
 //! - [`rosters`] has the choice of a roster, with recovery.
+//! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
@@ -33,6 +34,7 @@ pub mod payments;
 pub mod rosters;
 pub mod seals;
 pub mod send_log;
+pub mod shares;
 pub mod takeover;
 pub mod tenure;
 
@@ -85,6 +87,7 @@ impl Searchable for doubt::Scenario {}
 impl Searchable for seals::Scenario {}
 impl Searchable for rosters::Scenario {}
 impl Searchable for send_log::Scenario {}
+impl Searchable for shares::Scenario {}
 impl Searchable for credits::Scenario {}
 impl Searchable for takeover::Scenario {}
 impl Searchable for tenure::Scenario {}

@@ -169,3 +169,14 @@ fn a_read_in_parts_is_fresh_only_if_each_query_has_a_quorum_of_its_own() {
         );
     }
 }
+
+#[test]
+fn a_short_receipts_money_arrives_and_each_rule_of_its_shares_is_needed() {
+    use lantern_model::shares::{ARRIVES, Flaw::*, Scenario};
+
+    let scenario = |flaw| Scenario { disks: 4, flaw };
+    holds("shares and four lost disks", scenario(None));
+    for flaw in [Undated, SignsEarly, ReportersDoNotFence, SkipsFeeds] {
+        breaks(&format!("{flaw:?}"), scenario(Some(flaw)), ARRIVES);
+    }
+}

@@ -3,8 +3,8 @@
 //! It has its own queue, memory and part of a core, so no batch waits for it, however many ask.
 //!
 //! A short receipt cannot be delivered. If its certificate stayed hidden, and its sender had split the other votes, the
-//! transfer would never settle. So the rules are handed the full receipt as an ordinary delivery, and the share leaves only
-//! on their answer that it has settled, which waits for the disk.
+//! transfer would never settle. So the rules are handed the request, which they take as a delivery, and the share leaves only
+//! on their answer that it has settled, which waits for the disk. They refuse a date on which they could not vote.
 
 use crate::{
     callers::Connected,
@@ -13,7 +13,7 @@ use crate::{
 };
 use lantern_net::{Budget, Grant, thread_time};
 use lantern_protocol::{
-    BlsSignature, Invalid, Receipt, Verify as _, decode,
+    BlsSignature, Invalid, Verify as _, decode,
     wire::{Delivery, MAX_FRAME, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_short::{Settled, Sharer};
@@ -110,12 +110,12 @@ pub(crate) fn run(hub: &Hub, sharer: &Sharer) {
 
         let began = thread_time();
         let outcome = decode(&frame).and_then(|RequestFrame { request, .. }| {
-            let Request::Shorten(receipt) = request else {
+            let Request::Shorten(receipt, dated) = &request else {
                 asker.answer(hub, Reply::ShortKey(sharer.key().clone().into()));
                 return Ok(());
             };
-            let settled = Settled::of(&hub.network, &receipt);
-            let work = delivery(hub, &from, number, *receipt, room)?;
+            let settled = Settled::of(&hub.network, receipt, *dated);
+            let work = delivery(hub, &from, number, request, room)?;
             (hub.shares).hold(number, asker.clone(), sharer.share(&hub.network, &settled));
             hub.verified.push(from.lane, Duration::ZERO, work);
             Ok(())
@@ -130,15 +130,14 @@ pub(crate) fn run(hub: &Hub, sharer: &Sharer) {
     }
 }
 
-/// Verifies `receipt`, and makes it a delivery for which the asker is charged, as if it had sent one.
+/// Verifies `request`, and makes it work for the rules, for which the asker is charged.
 fn delivery(
     hub: &Hub,
     from: &Connected,
     id: u64,
-    receipt: Receipt,
+    request: Request,
     room: Grant,
 ) -> Result<Work, Invalid> {
-    let request = Request::Deliver(receipt.into());
     let frame = RequestFrame { id, request }.verified(&hub.network)?;
     let caller = Caller {
         connection: CONNECTION,

@@ -6,7 +6,7 @@ use lantern_protocol::{BlsSignature, Millis, Network, Receipt, Transfer, encode}
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// What a share says: "I have settled this transfer". Every validator that is shown one receipt says the same bytes.
+/// What a share says: "I have settled this transfer". Every validator that is shown one receipt and date says the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settled {
     /// The epoch of the committee that says so.
@@ -15,15 +15,18 @@ pub struct Settled {
     pub transfer: Transfer,
     /// When a batch that certified it was issued. A transfer can be certified again, so it may be older than this.
     pub issued: Millis,
+    /// When the shares were asked for. Only those of one date add up, so a recovery's fence closes them, as it does a batch.
+    pub dated: Millis,
 }
 
 impl Settled {
-    /// What validators say of `receipt`.
-    pub fn of(network: &Network, receipt: &Receipt) -> Self {
+    /// What validators say of `receipt`, when a request is so `dated`.
+    pub fn of(network: &Network, receipt: &Receipt, dated: Millis) -> Self {
         Self {
             epoch: network.committee().epoch(),
             transfer: *receipt.transfer(),
             issued: receipt.certificate.header.issued,
+            dated,
         }
     }
 
@@ -32,7 +35,7 @@ impl Settled {
     }
 }
 
-/// A quorum's shares, added up. Among 100 validators it takes 364 bytes.
+/// A quorum's shares, added up. Among 100 validators it takes 372 bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShortReceipt {
     /// What each signed.

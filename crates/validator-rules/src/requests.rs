@@ -104,6 +104,11 @@ impl Validator {
                 let delivery = replica.deliver(payer, entry)?;
                 net.reply(replica, to, Reply::Delivered(delivery));
             }
+            // The driver lets its share leave if this is answered `Settled`. So a share is fenced as a vote is.
+            Request::Shorten(receipt, dated) => {
+                (replica.safety()).check_may_vote(replica.now().wall, WallTime(dated))?;
+                self.route(to, peer, Request::Deliver((*receipt).into()))?;
+            }
 
             // Quorum reads.
             Request::Read(read) => {
@@ -238,7 +243,7 @@ impl Validator {
             Request::Padding(_) | Request::Vouch(_) | Request::MayWait(_) => {}
             // The driver sees to these for whoever may send them.
             Request::Coverage | Request::Compact(_) => return Err(RequestError::Forbidden),
-            Request::ShortKey | Request::Shorten(_) => return Err(RequestError::Forbidden),
+            Request::ShortKey => return Err(RequestError::Forbidden),
         }
         Ok(())
     }

@@ -17,6 +17,8 @@ export interface Settled {
   epoch: number;
   transfer: Transfer;
   issued: number;
+  /** When the validators were asked for it, which may be long after the payment. */
+  dated: number;
 }
 
 export interface ShortReceipt {
@@ -42,7 +44,12 @@ export function parseTransferCode(code: string): SignedTransfer {
 
 export function parseShortReceipt(code: string): ShortReceipt {
   return parse(code, RECEIPT, "a short receipt", (read) => ({
-    settled: { epoch: read.number(8), transfer: readTransfer(read), issued: read.number(8) },
+    settled: {
+      epoch: read.number(8),
+      transfer: readTransfer(read),
+      issued: read.number(8),
+      dated: read.number(8),
+    },
     signature: read.hex(48),
     signers: readHints(read),
   }));

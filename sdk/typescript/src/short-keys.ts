@@ -79,7 +79,7 @@ export class ShortKeys {
   verify(code: string, hints?: string): Settled {
     const { network } = this;
     const { settled, signature, signers } = parseShortReceipt(code);
-    const { epoch, transfer, issued } = settled;
+    const { epoch, transfer, issued, dated } = settled;
     const isOurs = epoch === network.genesis.epoch && signers.length === this.#seats.length;
     demand(isOurs, "it is from another committee");
     demand(signers.filter(Boolean).length >= network.quorum, "fewer than a quorum of validators signed it");
@@ -95,7 +95,7 @@ export class ShortKeys {
     });
 
     return judge(() => {
-      const statement = network.message(join(u64(epoch), transferBytes(transfer), u64(issued)));
+      const statement = network.message(join(u64(epoch), transferBytes(transfer), u64(issued), u64(dated)));
       const message = bls.shortSignatures.hash(join(utf8ToBytes("lantern/settled"), statement), SIGNING);
       const key = points.reduce((a, b) => a.add(b));
       demand(bls.shortSignatures.verify(sum, message, key), "it was altered, or is from another network");

@@ -26,8 +26,9 @@ test("short receipts and their keys get the verdicts of the vectors", async () =
   assert.throws(() => keys.verify(short.code), { code: "unknown_key" });
 
   await keys.learn(short.keys);
-  const { transfer, issued } = short;
-  assert.deepEqual(keys.verify(` ${short.code}\r\n`), { epoch: network.genesis.epoch, transfer, issued });
+  const { transfer, issued, dated } = short;
+  const { epoch } = network.genesis;
+  assert.deepEqual(keys.verify(` ${short.code}\r\n`), { epoch, transfer, issued, dated });
   assert.equal(keys.hints(transfer.reference), short.till_hints);
   assert.throws(() => keys.verify(short.no_quorum), /fewer than a quorum/);
   assert.throws(() => keys.verify(short.second_key.code), { code: "unknown_key" });

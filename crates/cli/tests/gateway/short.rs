@@ -70,11 +70,14 @@ async fn a_till_that_saved_its_keys_while_a_validator_was_dark_verifies_offline(
     verify(&unasked).fails("lacks a key of validator 0");
 }
 
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
 /// A receipt of Alice's that no validator has seen anything of.
 fn hidden_receipt(net: &Net, sequence: u64) -> Receipt {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let signed = net.sign("alice", sequence, net.address("bob"), 5);
-    let batch = SignedBatch::new(now, vec![signed]).unwrap().batch;
+    let batch = SignedBatch::new(now(), vec![signed]).unwrap().batch;
     let header = batch.header();
     let vote = |id| {
         let path = net.path(&format!("localnet/validators/{id}/validator.toml"));
@@ -88,8 +91,8 @@ fn hidden_receipt(net: &Net, sequence: u64) -> Receipt {
     }
 }
 
-async fn ask_for_share(net: &Net, validator: ValidatorId, receipt: &Receipt) -> Reply {
-    let request = Request::Shorten(receipt.clone().into());
+async fn ask_for_share(net: &Net, validator: ValidatorId, receipt: &Receipt, dated: u64) -> Reply {
+    let request = Request::Shorten(receipt.clone().into(), dated);
     let mut connection = net.folder.dialer(validator, None).connect().await.unwrap();
     let frame = Frame::new(&RequestFrame { id: 0, request });
     connection.writer.write(&[frame]).await.unwrap();
@@ -105,11 +108,20 @@ async fn a_validator_gives_no_share_until_it_has_settled_the_transfer() {
     votes_on(&net, [0], net.sign("shop", 0, net.address("alice"), 1)).await;
 
     let [first, second] = [0, 1].map(|sequence| hidden_receipt(&net, sequence));
-    assert_eq!(ask_for_share(&net, 0, &second).await, Reply::Share(None));
+    assert_eq!(
+        ask_for_share(&net, 0, &second, now()).await,
+        Reply::Share(None)
+    );
     let mut forged = first.clone();
     forged.certificate.votes.pop();
-    let refusal = ask_for_share(&net, 0, &forged).await;
+    let refusal = ask_for_share(&net, 0, &forged, now()).await;
     assert!(matches!(refusal, Reply::Rejected(_)), "{refusal:?}");
+    for dated in [0, u64::MAX] {
+        assert_eq!(
+            ask_for_share(&net, 0, &first, dated).await,
+            Reply::Share(None)
+        );
+    }
 
     // Nobody delivers either receipt.
     for receipt in [first, second] {

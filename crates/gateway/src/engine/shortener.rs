@@ -12,7 +12,7 @@ use super::{
 use lantern_gateway_rules::Client;
 use lantern_net::Frame;
 use lantern_protocol::{
-    Network, Receipt, Verified,
+    Millis, Network, Receipt, Verified,
     wire::{Request, RequestFrame},
 };
 use lantern_short::{Combiner, KeyHints, KeyList, Settled, ShortReceipt};
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use std::{
     io,
     sync::{Arc, mpsc::Sender},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use tokio::{
     sync::watch,
@@ -66,9 +66,9 @@ impl Shortener {
         receipt: Verified<Receipt>,
         wanted: Option<KeyHints>,
     ) -> Option<ShortReceipt> {
-        let settled = Settled::of(&self.network, &receipt);
         let gather = async {
-            let mut answers = self.canvass(client, Some(receipt.into_inner())).await?;
+            let (dated, mut answers) = self.canvass(client, Some(&receipt)).await?;
+            let settled = Settled::of(&self.network, &receipt, dated);
             loop {
                 answers.changed().await.ok()?;
                 if answers.borrow().shares.len() < self.network.quorum() {
@@ -94,7 +94,7 @@ impl Shortener {
 
     /// The keys that it has, once it has asked for those that it lacks.
     pub async fn keys(&self, client: Client) -> Option<KeyList> {
-        let mut answers = timeout(PATIENCE, self.canvass(client, None)).await.ok()??;
+        let (_, mut answers) = timeout(PATIENCE, self.canvass(client, None)).await.ok()??;
         let all_answer = async { while answers.changed().await.is_ok() {} };
         _ = timeout(KEYS_PATIENCE, all_answer).await;
 
@@ -106,16 +106,18 @@ impl Shortener {
         list.await
     }
 
-    /// Asks, in `client`'s turn, for the keys that are lacking, and for shares of `receipt`.
+    /// Asks, in `client`'s turn, for the keys that are lacking, and for shares of `receipt`. Returns their date too.
     async fn canvass(
         &self,
         client: Client,
-        receipt: Option<Receipt>,
-    ) -> Option<watch::Receiver<Heard>> {
+        receipt: Option<&Receipt>,
+    ) -> Option<(Millis, watch::Receiver<Heard>)> {
         let id = rand::random();
-        let request = receipt.map(|receipt| Request::Shorten(receipt.into()));
-        let shorten = request.map(|request| Frame::new(&RequestFrame { id, request }));
-        let bytes = shorten.as_ref().map_or(0, Frame::size);
+        let frame = |dated| {
+            let request = Request::Shorten(receipt?.clone().into(), dated);
+            Some(Frame::new(&RequestFrame { id, request }))
+        };
+        let bytes = frame(0).as_ref().map_or(0, Frame::size);
         let cost = SHORTEST_TURN.max(TURN_PER_BYTE * bytes as u32);
 
         let (turn, length) = self.turns.take_paced(client, cost, LONGEST_TURN).await;
@@ -131,15 +133,17 @@ impl Shortener {
             drop(turn);
         });
 
+        // It is dated after the wait for its turn, or a fence could overtake it.
+        let dated = SystemTime::UNIX_EPOCH.elapsed().ok()?.as_millis() as Millis;
         let (heard, answers) = watch::channel(Heard::default());
         let canvass = Canvass {
             id,
             keys_of,
-            shorten,
+            shorten: frame(dated),
             heard,
         };
         self.inbox.send(Message::Canvass(canvass)).ok()?;
-        Some(answers)
+        Some((dated, answers))
     }
 
     async fn work<T: Send + 'static>(

@@ -31,7 +31,7 @@ impl Request {
             Self::AwaitParts(_) | Self::Unseen(_) => 5,
             Self::Rosters(_) | Self::Ballot(_) | Self::Tenure(_) => 5,
             Self::Coverage | Self::Compact(_) | Self::MayWait(_) => 5,
-            Self::ShortKey | Self::Shorten(_) => 5,
+            Self::ShortKey | Self::Shorten(..) => 5,
             _ => super::VERSIONS.writes,
         }
     }
@@ -98,7 +98,7 @@ impl Request {
             Self::Status
             | Self::Coverage
             | Self::ShortKey
-            | Self::Shorten(_)
+            | Self::Shorten(..)
             | Self::OfferToRelay(_)
             | Self::Relayed(_)
             | Self::Padding(_)

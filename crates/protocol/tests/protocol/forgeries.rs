@@ -221,7 +221,7 @@ const REQUESTS: &[Sample<Request>] = &[
     |_| Request::Coverage,
     |_| Request::ShortKey,
     |_| Request::MayWait(80),
-    |forger| Request::Shorten(forger.receipt().into()),
+    |forger| Request::Shorten(forger.receipt().into(), ISSUED),
     |_| Request::Compact(vec![0]),
     |forger| Request::Certify(forger.certificate()),
     |forger| Request::Deliver(forger.batch_entry()),
@@ -537,7 +537,7 @@ fn signatures_in_request(request: &Request) -> usize {
         // The rules refuse a compact request. They take what it expands to.
         Request::Coverage | Request::Compact(_) => 0,
         Request::ShortKey | Request::MayWait(_) => 0,
-        Request::Shorten(receipt) => receipt.certificate.votes.len(),
+        Request::Shorten(receipt, _) => receipt.certificate.votes.len(),
         Request::Receipt(_)
         | Request::AccountInfo(_)
         | Request::Read(_)

@@ -49,6 +49,7 @@ impl Scene {
             epoch: self.network.committee().epoch(),
             transfer: transfer(ALICE, sequence, 1250),
             issued: ISSUED,
+            dated: ISSUED + 1_500,
         }
     }
 
@@ -116,6 +117,7 @@ pub fn vectors() -> Value {
         "bad_keys": Value::from_iter(bad_keys().into_iter().map(bad_key)),
         "transfer": receipt.settled.transfer,
         "issued": ISSUED,
+        "dated": receipt.settled.dated,
         "shares": Vec::from_iter(scene.shares(0).into_values()),
         "code": receipt.to_code(),
         "no_quorum": lone_share(&scene).to_code(),
@@ -143,7 +145,7 @@ fn thirty_three_false_shares_cost_one_search_and_the_code_fits_in_700_bytes() {
         assert_eq!((gateway.searches(), gateway.liars().len()), (1, 33));
         assert_eq!(
             (encode(&receipt).len(), receipt.to_code().len()),
-            (364, 491)
+            (372, 501)
         );
 
         shares.remove(&1);

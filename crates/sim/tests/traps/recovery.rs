@@ -190,9 +190,8 @@ fn proof_of_an_old_disk_counts_even_if_it_comes_after_joining() {
     assert_ne!(cluster.vote(0, &cluster.batch(&[other])).unwrap().1, []);
 }
 
-/// Bug Z668. A validator gives its share of a short receipt on this answer, so the liar's makes a quorum.
+/// Bug Z668. A validator gives its share of a short receipt on the answer `Settled`. Two of one date, and the liar's, are a quorum.
 #[test]
-#[should_panic(expected = "wallet 2 reaches 50")]
 fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
     use lantern_protocol::wire::Delivery;
 
@@ -200,14 +199,37 @@ fn a_short_receipt_settles_though_its_signers_lose_their_disks_in_turn() {
     let [paid, other] = [SHOP, RIVAL].map(|to| cluster.founding.transfer(ALICE, 0, to, 50));
     cluster.collect(&cluster.batch(&[other]), &[2, 3], &[]);
     let receipt = pocket(&mut cluster, &[paid], &[0, 1]);
-    for signer in [0, 1] {
-        cluster.isolate(signer);
-        let answer = cluster.deliver(signer, receipt.clone());
-        assert_eq!(answer, Ok(Delivery::Settled));
+    let shares = |cluster: &mut Cluster, signer, dated| {
+        let answer = cluster.ask(signer, Request::Shorten(receipt.clone().into(), dated));
+        answer.unwrap() == Reply::Delivered(Delivery::Settled)
+    };
+    let recovers = |cluster: &mut Cluster, signer| {
         cluster.wipe(signer);
         cluster.heal();
         cluster.start(signer);
-        joins(&mut cluster, signer);
+        joins(cluster, signer);
+    };
+
+    // Nobody adds to a share whose transfer was forgotten, even if it has the latest date that it could.
+    let skew = cluster.founding.network.parameters().skew_ms;
+    for signer in [0, 1] {
+        cluster.isolate(signer);
+        let dated = cluster.time(signer).wall + skew;
+        assert!(!shares(&mut cluster, signer, dated + 1_000));
+        assert!(shares(&mut cluster, signer, dated));
+        recovers(&mut cluster, signer);
+        for &peer in ALL {
+            assert!(!shares(&mut cluster, peer, dated), "{peer} adds a share");
+            assert_eq!(cluster.account(peer, SHOP).balance, 0);
+        }
+    }
+
+    // So a quorum must sign before the first of them has recovered, and the transfer then outlives both disks.
+    scatter(&mut cluster);
+    let dated = cluster.time(cluster.client()).wall;
+    assert!(shares(&mut cluster, 0, dated) && shares(&mut cluster, 1, dated));
+    for signer in [0, 1] {
+        recovers(&mut cluster, signer);
     }
     settles(&mut cluster, HONEST, SHOP, 50);
 }
