@@ -83,8 +83,10 @@ export class Gaps {
   readonly #opening: bigint;
   /** If the subscriber has not said what it holds, that is taken as nothing. That can disprove a loss, and cannot prove one. */
   readonly #isStated: boolean;
-  /** A read has proved that the accounts were credited at least this much. */
+  /** A check's first read has proved that the accounts were credited at least this much. */
   #credited = 0n;
+  /** When that read ended. What it counted may still have been on its way. */
+  #readAt = -Infinity;
   /** Each payment once, oldest first. Undefined if there are too many, or the subscriber's are not known. */
   #held?: Map<string, Transfer>;
   /** The last cursor before each gap that is being checked. All but the first came after its read began, and share the next. */
@@ -136,6 +138,8 @@ export class Gaps {
       const prove = (inner: AbortSignal) =>
         this.#accounts.size > 1 ? this.#proveMany(inner) : this.#prove(inner);
       const isProved = await within(PATIENCE_MS, signal, prove).catch(() => false);
+      if (!isProved && this.#missing() > 0n)
+        await sleep(Math.max(this.#readAt + PATIENCE_MS - performance.now(), 0), signal);
       const missing = isProved ? 0n : this.#missing();
       if (!signal.aborted) yield { isGap: !isProved, missing, release: () => void this.#open.shift() };
     }
@@ -155,7 +159,7 @@ export class Gaps {
   async #proveMany(signal: AbortSignal): Promise<boolean> {
     const accounts = [...this.#accounts];
     const least = new Map<Address, bigint>();
-    for (; this.#held && !signal.aborted; await sleep(5 * POLL_MS, signal)) {
+    for (let reads = 0; this.#held && !signal.aborted; await sleep(5 * POLL_MS, signal)) {
       const before = new Map<Address, bigint>();
       for (const { recipient, amount } of this.#held.values())
         before.set(recipient, (before.get(recipient) ?? 0n) + BigInt(amount));
@@ -165,7 +169,10 @@ export class Gaps {
         return verifyManyRead(this.#network, query, proof);
       };
       const readings = await this.#gateways.first(PATIENCE_MS, read, signal);
-      this.#credited = readings.reduce((sum, { credited }) => sum + credited, 0n);
+      if (reads++ === 0) {
+        this.#credited = readings.reduce((sum, { credited }) => sum + credited, 0n);
+        this.#readAt = performance.now();
+      }
       for (const [at, account] of accounts.entries()) {
         const { credited, undecided } = readings[at]!;
         const beyond = credited - (before.get(account) ?? 0n);
@@ -193,6 +200,7 @@ export class Gaps {
     const witnesses = await this.#gateways.first(PATIENCE_MS, read, signal);
     const credits = witnesses.map(({ credited }) => credited).sort((a, b) => Number(a - b));
     this.#credited = credits[credits.length >> 1]!;
+    this.#readAt = performance.now();
 
     // An undecided read may have left out even a payment that was held before it began.
     const sure = witnesses.some(({ undecided }) => undecided) ? [] : before;

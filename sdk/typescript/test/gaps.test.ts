@@ -1,11 +1,20 @@
 // A gateway's gap reaches the subscriber only if a quorum read cannot disprove it.
 
 import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
 import { describe, test, type TestContext } from "node:test";
+import { join, u32 } from "../src/bytes.ts";
+import { hash } from "../src/crypto.ts";
+import { Gaps } from "../src/gaps.ts";
+import { Gateways } from "../src/gateways.ts";
 import { Client, signTransfer, type FeedOptions } from "../src/index.ts";
+import { readLeaf } from "../src/read.ts";
+import type { ManyQuery } from "../src/read-many.ts";
+import { sleep } from "../src/time.ts";
 import { gateway, Ledger } from "./support/fake.ts";
+import { serve } from "./support/harness.ts";
 import { order } from "./support/orders.ts";
-import { alice, carol, network } from "./support/vectors.ts";
+import { alice, carol, key, network } from "./support/vectors.ts";
 
 interface Scene {
   /** The payment, counted from 1, that the feed leaves out. */
@@ -67,4 +76,58 @@ describe("a gateway's gap", { concurrency: true }, () => {
   };
   for (const [name, [scene, expected]] of Object.entries(scenes))
     test(name, async (t) => assert.equal(await isToldOfGap(t, scene), expected));
+});
+
+describe("a payment on its way is not called missing (Z800)", { concurrency: true }, () => {
+  /** `read` says how many units Carol has been paid, and can `show` her a payment of one. */
+  async function missing(t: TestContext, read: (show: (sequence: number) => void) => Promise<number>) {
+    const show = (sequence: number) =>
+      gaps.add([
+        signTransfer(network, alice, { ...order(1), amount: "1", sender: alice.address, sequence }).transfer,
+      ]);
+    const url = await serve(t, async (request, response) => {
+      if (request.url !== "/v1/reads/many") return response.end("{}");
+      const { nonce, accounts } = (await json(request)) as ManyQuery;
+      const paid = await read(show);
+      const counters = [paid, 0].map((it) => ({
+        next: 0,
+        credited: `${it}`,
+        debited: "0",
+        undecided: paid === 0,
+      }));
+      const leaves = accounts.map((account, at) => hash("leaf", readLeaf({ nonce, account }, counters[at]!)));
+      const readout = network.message(join(u32(2), hash("node", ...leaves)));
+      const witnesses = Array.from({ length: network.quorum }, (_, signer) => {
+        return {
+          signer,
+          changes: [],
+          edges: null,
+          signature: key(signer + 1).sign("lantern/readout", readout),
+        };
+      });
+      return response.end(JSON.stringify({ leaf: 0, leaves: 2, counters, witnesses }));
+    });
+    const accounts = new Set([carol.address, alice.address]);
+    const gaps: Gaps = new Gaps(network, new Gateways([url]), accounts, { opening: 0n });
+    gaps.check("oldest");
+    return (await gaps.verdicts(t.signal).next()).value.missing;
+  }
+
+  test("if a busy list's feed is one payment behind", async (t) => {
+    let paid = 0;
+    const lack = await missing(t, async (show) => {
+      if (paid > 1) show(paid - 2);
+      return paid++;
+    });
+    assert.equal(lack, 0n);
+  });
+
+  test("if the read was slow", async (t) => {
+    const lack = await missing(t, async (show) => {
+      await sleep(4500);
+      setTimeout(show, 700, 0);
+      return 1;
+    });
+    assert.equal(lack, 0n);
+  });
 });

@@ -13,7 +13,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// How long a gap is held back. Validators can delay a payment in a feed by about three seconds.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -34,11 +34,17 @@ struct Held {
     slots: HashSet<Slot>,
     /// What those come to, for each account.
     sums: HashMap<Address, u128>,
-    /// A read has proved that the accounts were credited at least this much.
+    /// A check's first read has proved that the accounts were credited at least this much.
     credited: u128,
+    /// Until then, what that read counted may still be on its way.
+    due: Option<Instant>,
 }
 
 impl Held {
+    fn on_first_read(&mut self, credited: u128) {
+        (self.credited, self.due) = (credited, Some(Instant::now() + PATIENCE));
+    }
+
     /// What it is proved to lack.
     fn missing(&self) -> u128 {
         let sum = |opening| opening + self.sums.values().sum::<u128>();
@@ -108,11 +114,18 @@ impl Gaps {
             return true;
         }
         let proof = match accounts {
-            &[account] => prove(client.clone(), account, held).boxed(),
-            _ => prove_many(client.clone(), accounts.into(), held).boxed(),
+            &[account] => prove(client.clone(), account, held.clone()).boxed(),
+            _ => prove_many(client.clone(), accounts.into(), held.clone()).boxed(),
         };
         let proof = timeout(PATIENCE, proof);
-        let outcome = proof.map(|proved| proved == Ok(true)).boxed();
+        let outcome = Box::pin(async move {
+            let is_proved = proof.await == Ok(true);
+            let due = lock(&held).due;
+            if let Some(due) = due.filter(|_| !is_proved && lock(&held).missing() > 0) {
+                sleep_until(due).await;
+            }
+            is_proved
+        });
         self.proof = Some(Proof { outcome, cursor });
         true
     }
@@ -141,7 +154,7 @@ async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool
     let Ok(mut reckoning) = client.reckon(account).await else {
         return false;
     };
-    lock(&held).credited = reckoning.balance.counters.credited;
+    lock(&held).on_first_read(reckoning.balance.counters.credited);
     let is_flagged = reckoning.balance.counters.undecided;
     let mut asked = if is_flagged { 0 } else { before };
     let sure = {
@@ -169,12 +182,15 @@ async fn prove(client: Client, account: Address, held: Arc<Mutex<Held>>) -> bool
 async fn prove_many(client: Client, accounts: Vec<Address>, held: Arc<Mutex<Held>>) -> bool {
     let mut beyond = vec![u128::MAX; accounts.len()];
     let opening = lock(&held).opening.unwrap_or(0);
+    let mut is_first = true;
     loop {
         let before = lock(&held).sums.clone();
         let Ok(balances) = client.read_many(&accounts).await else {
             return false;
         };
-        lock(&held).credited = balances.iter().map(|it| it.counters.credited).sum();
+        if std::mem::take(&mut is_first) {
+            lock(&held).on_first_read(balances.iter().map(|it| it.counters.credited).sum());
+        }
         for ((account, balance), least) in accounts.iter().zip(balances).zip(&mut beyond) {
             if !balance.counters.undecided {
                 let sum = before.get(account).copied().unwrap_or(0);

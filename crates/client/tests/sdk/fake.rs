@@ -236,7 +236,7 @@ impl Fake {
         0..if self.manner == Manner::Forges { 2 } else { 3 }
     }
 
-    fn bundle(&self, mut transfer: Transfer) -> Bundle {
+    pub fn bundle(&self, mut transfer: Transfer) -> Bundle {
         if self.manner == Manner::Replays {
             transfer.sender = key(0xdd).address();
             transfer.recipient = key(0xdd).address();

@@ -4,6 +4,7 @@ mod cancelling;
 mod client;
 mod copies;
 mod fake;
+mod gaps;
 mod invoices;
 mod keys;
 mod left_behind;

@@ -1,0 +1,115 @@
+//! A payment that is on its way is not called missing (Z800).
+
+use crate::fake::{Fake, key};
+use axum::{Json, Router, body::Body, routing::post};
+use futures_util::{StreamExt as _, stream};
+use lantern_client::Client;
+use lantern_protocol::{api::PaymentEvent, *};
+use std::{convert::Infallible, time::Duration};
+use tokio::{sync::watch, time::sleep};
+
+/// What a subscriber is said to lack after a gap. `read` gives its first account's counters. It can raise the number of
+/// payments, of one unit each, that the feed has shown.
+async fn missing<F: Future<Output = Counters> + Send>(
+    read: impl Fn(watch::Sender<u64>) -> F + Clone + Send + Sync + 'static,
+) -> u128 {
+    let fake = Fake::new();
+    let (network, accounts) = (fake.network.clone(), [8, 9].map(|it| key(it).address()));
+    let (shown, changes) = watch::channel(0);
+
+    let signers = network.clone();
+    let answer = move |Json(query): Json<ManyQuery>| async move {
+        let paid = read(shown).await;
+        let of = |it: &Address| [Counters::default(), paid][usize::from(*it == accounts[0])];
+        let counters = Vec::from_iter(query.accounts.iter().map(of));
+        let queries = query.queries();
+        let root = Read { queries }.tree(&counters).root();
+        let witness = |id: u8| {
+            let signed = Signed::new(
+                &signers,
+                id.into(),
+                &key(id),
+                ReadResult { leaves: 2, root },
+            );
+            (id.into(), counters.clone(), Vec::new(), signed.signature)
+        };
+        Json(ManyProof::new(0, 2, (0..3).map(witness)))
+    };
+
+    let event = move |count: u64| {
+        let payment = |sequence| Transfer {
+            sender: fake.sender,
+            sequence,
+            recipient: accounts[0],
+            amount: 1,
+            reference: Reference::default(),
+        };
+        let event = PaymentEvent {
+            bundles: (0..count).map(|it| fake.bundle(payment(it))).collect(),
+            cursor: "Honest".into(),
+            gap: count == 0,
+            missing: 0,
+        };
+        let json = serde_json::to_string(&event).unwrap();
+        Ok::<_, Infallible>(format!("data: {json}\n\n"))
+    };
+    let feed = move || async move {
+        let later = stream::unfold(changes, |mut changes| async move {
+            changes.changed().await.ok()?;
+            let count = *changes.borrow();
+            Some((count, changes))
+        });
+        Body::from_stream(stream::iter([0]).chain(later).map(event))
+    };
+
+    let router = Router::new()
+        .route("/v1/reads/many", post(answer))
+        .route("/v1/payments", post(feed));
+    let listener = tokio::net::TcpListener::bind("127.43.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let client = Client::new(network, &[url]).unwrap();
+    let payments = client.payments_to_many(&accounts, None).unwrap();
+    let mut payments = payments.holding(0, []);
+    loop {
+        let paid = payments.try_next().await.unwrap();
+        if paid.gap {
+            return paid.missing;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_busy_list_whose_feed_is_one_payment_behind_misses_nothing() {
+    let reads = watch::Sender::new(0u64);
+    let read = move |shown: watch::Sender<u64>| {
+        let paid = *reads.borrow();
+        reads.send_replace(paid + 1);
+        if paid > 1 {
+            shown.send_replace(paid - 1);
+        }
+        std::future::ready(Counters {
+            credited: paid.into(),
+            undecided: paid == 0,
+            ..Counters::default()
+        })
+    };
+    assert_eq!(missing(read).await, 0);
+}
+
+#[tokio::test]
+async fn a_slow_read_leaves_the_feed_its_time() {
+    let read = |shown: watch::Sender<u64>| async move {
+        sleep(Duration::from_millis(4_500)).await;
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(700)).await;
+            shown.send_replace(1);
+        });
+        Counters {
+            credited: 1,
+            ..Counters::default()
+        }
+    };
+    assert_eq!(missing(read).await, 0);
+}
