@@ -197,6 +197,7 @@ These are in order of time.
 | [Attacking spells, merges and dated ids](incidents/attacking-spells-merges-and-dates.md) | The validators' rules held. Wallets and the treasury had three ways to pay twice. | Partly holds |
 | [Attacking holders and tills](incidents/attacking-holders-and-tills.md) | Two ways to a key's shares, a till that dropped its receipt, and six lesser holes. | Partly holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |
+| [Attacking the locks' table, lent shards and leave to wait](incidents/attacking-locks-loans-and-leave-to-wait.md) | No way to lose money was found. One false report of a loss, and two ways to slow votes. | Partly holds |
 
 ## Runs
 

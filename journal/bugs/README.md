@@ -359,3 +359,6 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Open |
 | [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Open |
 | [Z740](Z740-buried-by-hand-overs.md) |  | After an outage, validators buried each other in hand-overs | Fixed |
+| [Z800](Z800-a-payment-on-its-way-was-missing.md) |  | SDKs called a payment missing while it was on its way | Fixed |
+| [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |
+| [Z802](Z802-liars-take-the-slowest-places.md) |  | Liars can take the slowest validators' leave to wait | Open |
