@@ -8,7 +8,8 @@ use lantern_net::Frame;
 use lantern_protocol::{
     Address, SecretKey, SignedBatch, Transfer,
     api::PaymentEvent,
-    wire::{Request, RequestFrame},
+    decode,
+    wire::{ReplyFrame, Request, RequestFrame},
 };
 use serde_json::json;
 use std::{
@@ -489,6 +490,8 @@ fn a_delivery_is_not_left_to_one_gateways_word() {
 
 /// Has each half of the validators lock a different run from `key`, which pays `victim` sixteen times.
 async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
+    // One that was still starting would refuse its run, and could then complete the other half's.
+    eventually("all vote", || net.run("status").ok()["spare"] == 1);
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
     let mut connections = Vec::new();
     for validator in net.network().validators() {
@@ -511,7 +514,8 @@ async fn freeze(net: &Net, key: &SecretKey, victim: Address) {
         connection.writer.write(&[frame]).await.unwrap();
     }
     for connection in &mut connections {
-        connection.reader.next().await.unwrap();
+        let answer: ReplyFrame = decode(&connection.reader.next().await.unwrap()).unwrap();
+        println!("a rival run got {:?}", answer.reply);
     }
 }
 
