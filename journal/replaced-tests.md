@@ -1443,6 +1443,12 @@ A model that wrote none of these commits read what their diffs changed in tests.
 | `86a1be91`, `70024d4b`, `61766f35`, `049f149f`, `6994aacd`, `dead8bd8` | No line of an existing test was removed or altered. |
 | `ae602a63`: tests load and list accounts by new calls, and `a_copy_walks_the_shards…` became `a_loan_walks…` | Mechanical. The renamed one gained an assertion. |
 | The lab's `solo` sends `MayWait` and vouches, and since `947a6afc` no busy sender holds up its others | Not a fault test, but another workload, so its figures do not compare with older ones. This row is from its author's note. |
+| `dec4c492`: Z668's test asks for dated shares, and is no longer expected to fail | Right, and as strict. The old one took a delivery's answer for a share, which it no longer is. The same losses must now give no second share of one date, and a true quorum must still settle. That last part heals the links before the second loss, so it is an easy case. |
+| `dec4c492`: the test of unsettled shares sends a date, and refuses two wild ones. A short receipt takes 372 bytes | Stricter, and as exact. |
+| `dec4c492`: the outside check's till reads `dated` | Right. It follows the protocol's page, the signature covers the field, and no till is promised anything of its value. |
+| `90c992f6`: `freeze`, in `hostile_gateways.rs`, first waits until every validator votes | As strict: it waits for the test's own premise, and no assertion changed. This model did not see the failure behind it. Each answer is printed, where it could be asserted. |
+| `90c992f6`: the schema's test leaves out `payments_to_many` | Not a fault test. Fair, since that answer never ends, but the route now gets no generated input. |
+| `1c06b135`, `f1e21bc6`: helpers are shared with new tests | Mechanical. |
 
 Nobody else has checked this model's own changes. With `29a92501`, the act `thaw` [asks again](runs/checking-tills-and-backends.md#the-seeds-that-had-failed) when an honest validator gives no vote.
 With `3d358949`, every run of the outside check gained a till and a backend, and each timetable the act `reload`. No limit changed, and a seed gives the older acts the same faults.

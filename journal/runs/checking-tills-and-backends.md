@@ -5,9 +5,9 @@
 A model that wrote none of the product added D137 to D157 to [the promises](../../docs/promises.md), gave [the outside check](../../check/README.md#a-till-a-backend-and-reloads) nine more checks, and ran it.
 D158 to D167 are older promises that had no id. It read the Rust only to trace a failure and to [judge tests](../replaced-tests.md#the-speed-work-and-feeds-for-many-accounts).
 
-**All four runs of `91427587` passed.** Of four whole timetables on `ca4a74db`, one failed, by leaving three checks untested. No run spent money twice, or lost a payment.
+**All four runs of `91427587` passed, and so did two with [dated shares](../bugs/Z668-shares-outlive-their-disks.md).** Of four whole timetables on `ca4a74db`, one failed, by leaving three checks untested. No run spent money twice, or lost a payment.
 
-Every run is here. Up to four ran at once, on a 32-core machine whose load average was 65 to 230. The check counted no stall in any numbered run. All but the first are release builds.
+Every run is here. Up to four ran at once, on a 32-core machine whose load average was 50 to 230. The check counted no stall in any numbered run. Runs 1, 12 and 13 are of debug builds.
 They excused `P8/undecided` ([J21](../bugs/J21-split-vote-read.md)) and `P3/signed-twice-after-loss` ([J22](../bugs/J22-second-signature.md)), which "Excused" counts.
 
 | Run | Build | Flags | Seconds | Certified | Excused | Result |
@@ -23,6 +23,8 @@ They excused `P8/undecided` ([J21](../bugs/J21-split-vote-read.md)) and `P3/sign
 | 9 | `91427587` | `-seed 512 -anchor` | 326 | 72,957 | 312 and 7 | Passed |
 | 10 | `91427587` | `-seed 513 -faulty worst` | 294 | 133,825 | 394 and 0 | Passed |
 | 11 | `91427587` | `-seed 514 -faulty worst -acts surge,reload` | 39 | 67,604 | 36 and 0 | Passed |
+| 12 | The code of `dec4c492` | `-seed 515` | 337 | 128,430 | 404 and 8 | Passed, with all 127 checks tested |
+| 13 | The same | `-seed 516 -faulty worst` | 290 | 144,822 | 393 and 0 | Passed |
 
 `scripts/test-promises` also ran after each of three changes to the check, and passed. In runs 8 to 11, the slowest lone payment took 16.3 s with a quorum, the slowest short receipt 15.4 s, and the slowest read of many 16.6 s.
 
@@ -52,3 +54,4 @@ None has met a bug planted in the product.
 - Of what a reload reads, only a gateway's tokens are changed.
 - Only one subscriber is judged for false gaps. In run 8 the feed of many accounts was told of two gaps, and a gap excuses any earlier miss.
 - `91427587` had three whole timetables, and none with `dark` or `fickle` throughout. No link loses packets.
+- The liars in runs 12 and 13 were built from `91427587`, so they gave no dated share. No run has `1c06b135`, which changes how the SDKs judge a gap.
