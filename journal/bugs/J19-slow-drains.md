@@ -30,6 +30,8 @@ Part of the rest was [Z740](Z740-buried-by-hand-overs.md). With that mended, `pa
 
 With `f` validators dark, every batch needs every other link, so it waits for whichever has lost a packet. [Another transport](../decisions/links-that-lose-packets.md) missed the target at 1% too. The surge was not traced.
 
+[The latest full-size runs](../runs/a-machine-for-each-validator.md) had no outage, so they say nothing of drains. A lasting overload can do worse than any of these: see [Z700](Z700-overload-halves-goodput.md).
+
 ## The fix
 
 Lost packets are mended by [coded datagrams](../decisions/coded-datagrams.md), in `9be55c77`. For the rest of the drain there is none, and the limits stay as they are.

@@ -327,7 +327,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Open |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
-| [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Fixed |
+| [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Fixed on one machine; not shown at full size |
 | [Z460](Z460-a-hidden-roster.md) |  | A device that is shown no roster repeats a payment | Fixed |
 | [Z461](Z461-bonds-put-by.md) |  | Bonds that liars put by can block rosters for ever | Fixed |
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
@@ -362,3 +362,6 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z800](Z800-a-payment-on-its-way-was-missing.md) |  | SDKs called a payment missing while it was on its way | Fixed |
 | [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |
 | [Z802](Z802-liars-take-the-slowest-places.md) |  | Liars can take the slowest validators' leave to wait | Open |
+| [Z700](Z700-overload-halves-goodput.md) |  | Overload more than halves goodput | Open |
+| [Z701](Z701-unconfirmed-after-overload.md) |  | After an overload, some honest payments were never confirmed | Open |
+| [Z702](Z702-slow-reads-under-attack.md) |  | Under attack at full size, reads take over 20 s | Open |

@@ -1,6 +1,6 @@
 # Z590: A starved validator sets the network's rate
 
-> 2027-01-08, `55e50b09`. **Fixed.** It has not been run again at full size.
+> 2027-01-08, `55e50b09`. **Fixed on one machine.** That is not shown at full size.
 
 ## How it showed
 
@@ -18,3 +18,8 @@ So they shrank their windows until it could check nearly everything itself.
 
 Gateways now tell their slowest validators that they [may wait for every vouch](../decisions/vouching-by-plan.md). `the_slowest_validator_may_wait_for_every_vouch`, in [`vouching.rs`](../../crates/gateway-rules/tests/gateway/vouching.rs), checks that.
 One that cannot keep up even with vouches still sets the rate.
+
+## At full size
+
+In [nine later runs](../runs/a-machine-for-each-validator.md), each honest validator had a machine, and none was starved as badly. One lost 26% of its time, and the network carried 150,000 a second with a p99 of 402 ms.
+**At 400,000 the slowest validator still set the tail, and used vouches for under a fifth of the batches that it voted on.** We did not find why.
