@@ -179,6 +179,7 @@ pub fn entries() -> Vec<Entry> {
 
 fn checkpoint() -> Checkpoint {
     let claim = StateClaim {
+        committee: 0,
         time: 7,
         state: GENESIS_STATE.0,
     };
@@ -317,6 +318,8 @@ pub fn requests() -> Vec<Request> {
         )),
         Request::Endorse(signed(3, checkpoint().claim)),
         Request::Rosters(roster().rank()),
+        Request::Opened(vec![roster()]),
+        Request::Ready(Readiness::new(&NETWORK, key(1), 7)),
         Request::Ballot(signed(3, roster().roster.ballot(7, Step::Commit))),
         Request::Tenure(tenure()),
     ];
@@ -542,6 +545,7 @@ fn roster() -> ProvedRoster {
 
 fn roster_replies() -> [Reply; 3] {
     let page = RosterPage {
+        newcomers: Vec::new(),
         rosters: vec![roster()],
         rank: Rank::open(2),
         approved: Some(Digest([3; 32])),

@@ -156,7 +156,7 @@ fn requests_keep_their_bytes() {
         AwaitBarriers = "Meet" Undecided Payments Export Status Checkpoint Blob OfferToRelay = "Relay"
         Relayed = "Letter" Follow Fetch Report Finish Propose Endorse Padding Vouch Proofs Notices
         WantCheckpoint WantSealed OfferSeal SignedSeal
-        ReportInDoubt LaneRead Lanes Blocked Rosters Ballot Tenure);
+        ReportInDoubt LaneRead Lanes Blocked Rosters Ballot Tenure Opened Ready);
     pin_kinds(
         WIRE,
         "requests",

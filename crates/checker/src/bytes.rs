@@ -159,6 +159,11 @@ impl Header {
         u32::from_le_bytes(prefix(&self.0[8..]))
     }
 
+    pub fn committee(&self) -> u16 {
+        let named = self.0[44..].strip_prefix(b"committee/");
+        named.map_or(0, |rest| u16::from_le_bytes(prefix(rest)))
+    }
+
     pub fn root(&self) -> Hash {
         prefix(&self.0[12..])
     }

@@ -114,6 +114,7 @@ impl Checker {
                     .collect();
                 self.healed = None;
             }
+            Event::Committee(number, id, keys) => self.committee.succeed(*number, *id, keys),
             Event::Healed => self.healed = self.healed.or(Some(at)),
         }
 

@@ -5,15 +5,15 @@ use crate::{
     bytes::{Hash, Header, Reader, Vote, hash, parse},
 };
 use ed25519_consensus::{Signature, VerificationKey, batch};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 /// How many good signatures are remembered. The receipts of one batch arrive close together.
 const REMEMBERED: usize = 1 << 17;
 
 pub struct Committee {
-    network: Hash,
     epoch: u64,
-    keys: Vec<VerificationKey>,
+    /// For each change of keys, by its number: the id that is signed, and the keys. The genesis is the first.
+    holders: BTreeMap<u16, (Hash, Vec<VerificationKey>)>,
     pub supply: u64,
     pub reserve: u64,
     good: HashSet<Hash>,
@@ -21,6 +21,7 @@ pub struct Committee {
 
 /// That `signer` signed `message`.
 pub struct Claim {
+    committee: u16,
     signer: ValidatorId,
     message: Vec<u8>,
     signature: [u8; 64],
@@ -50,36 +51,51 @@ impl Committee {
             // The rest is the asset's name.
             while reader.take(1).is_some() {}
             Some(Self {
-                network: hash(&[&[4], genesis]),
                 epoch,
-                keys,
+                holders: [(0, (hash(&[&[4], genesis]), keys))].into(),
                 supply,
                 reserve,
                 good: HashSet::new(),
             })
         })
-        .filter(|committee| !committee.keys.is_empty())
+        .filter(|committee| committee.size() > 0)
+    }
+
+    pub fn succeed(&mut self, number: u16, id: Hash, keys: &[[u8; 32]]) {
+        let keys = keys.iter().map_while(|&key| key.try_into().ok());
+        self.holders.insert(number, (id, keys.collect()));
+    }
+
+    pub fn newest_first(&self) -> Vec<u16> {
+        self.holders.keys().rev().copied().collect()
+    }
+
+    fn size(&self) -> usize {
+        self.holders[&0].1.len()
     }
 
     pub fn quorum(&self) -> usize {
-        self.keys.len() - (self.keys.len() - 1) / 3
+        self.size() - (self.size() - 1) / 3
     }
 
     pub fn claim(
         &self,
+        committee: u16,
         signer: ValidatorId,
         domain: &str,
         statement: &[&[u8]],
         signature: [u8; 64],
     ) -> Claim {
+        let id = self.holders.get(&committee).map_or([0; 32], |it| it.0);
         let message = [
             &[domain.len() as u8],
             domain.as_bytes(),
-            &self.network,
+            &id,
             &statement.concat(),
         ]
         .concat();
         Claim {
+            committee,
             signer,
             message,
             signature,
@@ -96,7 +112,13 @@ impl Committee {
                 &count,
                 vote.shortfalls,
             ];
-            self.claim(vote.voter, "lantern/vote", &ballot, vote.signature)
+            self.claim(
+                header.committee(),
+                vote.voter,
+                "lantern/vote",
+                &ballot,
+                vote.signature,
+            )
         };
         let claims: Vec<_> = votes.iter().map(claim).collect();
         let verdicts = self.verify(&claims);
@@ -119,7 +141,16 @@ impl Committee {
             .zip(&ids)
             .filter(|(_, id)| !self.good.contains(*id));
         let new: Vec<_> = new
-            .filter_map(|(claim, id)| Some((claim, id, self.keys.get(usize::from(claim.signer))?)))
+            .filter_map(|(claim, id)| {
+                Some((
+                    claim,
+                    id,
+                    self.holders
+                        .get(&claim.committee)?
+                        .1
+                        .get(usize::from(claim.signer))?,
+                ))
+            })
             .collect();
         let all_hold = new.len() > 1 && {
             let mut together = batch::Verifier::new();

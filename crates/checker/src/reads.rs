@@ -146,18 +146,25 @@ pub fn witnesses(committee: &mut Committee, query: &Query, proof: &[u8]) -> Opti
             reader.list(|reader| Witness::read(reader, query))?,
         ))
     })?;
-    let claim = |witness: &Witness| {
+    let claim = |committee: &Committee, number, witness: &Witness| {
         let root = climb(witness.leaf, index.into(), leaves.into(), &witness.path)?;
         Some(committee.claim(
+            number,
             witness.signer,
             "lantern/readout",
             &[&leaves.to_le_bytes(), &root],
             witness.signature,
         ))
     };
-    let claims: Vec<_> = witnesses.iter().map(claim).collect::<Option<_>>()?;
-    (claims.len() >= committee.quorum() && !committee.verify(&claims).contains(&false))
-        .then_some(witnesses)
+    // The reader may not have known of the newest keys. Its read must be fresh all the same.
+    for number in committee.newest_first() {
+        let claims = witnesses.iter().map(|it| claim(committee, number, it));
+        let claims: Vec<_> = claims.collect::<Option<_>>()?;
+        if claims.len() >= committee.quorum() && !committee.verify(&claims).contains(&false) {
+            return Some(witnesses);
+        }
+    }
+    None
 }
 
 fn median(witnesses: &[Witness]) -> Counters {

@@ -118,6 +118,8 @@ pub enum Event {
     Outage,
     /// From here on they can again.
     Healed,
+    /// A roster has changed keys: its number, its id, and then every seat's key.
+    Committee(u16, [u8; 32], Vec<Address>),
 }
 
 impl Event {

@@ -3,10 +3,9 @@
 use crate::{
     options::ClientOptions,
     output::{Incomplete, Output},
-    verify,
 };
 use anyhow::{Result, ensure};
-use lantern_protocol::{api::Delivered, wire::Delivery};
+use lantern_protocol::{Receipt, api::Delivered, wire::Delivery};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -19,8 +18,11 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let client = args.client.connect()?;
+    let receipt: Receipt = crate::options::read_json(&args.receipt, "a receipt")?;
+    // This fetches the rosters that the check may need.
+    _ = client.verify(receipt.clone()).await;
     let state = client
-        .deliver(&verify::read(client.network(), &args.receipt)?)
+        .deliver(&crate::verify::check(client.network(), receipt)?)
         .await?;
     let prose = match state {
         Delivery::Settled => "Delivered and settled: a quorum read counts it.",

@@ -1,5 +1,6 @@
-//! `lantern roster`: how operators switch on a new version of the rules together, and move their validators.
+//! `lantern roster`: how operators switch on a new version of the rules together, move validators and replace keys.
 
+mod seat;
 mod status;
 mod survey;
 
@@ -10,7 +11,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, bail, ensure};
 use lantern_net::{KeyFile, NetworkFolder};
-use lantern_protocol::{Descriptor, Network, Protocol, Roster, Rosters, Verify as _};
+use lantern_protocol::{Descriptor, Invalid, Network, Protocol, Roster, Rosters, Verify as _};
 use serde_json::json;
 use std::{
     fmt::Write as _,
@@ -23,17 +24,8 @@ const MAX_FILE: u64 = 1 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
-    /// Sign your validator's new address, for the next draft
-    Describe {
-        #[command(flatten)]
-        validator: validator::Args,
-        /// Where others will reach it
-        #[arg(long, value_name = "HOST:PORT")]
-        endpoint: String,
-        /// The file to write
-        #[arg(long, default_value = "seat.json", value_name = "FILE")]
-        out: PathBuf,
-    },
+    /// Sign your validator's new address, or a new key's claim to a seat, for the next draft
+    Describe(seat::DescribeArgs),
     /// Write a draft of the next roster, and print its id
     Draft(DraftArgs),
     /// Have your validator back a draft, in place of any other
@@ -49,6 +41,8 @@ pub enum Args {
     Status(status::Args),
     /// Save the open rosters in the network folder, and their addresses in its peers.toml
     Fetch(FolderOptions),
+    /// Delete the key of your stopped validator, once it has lost its seat and all newcomers vote
+    Retire(validator::Args),
 }
 
 #[derive(clap::Args)]
@@ -58,6 +52,9 @@ pub struct DraftArgs {
     /// Raise the version of the rules. Version 1 lets frozen accounts thaw
     #[arg(long, value_name = "VERSION")]
     protocol: Option<u32>,
+    /// Allow the first change of keys, after which programs that know nothing of rosters stop working
+    #[arg(long)]
+    end_old_clients: bool,
     /// Write the draft that validators are bound to, and not a new one
     #[arg(long, conflicts_with_all = ["descriptors", "protocol"])]
     bound: bool,
@@ -70,39 +67,14 @@ pub struct DraftArgs {
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     match args {
-        Args::Describe {
-            validator,
-            endpoint,
-            out,
-        } => describe(&validator, &endpoint, &out, output).await,
+        Args::Describe(args) => seat::describe(args, output).await,
+        Args::Retire(validator) => seat::retire(&validator, output).await,
         Args::Draft(args) => draft(args, output).await,
         Args::Approve { file, validator } => approve(&file, &validator, output).await,
         Args::Revoke(validator) => revoke(&validator, output),
         Args::Status(args) => status::run(args, output).await,
         Args::Fetch(folder) => fetch(&folder, output).await,
     }
-}
-
-async fn describe(args: &validator::Args, endpoint: &str, file: &Path, out: Output) -> Result<()> {
-    ensure!(
-        Descriptor::is_endpoint(endpoint),
-        "--endpoint must be of the form host:port"
-    );
-    let config = args.load()?;
-    let folder = NetworkFolder::load(&config.network)?;
-    let key = KeyFile::load_for(&config.key, &folder.network)?;
-    let rosters = Survey::take(&folder).await?.rosters;
-
-    let descriptor = Descriptor::new(&folder.network, &key, rosters.id(), endpoint)?;
-    write_json(file, &descriptor)?;
-    let prose = format!(
-        "Wrote {}, which moves {} to {endpoint}. It is good only for the draft that follows roster {}.",
-        file.display(),
-        descriptor.member.name,
-        rosters.number()
-    );
-    out.print(&descriptor, prose);
-    Ok(())
 }
 
 async fn draft(args: DraftArgs, out: Output) -> Result<()> {
@@ -114,6 +86,11 @@ async fn draft(args: DraftArgs, out: Output) -> Result<()> {
         (false, _) => compose(&args, &folder.network, &rosters)?,
     };
     check(&draft, &folder.network, &rosters)?;
+    ensure!(
+        args.end_old_clients || args.bound || !ends_old_clients(&draft, &rosters),
+        "this is the first change of keys, and wallets, shops and verifiers that know nothing of rosters will stop working; \
+         have those upgraded, and then give --end-old-clients"
+    );
     write_json(&args.out, &draft)?;
 
     let prose = format!(
@@ -170,9 +147,20 @@ fn check(draft: &Roster, network: &Network, rosters: &Rosters) -> Result<()> {
         "this draft does not follow roster {open} of this network, which is open; see `lantern roster status`"
     );
     ensure!(
-        rosters.admits(draft),
+        draft.protocol >= protocol,
         "the network runs version {protocol} of the rules, and that never falls"
     );
+    match rosters.succession(draft) {
+        Err(Invalid::Size) => bail!(
+            "one roster changes at most {} of the keys",
+            network.faults()
+        ),
+        Err(Invalid::Version) => {
+            bail!("keys change only from version 1 of the rules on; add --protocol 1")
+        }
+        Err(Invalid::Order) => bail!("a key holds one seat, once, and under one name"),
+        verdict => _ = verdict.context("the draft is invalid")?,
+    }
     ensure!(
         draft.protocol <= Protocol::NEWEST,
         "this build knows the rules only up to version {}; upgrade first",
@@ -188,6 +176,11 @@ fn check(draft: &Roster, network: &Network, rosters: &Rosters) -> Result<()> {
     Ok(())
 }
 
+fn ends_old_clients(draft: &Roster, rosters: &Rosters) -> bool {
+    let committee = rosters.committee();
+    committee.number() == 0 && draft.newcomers(committee).next().is_some()
+}
+
 /// What `draft` changes.
 fn summary(draft: &Roster, rosters: &Rosters) -> String {
     let mut text = format!("Draft {} of roster {}:", draft.id(), draft.number);
@@ -199,10 +192,25 @@ fn summary(draft: &Roster, rosters: &Rosters) -> String {
         );
     }
     for Descriptor {
-        member, endpoint, ..
+        seat,
+        member,
+        endpoint,
+        ..
     } in &draft.descriptors
     {
-        _ = write!(text, "\n  {} moves to {endpoint}.", member.name);
+        let (name, key) = (&member.name, member.key);
+        let holder = &rosters.committee().members()[usize::from(*seat)];
+        _ = match holder == member {
+            true => write!(text, "\n  {name} moves to {endpoint}."),
+            false => write!(
+                text,
+                "\n  Seat {seat} goes from {} to {name}, at {endpoint}, with the key {key}.",
+                holder.name
+            ),
+        };
+    }
+    if ends_old_clients(draft, rosters) {
+        text += "\n  Programs that know nothing of rosters stop working, for good.";
     }
     text
 }

@@ -1,4 +1,4 @@
-//! `lantern verify`: checks receipts against the genesis alone, with no connection to anything.
+//! `lantern verify`: checks receipts against the network folder alone, with no connection to anything.
 
 use crate::{
     options::FolderOptions,
@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::short::ShortReceipt;
-use lantern_protocol::{Network, Receipt, Verify as _};
+use lantern_protocol::{Invalid, Network, Receipt, Verify as _};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -62,8 +62,14 @@ pub fn read(network: &Network, path: &Path) -> Result<Receipt> {
     check(network, crate::options::read_json(path, "a receipt")?)
 }
 
-fn check(network: &Network, receipt: Receipt) -> Result<Receipt> {
-    receipt.verify(network).with_context(|| {
+pub fn check(network: &Network, receipt: Receipt) -> Result<Receipt> {
+    let verdict = receipt.verify(network);
+    ensure!(
+        verdict != Err(Invalid::Committee),
+        "this receipt cannot be checked yet: it names validators that are newer than the network folder. Run \
+         `lantern roster fetch`, and verify it again"
+    );
+    verdict.with_context(|| {
         format!(
             "this receipt proves nothing on {:?}: it was altered, or is from another network. Hand nothing \
              over for it",

@@ -6,7 +6,7 @@ mod example;
 mod harness;
 mod signing;
 
-use harness::{Net, Server::*, eventually, reserve_address};
+use harness::{Net, Process, Server::*, eventually, reserve_address};
 use std::{path::Path, process::Command};
 
 const README: &str = include_str!("../../../README.md");
@@ -107,7 +107,7 @@ async fn the_program_pays_once() {
 
 #[test]
 fn a_validator_moves_as_the_guide_says_and_nobody_else_restarts() {
-    let [describe, approve_twice, open, fetch] = blocks(ROSTERS, "sh\n")[..] else {
+    let [describe, approve_twice, open, fetch, ..] = blocks(ROSTERS, "sh\n")[..] else {
         panic!("the guide has other examples")
     };
     let mut net = Net::start(AS_LOCALNET);
@@ -145,4 +145,105 @@ fn a_validator_moves_as_the_guide_says_and_nobody_else_restarts() {
     run(&net, fetch);
     let folder = lantern_net::NetworkFolder::load(&net.path("localnet/network")).unwrap();
     assert_eq!(folder.peers.validators[3], moved.to_string());
+}
+
+/// Follows the guide's first step for `seat`, in a folder of its own.
+fn start_newcomer(net: &Net, seat: u16) -> Process {
+    let describe = blocks(ROSTERS, "sh\n")[4].replace("\n   ", "\n");
+    let describe = (describe.replace("127.16.0.4:13504", &reserve_address().to_string()))
+        .replace("127.16.0.4:13505", &reserve_address().to_string())
+        .replace("newcomer", &format!("new{seat}"))
+        .replace("--seat 2", &format!("--seat {seat}"));
+    run(net, &describe);
+    Process::spawn(&mut net.command(&format!("validator --config new{seat}/validator.toml")))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_is_rotated_as_the_guide_says_and_a_dark_seat_replaced_while_payments_flow() {
+    let [.., approve, retire] = blocks(ROSTERS, "sh\n")[..] else {
+        panic!("the guide has other examples")
+    };
+    let mut net = Net::start(&format!("{AS_LOCALNET} --indexer"));
+    let (client, bob) = (net.client(), net.address("bob"));
+    run(
+        &net,
+        &format!(
+            "cp -r localnet/network stale; lantern pay {bob} 1 --wallet localnet/wallets/alice --receipt first.json"
+        ),
+    );
+
+    // One client pays and reads throughout, and another follows the feed. Neither is told of anything.
+    let (alice, network) = (net.key("alice"), net.network().at_genesis());
+    let first = net.sign("alice", 1, bob, 1).transfer;
+    let follower = lantern_client::Client::new(network, &net.folder.peers.gateways).unwrap();
+    let mut feed = follower.payments(bob, None);
+    feed.next().await;
+    let (paid, mut count) = tokio::sync::watch::channel(0);
+    let payer = tokio::spawn(async move {
+        let mut sequence = 1;
+        while paid.send(sequence).is_ok() {
+            let signed =
+                lantern_protocol::Transfer { sequence, ..first }.sign(client.network(), &alice);
+            client.pay_all(&[signed], drop).await.unwrap();
+            assert_eq!(
+                client.read(bob).await.unwrap().amount,
+                u128::from(100_100 + sequence)
+            );
+            sequence += 1;
+        }
+        sequence
+    });
+
+    let _rotated = start_newcomer(&net, 2);
+    let old = "--config localnet/validators/2/validator.toml";
+    net.run("init --config new2/validator.toml")
+        .fails("not in the genesis");
+    net.run("roster draft seat.json").fails("--end-old-clients");
+    net.run(&format!("roster retire {old}"))
+        .fails("still holds its seat");
+    run(&net, approve);
+    net.kill(Validator(2));
+    run(&net, retire);
+    net.run(&format!("validator {old}")).fails("No such file");
+
+    net.kill(Validator(0));
+    drop(start_newcomer(&net, 0));
+    net.run("roster draft seat.json").ok();
+    for home in ["localnet/validators/1", "new2", "localnet/validators/3"] {
+        net.run(&format!(
+            "roster approve roster.json --config {home}/validator.toml"
+        ))
+        .ok();
+    }
+    let _replaced = Process::spawn(&mut net.command("validator --config new0/validator.toml"));
+    assert_eq!(net.run("roster status --until 2").ok()["stage"], "idle");
+
+    // Every quorum now needs both newcomers.
+    net.kill(Validator(1));
+    let goal = *count.borrow() + 3;
+    count.wait_for(|it| *it >= goal).await.unwrap();
+    drop(count);
+    let last = payer.await.unwrap() - 1;
+    let shown = async { while !feed.next().await.transfers().any(|it| it.sequence == last) {} };
+    tokio::time::timeout(harness::PATIENCE, shown)
+        .await
+        .unwrap();
+    eventually("the indexer has every payment", || {
+        let history = net.run("history --wallet localnet/wallets/bob").lines.pop();
+        history.is_some_and(|it| it["complete"] == true)
+    });
+
+    net.run(&format!(
+        "pay {} 1 --wallet localnet/wallets/bob --receipt last.json",
+        net.address("shop")
+    ))
+    .ok();
+    net.run("verify last.json --network stale")
+        .fails("lantern roster fetch");
+    net.run("balance --network stale").ok();
+    net.kill_all();
+    for receipt in ["first", "last"] {
+        net.run(&format!("verify {receipt}.json --network stale"))
+            .ok();
+    }
 }

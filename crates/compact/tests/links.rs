@@ -159,6 +159,7 @@ impl World {
                 Ok(Request::Checkpoint) => {
                     let (claim, signatures) = (
                         StateClaim {
+                            committee: 0,
                             time: 0,
                             state: self.state,
                         },

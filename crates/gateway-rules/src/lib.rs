@@ -13,6 +13,7 @@
 mod calls;
 mod certificates;
 mod clients;
+mod committees;
 mod context;
 mod cursor;
 mod deliveries;
@@ -72,6 +73,7 @@ pub struct Gateway {
     reads: Reads,
     lane_reads: Reads<LaneQuery>,
     feed: Feed,
+    committees: committees::Committees,
 }
 
 impl Gateway {
@@ -84,6 +86,7 @@ impl Gateway {
             reads: Reads::new(&context),
             lane_reads: Reads::new(&context),
             feed: Feed::default(),
+            committees: Default::default(),
             context,
         }
     }
@@ -179,6 +182,11 @@ impl Gateway {
         context.advance(now);
         context.quorums.clear();
 
+        if self.committees.has_changed(context) {
+            self.submit.reissue(context);
+            self.reads.begin_again(context);
+            self.lane_reads.begin_again(context);
+        }
         context.poll_status();
         self.submit.tick(context);
         self.quorum_calls.tick(context);
@@ -343,6 +351,7 @@ impl Gateway {
             return;
         }
 
+        self.committees.hear(context, from, &reply);
         match reply {
             Reply::Relayed(relayed) => relay::carry(context, from, relayed),
             reply if self.quorum_calls.awaits(id) => {

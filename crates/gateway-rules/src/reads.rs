@@ -248,10 +248,21 @@ impl<Q: Kind> Reads<Q> {
             spans.push((wanted.clone(), first..queries.len()));
         }
         self.pace.sent(context.now, queries.len());
-        let read = Read { queries };
+        self.send(context, Read { queries }, spans, readers);
+    }
+
+    /// Starts every open read afresh, since what it has gathered is of a committee that has closed.
+    pub fn begin_again(&mut self, context: &mut Context) {
+        self.late.clear();
+        for open in std::mem::take(&mut self.open).into_values() {
+            self.send(context, open.read, open.spans, open.readers);
+        }
+    }
+
+    fn send(&mut self, context: &mut Context, read: Read<Q>, spans: Vec<(Wanted<Q>, Range<usize>)>, readers: Vec<Asked<Q>>) {
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
-            digest: read.id(),
+            digest: context.network.committee().name_read(read.id()),
             read,
             spans,
             readers,

@@ -261,6 +261,15 @@ impl Submit {
         context.siblings.flush(context.now, &mut context.effects);
     }
 
+    /// Takes back every run that waits for votes, since its committee has closed. That is no fault of its sender's.
+    pub fn reissue(&mut self, context: &mut Context) {
+        for round in self.rounds.values_mut() {
+            for run in round.give_up(context, true) {
+                self.pool.take_back(context, round.id, &run.slot.lane());
+            }
+        }
+    }
+
     /// Answers a transfer that could not be pooled. If it may be the one that was certified for its slot,
     /// its receipt is looked for first.
     fn refuse(
@@ -321,7 +330,8 @@ impl Submit {
 
         let interval = self.flow.interval(context);
         self.flow.sent(context.now, transfers.len(), repeats);
-        let batch = SignedBatch::new(context.wall.0, transfers)
+        let committee = context.network.committee().number();
+        let batch = SignedBatch::for_committee(committee, context.wall.0, transfers)
             .expect("the pool gives whole, verified runs");
         self.rounds
             .insert(id, Round::start(context, id, batch, interval));

@@ -82,6 +82,17 @@ impl Server {
         )?;
 
         let mut background = JoinSet::new();
+        let (folder, mut rosters) = (config.network.clone(), engine.watch_rosters());
+        rosters.mark_changed();
+        background.spawn(async move {
+            while rosters.changed().await.is_ok() {
+                let (folder, learnt) = (folder.clone(), rosters.borrow().clone());
+                _ = tokio::task::spawn_blocking(move || {
+                    NetworkFolder::keep_learnt(&folder, &learnt)
+                })
+                .await;
+            }
+        });
         if let Some(folder) = &config.evidence {
             background.spawn(evidence::keep(folder.clone(), &engine)?);
         }

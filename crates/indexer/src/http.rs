@@ -10,10 +10,12 @@ use crate::shared::Shared;
 use axum::{
     Extension, Router,
     http::{Method, header::CONTENT_TYPE},
+    middleware::map_response,
+    response::Response,
     routing::get,
 };
 use lantern_http::{Access, Limits};
-use lantern_protocol::api::Problem;
+use lantern_protocol::api::{COMMITTEE_HEADER, Problem};
 use problem::Fault;
 use std::{io, sync::Arc};
 use tokio::net::TcpListener;
@@ -51,6 +53,7 @@ fn api() -> OpenApiRouter {
         .routes(routes!(routes::holes))
         .routes(routes!(routes::entries))
         .routes(routes!(routes::network))
+        .routes(routes!(routes::rosters))
         .routes(routes!(routes::ready))
 }
 
@@ -74,7 +77,8 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, stop: impl Future
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET])
-        .allow_headers(Any);
+        .allow_headers(Any)
+        .expose_headers(Any);
     let router = Router::from(api())
         .route(
             "/v1/openapi.json",
@@ -83,6 +87,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, stop: impl Future
         .merge(explorer::router())
         .fallback(async || Fault::not_found("there is no such route; see /v1/openapi.json"))
         .method_not_allowed_fallback(async || Fault::wrong_method())
+        .layer(map_response(name_committee))
         .layer(cors)
         .layer(Extension(Arc::new(Turns::new(shared.config.queries))))
         .layer(Extension(shared));
@@ -92,6 +97,17 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, stop: impl Future
         .with_refusals(problem::refuse)
         .serve(router, stop)
         .await;
+}
+
+async fn name_committee(
+    Extension(shared): Extension<Arc<Shared>>,
+    mut response: Response,
+) -> Response {
+    let committee = shared.network().committee().number();
+    if committee > 0 {
+        (response.headers_mut()).insert(COMMITTEE_HEADER, committee.into());
+    }
+    response
 }
 
 pub async fn serve_admin(shared: Arc<Shared>, listener: TcpListener) -> io::Result<()> {

@@ -37,6 +37,7 @@ mod miss;
 mod position;
 mod proof;
 mod repair;
+mod rosters;
 mod row;
 mod search;
 mod server;

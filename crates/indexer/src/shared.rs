@@ -15,7 +15,7 @@ use futures_util::{
 };
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Address, Network,
+    Address, Network, Rosters,
     history::{Holes, IndexerStatus, Order},
 };
 use parking_lot::Mutex;
@@ -77,6 +77,7 @@ pub struct Shared {
     pub folder: NetworkFolder,
     /// Each validator's address, as last read from that folder.
     pub endpoints: Mutex<Vec<String>>,
+    pub rosters: Mutex<Rosters>,
     pub genesis: GenesisState,
     pub metrics: Metrics,
     pub alarm: Alarm,
@@ -93,7 +94,11 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(config: Config, folder: NetworkFolder) -> Self {
+        let saved = NetworkFolder::load_rosters(&config.network, &folder.network);
         Self {
+            rosters: saved
+                .unwrap_or_else(|_| Rosters::new(&folder.network))
+                .into(),
             genesis: GenesisState::new(&config.network, &folder.network),
             metrics: Metrics::default(),
             alarm: Alarm::default(),

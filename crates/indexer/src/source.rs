@@ -3,7 +3,7 @@
 use crate::{blocking::blocking, miss::Miss, shared::Shared};
 use lantern_net::{Frame, Reader, SendQueue};
 use lantern_protocol::{
-    ValidatorId, decode,
+    Address, ValidatorId, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame},
 };
 use std::time::Duration;
@@ -17,6 +17,9 @@ const OUTBOX_BYTES: usize = 1 << 17;
 
 /// A connection to one validator. After a miss it is of no more use.
 pub struct Source {
+    pub key: Address,
+    /// The version of the wire.
+    pub version: u8,
     reader: Reader,
     outbox: SendQueue,
     asked: u64,
@@ -28,12 +31,15 @@ impl Source {
     pub async fn connect(shared: &Shared, validator: ValidatorId) -> Result<Self, Miss> {
         let dialer = shared.folder.dialer(validator, None);
         dialer.move_to(&shared.endpoints.lock()[usize::from(validator)]);
+        dialer.locate(&shared.rosters.lock());
         let connection = dialer.connect().await?;
         let outbox = SendQueue::new(OUTBOX_BYTES);
         let queue = outbox.clone();
         let mut writer = JoinSet::new();
         writer.spawn(async move { _ = connection.writer.drain(&queue).await });
         Ok(Self {
+            key: connection.key,
+            version: connection.version,
             reader: connection.reader,
             outbox,
             asked: 0,

@@ -15,6 +15,7 @@
 //! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`shares`] has the shares of a short receipt, with recovery.
+//! - [`handover`] has seats that go to new keys, with recovery and reads.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
 //! - [`credits`] has a shop's proof that an invoice was not paid.
 //!
@@ -28,6 +29,7 @@ pub mod anchor;
 pub mod checkpoints;
 pub mod credits;
 pub mod doubt;
+pub mod handover;
 pub mod lanes;
 pub mod parts;
 pub mod payments;
@@ -80,6 +82,7 @@ pub trait Searchable:
 }
 
 impl Searchable for anchor::Scenario {}
+impl Searchable for handover::Scenario {}
 impl Searchable for parts::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}

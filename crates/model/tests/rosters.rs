@@ -38,3 +38,67 @@ fn the_same_holds_for_longer() {
     holds("two turns and two lost disks", scenario(2, 2));
     holds("three turns and a lost disk", scenario(3, 1));
 }
+
+mod handovers {
+    use crate::common::{breaks, holds};
+    use lantern_model::handover::{Flaw::*, *};
+
+    const X: u8 = LIAR;
+    const REPLACED: &[&[u8]] = &[&[0, 1, 2, X], &[3, 1, 2, X]];
+    const SWAPPED: &[&[u8]] = &[&[0, 1, 2, X], &[X, 1, 2, 3]];
+    const TWO_AT_ONCE: &[&[u8]] = &[&[0, 1, 2, X], &[3, 4, 2, X]];
+
+    fn scenario(committees: &'static [&[u8]], disks: u8, flaw: Option<Flaw>) -> Scenario {
+        Scenario {
+            committees,
+            disks,
+            flaw,
+        }
+    }
+
+    #[test]
+    fn nothing_is_spent_twice_or_missed_by_a_read() {
+        holds("a working seat is replaced", scenario(REPLACED, 1, None));
+        holds("the liar changes seats", scenario(SWAPPED, 1, None));
+    }
+
+    #[test]
+    fn each_rule_is_needed() {
+        for (flaw, committees, disks) in [
+            (VotesWhenClosed, REPLACED, 0),
+            (BarriersWhenClosed, REPLACED, 0),
+            (ReportsWithoutClosing, REPLACED, 0),
+            (ReportsByTime, REPLACED, 0),
+            (FewReports, REPLACED, 0),
+            (ReportsOmitRosters, REPLACED, 1),
+            (JoinsBeforeOpening, REPLACED, 1),
+            (TakesOverTwice, REPLACED, 1),
+            (MixesCommittees, SWAPPED, 0),
+        ] {
+            breaks(
+                &format!("{flaw:?}"),
+                scenario(committees, disks, Some(flaw)),
+                UNIQUE_AND_FRESH,
+            );
+        }
+    }
+
+    #[test]
+    #[ignore = "it takes minutes"]
+    fn the_same_holds_for_longer() {
+        holds("two lost disks", scenario(REPLACED, 2, None));
+        holds("two seats at once", scenario(TWO_AT_ONCE, 1, None));
+        holds(
+            "two seats in turn",
+            scenario(&[&[0, 1, 2, X], &[3, 1, 2, X], &[3, 4, 2, X]], 1, None),
+        );
+        holds(
+            "one seat twice",
+            scenario(&[&[0, 1, 2, X], &[3, 1, 2, X], &[4, 1, 2, X]], 1, None),
+        );
+        holds(
+            "a liar leaves, and another comes",
+            scenario(&[&[0, 1, 2, X], &[0, 1, 2, 3], &[X, 1, 2, 3]], 1, None),
+        );
+    }
+}

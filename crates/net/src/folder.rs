@@ -3,6 +3,7 @@
 //! `genesis.json` says who the validators are, and is trusted. `peers.toml` says where they are, and
 //! need not be: a wrong address fails the handshake. `state/` holds the blobs of the opening balances.
 //! `rosters.json`, if it is there, holds the rosters that had opened when it was fetched. Each proves itself.
+//! `learnt-rosters.json` is the same, as programs have since learnt it. That is only a cache.
 
 use crate::Dialer;
 use lantern_protocol::{Genesis, Network, Rosters, SecretKey, ValidatorId, api::RosterList};
@@ -16,6 +17,7 @@ use std::{
 
 const GENESIS: &str = "genesis.json";
 const ROSTERS: &str = "rosters.json";
+const LEARNT_ROSTERS: &str = "learnt-rosters.json";
 const PEERS: &str = "peers.toml";
 
 /// A file could not be read, understood or written.
@@ -114,9 +116,9 @@ pub struct NetworkFolder {
 impl NetworkFolder {
     /// Reads and checks the folder at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let network = Self::load_genesis(path)?;
+        let (network, rosters) = Self::load_chain(path)?;
         let path = path.join(PEERS);
-        let peers: Peers = read_toml(&path)?;
+        let mut peers: Peers = read_toml(&path)?;
         let listed = peers.validators.len();
         let size = network.size();
         if listed != size {
@@ -137,6 +139,14 @@ impl NetworkFolder {
                 format!("\"{endpoint}\" is not of the form host:port"),
             ));
         }
+
+        // A line may be older than its seat's key.
+        for seat in network.committee().differences(network.founders()) {
+            let key = network.committee().members()[usize::from(seat)].key;
+            if let Some(endpoint) = rosters.endpoints(key).next() {
+                peers.validators[usize::from(seat)] = endpoint.into();
+            }
+        }
         Ok(Self { network, peers })
     }
 
@@ -154,30 +164,51 @@ impl NetworkFolder {
         read_toml(&folder.join(PEERS))
     }
 
-    /// Reads only the genesis of `folder`, which is enough to verify anything offline, and whether a saved roster lets it thaw.
+    /// Reads only the genesis of `folder` and its saved rosters, which is enough to verify offline what their committees signed.
     pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
+        Ok(Self::load_chain(folder)?.0)
+    }
+
+    fn load_chain(folder: &Path) -> Result<(Network, Rosters), FileError> {
         let path = &folder.join(GENESIS);
         let genesis: Genesis =
             serde_json::from_str(&read(path)?).map_err(|error| FileError::new(path, error))?;
         let network = Network::new(genesis).map_err(|error| FileError::new(path, error))?;
-        if !network.thaws() {
-            network.follow(&Self::load_rosters(folder, &network)?);
-        }
-        Ok(network)
+        let rosters = Self::load_rosters(folder, &network)?;
+        network.follow(&rosters);
+        Ok((network, rosters))
     }
 
     /// Reads and verifies the rosters that are saved in `folder`.
     pub fn load_rosters(folder: &Path, network: &Network) -> Result<Rosters, FileError> {
+        let mut rosters = Self::load_fetched(folder, network)?;
+        if let Ok(Some(RosterList { rosters: learnt })) =
+            read_json_if_there(&folder.join(LEARNT_ROSTERS))
+        {
+            rosters.learn_all(learnt);
+        }
+        Ok(rosters)
+    }
+
+    /// Keeps `rosters` in `folder` for the next start, if they have changed a key, and the folder may be written.
+    pub fn keep_learnt(folder: &Path, rosters: &Rosters) {
+        if rosters.committee().number() > 0 {
+            let rosters = rosters.open().to_vec();
+            _ = write_json(&folder.join(LEARNT_ROSTERS), &RosterList { rosters });
+        }
+    }
+
+    fn load_fetched(folder: &Path, network: &Network) -> Result<Rosters, FileError> {
         let path = &folder.join(ROSTERS);
         let list: RosterList = read_json_if_there(path)?.unwrap_or_default();
         let mut rosters = Rosters::new(network);
-        (rosters.extend(network, list.rosters)).map_err(|error| FileError::new(path, error))?;
+        (rosters.extend(list.rosters)).map_err(|error| FileError::new(path, error))?;
         Ok(rosters)
     }
 
     /// Saves the open `rosters` in `folder`, and puts the addresses of those that are new there in `peers.toml`.
     pub fn save_rosters(&mut self, folder: &Path, rosters: &Rosters) -> Result<(), FileError> {
-        let saved = Self::load_rosters(folder, &self.network)?;
+        let saved = Self::load_fetched(folder, &self.network)?;
         let before = self.peers.clone();
         for proved in rosters.open().iter().skip(saved.open().len()) {
             for descriptor in &proved.roster.descriptors {

@@ -23,6 +23,7 @@ const PASSPHRASE_FILE: &str = "LANTERN_KEY_PASSPHRASE_FILE";
 pub struct KeyFile {
     seed: Zeroizing<[u8; 32]>,
     test: bool,
+    seat: Option<u16>,
     anchor: Option<String>,
 }
 
@@ -31,6 +32,7 @@ struct Text {
     test: bool,
     seed: Option<Zeroizing<String>>,
     sealed: Option<Sealed>,
+    seat: Option<u16>,
     anchor: Option<String>,
 }
 
@@ -40,6 +42,7 @@ impl KeyFile {
         Self {
             seed: Zeroizing::new(rand::random()),
             test,
+            seat: None,
             anchor: None,
         }
     }
@@ -49,8 +52,20 @@ impl KeyFile {
         Self {
             seed: Zeroizing::new(seed),
             test: true,
+            seat: None,
             anchor: None,
         }
+    }
+
+    /// The same key, as a newcomer's that is to take `seat`.
+    pub fn for_seat(self, seat: u16) -> Self {
+        let seat = Some(seat);
+        Self { seat, ..self }
+    }
+
+    /// That seat, if it is a newcomer's.
+    pub fn seat(&self) -> Option<u16> {
+        self.seat
     }
 
     /// The key.
@@ -145,6 +160,9 @@ impl KeyFile {
             let seed = Zeroizing::new(hex::encode(&self.seed[..]));
             writeln!(file, "seed = \"{}\"", *seed)?;
         }
+        if let Some(seat) = self.seat {
+            writeln!(file, "seat = {seat}")?;
+        }
         if let Some(anchor) = self.anchor() {
             writeln!(file, "anchor = {}", toml::Value::from(anchor))?;
         }
@@ -178,6 +196,7 @@ impl KeyFile {
         Ok(Self {
             seed,
             test: text.test,
+            seat: text.seat,
             anchor: text.anchor,
         })
     }

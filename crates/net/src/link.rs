@@ -202,6 +202,7 @@ async fn keep_up(
                 on_event(LinkEvent::Up(version));
                 let Err(error) = tokio::select! {
                     ended = writer.drain(&queue) => ended,
+                    () = dialer.turns_from(key) => Err(Error::Closed),
                     ended = receive(reader, &budget, Identity::key(key), &health, &mut on_event) => ended,
                 };
                 lasted = Some(opened.elapsed());

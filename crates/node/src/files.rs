@@ -9,7 +9,7 @@ use crate::{
     writer,
 };
 use lantern_net::{KeyFile, NetworkFolder};
-use lantern_protocol::{Digest, time::WallTime};
+use lantern_protocol::{Digest, Rosters, time::WallTime};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Identity, PARKED_BYTES, Record};
 use std::{sync::Arc, time::UNIX_EPOCH};
@@ -23,6 +23,7 @@ const LARGEST_SEGMENT: u64 = 32 << 20;
 /// What the files that a [`Config`] names say.
 pub(crate) struct Files {
     pub folder: NetworkFolder,
+    pub rosters: Rosters,
     pub identity: Identity,
     pub setup: Setup,
     /// The anchor that the settings name, and the name of the one in the key file.
@@ -42,10 +43,11 @@ impl Files {
                 .with_signature_cache(SIGNATURE_CACHE),
         );
         let key = KeyFile::load_for(&config.key, &network)?;
-        let me = network
-            .committee()
-            .validator(&key.address())
-            .ok_or(Error::NotInCommittee(key.address()))?;
+        let rosters = NetworkFolder::load_rosters(&config.network, &network)?;
+        let wanted = KeyFile::load(&config.key)?.seat();
+        let wanted = wanted.filter(|seat| network.validators().contains(seat));
+        let me = rosters.seat_of(&key.address()).or(wanted);
+        let me = me.ok_or(Error::NotInCommittee(key.address()))?;
         let setup = Setup {
             folder: config.store.clone(),
             owner: Digest::of(&[&network.id().0, &key.address().0]),
@@ -69,6 +71,7 @@ impl Files {
         };
         Ok(Self {
             folder,
+            rosters,
             identity,
             setup,
             anchor,

@@ -256,7 +256,11 @@ mod tests {
             transfers,
         };
         Checkpoint {
-            claim: StateClaim { state, time: 0 },
+            claim: StateClaim {
+                committee: 0,
+                state,
+                time: 0,
+            },
             signatures: Vec::new(),
         }
     }

@@ -15,7 +15,7 @@ use lantern_net::{
     Connection, Dialer, Error, Grant, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
     Received, Writer,
 };
-use lantern_protocol::ValidatorId;
+use lantern_protocol::{Address, ValidatorId};
 use lantern_validator_rules::{Caller, Source};
 use std::{
     convert::Infallible,
@@ -56,8 +56,10 @@ pub(crate) async fn serve(
     check_version()?;
     let _registered = hub.callers.register(connected.clone());
     let (stalls, is_stalled) = watch::channel(false);
-    let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
+    let holder = caller.source.validator().map(|seat| (seat, connection.key));
+    let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()), holder);
     tokio::select! {
+        () = hub.reseats(connection.key, caller.source) => Err(Error::Closed),
         ended = receive(hub, connection.reader, &connected, &inbound, place, is_stalled) => ended,
         never = watch_put_off(hub, &inbound), if connected.lane.class == Class::Gateway => Ok(never),
         ended = send(connection.writer, &connected, &stalls, check_version) => ended,
@@ -182,7 +184,7 @@ pub(crate) fn dial(hub: Arc<Hub>, peer: ValidatorId, dialer: Dialer) -> Link {
         source: peer.into(),
         connection: u64::MAX,
     };
-    let inbound = Inbound::new(lane, Origin::Callee(peer));
+    let inbound = Inbound::new(lane, Origin::Callee(peer), Some((peer, dialer.server())));
     let share = hub.budgets.share(Source::Validator(peer));
     let dialer = dialer.with_datagrams(share.expect("it is in the committee").clone());
     let (mut up, mut warned) = (false, false);

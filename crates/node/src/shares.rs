@@ -144,5 +144,12 @@ fn delivery(
         ..from.caller
     };
     let input = Input::Request(caller, frame);
-    Ok(Work::Message(from.lane, input, room, None, None))
+    Ok(Work::Message(
+        from.lane,
+        input,
+        room,
+        None,
+        None,
+        *hub.seatings.borrow(),
+    ))
 }

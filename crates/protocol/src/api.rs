@@ -81,6 +81,9 @@ pub enum Code {
     Unavailable,
 }
 
+/// Once validators' keys have changed, the header in which every answer gives the number of the newest committee.
+pub const COMMITTEE_HEADER: &str = "lantern-committee";
+
 /// An error, in the form of RFC 9457.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {

@@ -83,6 +83,10 @@ pub struct Credits {
 
 impl Statement for Credits {
     const DOMAIN: &'static str = "lantern/credits";
+
+    fn mandate(&self) -> crate::Mandate {
+        crate::Mandate::Serving
+    }
 }
 
 impl Credits {

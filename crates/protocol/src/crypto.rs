@@ -77,6 +77,7 @@ pub(crate) mod tag {
     pub const STAKE_RETRY: &[u8] = &[9];
     pub const CREDITS: &[u8] = &[10];
     pub const ROSTER: &[u8] = &[11];
+    pub const COMMITTEE: &[u8] = &[32];
 }
 
 /// An Ed25519 public key: the name of an account or of a validator.

@@ -80,6 +80,11 @@ impl Verify for DoubleVote {
             conflicts(&self.first.inclusion, &self.second.inclusion),
             Invalid::NoConflict,
         )?;
+        let key = |support: &Support| {
+            let committee = network.committee_named(support.header.committee());
+            committee.map(|committee| committee.key(self.voter))
+        };
+        require(key(&self.first)? == key(&self.second)?, Invalid::Signer)?;
         [&self.first, &self.second].into_iter().try_for_each(
             |Support {
                  inclusion,

@@ -4,19 +4,19 @@
 //! quorums then share at least `f + 1` validators, so at least one honest one. Every promise rests
 //! on that.
 
+mod known;
+
 use crate::{
     Backend, Claim, Committee, Digest, Invalid, Member, Millis, Protocol, Rosters, Slot, State,
     ValidatorId, crypto::tag, decimal, encode, signature_cache::SignatureCache, text::Amount,
     verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use known::Known;
 use serde::{Deserialize, Serialize};
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 use utoipa::ToSchema;
 
@@ -137,16 +137,15 @@ impl Genesis {
     }
 }
 
-/// A valid genesis, its id and its committee: all that it takes to verify anything.
+/// A valid genesis, its id and the committees that are known: all that it takes to verify anything.
 #[derive(Clone, Debug)]
 pub struct Network {
     genesis: Genesis,
     id: Digest,
-    committee: Committee,
     backend: Backend,
     signature_cache: Option<Arc<SignatureCache>>,
-    /// The newest version of the rules that is known to be open. Nothing that verifies depends on it.
-    known_protocol: Arc<AtomicU32>,
+    /// Clones share it.
+    known: Arc<Known>,
 }
 
 impl Network {
@@ -183,11 +182,11 @@ impl Network {
             genesis.test || genesis.parameters.reserve > 0,
             Invalid::Parameter,
         )?;
+        let id = Digest::of(&[tag::GENESIS, &encode(&genesis)]);
         Ok(Self {
-            id: Digest::of(&[tag::GENESIS, &encode(&genesis)]),
-            known_protocol: Arc::new(genesis.protocol().0.into()),
+            id,
+            known: Known::new(committee.named(0, id).into(), genesis.protocol()),
             genesis,
-            committee,
             backend: Backend::default(),
             signature_cache: None,
         })
@@ -203,6 +202,14 @@ impl Network {
         Self {
             signature_cache: Some(Arc::new(SignatureCache::new(signatures))),
             ..self
+        }
+    }
+
+    /// The same network, as a process sees it that knows of no roster. What either learns, the other does not.
+    pub fn at_genesis(&self) -> Self {
+        Self {
+            known: Known::new(self.founders().clone(), self.genesis.protocol()),
+            ..self.clone()
         }
     }
 
@@ -227,24 +234,54 @@ impl Network {
     /// Whether validators are known to vote for openings, so that a frozen account can thaw. Where the genesis does not say so,
     /// a client [learns](Self::follow) it from a roster. A validator never asks this: it goes by the rosters in its own log.
     pub fn thaws(&self) -> bool {
-        Protocol(self.known_protocol.load(Relaxed)) >= Protocol::THAWS
+        Protocol(self.known.protocol.load(SeqCst)) >= Protocol::THAWS
     }
 
-    /// Notes which version of the rules `rosters` have opened. Clones of this network learn it too.
+    /// Notes which committees, and which version of the rules, `rosters` have opened. Clones of this network learn it too.
     pub fn follow(&self, rosters: &Rosters) {
-        (self.known_protocol).fetch_max(rosters.protocol().0, Relaxed);
+        self.known.follow(rosters);
     }
 
     /// Notes the `next` sequence of a verified quorum read. One in a later lane proves that the network thaws.
     pub fn follow_read(&self, next: Slot) {
         if next.lane().number > 0 {
-            self.known_protocol.fetch_max(Protocol::THAWS.0, Relaxed);
+            self.known.protocol.fetch_max(Protocol::THAWS.0, SeqCst);
         }
     }
 
-    /// Whose signatures count.
+    /// Who holds the seats now. Their signatures count on whatever names no committee.
     pub fn committee(&self) -> &Committee {
-        &self.committee
+        (self.known).committee_by(self.known.latest_heard.load(SeqCst))
+    }
+
+    /// Makes that the committee with this `number`, even once later ones are known. A validator's driver does this, so that
+    /// a seat means the same key to it as to the rules.
+    pub fn listen_to(&self, number: u16) {
+        self.known.latest_heard.store(number, SeqCst);
+    }
+
+    /// The committee of the genesis.
+    pub fn founders(&self) -> &Arc<Committee> {
+        self.known.committee_by(0)
+    }
+
+    /// The committee with this `number`.
+    pub fn committee_named(&self, number: u16) -> Result<&Committee, Invalid> {
+        let committee = self.known.committee_by(number);
+        require(committee.number() == number, Invalid::Committee)?;
+        Ok(committee)
+    }
+
+    /// The committee that chooses the roster with this `number`.
+    pub(crate) fn committee_before(&self, number: u16) -> Result<&Committee, Invalid> {
+        let previous = number.saturating_sub(1);
+        require(previous <= self.roster(), Invalid::Committee)?;
+        Ok(self.known.committee_by(previous))
+    }
+
+    /// The number of the newest roster that is known to be open.
+    pub fn roster(&self) -> u16 {
+        self.known.roster.load(SeqCst)
     }
 
     /// The parameters.

@@ -122,6 +122,10 @@ pub struct LaneResult {
 
 impl Statement for LaneResult {
     const DOMAIN: &'static str = "lantern/lanes";
+
+    fn mandate(&self) -> crate::Mandate {
+        crate::Mandate::Serving
+    }
 }
 
 /// One validator's result, cut down to one query.

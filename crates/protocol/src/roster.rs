@@ -1,21 +1,17 @@
 //! Rosters: the changes that operators make to a network after its genesis, which is roster 0.
 //!
-//! A roster can raise the [`Protocol`], and move validators. Until it is final it is a *draft*. It takes three [`Step`]s, and
+//! A roster can raise the [`Protocol`], move validators and give seats to new keys. Until it is final it is a *draft*. It takes three [`Step`]s, and
 //! each needs a quorum's [`Ballot`]s from one checkpoint turn. `roster.rs` in `lantern-safety` says when those are signed.
-//!
-//! The formats have room for a seat's key to change. This build refuses such a roster.
 
 mod chain;
+mod readiness;
 
 pub use chain::Rosters;
+pub use readiness::Readiness;
 
 use crate::{
-    Claim, Digest, Invalid, Member, Network, Protocol, SecretKey, Signature, Statement,
-    ValidatorId, Verify,
-    claims::Claims,
-    crypto::tag,
-    encode,
-    verify::{require, verify_distinct},
+    Claim, Committee, Digest, Invalid, Member, Network, Protocol, SecretKey, Signature, Statement,
+    ValidatorId, Verify, claims::Claims, crypto::tag, encode, verify::require,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -52,18 +48,39 @@ impl Descriptor {
         previous: Digest,
         endpoint: &str,
     ) -> Result<Self, Invalid> {
-        require(Self::is_endpoint(endpoint), Invalid::Encoding)?;
         let committee = network.committee();
         let seat = committee.validator(&key.address()).ok_or(Invalid::Signer)?;
+        let name = &committee.members()[usize::from(seat)].name;
+        Self::taking(seat, name, network, key, previous, endpoint)
+    }
+
+    /// The same, for a `key` that is to take that `seat`, under its operator's `name`.
+    pub fn taking(
+        seat: ValidatorId,
+        name: &str,
+        network: &Network,
+        key: &SecretKey,
+        previous: Digest,
+        endpoint: &str,
+    ) -> Result<Self, Invalid> {
+        require(Self::is_endpoint(endpoint), Invalid::Encoding)?;
         let mut descriptor = Self {
             seat,
-            member: committee.members()[usize::from(seat)].clone(),
+            member: Member {
+                name: name.into(),
+                key: key.address(),
+            },
             endpoint: endpoint.into(),
             extension: String::new(),
             signature: Signature::default(),
         };
         descriptor.signature = key.sign(Self::DOMAIN, &descriptor.message(network, previous));
         Ok(descriptor)
+    }
+
+    /// Whether a newcomer may go by this `name`, which terminals will show.
+    pub fn is_name(name: &str) -> bool {
+        (1..=Self::MAX_TEXT).contains(&name.len()) && !name.chars().any(char::is_control)
     }
 
     /// Whether `text` is a `host:port`, with nothing in it that could disguise it on a terminal.
@@ -108,6 +125,11 @@ impl Roster {
         Digest::of(&[tag::ROSTER, &encode(self)])
     }
 
+    /// The descriptors of the keys that it brings into `committee`.
+    pub fn newcomers(&self, committee: &Committee) -> impl Iterator<Item = &Descriptor> {
+        (self.descriptors.iter()).filter(|it| committee.key(it.seat) != Some(&it.member.key))
+    }
+
     /// The ballot that takes it through `step` in that `turn`.
     pub fn ballot(&self, turn: u64, step: Step) -> Ballot {
         let roster = self.id();
@@ -115,7 +137,7 @@ impl Roster {
     }
 }
 
-/// This checks the descriptors. Only [`Rosters`] can tell whether it comes next.
+/// This checks the descriptors. Only [`Rosters`] can tell whether it comes next, and may change those keys.
 impl Verify for Roster {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         let descriptors = &self.descriptors;
@@ -125,9 +147,10 @@ impl Verify for Roster {
 
         let mut claims = Claims::default();
         for descriptor in descriptors {
-            let holder = (network.committee().members()).get(usize::from(descriptor.seat));
-            let is_unchanged = *holder.ok_or(Invalid::Signer)? == descriptor.member;
-            require(is_unchanged, Invalid::Version)?;
+            require(
+                network.validators().contains(&descriptor.seat),
+                Invalid::Signer,
+            )?;
             let is_short = descriptor.extension.len() <= Descriptor::MAX_TEXT;
             require(is_short, Invalid::Size)?;
             let has_endpoint = Descriptor::is_endpoint(&descriptor.endpoint);
@@ -219,15 +242,46 @@ impl ProvedRoster {
     pub fn rank(&self) -> Rank {
         Rank::new(self.roster.number, self.step, self.turn)
     }
+
+    /// Checks it against the `committee` of the roster before.
+    fn verify_by(&self, network: &Network, committee: &Committee) -> Result<(), Invalid> {
+        let signatures = &self.signatures;
+        require(signatures.len() >= network.quorum(), Invalid::Quorum)?;
+        let is_in_order = signatures.is_sorted_by(|a, b| a.signer < b.signer);
+        require(is_in_order, Invalid::Order)?;
+        let is_short = self.roster.descriptors.len() <= Roster::MAX_DESCRIPTORS;
+        require(is_short, Invalid::Size)?;
+
+        let ballot = self.roster.ballot(self.turn, self.step);
+        let message = &ballot.message(network, committee);
+        let mut claims = Claims::default();
+        for BallotSignature { signer, signature } in signatures {
+            let signer = committee.key(*signer).ok_or(Invalid::Signer)?;
+            claims.push(
+                Ballot::DOMAIN,
+                Claim {
+                    signer,
+                    message,
+                    signature,
+                },
+            );
+        }
+        claims.check(network)?;
+        self.roster.verify(network)
+    }
+
+    /// Checks it unless its signers are not yet known. [`Rosters`] checks it again, once they are.
+    pub(crate) fn screen(&self, network: &Network) -> Result<(), Invalid> {
+        match self.verify(network) {
+            Err(Invalid::Committee) => Ok(()),
+            verdict => verdict,
+        }
+    }
 }
 
 impl Verify for ProvedRoster {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
-        require(self.signatures.len() >= network.quorum(), Invalid::Quorum)?;
-        let ballot = self.roster.ballot(self.turn, self.step);
-        let signed = (self.signatures.iter()).map(|one| (one.signer, ballot, one.signature));
-        verify_distinct(network, signed)?;
-        self.roster.verify(network)
+        self.verify_by(network, network.committee_before(self.roster.number)?)
     }
 }
 

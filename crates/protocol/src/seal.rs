@@ -34,6 +34,10 @@ impl SealClaim {
 
 impl Statement for SealClaim {
     const DOMAIN: &'static str = "lantern/seal";
+
+    fn mandate(&self) -> crate::Mandate {
+        crate::Mandate::Named(0)
+    }
 }
 
 /// Transfers that a quorum has found to be certified.

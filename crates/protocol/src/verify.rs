@@ -4,7 +4,8 @@
 //! checks can run on any thread, and none can be forgotten.
 
 use crate::{
-    Claim, Network, SecretKey, Signature, SignedTransfer, ValidatorId, claims::Claims, encode,
+    Claim, Committee, Network, SecretKey, Signature, SignedTransfer, ValidatorId, claims::Claims,
+    encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub enum Invalid {
     Version,
     #[error("a parameter of the network is out of range")]
     Parameter,
+    #[error("it is of a committee that is unknown here, or has handed over; fetch the rosters")]
+    Committee,
 }
 
 /// Fails with `error` unless `condition` holds.
@@ -86,14 +89,42 @@ impl<T> std::ops::Deref for Verified<T> {
     }
 }
 
+/// In which committee a signature counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mandate {
+    /// In any where its key holds the seat.
+    Key,
+    /// Only in the one that it was signed in, which must hold the seats now.
+    Serving,
+    /// Only in the one with this number, and there for ever.
+    Named(u16),
+}
+
 /// Something that a validator signs.
 pub trait Statement: BorshSerialize {
     /// The domain that keeps it apart from every other kind of statement.
     const DOMAIN: &'static str;
 
-    /// The bytes that are signed under the domain: the network's id, then the statement.
-    fn message(&self, network: &Network) -> Vec<u8> {
-        encode(&(network.id(), self))
+    /// In which committee it counts.
+    fn mandate(&self) -> Mandate {
+        Mandate::Key
+    }
+
+    /// The committee whose keys count for it.
+    fn signers<'a>(&self, network: &'a Network) -> Result<&'a Committee, Invalid> {
+        match self.mandate() {
+            Mandate::Key | Mandate::Serving => Ok(network.committee()),
+            Mandate::Named(number) => network.committee_named(number),
+        }
+    }
+
+    /// The bytes that are signed under the domain: an id, then the statement. The founders' id is the network's, and a client
+    /// that knows of no other committee can verify nothing that is signed under another.
+    fn message(&self, network: &Network, committee: &Committee) -> Vec<u8> {
+        match self.mandate() {
+            Mandate::Key => encode(&(network.id(), self)),
+            Mandate::Serving | Mandate::Named(_) => encode(&(committee.id(), self)),
+        }
     }
 }
 
@@ -112,13 +143,35 @@ pub struct Signed<T> {
 }
 
 impl<T: Statement> Signed<T> {
-    /// Signs `statement` as `signer`.
+    /// Signs `statement` as `signer`. If it names a committee that is unknown, the signature is worthless.
     pub fn new(network: &Network, signer: ValidatorId, key: &SecretKey, statement: T) -> Self {
+        let committee = statement.signers(network).unwrap_or(network.founders());
+        Self::in_committee(network, committee, signer, key, statement)
+    }
+
+    /// The same, as a member of `committee`.
+    pub fn in_committee(
+        network: &Network,
+        committee: &Committee,
+        signer: ValidatorId,
+        key: &SecretKey,
+        statement: T,
+    ) -> Self {
         Self {
             signer,
-            signature: key.sign(T::DOMAIN, &statement.message(network)),
+            signature: key.sign(T::DOMAIN, &statement.message(network, committee)),
             statement,
         }
+    }
+
+    /// Whether `key` signed it, whoever holds the seat.
+    pub fn is_by(&self, network: &Network, key: &crate::Address) -> bool {
+        let claim = Claim {
+            signer: key,
+            message: &self.statement.message(network, network.committee()),
+            signature: &self.signature,
+        };
+        network.holds(&[(T::DOMAIN, claim)])
     }
 
     /// Checks the signatures of several distinct validators together.
@@ -139,6 +192,10 @@ impl<T: Statement> Verify for Signed<T> {
 
 impl<T: Statement> Statement for &T {
     const DOMAIN: &'static str = T::DOMAIN;
+
+    fn mandate(&self) -> Mandate {
+        T::mandate(self)
+    }
 }
 
 /// Checks statements by members of the committee, in rising order, so that none can count twice.
@@ -156,11 +213,14 @@ pub(crate) fn distinct_claims<T: Statement>(
 ) -> Result<Claims, Invalid> {
     let mut claims = Claims::default();
     let mut previous = None;
+    // Looked up once, so that a roster which opens meanwhile cannot mix two committees.
+    let mut signers = None;
     for (signer, statement, signature) in signed {
         require(previous.replace(signer) < Some(signer), Invalid::Order)?;
+        let committee = (*signers.get_or_insert_with(|| statement.signers(network)))?;
         let claim = Claim {
-            signer: network.committee().key(signer).ok_or(Invalid::Signer)?,
-            message: &statement.message(network),
+            signer: committee.key(signer).ok_or(Invalid::Signer)?,
+            message: &statement.message(network, committee),
             signature: &signature,
         };
         claims.push(T::DOMAIN, claim);

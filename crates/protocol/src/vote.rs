@@ -7,7 +7,8 @@
 //! those before it.
 
 use crate::{
-    Batch, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId, Verify,
+    Batch, Committee, Header, Invalid, Network, SecretKey, Signature, Statement, ValidatorId,
+    Verify,
     claims::Claims,
     verify::{distinct_claims, require},
 };
@@ -62,10 +63,14 @@ struct VoteStatement<'a> {
 
 impl Statement for VoteStatement<'_> {
     const DOMAIN: &'static str = "lantern/vote";
+
+    fn mandate(&self) -> crate::Mandate {
+        crate::Mandate::Named(self.header.committee())
+    }
 }
 
 impl Vote {
-    /// Signs a vote on the batch that has `header`.
+    /// Signs a vote on the batch that has `header`. If that names a committee that is unknown, the vote is worthless.
     pub fn new(
         network: &Network,
         voter: ValidatorId,
@@ -73,12 +78,29 @@ impl Vote {
         header: &Header,
         shortfalls: Vec<Shortfall>,
     ) -> Self {
+        let committee = network.committee_named(header.committee());
+        let committee = committee.unwrap_or(network.founders());
+        Self::in_committee(network, committee, voter, key, header, shortfalls)
+    }
+
+    /// The same, as a member of `committee`.
+    pub fn in_committee(
+        network: &Network,
+        committee: &Committee,
+        voter: ValidatorId,
+        key: &SecretKey,
+        header: &Header,
+        shortfalls: Vec<Shortfall>,
+    ) -> Self {
         let statement = VoteStatement {
-            epoch: network.committee().epoch(),
+            epoch: committee.epoch(),
             header,
             shortfalls: &shortfalls,
         };
-        let signature = key.sign(VoteStatement::DOMAIN, &statement.message(network));
+        let signature = key.sign(
+            VoteStatement::DOMAIN,
+            &statement.message(network, committee),
+        );
         Self {
             voter,
             signature,
@@ -120,7 +142,7 @@ impl Vote {
             )?;
         }
 
-        let epoch = network.committee().epoch();
+        let epoch = network.genesis().epoch;
         let statements = votes.iter().map(|vote| {
             (
                 vote.voter,

@@ -47,6 +47,12 @@ pub(crate) struct Ballots {
     heard: BTreeMap<(ValidatorId, Step), Signed<Ballot>>,
 }
 
+impl Ballots {
+    pub fn forget(&mut self, seat: ValidatorId) {
+        self.heard.retain(|&(signer, _), _| signer != seat);
+    }
+}
+
 impl Safety {
     /// The chain of rosters, as far as it knows it.
     pub fn rosters(&self) -> &Rosters {
@@ -58,11 +64,23 @@ impl Safety {
         self.rosters.protocol()
     }
 
-    /// Takes in a verified proof, and logs it if it moves the chain on. Returns whether it did.
+    /// Takes in a proof, and logs it if it moves the chain on. Returns whether it did.
     pub fn learn_roster(&mut self, proved: ProvedRoster) -> bool {
-        let is_news = self.rosters.learn(proved.clone());
+        let is_news = self.extend_rosters(proved.clone());
         if is_news {
             self.wal.append(Record::Roster(Box::new(proved)));
+        }
+        is_news
+    }
+
+    /// The same, without logging it. The fences that a key has asked for say nothing of its successor.
+    pub(crate) fn extend_rosters(&mut self, proved: ProvedRoster) -> bool {
+        let before = self.rosters.committee().clone();
+        let is_news = self.rosters.learn(proved);
+        for seat in before.differences(self.committee()) {
+            if seat != self.me {
+                self.takeovers.asked.remove(&seat);
+            }
         }
         is_news
     }

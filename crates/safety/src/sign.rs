@@ -41,7 +41,13 @@ impl Safety {
     }
 
     pub(crate) fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::new(&self.network, self.me, &self.key, statement)
+        Signed::in_committee(
+            &self.network,
+            self.committee(),
+            self.me,
+            &self.key,
+            statement,
+        )
     }
 }
 

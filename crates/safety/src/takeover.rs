@@ -38,6 +38,15 @@ pub(crate) struct Takeovers {
     objectors: BTreeSet<ValidatorId>,
 }
 
+impl Takeovers {
+    pub fn forget_answer(&mut self, seat: ValidatorId) {
+        self.objectors.remove(&seat);
+        if let Some(answered) = &mut self.roll_call {
+            answered.remove(&seat);
+        }
+    }
+}
+
 impl Safety {
     /// Logs that `asker` wants this `fence`, unless a later one is known.
     pub fn log_asked(&mut self, asker: ValidatorId, fence: WallTime) {

@@ -30,7 +30,7 @@
 
 use crate::{Record, Safety, WallTime, recovery::most_missing};
 use lantern_protocol::{
-    Signed, ValidatorId, Verify,
+    Signed, ValidatorId,
     wire::{Phase, RequestError, Tenure, Tenures},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -147,7 +147,7 @@ impl Safety {
 
     /// Whether `peer` may be asked for its fence. One that could stop an anchored process with that must be able to prove it.
     pub fn may_ask_to_fence(&self, peer: ValidatorId) -> bool {
-        self.has_told(peer) || self.greatest_tenure().attested == 0
+        self.has_told(peer) || self.greatest_tenure().attested == 0 || self.has_retired(peer)
     }
 
     /// Whether it lacks an answer from `peer`, or could use a better one.
@@ -177,6 +177,8 @@ impl Safety {
         let has_heard = voters.count() > 2 * self.network.faults()
             || (reliable.count() > 2 * self.network.faults()
                 && missing <= most_missing(&self.network));
+        // A key that has never joined has no earlier process, and its predecessor keeps no tenure but its own for the seat.
+        let has_heard = has_heard || self.is_taking_over();
         let is_kept = self.is_tenure_kept();
         !self.needs_tenure()
             && !self.tenancy.is_undated
@@ -203,6 +205,7 @@ impl Safety {
     fn is_tenure_kept(&self) -> bool {
         let answers = (self.tenancy.told.iter())
             .filter(|(peer, _)| !(self.is_enrolling() && self.tenancy.excused.contains(peer)))
+            .filter(|&(&peer, _)| !self.has_retired(peer))
             .map(|(_, &phase)| phase);
         // Doubters may be waiting for us, as after a reboot of all.
         let is_nearly_all =
@@ -238,8 +241,12 @@ impl Safety {
         let (mut ours, mut theirs) = (None, None);
         for signed in answer.held {
             let (signer, tenure) = (signed.signer, Some(signed.statement));
-            if tenure > self.tenure_of(signer) && signed.verify(&self.network).is_err() {
-                return false;
+            if tenure > self.tenure_of(signer) && !self.is_of_a_known_key(&signed) {
+                // The peer may mean another key by that seat.
+                match self.committee().number() {
+                    0 => return false,
+                    _ => continue,
+                }
             }
             if signer == self.me {
                 (ours, self.tenancy.shown) = (tenure, self.tenancy.shown.max(tenure));
@@ -284,6 +291,21 @@ impl Safety {
                 Err(RequestError::NotReady)
             }
             _ => Ok(()),
+        }
+    }
+
+    fn is_of_a_known_key(&self, signed: &Signed<Tenure>) -> bool {
+        let own = (signed.signer == self.me).then(|| self.key.address());
+        let key = own.or(self.peers().key(signed.signer).copied());
+        key.is_some_and(|key| signed.is_by(&self.network, &key))
+    }
+
+    /// A tenure is a key's, and says nothing of the next key in that seat. Call this whenever [`Self::peers`] has changed.
+    pub(crate) fn drop_tenures_of_other_keys(&mut self) {
+        if self.committee().number() > 0 {
+            let mut known = std::mem::take(&mut self.tenancy.known);
+            known.retain(|_, signed| self.is_of_a_known_key(signed));
+            self.tenancy.known = known;
         }
     }
 

@@ -6,7 +6,7 @@ use blst::{
     min_sig::{PublicKey, Signature},
 };
 use lantern_protocol::{
-    BlsKey, BlsSignature, Invalid, Network, Reference, ShortKey, Signed, ValidatorId, Verify as _,
+    BlsKey, BlsSignature, Invalid, Network, Reference, ShortKey, Signed, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -74,7 +74,11 @@ impl ShortKeys {
         if claimed.epoch != network.committee().epoch() {
             return Err(Invalid::Signer);
         }
-        certified.verify(network)?;
+        // A short receipt names no committee, and the keys of two must never add up.
+        let founder = network.founders().key(seat).ok_or(Invalid::Signer)?;
+        if !certified.is_by(network, founder) {
+            return Err(Invalid::Signature);
+        }
         let point = PublicKey::key_validate(&claimed.key.0).or(Err(Invalid::WeakKey))?;
         if !is_signed(&[&point], POSSESSING, &claimed.key.0, &claimed.possession) {
             return Err(Invalid::Signature);

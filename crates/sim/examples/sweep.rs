@@ -5,7 +5,7 @@
 //! `CRAMPED` gives disks that fill, and `SLUGGISH` unread answers and stalled jobs. `LANES` gives thaws and hostile openings.
 //! `SEALS` has all news that few peers list go through seals.
 //! `LISTED` has validators list the gateways.
-//! `ROSTERS` gives operators who quarrel over rosters.
+//! `ROSTERS` gives operators who quarrel over rosters, and with `HANDOVERS` those change keys.
 
 use lantern_sim::{Options, sweep};
 use std::process::ExitCode;
@@ -33,6 +33,7 @@ fn main() -> ExitCode {
         lanes: std::env::var_os("LANES").is_some(),
         listed: std::env::var_os("LISTED").is_some(),
         rosters: std::env::var_os("ROSTERS").is_some(),
+        handovers: std::env::var_os("HANDOVERS").is_some(),
         ..Options::default()
     };
     let sweep = sweep(

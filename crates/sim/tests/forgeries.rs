@@ -110,6 +110,7 @@ fn forged_endorsements_that_are_dated_now_stop_no_checkpoint() {
     for sequence in 1..=60 {
         cluster.pay(founding.transfer(ALICE, sequence, ALICE, 1), HONEST);
         let claim = StateClaim {
+            committee: 0,
             time: (cluster.time(FORGER).wall + 1_000) / turn * turn,
             state: founding.network.genesis().state,
         };

@@ -154,6 +154,7 @@ impl Machine for Validator {
             Input::Done(Done(outcome)) => self.on_done(outcome),
             Input::Tick => self.tick(),
         }
+        self.reseat();
     }
 
     fn poll(&mut self) -> Option<Effect> {
@@ -189,6 +190,17 @@ impl Validator {
         }
     }
 
+    /// Turns to another committee, if that is due, and forgets all that came from the seats whose keys differ.
+    fn reseat(&mut self) {
+        if self.replica.safety().must_reseat() {
+            let seats = self.replica.reseat();
+            self.follower.reseat(&self.replica, &seats);
+            self.rejoin.reseat(&self.replica, &mut self.net, &seats);
+            self.telling.reseat(&seats);
+            self.reads.abandon();
+        }
+    }
+
     fn tick(&mut self) {
         let replica = &mut self.replica;
         let net = &mut self.net;
@@ -197,14 +209,17 @@ impl Validator {
         replica.forget_old();
         self.checkpoints.count_overdue_turns(replica, net);
         let policy = self.checkpoints.fetch_policy(replica);
-        follower.tick(replica, net, &policy);
+        // One that has retired only answers its successors.
+        if !replica.safety().is_retired() {
+            follower.tick(replica, net, &policy);
+        }
         self.sealer.tick(replica, net, follower);
         self.telling.tick(replica, net);
         self.rejoin.tick(replica, net, follower);
         self.roll_call.tick(replica, net);
-        self.rostering.tick(replica, net);
+        self.rostering.tick(replica, net, follower);
 
-        if replica.is_voting() {
+        if replica.is_serving() {
             if let Some(period) = self.finisher.begin_period(replica) {
                 let awaited =
                     self.reads
@@ -222,7 +237,7 @@ impl Validator {
             self.checkpoints.tick(replica, net, follower);
         }
 
-        let is_rejoin_stalled = self.rejoin.is_stalled(replica);
+        let is_rejoin_stalled = self.rejoin.is_stalled(replica) || !replica.safety().is_seated();
         self.checkpoints
             .tick_download(replica, net, follower, &self.room, is_rejoin_stalled);
         replica.log_new_equivocations();
@@ -334,6 +349,12 @@ impl Validator {
         }
         self.rejoin
             .resume(&mut self.replica, &mut self.net, handover);
+    }
+
+    /// Takes in a roster that its operator has saved, if that is news.
+    pub fn learn_roster(&mut self, proved: lantern_protocol::ProvedRoster) {
+        self.replica.learn_roster(proved);
+        self.reseat();
     }
 
     /// Switches on the gate and seals, for the simulator. `Protocol::SEALS` says why no network has them.
@@ -451,6 +472,7 @@ impl Validator {
         Status {
             phase: match safety.is_doubting() {
                 true => Phase::Doubting,
+                false if safety.is_retired() => Phase::Joining,
                 false => safety.phase(),
             },
             clock: self.replica.own_clock().0,

@@ -149,6 +149,14 @@ impl Rejoin {
         };
     }
 
+    /// These `seats` now mean other keys, so each is asked afresh.
+    pub fn reseat(&mut self, replica: &Replica, net: &mut Net, seats: &[ValidatorId]) {
+        self.peers.retain(|peer, _| !seats.contains(peer));
+        for peer in replica.others().filter(|peer| seats.contains(peer)) {
+            self.ask_again(replica, net, peer, Some(replica.safety().question(peer)));
+        }
+    }
+
     /// Our own spell, unless we vote.
     pub fn spell(&self, replica: &Replica) -> Option<Spell> {
         (!replica.is_voting()).then_some(self.spell)

@@ -5,7 +5,7 @@ use crate::{
     rejoin::ReportRequest, replica::Finding, serve,
 };
 use lantern_protocol::{
-    Entry, Read, Slot, ValidatorId,
+    Entry, Invalid, Read, Slot, ValidatorId,
     wire::{ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
@@ -13,7 +13,7 @@ use lantern_safety::{Fence, WallTime};
 impl Validator {
     /// `peer` is the validator that asks, on its own link or in a relayed message, if one does.
     pub(crate) fn on_request(&mut self, to: Return, peer: Option<ValidatorId>, request: Request) {
-        let peer = peer.filter(|peer| *peer != self.replica.me());
+        let peer = peer.filter(|peer| !self.replica.safety().is_me(*peer));
         let served = self
             .admit(&request, peer)
             .and_then(|()| self.route(to, peer, request));
@@ -31,16 +31,26 @@ impl Validator {
             return Err(RequestError::Forbidden);
         }
 
-        let phase = self.replica.safety().phase();
+        let safety = self.replica.safety();
+        let is_for_successors =
+            matches!(purpose, Purpose::Sync | Purpose::Link) || request.is_for_joining();
+        if safety.is_retired() && !is_for_successors {
+            return Err(Invalid::Committee.into());
+        }
+
+        let phase = safety.phase();
         let is_ready = match (purpose, request) {
             (Purpose::Link, _) => true,
             // What these carry proves itself.
             (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_) | R::Tenure(_)) => true,
+            (_, R::Opened(_) | R::Ready(_)) => true,
             (_, R::WantSealed(_) | R::OfferSeal(_) | R::SignedSeal(_)) => true,
             (_, R::Deliver(Entry::Seal(_))) if peer.is_some() => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
-            (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => phase != Phase::Recovering,
+            (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => {
+                phase != Phase::Recovering || safety.is_taking_over()
+            }
             // `Safety` says who may give these.
             (_, R::Report { .. } | R::ReportInDoubt { .. }) => true,
             (Purpose::Payment | Purpose::Read | Purpose::Peer, _) => phase == Phase::Voting,
@@ -114,11 +124,11 @@ impl Validator {
             Request::Read(read) => {
                 let round = net.await_round(replica);
                 self.reads
-                    .on_read(now, to, read, Wanted::ReadBarrier, round)?;
+                    .on_read(replica, to, read, Wanted::ReadBarrier, round)?;
             }
             Request::LaneRead(read) => {
                 let round = net.await_round(replica);
-                self.reads.on_lane_read(now, to, read, round)?;
+                self.reads.on_lane_read(replica, to, read, round)?;
             }
             Request::AwaitBarriers(barriers) => self.reads.on_barriers(to, barriers),
             Request::AwaitParts(parts) => self.reads.on_parts(to, parts),
@@ -129,7 +139,7 @@ impl Validator {
                 };
                 let round = net.await_round(replica);
                 self.reads
-                    .on_read(now, to, read, Wanted::List(after), round)?;
+                    .on_read(replica, to, read, Wanted::List(after), round)?;
             }
 
             // What this validator holds.
@@ -227,6 +237,8 @@ impl Validator {
 
             // Rosters.
             Request::Rosters(rank) => self.rostering.on_request(replica, net, to, peer, rank)?,
+            Request::Opened(rosters) => crate::roster::on_opened(replica, rosters),
+            Request::Ready(readiness) => self.rostering.on_ready(replica, &readiness),
             Request::Ballot(ballot) => self.rostering.on_ballot(replica, ballot),
 
             // Relaying.

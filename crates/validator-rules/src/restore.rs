@@ -19,8 +19,8 @@ use super::{
 };
 use crate::Time;
 use lantern_protocol::{
-    Batch, Digest, Entry, Manifest, Millis, Network, SecretKey, State, ValidatorId, decode,
-    decode_chunk,
+    Batch, Digest, Entry, Manifest, Millis, Network, ProvedRoster, SecretKey, State, Step,
+    ValidatorId, decode, decode_chunk,
 };
 use lantern_safety::{Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup};
 use std::{collections::BTreeMap, sync::Arc};
@@ -30,9 +30,9 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct Identity {
     /// The network.
     pub network: Arc<Network>,
-    /// Its index in the committee.
+    /// Its seat.
     pub me: ValidatorId,
-    /// The key that the genesis lists at that index.
+    /// The key that holds that seat, or has held it, or is to.
     pub key: SecretKey,
     /// Secret random bytes, new for each start. They key its hash tables against flooding.
     pub entropy: [u8; 32],
@@ -245,6 +245,7 @@ impl Restore {
         };
         match &record {
             Record::Certified(earlier, _) => batch_record = Some(*earlier),
+            Record::Roster(proved) => self.forget_predecessors(proved),
             Record::Cursors(cursors) => self.cursors.clone_from(cursors),
             Record::Recovery(state) => self.feed.note_restart(state.restarted_at()),
             // A copy of a running store can be so. Its cursors have then passed transfers that it does not hold.
@@ -289,6 +290,16 @@ impl Restore {
             }
         }
         Ok(())
+    }
+
+    /// A cursor belongs to a key, and not to its seat.
+    fn forget_predecessors(&mut self, proved: &ProvedRoster) {
+        let committee = self.replay.committee();
+        if proved.step == Step::Open && proved.roster.number > committee.number() {
+            for newcomer in proved.roster.newcomers(committee) {
+                (self.cursors.get_mut(usize::from(newcomer.seat))).map(std::mem::take);
+            }
+        }
     }
 
     /// Follows a pointer to a copy of the list. Damage to that need not stop an archive voting.
@@ -370,7 +381,10 @@ impl Restore {
         if begins_recovery {
             replica.count(Event::Recovering);
         }
-        Validator::new(replica, self.cursors, self.first_id, self.follows_break)
+        let mut validator =
+            Validator::new(replica, self.cursors, self.first_id, self.follows_break);
+        validator.reseat();
+        validator
     }
 }
 

@@ -3,16 +3,22 @@
 //! Ballots go to every peer. Proofs are pulled: a validator tells its peers its rank when that rises, and once in each turn,
 //! and whichever of two is behind gets what it lacks. A network that has never had a draft sends nothing.
 
+mod newcomers;
+
 use crate::{
     caller::{Return, Source},
+    follow::Follower,
     interface::Audience,
     net::Net,
     replica::Replica,
 };
 use lantern_protocol::{
-    Ballot, Protocol, ProvedRoster, Rank, Roster, Signed, SignedTransfer, Step, ValidatorId,
+    Ballot, Protocol, ProvedRoster, Rank, Readiness, Roster, Signed, SignedTransfer, Step,
+    ValidatorId,
     wire::{Reply, Request, RequestError, RosterPage},
 };
+use newcomers::{Arrival, Awaited};
+use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub(super) struct Rostering {
@@ -20,6 +26,10 @@ pub(super) struct Rostering {
     approved: Option<Roster>,
     /// The rank that our peers were last told, and in which turn.
     told: Option<(Rank, u64)>,
+    /// The peers that have been sent rosters unasked since then.
+    shown: BTreeSet<ValidatorId>,
+    newcomers: Awaited,
+    arrival: Arrival,
 }
 
 impl Rostering {
@@ -27,25 +37,34 @@ impl Rostering {
         self.approved = draft;
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, follower: &Follower) {
+        self.arrival.tick(replica, net, follower);
         let approved = self.approved.as_ref();
         if approved.is_none() && replica.safety().rosters().latest().is_none() {
             return;
         }
 
-        if let Some(ballot) = replica.sign_ballot(approved) {
+        let backed = approved.filter(|draft| self.newcomers.allow(replica, draft));
+        if let Some(ballot) = replica.sign_ballot(backed) {
             net.broadcast_pending(replica, ballot.map(Request::Ballot));
         }
 
         let rank = replica.safety().rosters().rank();
         let turn = turn(replica);
         if self.told.replace((rank, turn)) != Some((rank, turn)) {
+            self.shown.clear();
             net.tell(replica, Audience::All, Request::Rosters(rank));
         }
     }
 
     pub fn on_ballot(&self, replica: &mut Replica, ballot: Signed<Ballot>) {
         replica.count_ballot(ballot, self.approved.as_ref());
+    }
+
+    pub fn on_ready(&mut self, replica: &Replica, readiness: &Readiness) {
+        if let Some(draft) = &self.approved {
+            self.newcomers.on_ready(replica, draft, readiness);
+        }
     }
 
     /// Answers someone whose chain has the rank `theirs`.
@@ -63,10 +82,12 @@ impl Rostering {
 
         let rosters = replica.safety().rosters();
         let is_to_come = |draft: &&Roster| draft.number > rosters.number();
+        let approved = self.approved.as_ref().filter(is_to_come);
         let page = RosterPage {
             rosters: rosters.page_after(theirs),
             rank: rosters.rank(),
-            approved: self.approved.as_ref().filter(is_to_come).map(Roster::id),
+            approved: approved.map(Roster::id),
+            newcomers: approved.map_or_else(Vec::new, |draft| self.newcomers.list(replica, draft)),
             newest: Protocol::NEWEST,
             is_voting: replica.is_voting(),
         };
@@ -79,7 +100,7 @@ impl Rostering {
     }
 
     pub fn on_page(
-        &self,
+        &mut self,
         replica: &mut Replica,
         net: &mut Net,
         peer: ValidatorId,
@@ -93,6 +114,13 @@ impl Rostering {
         if is_news {
             catch_up(replica, net, peer, page.rank);
         }
+
+        // It may take us for a stranger, and know of nobody else that still runs.
+        let rosters = replica.safety().rosters();
+        if page.rank < Rank::open(rosters.committee().number()) && self.shown.insert(peer) {
+            let lacking = Request::Opened(rosters.page_after(page.rank));
+            net.tell(replica, Audience::One(peer), lacking);
+        }
     }
 
     /// A bond from a past turn is taken only if it frees us to back the approved draft. Liars can put bonds by, and would
@@ -100,14 +128,22 @@ impl Rostering {
     fn wants(&self, replica: &Replica, proved: &ProvedRoster) -> bool {
         let is_stale = proved.step == Step::Back && proved.turn < turn(replica);
         let held = replica.safety().rosters().next();
+        let changes_keys = !self.newcomers.list(replica, &proved.roster).is_empty();
         let frees = self.approved.as_ref() == Some(&proved.roster)
-            && held.is_some_and(|held| held.roster != proved.roster);
+            && (changes_keys || held.is_some_and(|held| held.roster != proved.roster));
         !is_stale || frees
     }
 }
 
 fn turn(replica: &Replica) -> u64 {
     replica.now().wall.0 / replica.network().parameters().checkpoint_turn_ms
+}
+
+/// Takes in the open `rosters` that anyone has brought.
+pub(super) fn on_opened(replica: &mut Replica, rosters: Vec<ProvedRoster>) {
+    for proved in rosters.into_iter().filter(|it| it.step == Step::Open) {
+        replica.learn_roster(proved);
+    }
 }
 
 /// Takes in the `latest` proof of a peer that reports. Returns whether we now hold as much, so that its report may count.

@@ -90,6 +90,10 @@ impl Witness {
         if !replay.is_trusted() || (start == Start::Doubt && replay.is_recovering()) {
             start = Start::Recovery;
         }
+        // A newcomer may have voted since such a copy, and its predecessors would know nothing of that.
+        if start == Start::Doubt && replay.is_arriving() {
+            start = Start::Recovery;
+        }
         match start {
             Start::Recovery => replay.distrust(WallTime(latest.incarnation)),
             Start::Rollback => replay.condemn(WallTime(latest.incarnation)),

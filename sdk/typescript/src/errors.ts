@@ -2,6 +2,9 @@
 
 const MESSAGES = {
   invalid: "This does not verify. Do not rely on it.",
+  unknown_committee:
+    "This was signed by validators that are not known here yet, so it may well be good. Fetch the rosters, and verify it " +
+    "again. Do not pay again.",
   address: "This is not a Lantern Pay address, or it is mistyped. Copy it again from its owner.",
   unspendable:
     "No key can sign for this address, so nobody could ever spend the money. Nothing was paid. Ask its " +
@@ -77,6 +80,6 @@ export function judge<T>(verify: () => T): T {
   try {
     return verify();
   } catch (cause) {
-    throw hasCode(cause, "invalid") ? cause : new LanternError("invalid", { cause });
+    throw hasCode(cause, "invalid", "unknown_committee") ? cause : new LanternError("invalid", { cause });
   }
 }

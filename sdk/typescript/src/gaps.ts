@@ -191,6 +191,8 @@ export class Gaps {
     if (!held) return false;
     const before = [...held.values()];
     const query = newQuery([...this.#accounts][0]!);
+    // Only the witnesses' own committee may speak for their seats.
+    const { committee } = this.#network;
     const read = async (gateway: string, inner: AbortSignal) =>
       verifyWitnessed(
         this.#network,
@@ -217,7 +219,7 @@ export class Gaps {
         asked += unsure.length;
       else await sleep(POLL_MS, signal);
     }
-    return true;
+    return this.#network.committee === committee;
   }
 
   /** Adds to `counted` those of `unsure` that each witness counted. Says whether any answered. */

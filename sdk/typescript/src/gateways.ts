@@ -6,8 +6,10 @@
 
 import { demand, LanternError } from "./errors.ts";
 import { Pulses, type Ask } from "./health.ts";
+import type { Network } from "./network.ts";
 import { BINARY, decodeReceipt } from "./receipt-bytes.ts";
 import type { Receipt } from "./receipt.ts";
+import { ROSTER_PAGE, type ProvedRoster } from "./roster.ts";
 import { backoff, lastCall, sleep, within, type Stops } from "./time.ts";
 import type { Equivocation, SignedTransfer } from "./transfer.ts";
 
@@ -21,6 +23,9 @@ const ATTEMPT_MS = 20_000;
 export const MAX_ANSWER = 40 << 20;
 /** The same in bytes, for a binary receipt. As JSON it would be up to seven times as long. */
 const MAX_BINARY_ANSWER = 5 << 20;
+
+/** The status by which a gateway says that keys have changed. */
+const NEW_COMMITTEE = 426;
 
 /** A gateway's reason for giving no answer. It is unsigned, so it is only a hint. */
 export class Problem extends Error {
@@ -54,7 +59,10 @@ export function problemsIn(error: unknown): Problem[] {
   return cause instanceof AggregateError ? cause.errors.filter((it) => it instanceof Problem) : [];
 }
 
+type Fetch = (url: string, init: RequestInit & { signal: AbortSignal }) => Promise<Response>;
+
 async function request<T>(
+  send: Fetch,
   url: string,
   headers: Record<string, string>,
   signal: AbortSignal,
@@ -65,7 +73,7 @@ async function request<T>(
     headers: { ...headers, "content-type": "application/json" },
     body: JSON.stringify(body),
   };
-  const response = await fetch(url, {
+  const response = await send(url, {
     signal,
     headers,
     cache: "no-store",
@@ -79,7 +87,7 @@ async function request<T>(
     text += chunk;
     demand(text.length <= MAX_ANSWER, "the answer is too long");
   }
-  if (response.status >= 500)
+  if (response.status >= 500 || response.status === NEW_COMMITTEE)
     throw new Problem({ code: "unavailable", detail: text.slice(0, 300), retry: true });
   if (response.status !== 200) throw new Problem(JSON.parse(text));
   return JSON.parse(text);
@@ -118,6 +126,7 @@ export class Gateways {
   #urls: string[];
 
   readonly #tokens: [gateway: string, token: string][];
+  #following?: { network: Network; tells: boolean };
 
   constructor(urls: string[], tokens: Record<string, string> = {}, detourMs?: number) {
     if (urls.length === 0) throw new RangeError("A client needs at least one gateway.");
@@ -131,6 +140,38 @@ export class Gateways {
     }
   }
 
+  /** Has `network` learn of new keys from these servers. It `tells` gateways which it knows, and not indexers. */
+  following(network: Network, tells: boolean): this {
+    this.#following = { network, tells };
+    return this;
+  }
+
+  /** As `fetch`. If the answer names a new committee, the rosters are fetched and verified before it is returned. */
+  readonly fetch: Fetch = async (url, init) => {
+    if (!this.#following) return fetch(url, init);
+    const { network, tells } = this.#following;
+    const send = () => {
+      const told = `${url}${url.includes("?") ? "&" : "?"}committee=${network.committee}`;
+      return fetch(tells && network.committee > 0 ? told : url, init);
+    };
+    const response = await send();
+    const named = Number(response.headers.get("lantern-committee"));
+    for (let after = network.roster; network.committee < named; after = network.roster) {
+      const list = `${url.slice(0, url.lastIndexOf("/v1/"))}/v1/rosters?after=${after}`;
+      const page = await request<{ rosters: ProvedRoster[] }>(
+        (...all) => fetch(...all),
+        list,
+        this.headers(url),
+        init.signal,
+      );
+      network.follow(page.rosters.slice(0, ROSTER_PAGE));
+      demand(network.roster > after, "it names a committee, and does not prove that");
+    }
+    if (response.status !== NEW_COMMITTEE) return response;
+    await response.body?.cancel();
+    return send();
+  };
+
   /** The headers for a request to `url`. A token goes only to the gateway that it is for. */
   headers(url: string): Record<string, string> {
     const found = this.#tokens.find(([gateway]) => url.startsWith(`${gateway}/v1/`));
@@ -139,12 +180,12 @@ export class Gateways {
 
   /** Gets `url`, or posts `body` to it. The caller must verify what comes back. */
   request<T>(url: string, signal: AbortSignal, body?: unknown): Promise<T> {
-    return request(url, this.headers(url), signal, body);
+    return request(this.fetch, url, this.headers(url), signal, body);
   }
 
   /** The same, for a route that gives a receipt. A gateway that answers in JSON all the same is understood. */
   requestReceipt(url: string, signal: AbortSignal, body?: unknown): Promise<Receipt> {
-    return request(url, { ...this.headers(url), accept: BINARY }, signal, body);
+    return request(this.fetch, url, { ...this.headers(url), accept: BINARY }, signal, body);
   }
 
   get urls(): readonly string[] {

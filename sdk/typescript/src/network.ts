@@ -7,7 +7,7 @@ import { addressBytes, type Address } from "./address.ts";
 import { bool, decimal, hex, join, list, text, u8, u16, u32, u64, type Decimal, type Hex } from "./bytes.ts";
 import { hash, isWeak, underDomain } from "./crypto.ts";
 import { demand, judge, LanternError } from "./errors.ts";
-import { openingBallot, rosterId, type ProvedRoster } from "./roster.ts";
+import { openingBallot, rosterId, type ProvedRoster, type Roster } from "./roster.ts";
 import { Signer } from "./signer.ts";
 
 /** The contents of `genesis.json`. */
@@ -38,6 +38,7 @@ const BASE_DEPTH = 16;
 const MAX_DEPTH = 4096;
 /** The version of the rules that brought in lanes. */
 const THAWS = 1;
+const BALLOT = "lantern/ballot";
 const CHECKS_AT_ONCE = 8;
 const WRONG_SIGNATURE = "a signature is wrong, or was made for another network";
 
@@ -63,7 +64,13 @@ export class Network {
   readonly quorum: number;
   /** How many validators may lie. */
   readonly faults: number;
-  readonly #signers: Signer[];
+  /** Called once rosters have brought new keys. Store them, and `follow` them at the next start. */
+  onNewKeys?: (rosters: readonly ProvedRoster[]) => void;
+  /** The founders, and the keys after each roster that changed any, by its number. They sign under its id. */
+  readonly #committees = new Map<number, { id: Hex; signers: Signer[] }>();
+  #committee = 0;
+  readonly #keys: string[];
+  readonly #rosters: ProvedRoster[] = [];
   /** The checks that `quickly` has put off, while its function runs. */
   #putOff?: (() => Promise<boolean>)[];
   /** The newest roster that is known to be open. */
@@ -78,7 +85,8 @@ export class Network {
     demand(id === undefined || id === this.id, "this is the genesis of another network");
     const addresses = genesis.validators.map(({ key }) => key);
     const keys = addresses.map(addressBytes);
-    this.#signers = keys.map((key) => new Signer(key));
+    this.#keys = addresses.map((address) => address.toLowerCase());
+    this.#committees.set(0, { id: this.id, signers: keys.map((key) => new Signer(key)) });
     demand(addresses.length >= 4 && addresses.length <= 1024, "a committee has 4 to 1,024 validators");
     demand(new Set(addresses).size === addresses.length, "a validator is listed twice");
     demand(!keys.some(isWeak), "a validator's key has small order");
@@ -103,10 +111,16 @@ export class Network {
     return this.#open.number;
   }
 
+  /** The number of the newest roster that is known to have changed a key. Reads count only if its keys signed them. */
+  get committee(): number {
+    return this.#committee;
+  }
+
   /** Verifies and takes in the `rosters` of a gateway or of `rosters.json`. Those that it has already are passed over. */
   follow(rosters: ProvedRoster[]): void {
     judge(() => {
-      for (const { roster, turn, step, signatures } of rosters) {
+      for (const proved of rosters) {
+        const { roster, turn, step, signatures } = proved;
         const { number, previous, protocol } = roster;
         if (number <= this.roster) continue;
         const isNext = number === this.roster + 1 && previous === this.#open.id;
@@ -117,10 +131,26 @@ export class Network {
         const id = rosterId(roster);
         const statement = openingBallot(id, turn);
         const claims = signatures.map(({ signer, signature }) => ({ signer, statement, signature }));
-        this.verifyQuorum("lantern/ballot", claims);
+        this.verifyQuorum(BALLOT, claims);
         this.#open = { number, id, protocol };
+        this.#rosters.push(proved);
+        this.#seat(roster, id);
       }
     });
+  }
+
+  /** Brings in the keys of an open `roster`. */
+  #seat({ number, descriptors }: Roster, id: Hex): void {
+    const newcomers = descriptors.filter(({ seat, member }) => member.key.toLowerCase() !== this.#keys[seat]);
+    if (newcomers.length === 0) return;
+    const signers = [...this.#committees.get(this.#committee)!.signers];
+    for (const { seat, member } of newcomers) {
+      this.#keys[seat] = member.key.toLowerCase();
+      signers[seat] = new Signer(addressBytes(member.key));
+    }
+    this.#committees.set(number, { id, signers });
+    this.#committee = number;
+    this.onNewKeys?.(this.#rosters);
   }
 
   /** Notes the `lane` that a verified quorum read found an account in. A later one proves that the network can thaw. */
@@ -134,20 +164,23 @@ export class Network {
   }
 
   /** Checks a quorum of claims. Signers come in rising order, so that none can count twice. */
-  verifyQuorum(domain: string, claims: Claim[]): void {
+  verifyQuorum(domain: string, claims: Claim[], committee = this.#committee): void {
     demand(claims.length >= this.quorum, "fewer than a quorum of validators signed it");
     let previous = -1;
     for (const claim of claims) {
-      this.verifyClaim(domain, claim);
+      this.verifyClaim(domain, claim, committee);
       demand(claim.signer > previous, "the signers are out of order, or one is repeated");
       previous = claim.signer;
     }
   }
 
-  verifyClaim(domain: string, { signer, statement, signature }: Claim): void {
-    const member = Number.isInteger(signer) && this.#signers[signer];
+  verifyClaim(domain: string, { signer, statement, signature }: Claim, committee = this.#committee): void {
+    const holders = this.#committees.get(committee);
+    if (!holders) throw new LanternError("unknown_committee");
+    const member = Number.isInteger(signer) && holders.signers[signer];
     demand(member, "a signer is not in the committee");
-    const signed = [underDomain(domain, this.message(statement)), hex(signature, 64)] as const;
+    const message = join(hex(domain === BALLOT ? this.id : holders.id, 32), statement);
+    const signed = [underDomain(domain, message), hex(signature, 64)] as const;
     if (this.#putOff) this.#putOff.push(() => member.signedSoon(...signed));
     else demand(member.signed(...signed), WRONG_SIGNATURE);
   }

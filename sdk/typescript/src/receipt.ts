@@ -7,6 +7,7 @@ import { hex, join, list, u16, u32, u64, type Hex } from "./bytes.ts";
 import { hash, Tree } from "./crypto.ts";
 import { demand, judge } from "./errors.ts";
 import type { Network } from "./network.ts";
+import { committeeOf } from "./roster.ts";
 import { transferBytes, type Transfer } from "./transfer.ts";
 
 const MAX_RUN = 4096;
@@ -195,5 +196,5 @@ function checkVotes(network: Network, { header, votes }: Certificate): void {
     const end = list(shortfalls, ({ run, accepted }) => join(u16(run), u16(accepted)));
     return { signer: voter, statement: join(start, end), signature };
   });
-  network.verifyQuorum("lantern/vote", claims);
+  network.verifyQuorum("lantern/vote", claims, committeeOf(header.seal));
 }

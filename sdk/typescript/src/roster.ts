@@ -1,4 +1,4 @@
-// Rosters: what operators have changed since the genesis. A client needs only the version of the rules from them.
+// Rosters: what operators have changed since the genesis. A client needs the version of the rules from them, and the keys.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
@@ -9,6 +9,8 @@ import { hash } from "./crypto.ts";
 export const ROSTER_PAGE = 8;
 /** The byte of the step that opens a roster. */
 const OPEN = 2;
+/** How a seal begins, once keys have changed. */
+const MARKER = "committee/";
 
 export interface Roster {
   number: number;
@@ -49,4 +51,11 @@ export function rosterId({ number, previous, protocol, descriptors }: Roster): H
 /** The statement that opens the roster with this `id`. */
 export function openingBallot(id: Hex, turn: number): Uint8Array {
   return join(u64(turn), u8(OPEN), hex(id, 32));
+}
+
+/** The number of the committee that a batch's `seal` names. */
+export function committeeOf(seal: Hex): number {
+  const bytes = hex(seal, 32);
+  const isMarked = [...MARKER].every((letter, at) => letter.charCodeAt(0) === bytes[at]);
+  return isMarked ? bytes[MARKER.length]! + 256 * bytes[MARKER.length + 1]! : 0;
 }

@@ -122,7 +122,8 @@ export class ShortKeys {
     const proofs = news.map(({ signer, statement: { epoch, key, possession }, signature }) => {
       demand(epoch === this.network.genesis.epoch, "a key is for another committee");
       const statement = join(u64(epoch), hex(key, 96), hex(possession, 48));
-      this.network.verifyClaim("lantern/short-key", { signer, statement, signature });
+      // A short receipt names no committee, and the keys of two must never add up.
+      this.network.verifyClaim("lantern/short-key", { signer, statement, signature }, 0);
       const point = bls.G2.Point.fromBytes(hex(key, 96));
       demand(!point.is0(), "a key is the identity");
       return { signer, key, point, possession };

@@ -12,7 +12,7 @@ use std::{cmp::Reverse, collections::BTreeMap, fmt::Write as _, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Go on showing each change, until the roster with this number is open
+    /// Go on showing each change, until the roster with this number is open and its newcomers vote
     #[arg(long, value_name = "ROSTER")]
     until: Option<u16>,
     #[command(flatten)]
@@ -32,6 +32,8 @@ struct Status {
     approvals: Vec<Approvals>,
     quorum: usize,
     awaited: Vec<Awaited>,
+    /// The seats whose newcomers are awaited: to catch up if there is a draft, and otherwise to vote.
+    newcomers: Vec<ValidatorId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -43,6 +45,8 @@ enum Stage {
     /// A quorum has backed the draft.
     Bound,
     Final,
+    /// Keys have changed, and some of the new ones do not vote yet.
+    Handover,
 }
 
 #[derive(PartialEq, Serialize)]
@@ -67,6 +71,10 @@ enum Reason {
     NoApproval,
     OtherDraft,
     Behind,
+    /// The draft replaces it, so the others must be a quorum.
+    Leaving,
+    /// It has not heard from a newcomer.
+    NoNewcomer,
 }
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
@@ -78,7 +86,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         if shown.as_ref() != Some(&status) {
             out.print(&status, status.prose(&survey));
         }
-        if args.until.is_none_or(|until| status.roster >= until) {
+        if args
+            .until
+            .is_none_or(|until| status.roster >= until && status.stage != Stage::Handover)
+        {
             return Ok(());
         }
         shown = Some(status);
@@ -108,7 +119,32 @@ impl Status {
             (Some(next), _) if next.step == Step::Back => (Stage::Bound, Some(next.roster.id())),
             (Some(next), _) => (Stage::Final, Some(next.roster.id())),
             (None, Some(most)) => (Stage::Approving, Some(most.draft)),
+            (None, None) if !survey.newcomers_awaited().is_empty() => (Stage::Handover, None),
             (None, None) => (Stage::Idle, None),
+        };
+
+        // For each seat that the draft gives away: how many have not heard from its newcomer.
+        let mut unheard: BTreeMap<ValidatorId, usize> = BTreeMap::new();
+        for answer in answers {
+            if let Answer::Page(page) = answer
+                && page.approved == draft
+            {
+                for &(seat, is_ready) in &page.newcomers {
+                    *unheard.entry(seat).or_default() += usize::from(!is_ready);
+                }
+            }
+        }
+        let newcomers = match stage {
+            Stage::Approving => unheard
+                .iter()
+                .filter(|it| *it.1 > 0)
+                .map(|it| *it.0)
+                .collect(),
+            Stage::Handover => survey.newcomers_awaited(),
+            _ => Vec::new(),
+        };
+        let leaves = |seat| {
+            (stage == Stage::Approving && unheard.contains_key(&seat)).then_some(Reason::Leaving)
         };
 
         let members = (0..).zip(network.committee().members());
@@ -118,7 +154,7 @@ impl Status {
                 Some(Awaited {
                     validator,
                     name: member.name.clone(),
-                    reason: why_awaited(survey, stage, draft, answer)?,
+                    reason: leaves(validator).or(why_awaited(survey, stage, draft, answer))?,
                 })
             });
         Self {
@@ -130,6 +166,7 @@ impl Status {
             approvals,
             quorum: network.quorum(),
             awaited: awaited.collect(),
+            newcomers,
         }
     }
 
@@ -151,6 +188,9 @@ impl Status {
                 "A quorum has backed it, so no other draft can open. If it stays so, approve it:\n\
                  `lantern roster draft --bound` writes it."
             }
+            Stage::Handover => {
+                "Keys have changed. Keep the old validators running until every newcomer votes."
+            }
             Stage::Final => "It is final, and opens once a quorum that can run it holds it.",
         };
         if self.stage != Stage::Final {
@@ -165,7 +205,7 @@ impl Status {
             text,
             "\n{ready} of {size} validators are ready, and it takes {quorum}."
         );
-        if ready >= quorum && self.stage != Stage::Idle {
+        if ready >= quorum && self.draft.is_some() {
             text += " The next step comes within a checkpoint turn.";
         }
 
@@ -180,9 +220,19 @@ impl Status {
                 Reason::NotVoting => "to vote again",
                 Reason::NoApproval => "to approve",
                 Reason::OtherDraft => "to switch from another draft",
+                Reason::NoNewcomer => "to hear from a newcomer",
+                Reason::Leaving => "to be replaced, and so not counted",
                 Reason::Behind => "to catch up",
             };
             _ = write!(text, "\nAwaited {what}: {}", names.join(", "));
+        }
+        for seat in &self.newcomers {
+            let what = if self.draft.is_some() {
+                "to run and catch up"
+            } else {
+                "to vote"
+            };
+            _ = write!(text, "\nAwaited {what}: the newcomer for seat {seat}");
         }
         text
     }
@@ -210,6 +260,8 @@ fn why_awaited(
             page.approved
                 .map_or(Reason::NoApproval, |_| Reason::OtherDraft),
         )
+    } else if needs_approval && page.newcomers.iter().any(|it| !it.1) {
+        Some(Reason::NoNewcomer)
     } else {
         (page.rank < survey.rosters.rank()).then_some(Reason::Behind)
     }

@@ -34,10 +34,19 @@ pub struct Survey {
 impl Survey {
     pub async fn take(folder: &NetworkFolder) -> Result<Self> {
         let rosters = RefCell::new(Rosters::new(&folder.network));
+        let mut asked = folder.network.committee();
         let mut answers = vec![Answer::Silent; folder.network.size()];
         ask_the_silent(folder, &rosters, &mut answers).await;
         // Some may have moved.
         if rosters.borrow().number() > 0 {
+            ask_the_silent(folder, &rosters, &mut answers).await;
+        }
+        // Or have been replaced, by keys that may know of more.
+        while asked.number() != folder.network.committee().number() {
+            let before = std::mem::replace(&mut asked, folder.network.committee());
+            for seat in before.differences(asked) {
+                answers[usize::from(seat)] = Answer::Silent;
+            }
             ask_the_silent(folder, &rosters, &mut answers).await;
         }
 
@@ -47,6 +56,17 @@ impl Survey {
         );
         let rosters = rosters.into_inner();
         Ok(Self { rosters, answers })
+    }
+
+    /// The seats that the latest change of keys gave to validators that do not say that they vote.
+    pub fn newcomers_awaited(&self) -> Vec<ValidatorId> {
+        let [.., before, newest] = self.rosters.committees() else {
+            return Vec::new();
+        };
+        let votes = |seat: ValidatorId| matches!(&self.answers[usize::from(seat)], Answer::Page(page) if page.is_voting);
+        (before.differences(newest).into_iter())
+            .filter(|&seat| !votes(seat))
+            .collect()
     }
 }
 
@@ -101,7 +121,7 @@ async fn ask(
     id: ValidatorId,
 ) -> Result<Answer> {
     let dialer = folder.dialer(id, None);
-    dialer.follow(&rosters.borrow(), id);
+    dialer.locate(&rosters.borrow());
     let connection = dialer.connect().await?;
     if connection.version < Request::Rosters(rosters.borrow().rank()).version() {
         return Ok(Answer::Outdated);
@@ -115,6 +135,7 @@ async fn ask(
         };
         let mut rosters = rosters.borrow_mut();
         rosters.learn_all(std::mem::take(&mut page.rosters));
+        folder.network.follow(&rosters);
         if rosters.rank() >= page.rank || rosters.rank() == asked {
             return Ok(Answer::Page(*page));
         }

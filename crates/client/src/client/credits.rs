@@ -22,7 +22,7 @@ impl Client {
         let nonce = Nonce(rand::random());
         let query = Query { nonce, account };
         let (_, proof) = self.prove(query).await?;
-        Ok(Reckoning::new(&self.network, &query, &proof).expect("it has just been verified"))
+        Ok(Reckoning::new(&self.network, &query, &proof)?)
     }
 
     /// Asks validators which of `slots` the read counted, and where they stood. Says whether any answered for all of

@@ -143,7 +143,7 @@ impl Feed {
             };
             let bundle = bundle.verified(network);
             paid.bundles
-                .push(bundle.map_err(|invalid| gateway.lied(invalid))?);
+                .push(bundle.map_err(|invalid| gateway.unproved(invalid))?);
         }
         if paid
             .transfers()

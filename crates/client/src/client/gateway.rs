@@ -1,10 +1,13 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
-use super::pulse::{Record, note_connection};
+use super::{
+    pulse::{Record, note_connection},
+    rosters::Chain,
+};
 use crate::{Error, Hint};
 use lantern_protocol::{
-    Equivocation, Receipt, SignedTransfer,
-    api::{BINARY, Code, Problem},
+    Equivocation, Invalid, Receipt, SignedTransfer,
+    api::{BINARY, COMMITTEE_HEADER, Code, Problem},
     decode,
 };
 use reqwest::{
@@ -64,10 +67,19 @@ pub struct Gateway {
     http: reqwest::Client,
     /// Marked as sensitive, so that `Debug` does not show it.
     authorization: Option<HeaderValue>,
+    chain: Arc<Chain>,
+    /// Whether it must be told which committee we know. An indexer need not.
+    wants_committee: bool,
+    /// Held while it is asked for rosters.
+    pub fetching: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Gateway {
-    pub fn all(urls: &[impl AsRef<str>]) -> Result<Vec<Self>, Error> {
+    pub fn all(
+        urls: &[impl AsRef<str>],
+        chain: &Arc<Chain>,
+        wants_committee: bool,
+    ) -> Result<Vec<Self>, Error> {
         let urls: Vec<_> = urls
             .iter()
             .map(|url| url.as_ref().trim_end_matches('/'))
@@ -105,6 +117,9 @@ impl Gateway {
                 url: url.into(),
                 http: http.clone(),
                 authorization: None,
+                chain: chain.clone(),
+                wants_committee,
+                fetching: Arc::default(),
             })
             .collect())
     }
@@ -177,8 +192,31 @@ impl Gateway {
         Err(self.problem(response).await)
     }
 
-    /// The response to `request`, whatever its status.
-    pub async fn respond(&self, mut request: RequestBuilder) -> Result<Response, Miss> {
+    /// The response to `request`, whatever its status. If that tells of a new committee, its rosters are fetched first.
+    pub async fn respond(&self, request: RequestBuilder) -> Result<Response, Miss> {
+        let again = request.try_clone();
+        let response = self.respond_once(request).await?;
+        let named = response.headers().get(COMMITTEE_HEADER);
+        let named = named.and_then(|it| it.to_str().ok()?.parse().ok());
+        if named > Some(self.chain.committee()) {
+            let is_known = |_: &_| named <= Some(self.chain.committee());
+            let followed = self.chain.follow(self, is_known).await;
+            followed.map_err(|miss| self.miss(miss.hint.detail))?;
+        }
+        if response.status() != StatusCode::UPGRADE_REQUIRED {
+            return Ok(response);
+        }
+        let outdated = || self.miss("it names a committee, and does not prove that");
+        let response = self.respond_once(again.ok_or_else(outdated)?).await?;
+        Some(response)
+            .filter(|it| it.status() != StatusCode::UPGRADE_REQUIRED)
+            .ok_or_else(outdated)
+    }
+
+    pub async fn respond_once(&self, mut request: RequestBuilder) -> Result<Response, Miss> {
+        if self.wants_committee && self.chain.committee() > 0 {
+            request = request.query(&[("committee", self.chain.committee())]);
+        }
         if let Some(header) = &self.authorization {
             request = request.header(AUTHORIZATION, header.clone());
         }
@@ -245,6 +283,15 @@ impl Gateway {
         Miss {
             retry: None,
             ..self.miss(format!("its answer was rejected: {why}"))
+        }
+    }
+
+    /// Its proof does not verify. If keys have changed, it may only be of the committee before ours, or after.
+    pub fn unproved(&self, invalid: Invalid) -> Miss {
+        match invalid {
+            Invalid::Committee => self.miss(invalid),
+            Invalid::Signature if self.chain.committee() > 0 => self.miss(invalid),
+            _ => self.lied(invalid),
         }
     }
 

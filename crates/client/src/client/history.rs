@@ -65,10 +65,7 @@ impl History {
         if indexers.is_empty() {
             return Err(Error::NoIndexer);
         }
-        Ok(Self(Client {
-            has_pulses: false,
-            ..Client::new(network, indexers)?
-        }))
+        Client::of_servers(network.into(), indexers, false).map(Self)
     }
 
     /// Sets how long a request is tried before it is reported as unanswered. The default is 30 s.

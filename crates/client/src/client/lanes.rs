@@ -90,7 +90,7 @@ impl Client {
             let proof: LaneProof = gateway.post("/v1/reads/lane", &query).await?;
             (proof.verify(&self.network, &query))
                 .map(|balance| (balance, proof))
-                .map_err(|invalid| gateway.lied(invalid))
+                .map_err(|invalid| gateway.unproved(invalid))
         };
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }

@@ -94,7 +94,7 @@ impl Client {
             proof
                 .verify(&self.network, &query)
                 .map(|balance| (balance, proof))
-                .map_err(|invalid| gateway.lied(invalid))
+                .map_err(|invalid| gateway.unproved(invalid))
         };
         self.race(2 * self.hedge, attempt)
             .await
@@ -118,8 +118,15 @@ impl Client {
         let attempt = |gateway: Gateway| async move {
             let pages: Vec<Signed<UndecidedPage>> =
                 gateway.post("/v1/reads/undecided", &asked).await?;
-            self.merge(&asked, &pages)
-                .ok_or_else(|| gateway.lied("it is not a quorum's answer"))
+            // Pages of two committees must not count together.
+            let committee = self.chain.committee();
+            let list = self.merge(&asked, &pages);
+            (list.filter(|_| self.chain.committee() == committee)).ok_or_else(|| {
+                match self.chain.committee() {
+                    0 => gateway.lied("it is not a quorum's answer"),
+                    _ => gateway.miss("it is not the newest committee's answer"),
+                }
+            })
         };
         self.race(self.hedge, attempt)
             .await

@@ -1,4 +1,4 @@
-//! Following the chain of rosters, which says where validators have moved, and which clients ask for.
+//! Following the chain of rosters, which says who holds the seats and where they are, and which clients ask for.
 //!
 //! Each roster proves itself, so validators are asked one at a time, in turn. A liar can only waste its own turn.
 
@@ -10,10 +10,11 @@ use lantern_protocol::{
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
 
-/// The time between questions. No payment waits for the answer.
+/// The time between questions. No payment waits for the answer: the rules ask at once if a committee closes.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 pub struct RosterFollower {
+    network: Network,
     pub rosters: watch::Sender<Rosters>,
     /// The validators, in the order of their turns. It is shuffled, so liars cannot choose to come in a row.
     order: Vec<usize>,
@@ -25,6 +26,7 @@ impl RosterFollower {
         let mut order = Vec::from_iter(0..network.size());
         order.sort_by_cached_key(|_| rand::random::<u64>());
         Self {
+            network: network.clone(),
             rosters: watch::Sender::new(Rosters::new(network)),
             order,
             ask_at: Instant::now(),
@@ -56,7 +58,9 @@ impl RosterFollower {
         self.ask_at = now;
 
         let rosters = self.rosters.borrow();
-        if rosters.number() > before {
+        self.network.follow(&rosters);
+        // The network folder may have told of later keys than these.
+        if rosters.number() > before && rosters.number() >= self.network.committee().number() {
             let (roster, protocol) = (rosters.number(), rosters.protocol().0);
             tracing::info!(roster, protocol, "a roster is open");
             for (seat, link) in (0..).zip(links) {

@@ -35,13 +35,16 @@ const ENDED: Close = Close {
     responses((status = 101, description = "It is open"), Problems),
 )]
 pub async fn open(Charged(engine): Charged, request: Request) -> Result<Response, Fault> {
-    let session = move |receiver, sender| serve(engine, receiver, sender);
+    let committee = super::committee::declared(&request);
+    let session = move |receiver, sender| serve(engine, committee, receiver, sender);
     websocket::accept(request, MAX_MESSAGE, session).map_err(Fault::invalid)
 }
 
-async fn serve(engine: Engine, receiver: Receiver, sender: Sender) -> Close {
+async fn serve(engine: Engine, committee: u16, receiver: Receiver, sender: Sender) -> Close {
     let (submitter, outcomes) = engine.stream();
+    let mut rosters = engine.watch_rosters();
     tokio::select! {
+        _ = rosters.wait_for(|rosters| rosters.committee().number() > committee) => ENDED,
         close = read(receiver, submitter) => close,
         close = write(outcomes, sender) => close,
     }

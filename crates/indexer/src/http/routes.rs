@@ -13,7 +13,9 @@ use crate::{
 };
 use axum::{Extension, Json};
 use lantern_protocol::{
-    Address, Digest, Genesis, Receipt, Slot, encode,
+    Address, Digest, Genesis, Rank, Receipt, Slot, Step,
+    api::RosterList,
+    encode,
     history::{Holes, IndexerStatus, Opening, Page, Record, Search, Volume, VolumeQuery},
 };
 use serde::Deserialize;
@@ -262,4 +264,24 @@ pub async fn ready(Extension(shared): Extension<Arc<Shared>>) -> Result<&'static
         }
         _ => Ok("following\n"),
     }
+}
+
+/// The rosters that have opened since the genesis
+///
+/// As at a gateway: up to eight, `after` the one with that number. They say whose keys signed each receipt.
+#[utoipa::path(
+    get, path = "/v1/rosters", params(("after" = Option<u16>, Query)),
+    responses((status = 200, description = "The rosters", body = RosterList), Problems),
+)]
+pub async fn rosters(
+    Extension(shared): Extension<Arc<Shared>>,
+    visitor: Visitor,
+    Asked((), Resume { after }): Asked<(), Resume<u16>>,
+) -> Reply<RosterList> {
+    let list = async move {
+        let mut rosters = (shared.rosters.lock()).page_after(Rank::open(after.unwrap_or(0)));
+        rosters.retain(|proved| proved.step == Step::Open);
+        Ok(Json(RosterList { rosters }))
+    };
+    visitor.in_turn(list).await
 }

@@ -48,6 +48,9 @@ pub struct Args {
     /// Found the network without lanes, and have operators quarrel over the rosters that switch them on.
     #[arg(long)]
     rosters: bool,
+    /// With --rosters: the drafts give seats to new keys
+    #[arg(long, requires = "rosters")]
+    handovers: bool,
     /// Tell each fault and event on standard error. Use it to replay one seed.
     #[arg(long)]
     narrate: bool,
@@ -69,6 +72,7 @@ pub fn run(
         seals,
         listed,
         rosters,
+        handovers,
         narrate,
     }: Args,
     json: bool,
@@ -90,6 +94,7 @@ pub fn run(
             seals,
             listed,
             rosters,
+            handovers,
             narrate,
         },
     );

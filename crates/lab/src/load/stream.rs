@@ -145,6 +145,7 @@ impl Connection {
         queue: &mut mpsc::Receiver<StreamRequest>,
     ) {
         let config = WebSocketConfig::default().max_frame_size(Some(64 << 20));
+        let url = format!("{url}?committee={}", self.network.committee().number());
         let opening = tokio_tungstenite::client_async_with_config(url, socket, Some(config));
         let Ok(Ok((socket, _))) = timeout(DEAD, opening).await else {
             return;
@@ -175,11 +176,11 @@ impl Connection {
             }
 
             if let Some(Message::Binary(bytes)) = message {
-                self.tell(
-                    self.check(&bytes)
-                        .unwrap_or_else(|why| News::Forged(why.to_string())),
-                )
-                .await;
+                match self.check(&bytes) {
+                    Ok(news) => self.tell(news).await,
+                    Err(lantern_protocol::Invalid::Committee) => return,
+                    Err(why) => self.tell(News::Forged(why.to_string())).await,
+                }
             }
         }
     }

@@ -69,7 +69,7 @@ pub async fn final_state(files: &Files, comparison: Comparison) -> Result<StateS
         let rested = began.elapsed();
         let dumps = honest
             .iter()
-            .map(|&id| tokio::spawn(dump(url(files, id), comparison)));
+            .map(|&id| tokio::spawn(dump(url(files, &folder.network, id), comparison)));
         let dumps = join_all(dumps).await;
         eprintln!(
             "the ledgers came to rest in {rested:.1?}, and were read in {:.1?}",
@@ -199,10 +199,15 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
     }
 }
 
-fn url(files: &Files, validator: ValidatorId) -> String {
+fn url(files: &Files, network: &lantern_protocol::Network, validator: ValidatorId) -> String {
+    let is_replaced = network.committee().key(validator) != network.founders().key(validator);
+    let successor =
+        is_replaced.then(|| lantern_node::Config::load(&files.successor(validator)).ok());
     format!(
         "http://{}/accounts",
-        files.admin(Node::Validator(validator))
+        successor
+            .flatten()
+            .map_or(files.admin(Node::Validator(validator)), |it| it.admin)
     )
 }
 

@@ -16,7 +16,7 @@ use axum::{
     http::HeaderMap,
 };
 use lantern_http::has_long_string;
-use lantern_protocol::{Bundle, Receipt, Verify};
+use lantern_protocol::{Bundle, Receipt};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::time::Duration;
@@ -273,9 +273,14 @@ pub async fn take_receipt(State(merchant): Service, caller: Key, body: Bytes) ->
         inclusions: vec![receipt.inclusion.clone()],
         certificate: receipt.certificate.clone(),
     };
-    let bundle = (bundle.verified(merchant.client.network())).or(Err(Error::BadReceipt(
-        "was tampered with, or is from another network",
-    )))?;
+    let bundle = merchant.client.verify(bundle).await.map_err(|invalid| {
+        Error::BadReceipt(match invalid {
+            lantern_protocol::Invalid::Committee => {
+                "names validators that no gateway has shown yet, so try again"
+            }
+            _ => "was tampered with, or is from another network",
+        })
+    })?;
     if receipt.transfer().recipient != merchant.config.account {
         return Err(Error::BadReceipt("is for a payment to someone else"));
     }

@@ -40,7 +40,7 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
     let pruner = Pruner::start(storage.clone(), 0);
     let mut driver = Driver {
         hub: &hub,
-        links: &Links::new(),
+        links: &mut Links::default(),
         load: 0,
         machine: Box::new(restore.finish(hub.now())),
         writer: Writer::start(log, witness, storage.clone(), pruner.told()),

@@ -56,7 +56,7 @@ fn connect(hub: &Hub, source: Source, connection: u64) -> Arc<Inbound> {
         anyone(),
     );
     std::mem::forget(open);
-    Inbound::new(connected.lane, Origin::Caller(connected))
+    Inbound::new(connected.lane, Origin::Caller(connected), None)
 }
 
 fn anyone() -> Identity {
@@ -474,7 +474,7 @@ fn the_requests_of_a_caller_that_has_hung_up_are_dropped_but_for_its_certificate
         },
         anyone(),
     );
-    let inbound = Inbound::new(connected.lane, Origin::Caller(connected));
+    let inbound = Inbound::new(connected.lane, Origin::Caller(connected), None);
     let [_, certificate] = certified(&hub, 7, 3);
     send(&hub, &inbound, status());
     send(&hub, &inbound, certificate);
@@ -600,7 +600,7 @@ fn a_peers_long_answer_is_unread_until_the_rules_have_had_it_or_it_proves_invali
         source: 2,
         connection: 0,
     };
-    let peer = Inbound::new(lane, Origin::Callee(2));
+    let peer = Inbound::new(lane, Origin::Callee(2), None);
     let budget = lantern_net::Budget::new(1 << 30, 1 << 30);
     let receive = |bytes: Vec<u8>| peer.receive(&hub, bytes, budget.charge(anyone(), 0));
     let answer = encode(&ReplyFrame {

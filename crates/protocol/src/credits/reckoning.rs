@@ -32,6 +32,9 @@ pub struct Lack {
 struct Mark {
     numbering: Nonce,
     place: u64,
+    /// A seat's next holder has another numbering, whatever this one claimed.
+    #[serde(default, skip_serializing_if = "crate::committee::is_founders")]
+    committee: u16,
 }
 
 /// For each of some validators, where it stood when it answered a read. Keep them, to learn later what has come since.
@@ -51,6 +54,8 @@ struct Said {
 pub struct Reckoning {
     /// What the read proved.
     pub balance: Balance,
+    /// Only the witnesses' own committee may speak for their seats.
+    committee: u16,
     faults: usize,
     quorum: usize,
     /// Each witness's root, and its `credited`.
@@ -67,6 +72,7 @@ fn signed(sum: u128) -> i128 {
 impl Reckoning {
     /// Checks that `proof` answers the reader's own `query`.
     pub fn new(network: &Network, query: &Query, proof: &ReadProof) -> Result<Self, Invalid> {
+        let committee = network.committee().number();
         let balance = proof.verify(network, query)?;
         let mut witnesses = BTreeMap::new();
         for witness in &proof.witnesses {
@@ -77,6 +83,7 @@ impl Reckoning {
         }
         Ok(Self {
             balance,
+            committee,
             faults: network.faults(),
             quorum: network.quorum(),
             witnesses,
@@ -101,6 +108,9 @@ impl Reckoning {
         pages: &[Signed<Credits>],
     ) -> Result<bool, Invalid> {
         verify_pages(network, &self.query(slots), pages)?;
+        if network.committee().number() != self.committee {
+            return Err(Invalid::Committee);
+        }
         let mut witnessed = 0;
         for page in pages {
             let (signer, credits) = (page.signer, &page.statement);
@@ -173,9 +183,20 @@ impl Reckoning {
     /// Gives `marks` this read's, for each witness that has none there in its present numbering.
     pub fn add_marks(&self, marks: &mut Marks) {
         for (&witness, &Said { numbering, read }) in &self.said {
-            let kept = marks.0.get(&witness).map(|mark| mark.numbering);
-            if let Some(place) = read.filter(|_| kept != Some(numbering)) {
-                marks.0.insert(witness, Mark { numbering, place });
+            let committee = self.committee;
+            let kept = marks
+                .0
+                .get(&witness)
+                .map(|mark| (mark.committee, mark.numbering));
+            if let Some(place) = read.filter(|_| kept != Some((committee, numbering))) {
+                marks.0.insert(
+                    witness,
+                    Mark {
+                        numbering,
+                        place,
+                        committee,
+                    },
+                );
             }
         }
     }
@@ -194,7 +215,7 @@ impl Reckoning {
     fn count_after(&self, marks: &Marks, slot: Slot) -> usize {
         let is_after = |(validator, place): &(&ValidatorId, &Option<u64>)| {
             marks.0.get(validator).is_some_and(|mark| {
-                mark.numbering == self.said[validator].numbering
+                (mark.committee, mark.numbering) == (self.committee, self.said[validator].numbering)
                     && place.is_none_or(|place| place > mark.place)
             })
         };

@@ -1,11 +1,18 @@
 //! The chain of rosters, as validators, gateways and clients all keep it.
 
-use super::{ProvedRoster, Rank, Roster, Step};
-use crate::{Digest, Invalid, Network, Protocol, Verify as _, verify::require, wire::VERSIONS};
+use super::{Descriptor, ProvedRoster, Rank, Roster, Step};
+use crate::{
+    Address, Committee, Digest, Invalid, Network, Protocol, ValidatorId, verify::require,
+    wire::VERSIONS,
+};
+use std::sync::Arc;
 
 /// Every roster that has opened, and the best proof for the next. It takes only what extends it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Rosters {
+    network: Arc<Network>,
+    /// The founders, and one more for each open roster that changed a key.
+    committees: Vec<Arc<Committee>>,
     open: Vec<ProvedRoster>,
     next: Option<ProvedRoster>,
     /// Of the newest that is open.
@@ -17,6 +24,8 @@ impl Rosters {
     /// The genesis alone.
     pub fn new(network: &Network) -> Self {
         Self {
+            network: network.at_genesis().into(),
+            committees: vec![network.founders().clone()],
             open: Vec::new(),
             next: None,
             id: network.id(),
@@ -27,6 +36,27 @@ impl Rosters {
     /// The rosters that have opened, from roster 1 on.
     pub fn open(&self) -> &[ProvedRoster] {
         &self.open
+    }
+
+    /// Every committee so far, oldest first.
+    pub fn committees(&self) -> &[Arc<Committee>] {
+        &self.committees
+    }
+
+    /// The newest of them.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.committees.last().expect("the founders are there")
+    }
+
+    /// The seat that `key` holds, or once held.
+    pub fn seat_of(&self, key: &Address) -> Option<ValidatorId> {
+        self.committees.iter().find_map(|it| it.validator(key))
+    }
+
+    /// Whether a roster that changes keys is final, and has yet to open.
+    pub fn is_handing_over(&self) -> bool {
+        let decided = self.next().filter(|next| next.step == Step::Commit);
+        decided.is_some_and(|it| it.roster.newcomers(self.committee()).next().is_some())
     }
 
     /// The latest bond for the next roster, or the proof that it is final.
@@ -76,10 +106,10 @@ impl Rosters {
         }
     }
 
-    /// Where open rosters have put `seat`, newest first.
-    pub fn endpoints(&self, seat: u16) -> impl Iterator<Item = &str> {
+    /// Where open rosters have put the validator with this `key`, newest first.
+    pub fn endpoints(&self, key: Address) -> impl Iterator<Item = &str> {
         let descriptors = (self.open.iter().rev()).flat_map(|proved| &proved.roster.descriptors);
-        let own = descriptors.filter(move |descriptor| descriptor.seat == seat);
+        let own = descriptors.filter(move |descriptor| descriptor.member.key == key);
         own.map(|descriptor| descriptor.endpoint.as_str())
     }
 
@@ -96,31 +126,59 @@ impl Rosters {
         usize::from(roster.number) == self.open.len() + 1
             && roster.previous == self.id
             && roster.protocol >= self.protocol
+            && self.succession(roster).is_ok()
     }
 
-    /// Takes in a proof, which the caller has verified. Returns whether that moved the chain on.
-    pub fn learn(&mut self, proved: ProvedRoster) -> bool {
-        if proved.rank() <= self.rank() || !self.admits(&proved.roster) {
-            return false;
+    /// The committee that `roster` would bring in, if it changes keys. It may change `f`, and no key ever returns.
+    pub fn succession(&self, roster: &Roster) -> Result<Option<Committee>, Invalid> {
+        let (mut members, mut changes) = (self.committee().members().to_vec(), 0);
+        for Descriptor { seat, member, .. } in &roster.descriptors {
+            let holder = members.get_mut(usize::from(*seat)).ok_or(Invalid::Signer)?;
+            if holder != member {
+                require(self.seat_of(&member.key).is_none(), Invalid::Order)?;
+                require(Descriptor::is_name(&member.name), Invalid::Encoding)?;
+                holder.clone_from(member);
+                changes += 1;
+            }
         }
+        if changes == 0 {
+            return Ok(None);
+        }
+
+        require(changes <= self.network.faults(), Invalid::Size)?;
+        // That version cuts off the validators that know nothing of rosters.
+        require(roster.protocol >= Protocol::THAWS, Invalid::Version)?;
+        let committee = Committee::new(self.committee().epoch(), members)?;
+        Ok(Some(committee.named(roster.number, roster.id())))
+    }
+
+    /// Verifies a proof and takes it in, if it moves the chain on. Returns whether it did.
+    pub fn learn(&mut self, proved: ProvedRoster) -> bool {
+        self.take(proved).is_ok()
+    }
+
+    fn take(&mut self, proved: ProvedRoster) -> Result<(), Invalid> {
+        let is_next = proved.rank() > self.rank() && self.admits(&proved.roster);
+        require(is_next, Invalid::Order)?;
+        proved.verify_by(&self.network, self.committee())?;
+
         if proved.step == Step::Open {
+            let successors = self.succession(&proved.roster)?;
+            self.committees.extend(successors.map(Arc::new));
             (self.id, self.protocol) = (proved.roster.id(), proved.roster.protocol);
             self.open.push(proved);
             self.next = None;
         } else {
             self.next = Some(proved);
         }
-        true
+        Ok(())
     }
 
     /// Verifies and takes in each of `list`, which must be the open rosters that come next.
-    pub fn extend(&mut self, network: &Network, list: Vec<ProvedRoster>) -> Result<(), Invalid> {
+    pub fn extend(&mut self, list: Vec<ProvedRoster>) -> Result<(), Invalid> {
         list.into_iter().try_for_each(|proved| {
-            proved.verify(network)?;
-            require(
-                proved.step == Step::Open && self.learn(proved),
-                Invalid::Order,
-            )
+            require(proved.step == Step::Open, Invalid::Order)?;
+            self.take(proved)
         })
     }
 

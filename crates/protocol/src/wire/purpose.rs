@@ -30,6 +30,7 @@ impl Request {
             | Self::Deliver(crate::Entry::Seal(_)) => 5,
             Self::AwaitParts(_) | Self::Unseen(_) => 5,
             Self::Rosters(_) | Self::Ballot(_) | Self::Tenure(_) => 5,
+            Self::Opened(_) | Self::Ready(_) => 5,
             Self::Coverage | Self::Compact(_) | Self::MayWait(_) => 5,
             Self::ShortKey | Self::Shorten(..) => 5,
             _ => super::VERSIONS.writes,
@@ -81,6 +82,8 @@ impl Request {
             | Self::Export(_)
             | Self::Checkpoint
             | Self::Rosters(_)
+            | Self::Opened(_)
+            | Self::Ready(_)
             | Self::Blob(_) => Purpose::Sync,
             Self::Report { .. }
             | Self::ReportInDoubt { .. }

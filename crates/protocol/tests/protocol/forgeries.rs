@@ -204,6 +204,7 @@ const START: Position = Position {
 
 fn claim() -> StateClaim {
     StateClaim {
+        committee: 0,
         time: ISSUED,
         state: genesis(4).state,
     }
@@ -320,6 +321,12 @@ const REQUESTS: &[Sample<Request>] = &[
         })
     },
     |_| Request::Rosters(Rank::open(0)),
+    |forger| Request::Opened(vec![forger.roster(), forger.roster()]),
+    |forger| {
+        let mut readiness = Readiness::new(&network(), &validator(9), 7);
+        forger.pass(&mut readiness.signature);
+        Request::Ready(readiness)
+    },
     |forger| {
         let (turn, step, roster) = (7, Step::Back, Digest::default());
         Request::Ballot(forger.statement(0, Ballot { turn, step, roster }))
@@ -478,6 +485,7 @@ const REPLIES: &[Sample<Reply>] = &[
     |_| Reply::Rejected(RequestError::Busy),
     |forger| {
         Reply::Rosters(Box::new(RosterPage {
+            newcomers: Vec::new(),
             rosters: vec![forger.roster(), forger.roster()],
             rank: Rank::open(1),
             approved: None,
@@ -531,6 +539,8 @@ fn signatures_in_request(request: &Request) -> usize {
         },
         Request::Propose(_) | Request::Endorse(_) | Request::Ballot(_) => 1,
         Request::WantCheckpoint(_) | Request::SignedSeal(_) | Request::Tenure(_) => 1,
+        Request::Ready(_) => 1,
+        Request::Opened(rosters) => rosters.iter().map(signatures_in_roster).sum(),
         Request::WantSealed(_) | Request::OfferSeal(_) => 0,
         // These votes mean nothing without their batch. `vouches.rs` spoils them, through `RequestFrame::vouched`.
         Request::Vouch(_) => 0,

@@ -10,6 +10,7 @@ mod double_votes;
 mod entries;
 mod fixture;
 mod forgeries;
+mod handovers;
 mod lanes;
 mod longest;
 mod many_reads;

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use lantern_protocol::*;
 
-fn prove(roster: Roster, step: Step, signers: &[ValidatorId]) -> ProvedRoster {
+pub fn prove(roster: Roster, step: Step, signers: &[ValidatorId]) -> ProvedRoster {
     let ballot = roster.ballot(7, step);
     let sign = |&signer| BallotSignature {
         signer,
@@ -84,18 +84,18 @@ fn a_chain_takes_only_the_next_open_roster() {
     let network = network();
     let mut rosters = Rosters::new(&network);
     for (name, proved, reason) in bad() {
-        assert_eq!(
-            rosters.extend(&network, vec![proved]),
-            Err(reason),
-            "{name}"
-        );
+        assert_eq!(rosters.extend(vec![proved]), Err(reason), "{name}");
         network.follow(&rosters);
         assert!(!network.thaws(), "{name}");
     }
-    rosters.extend(&network, vec![good()]).unwrap();
+    rosters.extend(vec![good()]).unwrap();
     network.follow(&rosters);
     assert!(network.thaws());
-    assert!(rosters.endpoints(1).eq(["example.org:7400"]));
+    assert!(
+        rosters
+            .endpoints(validator(1).address())
+            .eq(["example.org:7400"])
+    );
 
     let falls = Roster {
         number: 2,
@@ -117,7 +117,7 @@ fn old_validators_are_cut_off_from_finality_and_the_version_applies_from_the_ope
 }
 
 #[test]
-fn a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats() {
+fn a_draft_holds_only_fresh_descriptors_that_their_own_keys_signed() {
     let check = |spoil: fn(&mut Vec<Descriptor>)| {
         spoilt(&draft(), |draft| spoil(&mut draft.descriptors)).verify(&network())
     };
@@ -126,7 +126,7 @@ fn a_draft_holds_only_fresh_descriptors_of_the_keys_that_have_the_seats() {
     assert_eq!(check(|all| all[1].seat = 4), Err(Invalid::Signer));
     assert_eq!(
         check(|all| all[0].member.key = address(ALICE)),
-        Err(Invalid::Version)
+        Err(Invalid::Signature)
     );
     assert_eq!(
         check(|all| all[0].endpoint = "evil:1".into()),

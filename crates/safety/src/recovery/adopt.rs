@@ -81,7 +81,7 @@ pub struct ImpossibleLock;
 impl Safety {
     /// Asks `peer` for the first page of its report.
     pub fn question(&self, peer: ValidatorId) -> Question {
-        assert!(peer != self.me, "a report comes from another validator");
+        assert!(!self.is_me(peer), "a report comes from another validator");
         let (fence, after) = (self.fence_to_request().map(Fence::OfVoters), None);
         let spell = (self.recovery.stage.roll()).and_then(|roll| roll.words.spell(peer));
         Question {

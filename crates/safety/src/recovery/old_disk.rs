@@ -6,7 +6,7 @@
 
 use super::Loss;
 use crate::{Safety, WallTime};
-use lantern_protocol::{Position, Signed, Verify};
+use lantern_protocol::{Position, Signed};
 
 impl Safety {
     /// Begins a recovery if `shown` is a position that we signed, and that this log cannot account for. Returns whether it
@@ -16,7 +16,7 @@ impl Safety {
     pub fn check_for_old_disk(&mut self, now: WallTime, shown: &Signed<Position>) -> bool {
         let is_old = !self.may_have_signed(shown.statement)
             && shown.signer == self.me
-            && shown.verify(&self.network).is_ok();
+            && shown.is_by(&self.network, &self.key.address());
         if is_old {
             // The new incarnation must follow the one shown, whatever our clock says. Otherwise the same position could
             // begin one recovery after another.

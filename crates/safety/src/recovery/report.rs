@@ -3,7 +3,7 @@
 use super::{Loss, Stage};
 use crate::{Duration, Lock, Pending, Safety, WallTime};
 use lantern_protocol::{
-    Position, Protocol, Signed, Slot,
+    Position, Protocol, Signed, Slot, ValidatorId,
     wire::{MAX_REPORT, Report, RequestError},
 };
 
@@ -32,6 +32,7 @@ impl Safety {
     pub fn report_locks(
         &mut self,
         now: WallTime,
+        asker: ValidatorId,
         fence: Option<Fence>,
         after: Option<Slot>,
         theirs: Option<Signed<Position>>,
@@ -40,8 +41,9 @@ impl Safety {
             self.check_may_report(fence)?;
             self.raise_fence(now, fence.time())?;
         }
-        let page = |fence: Fence| self.locks.page_issued_by(fence.time(), after, MAX_REPORT);
-        let mut held = fence.map(page).unwrap_or_default();
+        let through = fence.map(|fence| self.owed_through(asker, fence.time()));
+        let page = |through| self.locks.page_issued_by(through, after, MAX_REPORT);
+        let mut held = through.map(page).unwrap_or_default();
         // On any other network, the asker may speak less than version 5.
         if self.protocol() < Protocol::THAWS {
             held = held.iter().map(Lock::in_brief).collect();

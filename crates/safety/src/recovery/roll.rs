@@ -71,6 +71,12 @@ impl Roll {
         self.voters.extend(is_voter.then_some(peer));
     }
 
+    pub fn forget(&mut self, peer: ValidatorId) {
+        self.reported.remove(&peer);
+        self.voters.remove(&peer);
+        self.words.forget(peer);
+    }
+
     pub fn reported(&self) -> usize {
         self.reported.len()
     }

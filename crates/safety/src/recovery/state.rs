@@ -29,6 +29,8 @@ pub(crate) enum Loss {
     Certain,
     /// An operator has given up the recovery. Until it joins, every start doubts the disk.
     Accepted,
+    /// The votes are its predecessor's. Its own key has never voted.
+    Inherited,
 }
 
 impl Loss {
@@ -49,7 +51,7 @@ impl RecoveryState {
 
     /// Whether a recovery is under way.
     pub fn is_recovering(&self) -> bool {
-        matches!(self.loss, Loss::Possible | Loss::Certain)
+        matches!(self.loss, Loss::Possible | Loss::Certain | Loss::Inherited)
     }
 
     /// Whether a restart is under way, and has not yet joined.

@@ -57,6 +57,11 @@ impl Words {
         }
     }
 
+    pub fn forget(&mut self, peer: ValidatorId) {
+        self.spells.remove(&peer);
+        self.words.remove(&peer);
+    }
+
     pub fn withdraw_excuse(&mut self, peer: ValidatorId) {
         if (self.words.get(&peer)).is_some_and(|word| word.kind == Kind::Excuse) {
             self.words.remove(&peer);

@@ -170,7 +170,8 @@ fn the_chain_the_bond_and_the_last_ballot_outlive_pruning() {
 
     for covered in [between, after] {
         let mut again = Node::start_on(&opening_accounts(), covered, node.disk.clone()).joined();
-        assert_eq!(again.safety.rosters(), node.safety.rosters());
+        let [kept, had] = [&again, &node].map(|it| it.safety.rosters());
+        assert_eq!((kept.open(), kept.next()), (had.open(), had.next()));
         assert_eq!(again.ballots(Some(&second)), []);
     }
 }

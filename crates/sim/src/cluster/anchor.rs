@@ -103,7 +103,7 @@ impl Cluster {
     /// Whether a validator, or the one whose twin this is, has an anchor.
     pub fn is_anchored(&self, validator: Party) -> bool {
         let host = self.host(validator);
-        self.anchors.contains_key(&host.id) && !host.shuns_anchor
+        self.anchors.contains_key(&host.anchor) && !host.shuns_anchor
     }
 
     /// Gives a stopped process a key file and settings from before enrolment.
@@ -266,7 +266,7 @@ impl Cluster {
     }
 
     fn take_step(&mut self, validator: Party, step: Step, is_imagined: bool) {
-        let id = self.host(validator).id;
+        let id = self.host(validator).anchor;
         let follows_twin = self.server(id).last_holder != validator;
         let host = self.host_mut(validator);
         // Its twin may have voted, even if the row no longer shows that.
@@ -309,7 +309,7 @@ impl Cluster {
     }
 
     fn ask_anchor(&mut self, validator: Party, swap: Option<Swap>) {
-        let id = self.host(validator).id;
+        let id = self.host(validator).anchor;
         let latency = self.anchors[&id].latency;
         let [there, back] = [(); 2].map(|()| self.dice.within(1..=latency));
         let life = self.party_state(validator).life;

@@ -12,6 +12,7 @@ mod host;
 mod reader;
 mod rosters;
 mod script;
+mod seats;
 mod unpacking;
 mod watch;
 mod wires;
@@ -19,10 +20,10 @@ mod wires;
 use crate::{Founding, MemoryDisk, dice::Dice};
 use host::{Host, Task};
 use lantern_protocol::{
-    Millis, ValidatorId, Verified,
+    Address, Millis, ValidatorId, Verified,
     wire::{Phase, ReplyFrame, RequestFrame},
 };
-use lantern_validator_rules::{Caller, Event, Input, Record, TICK, Time, Validator};
+use lantern_validator_rules::{Caller, Event, Record, TICK, Time, Validator};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, VecDeque},
@@ -109,11 +110,11 @@ struct PartyState {
 }
 
 enum Action {
-    Request(Caller, Rc<Verified<RequestFrame>>),
+    Request(Caller, Option<Address>, Rc<Verified<RequestFrame>>),
     /// A compact request, and a question that the driver answers, by its id.
     Compact(Caller, Rc<[u8]>),
     Coverage(Caller, u64),
-    Reply(ValidatorId, Verified<ReplyFrame>),
+    Reply(ValidatorId, Address, Verified<ReplyFrame>),
     Task(Task),
     /// A request reaches an anchor, even if its sender has died.
     AtAnchor(anchor::Request),
@@ -141,6 +142,7 @@ pub struct Cluster {
     anchors: BTreeMap<ValidatorId, anchor::Server>,
     pub(crate) watch: watch::Watch,
     polling: rosters::Polling,
+    seats: seats::Seats,
     /// The answers that have reached clients: for whom, and from whom.
     pub(crate) inbox: VecDeque<(Party, ValidatorId, Verified<ReplyFrame>)>,
     /// How often each rare path was taken.
@@ -193,6 +195,7 @@ impl Cluster {
             anchors: BTreeMap::new(),
             watch: Default::default(),
             polling: Default::default(),
+            seats: Default::default(),
             inbox: VecDeque::new(),
             paths: BTreeMap::new(),
             narrates: false,
@@ -218,7 +221,7 @@ impl Cluster {
         let mut disk = MemoryDisk::empty(self.founding.clone());
         disk.append(&Record::Founded);
         disk.sync(disk.end());
-        self.party_state(party).host = Some(Host::new(id, disk));
+        self.party_state(party).host = Some(Host::new(&self.founding, id, disk));
         party
     }
 
@@ -316,21 +319,22 @@ impl Cluster {
         let (party, life, action) = self.scheduled_actions[place]
             .take()
             .expect("the event_queue lists it");
+        let is_foreign = self.is_foreign(party, &action);
         let party_state = self.party_state(party);
         match (
             party_state.host.as_ref().map(|host| host.paused_until),
             action,
         ) {
-            _ if party_state.life != life => {}
+            _ if party_state.life != life || is_foreign => {}
             (_, Action::AtAnchor(request)) => self.serve_at_anchor(request),
-            (None, Action::Reply(from, answer)) => self.inbox.push_back((party, from, answer)),
+            (None, Action::Reply(from, _, answer)) => self.inbox.push_back((party, from, answer)),
             (Some(until), action) if until > at => self.schedule(until, party, action),
-            (_, Action::Request(caller, ask)) => {
-                self.handle(party, Input::Request(caller, Rc::unwrap_or_clone(ask)))
+            (_, Action::Request(caller, key, ask)) => {
+                self.take_request(party, caller, key, Rc::unwrap_or_clone(ask))
             }
             (_, Action::Compact(caller, frame)) => self.unpack(party, caller, &frame),
             (_, Action::Coverage(caller, id)) => self.tell_coverage(party, caller, id),
-            (_, Action::Reply(from, answer)) => self.receive(party, from, answer),
+            (_, Action::Reply(from, _, answer)) => self.receive(party, from, answer),
             (_, Action::Task(task)) => self.do_chore(party, task),
         }
         true

@@ -32,9 +32,11 @@ impl Cluster {
     pub fn draft(&self, validator: Party, port: u16) -> Roster {
         let (rosters, founding) = (self.rosters(validator), &self.founding);
         let endpoint = format!("simulated:{port}");
-        let moved = Descriptor::new(
+        let moved = Descriptor::taking(
+            0,
+            &rosters.committee().members()[0].name,
             &founding.network,
-            &founding.keys[0],
+            &founding.key_in(rosters.committee(), 0),
             rosters.id(),
             &endpoint,
         );
@@ -72,7 +74,11 @@ impl Cluster {
     }
 
     fn sign_ballot(&self, signer: ValidatorId, ballot: Ballot) -> Signed<Ballot> {
-        let key = &self.founding.keys[usize::from(signer)];
+        let network = &self.founding.network;
+        let number = self.polling.drafts.get(&ballot.roster).map(|it| it.number);
+        let before = (0..number.unwrap_or(network.roster() + 1)).rev();
+        let committee = before.flat_map(|it| network.committee_named(it)).next();
+        let key = &(self.founding).key_in(committee.unwrap_or(network.founders()), signer);
         Signed::new(&self.founding.network, signer, key, ballot)
     }
 
@@ -113,6 +119,7 @@ impl Cluster {
             signatures: self.signers_with_liars(&ballot).map(sign).collect(),
         };
         let reply = Reply::Rosters(Box::new(RosterPage {
+            newcomers: Vec::new(),
             rank: proved.rank(),
             rosters: vec![proved],
             approved: None,
@@ -122,6 +129,12 @@ impl Cluster {
         let life = Connection::from(self.party_state(to).life);
         let connection = life << Party::BITS | Connection::from(to);
         self.answer(liar, connection, &ReplyFrame { id: 0, reply });
+    }
+
+    /// The key that signs `ballot` from that `seat`.
+    fn key_for(&self, seat: ValidatorId, ballot: &Ballot) -> Option<&lantern_protocol::Address> {
+        let mut earlier = (0..self.polling.drafts[&ballot.roster].number).rev();
+        (earlier.find_map(|it| self.founding.network.committee_named(it).ok())?).key(seat)
     }
 
     pub(super) fn watch_ballot(&mut self, from: Party, signed: &Signed<Ballot>) {
@@ -134,6 +147,7 @@ impl Cluster {
             (other.turn, other.step) == (ballot.turn, ballot.step)
                 && *other != ballot
                 && signers.contains(&signer)
+                && self.key_for(signer, other) == self.key_for(signer, &ballot)
         };
         if self.polling.signers.iter().any(is_rival) {
             let how = format!("Rosters: validator {signer} signed for two drafts in one turn");

@@ -27,9 +27,10 @@ impl Cluster {
         Request::OfferToRelay(self.validators().collect())
     }
 
-    /// A batch of `transfers`, issued now.
+    /// A batch of `transfers`, issued now, for the newest committee.
     pub fn batch(&self, transfers: &[SignedTransfer]) -> SignedBatch {
-        SignedBatch::new(self.time(self.client()).wall, transfers.to_vec())
+        let committee = self.founding.network.committee().number();
+        SignedBatch::for_committee(committee, self.time(self.client()).wall, transfers.to_vec())
             .expect("the transfers form runs")
     }
 

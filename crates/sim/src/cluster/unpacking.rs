@@ -3,7 +3,7 @@
 use super::{Cluster, Party};
 use lantern_compact::{Directory, Unpacker};
 use lantern_protocol::{
-    Verify,
+    Invalid, Verify,
     wire::{Reply, ReplyFrame, Request},
 };
 use lantern_validator_rules::{Caller, Connection, Input};
@@ -43,12 +43,16 @@ impl Cluster {
         let ask = (unpacker.receive(frame.into()).map_err(|(_, why)| why))
             .and_then(|arrived| arrived.request(&unpacking.directory));
 
-        match ask.map(|ask| ask.verified(&self.founding.network)) {
+        match ask.map(|ask| ask.verified(&self.host(validator).network)) {
             Ok(Ok(ask)) => {
                 if matches!(ask.request, Request::Vote(_)) {
                     self.reach("expanded_a_batch");
                 }
                 self.handle(validator, Input::Request(caller, ask));
+            }
+            Ok(Err(Invalid::Committee)) => {
+                let reply = Reply::Rejected(Invalid::Committee.into());
+                self.answer(validator, caller.connection, &ReplyFrame { id, reply });
             }
             Ok(Err(_)) => self.reach("invalid_message"),
             Err(why) => {

@@ -3,7 +3,7 @@
 use super::{Action, Cluster, Party};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_protocol::{
-    Millis, ValidatorId, Verified, Verify, decode, encode,
+    Millis, Network, ValidatorId, Verified, Verify, decode, encode,
     wire::{MAX_FRAME, Reply, ReplyFrame, Request, RequestFrame},
 };
 use lantern_validator_rules::{Caller, Connection, Record, Source};
@@ -79,6 +79,8 @@ impl Cluster {
         ask: &RequestFrame,
     ) {
         self.watch_ask(from, ask);
+        let host = self.party_states[usize::from(from)].host.as_ref();
+        let key = host.map(|host| host.key.address());
         let action: Box<dyn Fn(Caller) -> Action> = match ask.request {
             Request::Compact(_) => {
                 let frame: Rc<[u8]> = encode(ask).into();
@@ -87,7 +89,7 @@ impl Cluster {
             }
             Request::Coverage => Box::new(|caller| Action::Coverage(caller, ask.id)),
             _ => match self.frame(from, ask).map(Rc::new) {
-                Some(ask) => Box::new(move |caller| Action::Request(caller, ask.clone())),
+                Some(ask) => Box::new(move |caller| Action::Request(caller, key, ask.clone())),
                 None => return,
             },
         };
@@ -106,12 +108,7 @@ impl Cluster {
             version: lantern_protocol::wire::VERSIONS.reads,
         };
         for validator in to {
-            let to = self
-                .wires
-                .diverted
-                .get(&(from, validator))
-                .copied()
-                .unwrap_or(validator);
+            let to = self.route(from, validator, &ask.request);
             for at in self.arrivals(from, to).into_iter().flatten() {
                 self.schedule(at, to, action(caller));
             }
@@ -128,7 +125,7 @@ impl Cluster {
         }
 
         let to = connection as Party;
-        let id = self.host(from).id;
+        let (id, key) = (self.host(from).id, self.host(from).key.address());
         if Connection::from(self.party_state(to).life) != connection >> Party::BITS {
             return;
         }
@@ -140,9 +137,9 @@ impl Cluster {
             return;
         };
         if let Some(at) = again {
-            self.schedule(at, to, Action::Reply(id, answer.clone()));
+            self.schedule(at, to, Action::Reply(id, key, answer.clone()));
         }
-        self.schedule(at, to, Action::Reply(id, answer));
+        self.schedule(at, to, Action::Reply(id, key, answer));
     }
 
     /// Breaks every connection of `party`.
@@ -164,8 +161,18 @@ impl Cluster {
         trace.write_u64(self.now);
         trace.write(frame);
 
-        let verified =
-            decode::<T>(frame).and_then(|message| message.verified(&self.founding.network));
+        let host = self.party_states[usize::from(from)].host.as_ref();
+        let network = host.map_or(&self.founding.network, |host| &host.network);
+        let verify = |network: &Network| decode::<T>(frame)?.verified(network);
+        let mut verified = verify(network);
+        // It may have been signed or gathered before a change of keys, and a receiver may still be there.
+        let mut number = self.founding.network.roster() + 1;
+        while verified.is_err() && self.founding.network.committee().number() > 0 && number > 0 {
+            number -= 1;
+            self.founding.network.listen_to(number);
+            verified = verify(&self.founding.network);
+            self.founding.network.listen_to(u16::MAX);
+        }
         if let Err(invalid) = &verified {
             assert!(
                 !self.is_watched(from),

@@ -53,7 +53,7 @@ impl Lie for Forges {
             // A peer's barrier that says it has seen nothing, so that nobody waits to catch up with it.
             Request::Read(read) => {
                 let barrier = ReadBarrier {
-                    read: read.id(),
+                    read: mouth.name_read(read.id()),
                     position: Position::default(),
                     skipped: Vec::new(),
                 };
@@ -103,6 +103,7 @@ impl Lie for Forges {
 
         // A validator keeps each signer's latest endorsement, so this would mask all its true ones.
         let claim = StateClaim {
+            committee: 0,
             time: Millis::MAX,
             state: mouth.identity.network.genesis().state,
         };
@@ -192,6 +193,7 @@ impl Forges {
         let mut writer = ChunkWriter::new(network.parameters().chunk_accounts);
         writer.push(&liar, put);
         let claim = StateClaim {
+            committee: 0,
             time: mouth.now.wall,
             state: writer.finish(put),
         };

@@ -21,7 +21,7 @@ mod wrong_batch;
 
 use crate::dice::Dice;
 use lantern_protocol::{
-    Header, Position, Shortfall, Signed, Statement, Vote, decode,
+    Digest, Header, Position, Shortfall, Signed, Statement, Vote, decode,
     wire::{Reply, ReplyFrame, Request, RequestFrame, VoteRefusal},
 };
 use lantern_validator_rules::{
@@ -201,6 +201,10 @@ impl Mouth {
             &self.identity.key,
             statement,
         )
+    }
+
+    fn name_read(&self, id: Digest) -> Digest {
+        self.identity.network.committee().name_read(id)
     }
 
     /// A number near `truth`, or at an extreme.

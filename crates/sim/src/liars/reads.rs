@@ -106,7 +106,7 @@ fn give_false_barrier(mouth: &mut Mouth, to: To, read: Digest) {
 }
 
 fn misread_lanes(mouth: &mut Mouth, to: To, read: &Read<LaneQuery>) {
-    give_false_barrier(mouth, to, read.id());
+    give_false_barrier(mouth, to, mouth.name_read(read.id()));
     let mut invent = || mouth.distort(0).min(Slot::MAX_SEQUENCE);
     let invent = |_| LaneCounters {
         lane_next: invent(),
@@ -125,7 +125,7 @@ fn misread_lanes(mouth: &mut Mouth, to: To, read: &Read<LaneQuery>) {
 }
 
 fn misread(mouth: &mut Mouth, to: To, read: &Read) {
-    give_false_barrier(mouth, to, read.id());
+    give_false_barrier(mouth, to, mouth.name_read(read.id()));
     let mut invent = || Counters {
         next: mouth.distort(0).min((1 << 53) - 1),
         credited: mouth.distort(0).into(),

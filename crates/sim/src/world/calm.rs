@@ -3,7 +3,7 @@
 use super::{Gateways, Plot, Readers, Scene, TIMEOUT, Wallets, plan::Role};
 use crate::Party;
 use lantern_checker::Event;
-use lantern_protocol::Millis;
+use lantern_protocol::{Millis, wire::Phase};
 use std::collections::BTreeMap;
 
 /// By this long after the storm, each of its swaps has arrived, and each holder has made one since.
@@ -194,6 +194,9 @@ impl Calm {
 
         let needs_truce = needs_truce(scene);
         vouch_if_stuck(scene, needs_truce);
+        if needs_truce {
+            super::handovers::call_truce(scene);
+        }
         for (&validator, role) in &scene.plan.faulty {
             if let Role::Liar(kind) = role
                 && (needs_truce || self.stage == Stage::Truce)
@@ -241,12 +244,17 @@ fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
 }
 
 fn recovering(scene: &Scene) -> usize {
-    scene
-        .plan
-        .forgetful
-        .iter()
-        .filter(|&&id| scene.cluster.is_amnesiac(id))
-        .count()
+    let Scene { cluster, plan, .. } = scene;
+    let has_lost_its_word = |id| {
+        let safety = cluster.validator(id).safety();
+        let inherits = safety.is_taking_over() && super::handovers::has_predecessor(scene, id);
+        safety.is_newcomer() && safety.phase() == Phase::Recovering && !inherits
+    };
+    let recovers = |id: &&Party| {
+        (plan.forgetful.contains(id) && cluster.is_amnesiac(**id))
+            || (cluster.is_running(**id) && has_lost_its_word(**id))
+    };
+    plan.honest.iter().filter(recovers).count()
 }
 
 /// The honest validators that doubt their disks, which are whole.

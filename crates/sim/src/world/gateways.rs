@@ -5,9 +5,10 @@ use crate::{Party, dice::Dice};
 use lantern_compact::Packer;
 use lantern_gateway_rules::{Call, Effect, Gateway, Input, Response, Settings, Ticket};
 use lantern_protocol::{
-    Batch, Certificate, Millis, SignedTransfer, ValidatorId, Verified,
+    Batch, Certificate, Millis, Network, ProvedRoster, Rosters, SignedTransfer, ValidatorId,
+    Verified,
     api::Code,
-    wire::{ReplyFrame, Request, RequestFrame, VERSIONS},
+    wire::{Reply, ReplyFrame, Request, RequestFrame, VERSIONS},
 };
 use std::sync::Arc;
 
@@ -28,6 +29,8 @@ struct Process {
     party: Party,
     gateway: Gateway,
     packer: Packer,
+    network: Arc<Network>,
+    rosters: Rosters,
     cheat: Option<Cheat>,
     due: Millis,
     /// Which links it takes to be up.
@@ -64,7 +67,23 @@ impl Gateways {
         let at = self.any(&mut scene.dice);
         scene.cluster.narrate(format_args!("gateway {at} restarts"));
         scene.cluster.hang_up(self.0[at].party);
+        let kept = self.0[at].rosters.open().to_vec();
         self.0[at] = Process::start(self.0[at].party, self.0[at].cheat, scene);
+        self.0[at].learn(scene, kept);
+    }
+
+    /// Now and then, each asks one validator for its rosters.
+    pub fn ask_for_rosters(&self, scene: &mut Scene) {
+        for process in &self.0 {
+            if scene.handovers.is_some() && scene.happens(500) {
+                let seat = scene.dice.below(scene.plan.validators) as ValidatorId;
+                (scene.cluster).tell(
+                    process.party,
+                    [seat],
+                    Request::Rosters(process.rosters.rank()),
+                );
+            }
+        }
     }
 
     pub fn deadline(&self) -> Millis {
@@ -140,7 +159,9 @@ impl Gateways {
     ) {
         if let Some(process) = self.0.iter_mut().find(|process| process.party == party) {
             process.due = scene.now();
-            if process.packer.hear(scene.now(), from, &answer) {
+            if let Reply::Rosters(page) = &answer.reply {
+                process.learn(scene, page.rosters.clone());
+            } else if process.packer.hear(scene.now(), from, &answer) {
                 process.handle(scene, Input::Reply(from, answer));
             }
         }
@@ -182,8 +203,9 @@ impl Gateways {
 
 impl Process {
     fn start(party: Party, cheat: Option<Cheat>, scene: &mut Scene) -> Self {
+        let network = scene.cluster.new_view(party);
         let gateway = Gateway::new(
-            scene.cluster.founding.network.clone(),
+            network.clone(),
             Settings {
                 feed_sources: 1,
                 ..Settings::default()
@@ -201,9 +223,29 @@ impl Process {
             party,
             gateway,
             packer,
+            rosters: Rosters::new(&network),
+            network,
             cheat,
             due: scene.now(),
             links: vec![true; scene.plan.validators],
+        }
+    }
+
+    /// Takes in rosters, and dials each new key.
+    fn learn(&mut self, scene: &Scene, page: Vec<ProvedRoster>) {
+        let before = self.rosters.committee().clone();
+        self.rosters.learn_all(page);
+        self.network.follow(&self.rosters);
+        for validator in before.differences(self.network.committee()) {
+            self.links[usize::from(validator)] = false;
+            self.handle(
+                scene,
+                Input::Link {
+                    validator,
+                    up: false,
+                },
+            );
+            self.packer.set_link(validator, None);
         }
     }
 

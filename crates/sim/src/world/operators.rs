@@ -28,16 +28,17 @@ pub fn beat(scene: &mut Scene) {
         quarrel(scene, foremost);
         lie(scene, &running);
     } else if scene.happens(200) {
-        let bound = scene.cluster.rosters(foremost).next();
-        let draft = bound.map_or_else(|| rival(scene, foremost, 0), |next| next.roster.clone());
+        let bound = scene.cluster.rosters(foremost).next().cloned();
+        let draft = bound.map_or_else(|| rival(scene, foremost, 0), |next| next.roster);
         for id in scene.plan.honest.clone() {
             (scene.cluster).approve(id, Some(&draft).filter(|_| open < goal));
         }
     }
 }
 
-fn rival(scene: &Scene, validator: ValidatorId, side: usize) -> Roster {
-    scene.cluster.draft(validator, RIVALS[side])
+fn rival(scene: &mut Scene, validator: ValidatorId, side: usize) -> Roster {
+    super::handovers::draft(scene, validator, side)
+        .unwrap_or_else(|| scene.cluster.draft(validator, RIVALS[side]))
 }
 
 /// Now and then, many operators change their minds together.

@@ -20,6 +20,7 @@ pub struct Scene {
     pub lists_gateways: bool,
     /// If operators draft rosters: the number of the one that must open in the calm.
     pub roster_goal: Option<u16>,
+    pub handovers: Option<super::handovers::Handovers>,
     checker: Checker,
     /// The transfers that must settle, each with its recipient.
     pub owed: BTreeMap<Slot, Address>,
@@ -91,6 +92,7 @@ impl Scene {
             has_lanes: options.lanes,
             lists_gateways: options.listed,
             roster_goal: options.rosters.then_some(1),
+            handovers: options.handovers.then(Default::default),
             checker,
             owed,
             shown,
@@ -126,6 +128,10 @@ impl Scene {
         for observation in self.cluster.watch.observations.drain(..) {
             let event = match observation {
                 Observation::Batch(batch) => Event::Batch(encode(&batch)),
+                Observation::Committee(new) => {
+                    let keys = new.members().iter().map(|member| member.key.0);
+                    Event::Committee(new.number(), new.id().0, keys.collect())
+                }
                 Observation::Vote(header, vote) => Event::Vote(encode(&(header, vote))),
             };
             self.checker.record(at, &event);

@@ -268,6 +268,9 @@ fn in_batches(replica: &Replica, stuck: Vec<SignedTransfer>, first: usize) -> Ve
             room = MAX_COLLECTED.min(8 * room);
         }
     }
-    let sign = |transfers| SignedBatch::new(replica.now().wall.0, transfers).ok();
+    let committee = replica.safety().committee().number();
+    let sign = move |transfers| {
+        SignedBatch::for_committee(committee, replica.now().wall.0, transfers).ok()
+    };
     batches.into_iter().filter_map(sign).collect()
 }

@@ -57,6 +57,8 @@ use wanted::WantedEntries;
 #[derive(Debug)]
 pub(super) struct Follower {
     peers: Vec<Peer>,
+    /// The seats in which a handover follows a retired key. Their cursors are not logged.
+    retired: Vec<ValidatorId>,
     /// All peers' waste together.
     waste: RateLimit<WASTE_PER_MILLI>,
     saved_at: Instant,
@@ -81,6 +83,7 @@ impl Follower {
         peers.resize_with(replica.network().size(), Peer::default);
         Self {
             peers,
+            retired: Vec::new(),
             waste: RateLimit::default(),
             saved_at: Instant::ZERO,
             saved_transfers: 0,
@@ -92,10 +95,25 @@ impl Follower {
         }
     }
 
+    /// These `seats` now mean other keys, whose feeds are followed from the start.
+    pub fn reseat(&mut self, replica: &Replica, seats: &[ValidatorId]) {
+        for &seat in seats {
+            *self.peer_mut(seat) = Peer::default();
+        }
+        let safety = replica.safety();
+        self.retired = safety.peers().differences(safety.committee());
+    }
+
+    /// How many peers have listed their feeds since `time`, with nothing that we have lacked for as long.
+    pub fn peers_caught_up_with(&self, time: Instant) -> usize {
+        let is_near = |peer: &&Peer| peer.listed_at > time && !peer.is_ahead_since(time);
+        self.peers.iter().filter(is_near).count()
+    }
+
     /// Whether we hold all that `peer` held at a `position` that it named as a voter. If not, its feed is polled sooner.
     pub fn follow_to(&mut self, replica: &Replica, peer: ValidatorId, position: Position) -> bool {
         self.follow_loosely_to(replica, peer, position)
-            && (peer == replica.me() || self.peer(peer).sure_cursor().has_reached(position))
+            && (replica.safety().is_me(peer) || self.peer(peer).sure_cursor().has_reached(position))
     }
 
     /// The same, for a peer that need not have joined, and so on its word that its disk has not gone back.
@@ -105,7 +123,7 @@ impl Follower {
         peer: ValidatorId,
         position: Position,
     ) -> bool {
-        if peer == replica.me() {
+        if replica.safety().is_me(peer) {
             return replica.safety().position().has_reached(position);
         }
         let feed = self.peer_mut(peer);
@@ -125,10 +143,11 @@ impl Follower {
 
     /// Every cursor, for the log.
     pub fn cursors(&self) -> Cursors {
-        self.peers
-            .iter()
-            .map(|peer| (peer.sure_cursor(), peer.end.clone()))
-            .collect()
+        let cursor = |(seat, peer): (_, &Peer)| match self.retired.contains(&seat) {
+            true => Default::default(),
+            false => (peer.sure_cursor(), peer.end.clone()),
+        };
+        (0..).zip(&self.peers).map(cursor).collect()
     }
 
     /// The latest position that `peer` has signed.

@@ -313,7 +313,10 @@ impl Net {
         };
         let silent = peers.filter(|&peer| {
             let until = replica.heard_until();
-            peer != replica.me() && (self.has_kept(silence, peer, until) || seems_lost)
+            // A relay knows only the keys of the newest committee.
+            peer != replica.me()
+                && replica.safety().is_me(replica.me())
+                && (self.has_kept(silence, peer, until) || seems_lost)
         });
 
         // The relays' rate limits may not cover every peer, and must not always be spent on the same dead ones.

@@ -130,6 +130,12 @@ impl Reads {
         }
     }
 
+    /// Drops every read that is under way, and the barriers for those to come. They were of another committee.
+    pub fn abandon(&mut self) {
+        self.readings.clear();
+        self.direct = Direct::default();
+    }
+
     pub fn on_credits(
         &mut self,
         replica: &Replica,
@@ -142,18 +148,18 @@ impl Reads {
 
     pub fn on_read(
         &mut self,
-        now: Instant,
+        replica: &Replica,
         to: Return,
         read: Read,
         wanted: Wanted,
         round: Option<Pending<()>>,
     ) -> Result<(), RequestError> {
-        self.begin(now, to, read, None, wanted, round)
+        self.begin(replica, to, read, None, wanted, round)
     }
 
     pub fn on_lane_read(
         &mut self,
-        now: Instant,
+        replica: &Replica,
         to: Return,
         lanes: Read<LaneQuery>,
         round: Option<Pending<()>>,
@@ -161,7 +167,7 @@ impl Reads {
         let plain = |&LaneQuery { nonce, account, .. }: &LaneQuery| Query { nonce, account };
         let queries = lanes.queries.iter().map(plain).collect();
         self.begin(
-            now,
+            replica,
             to,
             Read { queries },
             Some(lanes),
@@ -172,7 +178,7 @@ impl Reads {
 
     fn begin(
         &mut self,
-        now: Instant,
+        replica: &Replica,
         to: Return,
         read: Read,
         lanes: Option<Read<LaneQuery>>,
@@ -180,6 +186,8 @@ impl Reads {
         round: Option<Pending<()>>,
     ) -> Result<(), RequestError> {
         let id = lanes.as_ref().map_or_else(|| read.id(), Read::id);
+        let id = replica.safety().committee().name_read(id);
+        let now = replica.now().steady;
         let is_same =
             |other: &&mut Reading| other.to == to && other.id == id && other.wanted == wanted;
         if let Some(reading) = self.readings.iter_mut().find(is_same) {

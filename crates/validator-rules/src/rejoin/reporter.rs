@@ -93,7 +93,7 @@ impl Reporter {
             return Ok(());
         }
 
-        let mut report = replica.report_locks(fence, after, follower.signed_end(asker))?;
+        let mut report = replica.report_locks(asker, fence, after, follower.signed_end(asker))?;
         if let Some(fence) = fence {
             report = replica.log_asked(asker, fence, report);
             replica.safety().check_tenure_covers(asker, fence.time())?;

@@ -62,11 +62,16 @@ impl Telling {
         }
     }
 
+    /// Begins afresh with the `seats` that now mean other keys.
+    pub fn reseat(&mut self, seats: &[ValidatorId]) {
+        self.peers.retain(|peer, _| !seats.contains(peer));
+    }
+
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) {
         let now = replica.now().steady;
         let is_anchored = replica.safety().wal().is_anchored();
         let is_urgent = !replica.is_voting() || replica.safety().is_calling_roll();
-        if !is_anchored && !is_urgent {
+        if !replica.safety().is_seated() || (!is_anchored && !is_urgent) {
             return;
         }
         let own = replica.own_tenure();

@@ -67,6 +67,10 @@ impl PeerClocks {
         }
     }
 
+    pub(super) fn forget(&mut self, peer: ValidatorId) {
+        self.peers.remove(&peer);
+    }
+
     /// Whether enough peers have answered for [`Self::limit`] to hold. Until then, a validator must not join.
     pub(super) fn are_known(&self) -> bool {
         self.floor.is_some()

@@ -174,8 +174,8 @@ impl Replica {
     }
 
     pub fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
-        let me = self.me;
-        self.network.validators().filter(move |peer| *peer != me)
+        let me = Some(self.me).filter(|&seat| self.safety.is_me(seat));
+        (self.network.validators()).filter(move |peer| Some(*peer) != me)
     }
 
     pub fn hasher(&self) -> &Hasher {

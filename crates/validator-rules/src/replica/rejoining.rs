@@ -13,6 +13,7 @@ use lantern_safety::{
 impl Replica {
     pub fn report_locks(
         &mut self,
+        asker: ValidatorId,
         fence: Option<Fence>,
         after: Option<Slot>,
         theirs: Option<Signed<Position>>,
@@ -22,7 +23,7 @@ impl Replica {
             return Err(RequestError::NotReady);
         }
         let old_fence = self.safety.fence();
-        let report = (self.safety).report_locks(self.now.wall, fence, after, theirs)?;
+        let report = (self.safety).report_locks(self.now.wall, asker, fence, after, theirs)?;
         if self.safety.fence() > old_fence {
             self.count(Event::Fenced);
         }

@@ -26,6 +26,10 @@ export async function loadConfig(): Promise<Config> {
 
   const absolute = (url: string) => new URL(url, location.href).href;
   const options = { timeoutMs: 10_000, indexers: indexers.map(absolute) };
-  const client = new Client(new Network(genesis), gateways.map(absolute), options);
+  const network = new Network(genesis);
+  const kept = `lantern-rosters-${network.id}`;
+  network.follow(JSON.parse(localStorage.getItem(kept) ?? "[]"));
+  network.onNewKeys = (rosters) => localStorage.setItem(kept, JSON.stringify(rosters));
+  const client = new Client(network, gateways.map(absolute), options);
   return { client, faucet, explorer: client.indexers[0]?.url };
 }
