@@ -141,6 +141,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [Ids across lanes](decisions/ids-across-lanes.md) | Why a small invoice needs its payer's word beside a deadlock. | Holds |
 | [Rosters](decisions/rosters.md) | Operators switch on a version, or move a validator, by ballots that no payment waits for. | Holds |
+| [Key handover](decisions/key-handover.md) | A roster gives up to `f` seats to new keys. Each newcomer recovers its predecessor's locks. | Holds |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
 | [Short receipts](decisions/short-receipts.md) | BLS shares on demand, only for what has settled, with keys that nobody has agreed on. | Holds |

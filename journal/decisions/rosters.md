@@ -1,6 +1,6 @@
 # Rosters: switching versions and moving validators
 
-> 2027-01-08, `cae86498`. **Holds.** [The design](../../docs/design.md#rosters) has the rules. No key can change yet.
+> 2027-01-08, `cae86498`. **Holds.** [The design](../../docs/design.md#rosters) has the rules. [Key handover](key-handover.md) builds on it.
 
 ## The problem
 
