@@ -15,11 +15,16 @@ fn draft(port: u16) -> Roster {
 }
 
 fn proof(roster: &Roster, turn: u64, step: Step) -> ProvedRoster {
+    let ballot = roster.ballot(turn, step);
+    let sign = |signer| lantern_protocol::BallotSignature {
+        signer,
+        signature: Signed::new(&network(), signer, &key(signer), ballot).signature,
+    };
     ProvedRoster {
         roster: roster.clone(),
         turn,
         step,
-        signatures: Vec::new(),
+        signatures: [1, 2, 3].map(sign).into(),
     }
 }
 
