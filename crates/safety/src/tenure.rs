@@ -173,7 +173,7 @@ impl Safety {
         let told = &self.tenancy.told;
         let reliable = told.values().filter(|&&phase| self.may_rely_on(phase));
         let voters = told.values().filter(|&&phase| phase == Phase::Voting);
-        let missing = self.network.size() - 1 - told.len();
+        let missing = self.network.size() - 1 - told.keys().filter(|&&it| it != self.me).count();
         let has_heard = voters.count() > 2 * self.network.faults()
             || (reliable.count() > 2 * self.network.faults()
                 && missing <= most_missing(&self.network));
