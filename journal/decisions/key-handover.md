@@ -32,7 +32,7 @@ Seats `0..n` stay the index everywhere, and a committee is named beside them. Th
 | The model, `handovers` in `crates/model/tests/rosters.rs` | No double spend and no stale read: 494,125 states with one lost disk, 7.8 million with two, 4.5 million with two seats at once, and 49.9 million with two in turn. Each of nine flaws gives a counterexample. |
 | `traps`, `handovers::` | Withheld payments, closed committees, silent liars, a kill, wipe or reboot at each step, and a validator that sleeps through 260 keys. |
 | Ten planted bugs | Each fails its trap. They were switched on in one build, and not yet by `scripts/test-planted-bugs`. |
-| `sweep` with `ROSTERS=1 HANDOVERS=1 LANES=1` | Seeds 0 to 499 make 1,267 handovers, with no violation. Nor have seeds 1000 to 1199, with `ANCHORS=1 REBOOTS=1 LISTED=1` too, which make 75. |
+| `sweep` with `ROSTERS=1 HANDOVERS=1 LANES=1` | Seeds 0 to 499 make 1,257 handovers, with no violation. Nor have seeds 1000 to 1199, with `ANCHORS=1 REBOOTS=1 LISTED=1` too, which make 76. |
 | `a_key_is_rotated…` in `crates/cli/tests/documents.rs` | Real processes follow the guide, and then replace a dark seat, while a client pays, reads and follows a feed. |
 | The binary of `8cf3c353`, by hand, on a network that it founded | After a handover its wallet is told to upgrade, and its verifier refuses a new receipt. Its shop keeps a paid invoice open past the deadline, and marks it paid once upgraded. |
 | `lantern-lab bench --validators 16 --wan --faulty 5:dark --wallets 2000 --rate 200 --reads 5 --seconds 50 --replace 5@10 --kill-validators 5@40` | All five vote, and all 10,000 payments are confirmed. The worst 10 s have a p99 of 402 ms, against 447 ms with no replacement. One run each, of a development build on 8 cores. |
@@ -49,3 +49,4 @@ only if no honest disk is lost. A lock that only a replaced key held need not be
 - No test aims at the race that `seating.rs` guards, at a predecessor that poisons a cursor, or at tenures across a handover. Gateways and stopped indexers keep their cursors by seat.
 - A gateway does not penalise a validator for a wrong committee, nor for a bad signature once keys have changed.
 - Seals are valid only in committee 0.
+- A peer that still takes a newcomer for a stranger refuses its question about tenures, and may then be excused as an older build.
