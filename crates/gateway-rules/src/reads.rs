@@ -259,7 +259,13 @@ impl<Q: Kind> Reads<Q> {
         }
     }
 
-    fn send(&mut self, context: &mut Context, read: Read<Q>, spans: Vec<(Wanted<Q>, Range<usize>)>, readers: Vec<Asked<Q>>) {
+    fn send(
+        &mut self,
+        context: &mut Context,
+        read: Read<Q>,
+        spans: Vec<(Wanted<Q>, Range<usize>)>,
+        readers: Vec<Asked<Q>>,
+    ) {
         let id = context.ask_all(Q::request(read.clone()));
         let open = OpenRead {
             digest: context.network.committee().name_read(read.id()),

@@ -196,6 +196,10 @@ impl<T: Statement> Statement for &T {
     fn mandate(&self) -> Mandate {
         T::mandate(self)
     }
+
+    fn message(&self, network: &Network, committee: &Committee) -> Vec<u8> {
+        T::message(self, network, committee)
+    }
 }
 
 /// Checks statements by members of the committee, in rising order, so that none can count twice.

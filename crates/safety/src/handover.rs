@@ -87,11 +87,11 @@ impl Safety {
     }
 
     /// Whether it means by `peer` a key that has lost its seat.
-    pub(crate) fn has_retired(&self, peer: ValidatorId) -> bool {
+    pub fn has_retired(&self, peer: ValidatorId) -> bool {
         self.peers().key(peer) != self.committee().key(peer)
     }
 
-    fn sits_in(&self, committee: &Committee) -> bool {
+    pub(crate) fn sits_in(&self, committee: &Committee) -> bool {
         committee.key(self.me) == Some(&self.key.address())
     }
 
@@ -147,14 +147,15 @@ impl Safety {
     pub fn reseat(&mut self) -> Vec<ValidatorId> {
         let due = self.due_peers().clone();
         let seats = due.differences(self.peers());
+        self.note_keepers();
         self.peers.committee = due;
         for &seat in &seats {
             self.recovery.forget(seat);
             self.takeovers.forget_answer(seat);
             self.ballots.forget(seat);
             self.tenancy.forget_answer(seat);
+            self.inheritance.heard.remove(&seat);
         }
-        self.drop_tenures_of_other_keys();
         seats
     }
 

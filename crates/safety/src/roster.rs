@@ -73,13 +73,14 @@ impl Safety {
         is_news
     }
 
-    /// The same, without logging it. The fences that a key has asked for say nothing of its successor.
+    /// The same, without logging it. A key's tenure, and the fences that it has asked for, say nothing of its successor.
     pub(crate) fn extend_rosters(&mut self, proved: ProvedRoster) -> bool {
         let before = self.rosters.committee().clone();
         let is_news = self.rosters.learn(proved);
         for seat in before.differences(self.committee()) {
             if seat != self.me {
                 self.takeovers.asked.remove(&seat);
+                self.tenancy.forget_key(seat);
             }
         }
         is_news

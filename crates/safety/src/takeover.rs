@@ -92,6 +92,7 @@ impl Safety {
     ) -> Result<(), RequestError> {
         match self.takeovers.asked.get(&asker) >= Some(&from) {
             true => Err(RequestError::Fenced),
+            false if self.is_taking_over() && !self.has_inherited() => Err(RequestError::NotReady),
             false => Ok(()),
         }
     }
@@ -117,7 +118,12 @@ impl Safety {
     pub fn try_end_roll_call(&mut self) -> bool {
         let (has_joined, quorum) = (self.has_joined_durably(), self.network.quorum());
         let is_over = |answered: &mut BTreeSet<_>| has_joined && answered.len() + 1 >= quorum;
-        self.takeovers.roll_call.take_if(is_over).is_some()
+        let is_kept = !self.has_moved_on() || self.is_tenure_lodged();
+        let has_ended = is_kept && self.takeovers.roll_call.take_if(is_over).is_some();
+        if has_ended {
+            self.inheritance.cleared_in = self.committee().number();
+        }
+        has_ended
     }
 
     /// `peer` says that it knows of a successor. Returns whether that began a recovery, as [`Self::check_for_old_disk`] does.

@@ -28,7 +28,7 @@
 //! An older build keeps nothing, and a doubter's disk may have forgotten the peer's new tenure: hence rule 5. If only `m` are missing
 //! (`roll.rs`), `f + 1 - m` honest ones answer both the peer and the process, and all would have to forget.
 
-use crate::{Record, Safety, WallTime, recovery::most_missing};
+use crate::{LogIndex, Record, Safety, WallTime, recovery::most_missing};
 use lantern_protocol::{
     Signed, ValidatorId,
     wire::{Phase, RequestError, Tenure, Tenures},
@@ -39,6 +39,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Tenancy {
     /// The greatest tenure of each peer, and the last that this log signed.
     known: BTreeMap<ValidatorId, Signed<Tenure>>,
+    /// Where this process logged each of those.
+    logged_at: BTreeMap<ValidatorId, LogIndex>,
     /// The greatest that peers have shown in our name.
     shown: Option<Tenure>,
     /// The fence for which this process signed its own.
@@ -49,6 +51,8 @@ pub(crate) struct Tenancy {
     told: BTreeMap<ValidatorId, Phase>,
     /// Those of them that only refused the question, as an older build does.
     excused: BTreeSet<ValidatorId>,
+    /// Whether its own committee kept its tenure, before a handover turned back to the one before.
+    was_kept: bool,
     /// Whether this log has joined by rule 5.
     pub is_established: bool,
     /// When an operator freed the key from its anchor, unless this log has joined since.
@@ -56,8 +60,10 @@ pub(crate) struct Tenancy {
 }
 
 impl Tenancy {
-    pub fn replay(&mut self, tenures: Vec<Signed<Tenure>>) {
-        (self.known).extend(tenures.into_iter().map(|signed| (signed.signer, signed)));
+    /// `seat` has gone to a new key. No older build can be a peer from then on.
+    pub fn forget_key(&mut self, seat: ValidatorId) {
+        self.known.remove(&seat);
+        self.told.retain(|peer, _| !self.excused.contains(peer));
     }
 
     /// Has `peer` asked again.
@@ -135,6 +141,7 @@ impl Safety {
             };
             self.tenancy.signed_for = fence;
             self.tenancy.told.clear();
+            self.tenancy.was_kept = false;
             self.log_tenure(self.sign(tenure));
         }
         self.tenancy.known.get(&self.me).cloned()
@@ -178,7 +185,7 @@ impl Safety {
             || (reliable.count() > 2 * self.network.faults()
                 && missing <= most_missing(&self.network));
         // A key that has never joined has no earlier process, and its predecessor keeps no tenure but its own for the seat.
-        let has_heard = has_heard || self.is_taking_over();
+        let has_heard = has_heard || self.has_inherited();
         let is_kept = self.is_tenure_kept();
         !self.needs_tenure()
             && !self.tenancy.is_undated
@@ -212,12 +219,20 @@ impl Safety {
             answers.clone().count() + 1 + most_missing(&self.network) >= self.network.size();
         let keepers = answers
             .filter(|&phase| self.is_keeper(phase) || (phase == Phase::Doubting && is_nearly_all));
-        !self.needs_tenure() && keepers.count() + 1 >= self.network.quorum()
+        let was_kept = self.tenancy.was_kept && self.peers().number() < self.committee().number();
+        !self.needs_tenure() && (was_kept || keepers.count() + 1 >= self.network.quorum())
+    }
+
+    /// It is about to turn to another committee. A handover may need the reports of one, and the keepers of the other.
+    pub(crate) fn note_keepers(&mut self) {
+        self.tenancy.was_kept =
+            self.has_inherited() && self.is_me(self.me) && self.is_tenure_kept();
     }
 
     /// It is about to join.
     pub(crate) fn settle_tenure(&mut self) {
         self.tenancy.left_at = None;
+        self.inheritance.cleared_in = self.committee().number();
         if self.is_enrolling() && self.is_tenure_kept() {
             self.log_established(true);
         }
@@ -239,6 +254,7 @@ impl Safety {
         answer: Tenures,
     ) -> bool {
         let (mut ours, mut theirs) = (None, None);
+        let in_our_name = answer.held.iter().find(|it| it.signer == self.me).cloned();
         for signed in answer.held {
             let (signer, tenure) = (signed.signer, Some(signed.statement));
             if tenure > self.tenure_of(signer) && !self.is_of_a_known_key(&signed) {
@@ -255,6 +271,7 @@ impl Safety {
                 self.learn_tenure(signed);
             }
         }
+        self.inherit(peer, answer.phase, in_our_name);
         let holds_ours = !self.needs_tenure() && ours >= self.tenure_of(self.me);
         if holds_ours && asked_under.max(theirs) == self.tenure_of(peer) {
             self.tenancy.told.insert(peer, answer.phase);
@@ -265,6 +282,10 @@ impl Safety {
 
     /// `peer` runs a build from before tenures. Outside rule 5 it counts as a liar would, so that payments flow through an upgrade.
     pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
+        // After a change of keys, it merely takes us for a stranger.
+        if self.committee().number() > 0 {
+            return;
+        }
         self.tenancy.told.insert(peer, Phase::Voting);
         self.tenancy.excused.insert(peer);
     }
@@ -296,17 +317,8 @@ impl Safety {
 
     fn is_of_a_known_key(&self, signed: &Signed<Tenure>) -> bool {
         let own = (signed.signer == self.me).then(|| self.key.address());
-        let key = own.or(self.peers().key(signed.signer).copied());
+        let key = own.or(self.committee().key(signed.signer).copied());
         key.is_some_and(|key| signed.is_by(&self.network, &key))
-    }
-
-    /// A tenure is a key's, and says nothing of the next key in that seat. Call this whenever [`Self::peers`] has changed.
-    pub(crate) fn drop_tenures_of_other_keys(&mut self) {
-        if self.committee().number() > 0 {
-            let mut known = std::mem::take(&mut self.tenancy.known);
-            known.retain(|_, signed| self.is_of_a_known_key(signed));
-            self.tenancy.known = known;
-        }
     }
 
     fn log_tenure(&mut self, signed: Signed<Tenure>) {
@@ -314,8 +326,20 @@ impl Safety {
         if signed.statement.attested > 0 {
             self.log_asked(signed.signer, WallTime(signed.statement.since));
         }
+        (self.tenancy.logged_at).insert(signed.signer, self.wal.end());
         self.wal.append(Record::Tenures(vec![signed.clone()]));
+        self.keep_tenure(signed);
+    }
+
+    pub(crate) fn keep_tenure(&mut self, signed: Signed<Tenure>) {
+        if signed.signer == self.me {
+            self.inheritance.signed.insert(signed.statement);
+        }
         self.tenancy.known.insert(signed.signer, signed);
+    }
+
+    pub(crate) fn is_tenure_durable(&self, peer: ValidatorId) -> bool {
+        self.tenancy.logged_at.get(&peer) < Some(&self.wal.synced())
     }
 
     /// Its answer to a peer, which must wait until the log is durable.
@@ -323,6 +347,7 @@ impl Safety {
         Tenures {
             phase: match self.is_doubting() {
                 true => Phase::Doubting,
+                false if self.has_inherited() => Phase::Joining,
                 false => self.phase(),
             },
             held: self.tenancy.known.values().cloned().collect(),

@@ -49,8 +49,8 @@ pub(super) struct Return {
     pub source: Source,
     pub version: u8,
     pub id: u64,
-    /// If the request was relayed in a relayed message: who wrote that, and the id that the request had inside.
-    pub relayed: Option<(ValidatorId, u64)>,
+    /// If the request was relayed in a relayed message: who wrote that, in which committee, and the id that the request had inside.
+    pub relayed: Option<(ValidatorId, u16, u64)>,
 }
 
 impl Return {

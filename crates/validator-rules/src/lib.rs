@@ -194,10 +194,13 @@ impl Validator {
     fn reseat(&mut self) {
         if self.replica.safety().must_reseat() {
             let seats = self.replica.reseat();
-            self.follower.reseat(&self.replica, &seats);
+            self.follower.reseat(&seats);
             self.rejoin.reseat(&self.replica, &mut self.net, &seats);
             self.telling.reseat(&seats);
-            self.reads.abandon();
+            self.reads.abandon(&self.replica);
+        }
+        if self.replica.safety().must_call_roll() {
+            self.roll_call.begin(&mut self.replica, &mut self.net);
         }
     }
 

@@ -421,7 +421,7 @@ impl Rejoin {
             }
             if has_fenced && replica.is_voting() {
                 // We may have forgotten the fences of our peers' successors. The positions that those have signed make up for that.
-                replica.log_cursors(follower.cursors());
+                replica.log_cursors(follower.cursors(replica));
             }
             if has_asked_for(replica, TRUSTED_DISK_WAIT) && replica.safety().may_count_itself() {
                 replica.count_itself();

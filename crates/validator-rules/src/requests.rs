@@ -177,8 +177,11 @@ impl Validator {
                 let spell = self.rejoin.spell(replica).ok_or(RequestError::NotKept)?;
                 net.reply(replica, to, Reply::Spell(spell));
             }
-            Request::Blob(ASK_TENURES) if peer.is_some() => {
-                net.reply(replica, to, Reply::Tenures(replica.safety().tenures()));
+            Request::Blob(ASK_TENURES) if let Some(asker) = peer => {
+                match replica.safety().tenures_at_once(asker) {
+                    Some(tenures) => net.reply_at_once(replica, to, Reply::Tenures(tenures)),
+                    None => net.reply(replica, to, Reply::Tenures(replica.safety().tenures())),
+                }
             }
             Request::Blob(name) => {
                 net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))

@@ -82,7 +82,7 @@ impl Client {
         let (query, network) = (&query, &self.network);
         let attempt = |gateway: Gateway| async move {
             let proof: ManyProof = gateway.post("/v1/reads/many", query).await?;
-            (proof.verify(network, query)).map_err(|invalid| gateway.lied(invalid))
+            (proof.verify(network, query)).map_err(|invalid| gateway.unproved(invalid))
         };
         (self.race(2 * self.hedge, attempt).await).map_err(Error::Unanswered)
     }

@@ -13,12 +13,13 @@ use axum::{
 use lantern_protocol::api::{COMMITTEE_HEADER, Code, Problem};
 
 /// Where the routes begin that take or give proofs.
-const PROVED: [&str; 5] = [
+const PROVED: [&str; 6] = [
     "/v1/transfers",
     "/v1/stream",
     "/v1/receipts",
     "/v1/accounts",
     "/v1/reads",
+    "/v1/payments",
 ];
 
 pub async fn check(State(engine): State<Engine>, request: Request, next: Next) -> Response {

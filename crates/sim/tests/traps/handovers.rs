@@ -8,7 +8,7 @@ use lantern_protocol::{
 use lantern_sim::{Party, liars::Kind};
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 
-const TURN: u64 = 3_000;
+pub(super) const TURN: u64 = 3_000;
 const STAYERS: &[ValidatorId] = &[1, 2, 3];
 
 /// Four validators. The liar's process behaves, so that it can help with rosters.
@@ -18,7 +18,7 @@ fn with_a_helpful_liar() -> Cluster {
     cluster
 }
 
-fn of_seven() -> Cluster {
+pub(super) fn of_seven() -> Cluster {
     let parameters = founding_of_four().network.parameters().clone();
     Cluster::new(Founding::new(7, &[100, 100, 0, 0], parameters))
 }
@@ -28,7 +28,10 @@ fn holders(cluster: &Cluster) -> Vec<Party> {
 }
 
 /// Starts a newcomer for each of `seats`. All but the last two operators approve their draft.
-fn propose<const N: usize>(cluster: &mut Cluster, seats: [ValidatorId; N]) -> ([Party; N], Roster) {
+pub(super) fn propose<const N: usize>(
+    cluster: &mut Cluster,
+    seats: [ValidatorId; N],
+) -> ([Party; N], Roster) {
     let newcomers = seats.map(|seat| cluster.add_newcomer(seat));
     for newcomer in newcomers {
         cluster.start(newcomer);
@@ -46,23 +49,23 @@ fn approve(cluster: &mut Cluster, draft: &Roster) {
 }
 
 /// Has everyone approve `draft`, and returns at the moment that it first opens anywhere, if it does.
-fn opens(cluster: &mut Cluster, draft: &Roster) -> bool {
+pub(super) fn opens(cluster: &mut Cluster, draft: &Roster) -> bool {
     approve(cluster, draft);
     cluster.run_until(10 * TURN, |it| it.founding.network.roster() >= draft.number)
 }
 
-fn seat<const N: usize>(cluster: &mut Cluster, seats: [ValidatorId; N]) -> [Party; N] {
+pub(super) fn seat<const N: usize>(cluster: &mut Cluster, seats: [ValidatorId; N]) -> [Party; N] {
     let (newcomers, draft) = propose(cluster, seats);
     assert!(opens(cluster, &draft), "roster {} opens", draft.number);
     newcomers
 }
 
 #[track_caller]
-fn stays_out(cluster: &mut Cluster, validator: Party) {
+pub(super) fn stays_out(cluster: &mut Cluster, validator: Party) {
     assert!(!cluster.run_until(10 * TURN, |it| it.is_voting(validator)));
 }
 
-fn pays(cluster: &mut Cluster, voters: &[Party]) {
+pub(super) fn pays(cluster: &mut Cluster, voters: &[Party]) {
     let next = cluster.account(voters[0], BOB).next;
     cluster.pay(cluster.founding.transfer(BOB, next, BOB, 1), voters);
     assert_eq!(cluster.read(BOB, voters).unwrap().counters.next, next + 1);

@@ -321,7 +321,7 @@ impl Checkpoints {
         let records = u128::from(end - replica.snapshot_index().0).max(1);
         let kept_weight = u128::from(self.growth(replica)) * u128::from(end - covered.0) / records;
 
-        let point = replica.relog_state(covered, follower.cursors());
+        let point = replica.relog_state(covered, follower.cursors(replica));
         let mut point = replica.relog_locks(point);
 
         if is_held {

@@ -257,7 +257,7 @@ impl Checkpoints {
         let hint = hint(replica, cut, &attempt);
         let undoable = hint.undoable.iter().map(|step| step.entry.index);
         let covered = undoable.fold(replica.safety().wal().end(), Ord::min);
-        let prune_point = replica.relog_state(covered, follower.cursors());
+        let prune_point = replica.relog_state(covered, follower.cursors(replica));
 
         // Old blobs are deleted at once. Held for a sync, this would run after the slices and delete what they wrote.
         net.start_job_at_once(replica, Job::retain(replica.snapshot_state().manifest));

@@ -57,8 +57,6 @@ use wanted::WantedEntries;
 #[derive(Debug)]
 pub(super) struct Follower {
     peers: Vec<Peer>,
-    /// The seats in which a handover follows a retired key. Their cursors are not logged.
-    retired: Vec<ValidatorId>,
     /// All peers' waste together.
     waste: RateLimit<WASTE_PER_MILLI>,
     saved_at: Instant,
@@ -83,7 +81,6 @@ impl Follower {
         peers.resize_with(replica.network().size(), Peer::default);
         Self {
             peers,
-            retired: Vec::new(),
             waste: RateLimit::default(),
             saved_at: Instant::ZERO,
             saved_transfers: 0,
@@ -96,12 +93,10 @@ impl Follower {
     }
 
     /// These `seats` now mean other keys, whose feeds are followed from the start.
-    pub fn reseat(&mut self, replica: &Replica, seats: &[ValidatorId]) {
+    pub fn reseat(&mut self, seats: &[ValidatorId]) {
         for &seat in seats {
             *self.peer_mut(seat) = Peer::default();
         }
-        let safety = replica.safety();
-        self.retired = safety.peers().differences(safety.committee());
     }
 
     /// How many peers have listed their feeds since `time`, with nothing that we have lacked for as long.
@@ -141,9 +136,9 @@ impl Follower {
         self.peer(peer).cursor()
     }
 
-    /// Every cursor, for the log.
-    pub fn cursors(&self) -> Cursors {
-        let cursor = |(seat, peer): (_, &Peer)| match self.retired.contains(&seat) {
+    /// Every cursor, for the log. A handover may follow retired keys, whose cursors say nothing of their successors.
+    pub fn cursors(&self, replica: &Replica) -> Cursors {
+        let cursor = |(seat, peer): (_, &Peer)| match replica.safety().has_retired(seat) {
             true => Default::default(),
             false => (peer.sure_cursor(), peer.end.clone()),
         };
@@ -249,7 +244,7 @@ impl Follower {
         if now >= self.saved_at + SAVE_CURSORS_INTERVAL && transfers != self.saved_transfers {
             self.saved_at = now;
             self.saved_transfers = transfers;
-            replica.log_cursors(self.cursors());
+            replica.log_cursors(self.cursors(replica));
         }
     }
 

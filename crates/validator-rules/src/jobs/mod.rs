@@ -128,7 +128,7 @@ impl Job {
         let Work::Lookup(to, _) = &self.0 else {
             return None;
         };
-        to.relayed.map(|(author, _)| author)
+        to.relayed.map(|(author, ..)| author)
     }
 
     /// If it is a lookup: the memory that it holds while it waits, beyond its own size.

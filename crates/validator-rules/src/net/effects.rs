@@ -99,7 +99,11 @@ impl EffectQueue {
             Outgoing::Reply(to, reply) => {
                 let reply = match to.relayed {
                     None => reply,
-                    Some((author, id)) => relayed(
+                    // That seat may now mean another key, which never asked this.
+                    Some((_, asked_in, _)) if asked_in != replica.safety().committee().number() => {
+                        return;
+                    }
+                    Some((author, _, id)) => relayed(
                         replica,
                         author,
                         encode(&RelayPayload::Reply(ReplyFrame { id, reply })),

@@ -217,7 +217,7 @@ impl Net {
         to: Return,
         bytes: impl FnOnce() -> usize,
     ) -> bool {
-        to.relayed.is_none_or(|(author, _)| {
+        to.relayed.is_none_or(|(author, ..)| {
             let now = replica.now().steady;
             self.relays
                 .pay_for_answer(replica.network(), to, author, bytes(), now)
@@ -345,7 +345,7 @@ impl Net {
         relayed: Signed<RelayedMessage>,
     ) -> Option<Relayed> {
         let author = relayed.signer;
-        if relayed.statement.to != replica.me() || author == replica.me() {
+        if !replica.safety().is_me(relayed.statement.to) || author == replica.me() {
             return None;
         }
 
@@ -363,7 +363,7 @@ impl Net {
                     return None;
                 }
                 let to = Return {
-                    relayed: Some((author, id)),
+                    relayed: Some((author, replica.safety().committee().number(), id)),
                     ..relay
                 };
                 Some(Relayed::Request(author, to, request))

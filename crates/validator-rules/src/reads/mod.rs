@@ -131,9 +131,9 @@ impl Reads {
     }
 
     /// Drops every read that is under way, and the barriers for those to come. They were of another committee.
-    pub fn abandon(&mut self) {
+    pub fn abandon(&mut self, replica: &Replica) {
         self.readings.clear();
-        self.direct = Direct::default();
+        self.direct = Direct::new(replica.hasher().clone());
     }
 
     pub fn on_credits(

@@ -46,7 +46,7 @@ impl Reporter {
         peer: Option<ValidatorId>,
         tenure: Signed<Tenure>,
     ) -> Result<(), RequestError> {
-        if peer != Some(tenure.signer) {
+        if peer != Some(tenure.signer) || replica.safety().has_retired(tenure.signer) {
             return Err(RequestError::Forbidden);
         }
         take_turn(&mut self.may_tell_at, replica, to, tenure.signer)?;
@@ -94,7 +94,8 @@ impl Reporter {
         }
 
         let mut report = replica.report_locks(asker, fence, after, follower.signed_end(asker))?;
-        if let Some(fence) = fence {
+        // What we hold for our own seat is ours, and not our successor's.
+        if let Some(fence) = fence.filter(|_| asker != replica.me()) {
             report = replica.log_asked(asker, fence, report);
             replica.safety().check_tenure_covers(asker, fence.time())?;
         }
