@@ -184,6 +184,7 @@ impl Gateway {
 
         if self.committees.has_changed(context) {
             self.submit.reissue(context);
+            self.feed.reseat(context);
             self.reads.begin_again(context);
             self.lane_reads.begin_again(context);
         }

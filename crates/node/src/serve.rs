@@ -15,7 +15,7 @@ use lantern_net::{
     Connection, Dialer, Error, Grant, Identity, Link, LinkEvent, LinkLimits, Place, Reader,
     Received, Writer,
 };
-use lantern_protocol::{Address, ValidatorId};
+use lantern_protocol::ValidatorId;
 use lantern_validator_rules::{Caller, Source};
 use std::{
     convert::Infallible,

@@ -58,6 +58,8 @@ pub struct Feed {
     room: Room,
     /// One for each validator, in order, while anyone subscribes.
     sources: Vec<FeedSource>,
+    /// The committee that those are of.
+    committee: u16,
     fast: Vec<ValidatorId>,
     /// When each subscriber is next sent its cursor.
     heartbeats: BTreeSet<(Instant, Ticket)>,
@@ -117,6 +119,25 @@ impl Feed {
         } else {
             self.start(context, client, ticket, accounts, cursor);
         }
+    }
+
+    /// Turns to the newest committee. Its newcomers' feeds are read from the start, and no earlier vouch adds up with theirs.
+    pub fn reseat(&mut self, context: &Context) {
+        let committee = context.network.committee();
+        let before = std::mem::replace(&mut self.committee, committee.number());
+        let before = context
+            .network
+            .committee_named(before)
+            .expect("it was known");
+        for seat in before.differences(committee) {
+            if let Some(source) = self.sources.get_mut(usize::from(seat)) {
+                *source = FeedSource::new(seat);
+                for ticket in self.subscribers.tickets() {
+                    source.join(context.now, ticket, Some(Default::default()));
+                }
+            }
+        }
+        self.subscribers.forget_audits();
     }
 
     pub fn state_sum(&mut self, ticket: Ticket, sum: u128) {
@@ -247,8 +268,11 @@ impl Feed {
         client: Client,
         ticket: Ticket,
         accounts: Vec<Address>,
-        cursor: Option<Cursor>,
+        mut cursor: Option<Cursor>,
     ) {
+        if let Some(cursor) = &mut cursor {
+            cursor.keep_only(&context.network, self.committee);
+        }
         for (validator, source) in context.network.validators().zip(&mut self.sources) {
             source.join(
                 context.now,
@@ -358,7 +382,7 @@ impl Feed {
             .validators()
             .zip(positions)
             .filter(|(_, place)| place.at != Position::default());
-        let cursor = Cursor(named.collect()).to_string();
+        let cursor = Cursor(named.collect(), self.committee).to_string();
         let event = PaymentEvent {
             bundles,
             cursor,

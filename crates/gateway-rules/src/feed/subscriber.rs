@@ -143,6 +143,14 @@ impl Subscribers {
         }
     }
 
+    pub fn forget_audits(&mut self) {
+        for subscriber in self.all.values_mut() {
+            (subscriber.audit, subscriber.vouches) = Default::default();
+            subscriber.sums.forget_bases();
+            subscriber.needs_audit = true;
+        }
+    }
+
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.all.keys().copied()
     }

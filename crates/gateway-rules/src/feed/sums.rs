@@ -49,6 +49,10 @@ impl Sums {
         !self.bases.is_empty()
     }
 
+    pub fn forget_bases(&mut self) {
+        self.bases.clear();
+    }
+
     pub fn set_base(&mut self, validator: ValidatorId, began: Instant, sum: Sum) {
         self.bases.insert(validator, (began, sum));
     }

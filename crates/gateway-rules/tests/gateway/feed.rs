@@ -311,7 +311,7 @@ fn a_thousand_idle_subscribers_cause_no_more_requests_than_one() {
 
 #[test]
 fn cursors_are_read_strictly() {
-    for text in ["oldest", "0.0.0", "1.2.3-4.5.6"] {
+    for text in ["oldest", "0.0.0", "1.2.3-4.5.6", "c2-oldest", "c2-1.2.3"] {
         assert_eq!(text.parse::<Cursor>().unwrap().to_string(), text);
     }
     for text in [
@@ -1655,5 +1655,36 @@ fn a_feed_of_many_accounts_has_a_gap_only_if_one_of_them_was_paid_in_the_lost_st
         assert_eq!(amounts(&world, 1).len(), 80);
         let gaps = Vec::from_iter(events(&world, 1).filter(|it| it.gap).map(|it| it.missing));
         assert_eq!(gaps, is_missed.then_some(7).as_slice());
+    }
+}
+
+/// Bug Z639. No committee has more than one liar, and the honest validators' pages are slow to come.
+#[test]
+fn liars_of_two_committees_cannot_hide_a_payment_together() {
+    for stays in [true, false] {
+        let mut world = World::new(4, 20);
+        trade(&mut world, 3);
+        world.cast(0..1, Role::Censor);
+        (1..4).for_each(|it| world.validators[it].pages_lost_from = 0);
+        subscribe(&mut world, 1, 1, Some("oldest"));
+        world.run(30_000);
+        if !stays {
+            world.input(1, Input::Unsubscribe(1));
+        }
+
+        let mut rosters = lantern_protocol::Rosters::new(&world.network);
+        world.replace_key(&mut rosters, 0, Role::Honest);
+        world.replace_key(&mut rosters, 1, Role::Censor);
+        world.validators[0].pages_lost_from = 0;
+        world.validators[1].pages_lost_from = u64::MAX;
+        world.run(1_000);
+        if !stays {
+            let left = cursor(&world, 1);
+            subscribe(&mut world, 0, 2, Some(&left));
+        }
+        world.run(60_000);
+        (0..4).for_each(|it| world.validators[it].pages_lost_from = u64::MAX);
+        world.run(10_000);
+        assert_none_missed(&world, &[1, 2]);
     }
 }

@@ -51,6 +51,7 @@ type Reached = BTreeMap<ValidatorId, Vec<u16>>;
 
 pub struct Scripted {
     pub role: Role,
+    pub key: SecretKey,
     /// Whether it votes again for what it has settled, and whether it keeps receipts.
     pub remembers: bool,
     pub keeps: bool,
@@ -113,6 +114,7 @@ impl Scripted {
         let (accounts, signed, batches, feed, reads) = Default::default();
         Self {
             role: Role::Honest,
+            key: validator_key(id),
             remembers: true,
             keeps: true,
             reads_out: true,
@@ -341,7 +343,7 @@ impl Scripted {
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::new(&self.network, self.id, &validator_key(self.id), statement)
+        Signed::new(&self.network, self.id, &self.key, statement)
     }
 
     /// Loses its disk, and comes back with a checkpoint of all that it had.
@@ -444,13 +446,7 @@ impl Scripted {
             }
         }
         header.issued += u64::from(self.role == Role::WrongBatch);
-        let vote = Vote::new(
-            &self.network,
-            self.id,
-            &validator_key(self.id),
-            &header,
-            shortfalls,
-        );
+        let vote = Vote::new(&self.network, self.id, &self.key, &header, shortfalls);
         Reply::Vote {
             header,
             vote,

@@ -135,6 +135,35 @@ impl World {
         world
     }
 
+    /// Opens a roster that gives `seat` to a new key, whose feed is as its predecessor's.
+    pub fn replace_key(&mut self, rosters: &mut Rosters, seat: ValidatorId, role: Role) {
+        let (key, previous) = (validator_key(1_000 + rosters.number()), rosters.id());
+        let descriptor = Descriptor::taking(seat, "new", &self.network, &key, previous, "test:1");
+        let roster = Roster {
+            number: rosters.number() + 1,
+            previous,
+            protocol: Protocol::NEWEST,
+            descriptors: vec![descriptor.unwrap()],
+        };
+        let (turn, step) = (1, Step::Open);
+        let ballot = roster.ballot(turn, step);
+        let sign = |(signer, validator): (_, &Scripted)| BallotSignature {
+            signer,
+            signature: Signed::new(&self.network, signer, &validator.key, ballot).signature,
+        };
+        let signatures = (0..).zip(&self.validators).map(sign).collect();
+        assert!(rosters.learn(ProvedRoster {
+            roster,
+            turn,
+            step,
+            signatures
+        }));
+        self.network.follow(rosters);
+        self.packets.clear();
+        let validator = &mut self.validators[usize::from(seat)];
+        (validator.key, validator.role) = (key, role);
+    }
+
     pub fn cast(&mut self, validators: Range<usize>, role: Role) {
         self.validators[validators]
             .iter_mut()
