@@ -122,7 +122,9 @@ impl Machine for Validator {
 
         match input {
             Input::Room(bytes) => self.room.set(bytes),
-            Input::Request(caller, _) if self.net.is_full_for(caller.source) => {}
+            Input::Request(caller, ask)
+                if self.net.is_full_for(caller.source) && !self.is_for_roll_calls(&ask.request) => {
+            }
             Input::Request(caller, ask) => {
                 let RequestFrame { id, request } = ask.into_inner();
                 self.on_request(Return::to(caller, id), caller.source.validator(), request);

@@ -23,6 +23,16 @@ impl Validator {
         }
     }
 
+    /// Whether a peer's roll call may need the answer, and ours lets that leave at once. Nothing makes room until those end.
+    pub(crate) fn is_for_roll_calls(&self, request: &Request) -> bool {
+        let safety = self.replica.safety();
+        safety.is_calling_roll()
+            && match request {
+                Request::Report { fence, .. } => !fence,
+                _ => false,
+            }
+    }
+
     /// Who may ask what, and when. Until it has caught up, a validator neither votes nor answers (P10).
     fn admit(&self, request: &Request, peer: Option<ValidatorId>) -> Result<(), RequestError> {
         use Request as R;

@@ -439,3 +439,22 @@ fn a_dead_standbys_tenure_costs_one_recovery_and_no_more() {
     assert!(cluster.run_until(1_000, |it| it.is_voting(0)));
     bob_pays(&mut cluster, HONEST);
 }
+
+/// Bug Z640. So much waits for the anchors that every request is dropped, and then their server restarts.
+#[test]
+fn roll_calls_end_though_each_validator_holds_all_the_votes_that_it_can() {
+    let mut cluster = anchored();
+    ALL.iter().for_each(|&id| cluster.set_anchor_down(id, true));
+    cluster.list(cluster.client());
+    let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+    for _ in 0..20_000 {
+        cluster.tell(cluster.client(), 0..4, Request::Vote(batch.clone()));
+    }
+    cluster.run(1_000);
+    for &id in ALL {
+        cluster.set_anchor_row(id, cluster.anchor_row(id));
+        cluster.set_anchor_down(id, false);
+    }
+    cluster.run(30_000);
+    bob_pays(&mut cluster, HONEST);
+}
