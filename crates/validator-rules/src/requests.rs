@@ -29,6 +29,7 @@ impl Validator {
         safety.is_calling_roll()
             && match request {
                 Request::Report { fence, .. } => !fence,
+                Request::Blob(ASK_TENURES) | Request::Rosters(_) => safety.committee().number() > 0,
                 _ => false,
             }
     }

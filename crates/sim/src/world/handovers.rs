@@ -59,14 +59,14 @@ pub fn draft(scene: &mut Scene, validator: ValidatorId, side: usize) -> Option<R
     let liars = Vec::from_iter(plan.faulty.keys().copied().filter(|&it| lie(it).is_some()));
     let honest = &plan.honest[..plan.replaceable];
     let liars_vote = (liars.iter()).all(|&it| scene.cluster.is_voting(scene.cluster.holder(it)));
-    // A validator with an anchor restarts only while at most `f` recover.
-    let has_room =
-        !scene.cluster.has_anchors() || (plan.forgetful.is_empty() && plan.replaceable == faults);
+    // The faults of anchors are aimed at founders, by seat.
+    let network = &scene.cluster.founding.network;
+    let is_founders = |seat| network.committee().key(seat) == network.founders().key(seat);
     let seats = honest
         .iter()
-        .chain(liars.iter().filter(|_| has_room))
+        .chain(&liars)
         .filter(|_| liars_vote)
-        .filter(|&&it| !scene.cluster.is_anchored(it));
+        .filter(|&&it| !scene.cluster.is_anchored(it) || !is_founders(it));
     let mut seats = scene.dice.shuffled(seats.map(|&seat| (seat, lie(seat))));
     // In the calm the liars back nothing, and those who stay must be a quorum.
     let mut spare = faults - plan.faulty.len();
@@ -87,7 +87,12 @@ pub fn draft(scene: &mut Scene, validator: ValidatorId, side: usize) -> Option<R
                 scene.cluster.corrupt(party, lie);
                 scene.handovers.as_mut()?.liars.push((number, party));
             }
-            None => scene.cluster.start(party),
+            None => {
+                if scene.cluster.has_anchors() && scene.dice.percent(70) {
+                    scene.cluster.anchor(party);
+                }
+                scene.cluster.start(party)
+            }
         }
         newcomers.push(party);
     }

@@ -367,3 +367,34 @@ fn a_peer_that_does_not_know_a_newcomer_is_not_excused_as_an_older_build() {
     let safety = cluster.validator(newcomer).safety();
     assert!(safety.has_told(5) && !safety.has_told(6));
 }
+
+/// Those who stay each hold a roll call that needs the newcomer, and nobody else knows that its roster has opened.
+#[test]
+fn roll_calls_at_an_opening_end_though_the_newcomer_comes_late_and_batches_pile_up() {
+    for batches in [0, 20_000] {
+        let mut cluster = anchored();
+        let ([newcomer], draft) = propose(&mut cluster, [0]);
+        cluster.run(TURN);
+        cluster.isolate(0);
+        assert!(opens(&mut cluster, &draft));
+        cluster.isolate(newcomer);
+        let first = (1..4)
+            .find(|&it| cluster.rosters(it).number() == 1)
+            .unwrap();
+        [1, 2].into_iter().for_each(|it| cluster.brief(it, first));
+        cluster.crash(LIAR);
+
+        cluster.list(cluster.client());
+        let batch = cluster.batch(&[cluster.founding.transfer(ALICE, 0, SHOP, 1)]);
+        for _ in 0..batches {
+            cluster.tell(cluster.client(), [1, 2], Request::Vote(batch.clone()));
+        }
+        cluster.run(TURN);
+        cluster.heal();
+        assert!(
+            cluster.run_until(20 * TURN, |it| it.is_voting(newcomer)),
+            "{batches}"
+        );
+        pays(&mut cluster, &[newcomer, 1, 2]);
+    }
+}
