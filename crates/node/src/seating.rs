@@ -91,3 +91,53 @@ impl Deref for Links {
         &self.open
     }
 }
+
+#[cfg(test)]
+#[test]
+fn what_a_key_sent_never_counts_once_its_seat_means_another() {
+    use crate::verify::tests::{hub, key};
+    use lantern_protocol::{wire::*, *};
+
+    let hub = hub();
+    let network = &hub.network;
+    let descriptor = Descriptor::taking(1, "new", network, &key(9), network.id(), "test:1");
+    let roster = Roster {
+        number: 1,
+        previous: network.id(),
+        protocol: Protocol::NEWEST,
+        descriptors: vec![descriptor.unwrap()],
+    };
+    let (turn, step) = (1, Step::Open);
+    let sign = |signer| BallotSignature {
+        signer,
+        signature: Signed::new(
+            network,
+            signer,
+            &key(signer as u8),
+            roster.ballot(turn, step),
+        )
+        .signature,
+    };
+    let signatures = [0, 2, 3].map(sign).into();
+    let mut rosters = Rosters::new(network);
+    assert!(rosters.learn(ProvedRoster {
+        roster,
+        turn,
+        step,
+        signatures
+    }));
+    let (id, reply) = (0, Reply::Rejected(RequestError::NotKept));
+    let input = Input::Reply(1, ReplyFrame { id, reply }.verified(network).unwrap());
+
+    // A handover turns back and forth. Learning of a committee is no turn.
+    network.follow(&rosters);
+    let mut earlier = Vec::new();
+    for (holder, next, committee) in [(1, 9, 1), (9, 1, 0), (1, 9, 1)] {
+        let seating_of = |seed| hub.seating_of(Some(&(1, key(seed).address())));
+        let arrived = seating_of(holder).unwrap();
+        assert!(hub.still_counts(&input, arrived) && seating_of(next).is_none());
+        earlier.push(arrived);
+        hub.turn_to(committee);
+        assert!(!earlier.iter().any(|&it| hub.still_counts(&input, it)));
+    }
+}
