@@ -141,7 +141,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [Ids across lanes](decisions/ids-across-lanes.md) | Why a small invoice needs its payer's word beside a deadlock. | Holds |
 | [Rosters](decisions/rosters.md) | Operators switch on a version, or move a validator, by ballots that no payment waits for. | Holds |
-| [Key handover](decisions/key-handover.md) | A roster gives up to `f` seats to new keys. Each newcomer recovers its predecessor's locks. | Holds |
+| [Key handover](decisions/key-handover.md) | A roster gives up to `f` seats to new keys. Each newcomer recovers its predecessor's locks. | Partly holds |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
 | [Short receipts](decisions/short-receipts.md) | BLS shares on demand, only for what has settled, with keys that nobody has agreed on. | Holds |
@@ -196,6 +196,7 @@ These are in order of time.
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
 | [Attacking the gate](incidents/attacking-the-gate.md) | One liar could erase honest receipts, so the gate is off. | Holds |
 | [Attacking spells, merges and dated ids](incidents/attacking-spells-merges-and-dates.md) | The validators' rules held. Wallets and the treasury had three ways to pay twice. | Partly holds |
+| [Attacking key handover](incidents/attacking-key-handover.md) | Eleven faults, nearly all where a seat stood for a key. Two gave a second vote. | Partly holds |
 | [Attacking holders and tills](incidents/attacking-holders-and-tills.md) | Two ways to a key's shares, a till that dropped its receipt, and six lesser holes. | Partly holds |
 | [Attacking doubts and anchors](incidents/attacking-doubts-and-anchors.md) | One double spend was mended, and three limits were wider than we had said. | Partly holds |
 | [Attacking the locks' table, lent shards and leave to wait](incidents/attacking-locks-loans-and-leave-to-wait.md) | No way to lose money was found. One false report of a loss, and two ways to slow votes. | Partly holds |

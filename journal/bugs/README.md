@@ -333,6 +333,17 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
 | [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
+| [Z630](Z630-a-predecessor-asked-for-its-successor.md) |  | A predecessor could end its successor's handover with empty reports | Fixed |
+| [Z631](Z631-a-newcomer-knew-no-tenures.md) |  | A newcomer voted without knowing its peers' enrolments | Fixed |
+| [Z632](Z632-a-retired-key-answered-a-roll-call.md) |  | A retired key's consent let a replaced process vote twice | Fixed |
+| [Z633](Z633-a-newcomer-answered-a-roll-call.md) |  | A newcomer's consent let a replaced process vote twice | Fixed |
+| [Z634](Z634-an-anchored-predecessor-never-reported.md) |  | An anchored predecessor never reported to its successor | Fixed |
+| [Z635](Z635-anchors-and-newcomers-waited-for-each-other.md) |  | Anchored validators and newcomers waited for each other | Fixed |
+| [Z636](Z636-a-predecessors-fence-outlived-it.md) |  | A predecessor's fence was held against its successor | Fixed |
+| [Z637](Z637-a-predecessors-cursor-was-logged.md) |  | A newcomer logged its cursors in retired keys' feeds | Fixed |
+| [Z638](Z638-a-restored-newcomer-took-over-again.md) |  | A newcomer with a restored disk and row counted its predecessors again | Fixed |
+| [Z639](Z639-liars-of-two-committees-hid-a-payment.md) |  | Liars of two committees could hide a payment from a subscriber | Fixed |
+| [Z640](Z640-full-validators-dropped-roll-calls.md) |  | Validators that held too many votes dropped each other's roll calls | Fixed |
 | [Z660](Z660-a-disk-image-brings-back-a-nonce.md) |  | A disk image brought back a holder's nonce | Fixed |
 | [Z661](Z661-one-person-with-two-shares.md) |  | One person could be given the shares of two seats | Fixed |
 | [Z662](Z662-a-till-dropped-its-receipt.md) |  | A till said Paid, and dropped the only receipt | Fixed |
