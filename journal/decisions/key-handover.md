@@ -32,7 +32,7 @@ Seats `0..n` stay the index everywhere, and a committee is named beside them. Th
 | The model, `handovers` in `crates/model/tests/rosters.rs` | No double spend and no stale read: 494,125 states with one lost disk, 7.8 million with two, 4.5 million with two seats at once, and 49.9 million with two in turn. Each of nine flaws gives a counterexample. |
 | `traps`, `handovers::` | Withheld payments, closed committees, silent liars, a kill, wipe or reboot at each step, and a validator that sleeps through 260 keys. |
 | `traps`, `predecessors::` | Relayed answers, tenures, roll calls and cursors across a handover. |
-| 23 planted bugs | Each fails its test. They were planted one at a time, though not by `scripts/test-planted-bugs`. |
+| 24 planted bugs | Each fails its test. They were planted one at a time, though not by `scripts/test-planted-bugs`. |
 | `sweep` with `ROSTERS=1 HANDOVERS=1 LANES=1` | SWEEPS |
 | `a_key_is_rotated…` in `crates/cli/tests/documents.rs` | Real processes follow the guide, and then replace a dark seat, while a client pays, reads and follows a feed. |
 | The binary of `8cf3c353`, by hand, on a network that it founded | After a handover its wallet is told to upgrade, and its verifier refuses a new receipt. Its shop keeps a paid invoice open past the deadline, and marks it paid once upgraded. |

@@ -1661,7 +1661,7 @@ fn a_feed_of_many_accounts_has_a_gap_only_if_one_of_them_was_paid_in_the_lost_st
 /// Bug Z639. No committee has more than one liar, and the honest validators' pages are slow to come.
 #[test]
 fn liars_of_two_committees_cannot_hide_a_payment_together() {
-    for stays in [true, false] {
+    for (stays, newcomer_has_them) in [(true, true), (true, false), (false, true)] {
         let mut world = World::new(4, 20);
         trade(&mut world, 3);
         world.cast(0..1, Role::Censor);
@@ -1676,6 +1676,7 @@ fn liars_of_two_committees_cannot_hide_a_payment_together() {
         world.replace_key(&mut rosters, 0, Role::Honest);
         world.replace_key(&mut rosters, 1, Role::Censor);
         world.validators[0].pages_lost_from = 0;
+        world.validators[0].keeps = newcomer_has_them;
         world.validators[1].pages_lost_from = u64::MAX;
         world.run(1_000);
         if !stays {

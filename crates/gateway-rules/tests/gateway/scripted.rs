@@ -290,7 +290,7 @@ impl Scripted {
             .map(|(_, index)| index)
             .collect();
         let mut barrier = ReadBarrier {
-            read: read.id(),
+            read: self.network.committee().name_read(read.id()),
             position: self.end(),
             skipped: Vec::new(),
         };

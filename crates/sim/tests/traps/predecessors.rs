@@ -398,3 +398,16 @@ fn roll_calls_at_an_opening_end_though_the_newcomer_comes_late_and_batches_pile_
         pays(&mut cluster, &[newcomer, 1, 2]);
     }
 }
+
+/// It hears every tenure that it needs, and four reports from each committee.
+#[test]
+fn reports_of_two_committees_do_not_add_up_for_a_newcomer_that_has_inherited() {
+    let mut cluster = of_seven();
+    let [late, other] = seat(&mut cluster, [0, 1]);
+    cluster.cut(late, 1);
+    lose(&mut cluster, late, |to, ask| {
+        matches!(to, Audience::One(5 | 6)) && ask.request.is_for_joining()
+    });
+    joins(&mut cluster, other);
+    stays_out(&mut cluster, late);
+}
