@@ -1666,6 +1666,7 @@ fn liars_of_two_committees_cannot_hide_a_payment_together() {
         trade(&mut world, 3);
         world.cast(0..1, Role::Censor);
         (1..4).for_each(|it| world.validators[it].pages_lost_from = 0);
+        world.run(5_000);
         subscribe(&mut world, 1, 1, Some("oldest"));
         world.run(30_000);
         if !stays {
