@@ -33,7 +33,7 @@ Seats `0..n` stay the index everywhere, and a committee is named beside them. Th
 | `traps`, `handovers::` | Withheld payments, closed committees, silent liars, a kill, wipe or reboot at each step, and a validator that sleeps through 260 keys. |
 | `traps`, `predecessors::` | Relayed answers, tenures, roll calls and cursors across a handover. |
 | 24 planted bugs | Each fails its test. They were planted one at a time, though not by `scripts/test-planted-bugs`. |
-| `sweep` with `ROSTERS=1 HANDOVERS=1 LANES=1` | SWEEPS |
+| `sweep` with `ROSTERS=1 HANDOVERS=1 LANES=1` | Seeds 0 to 299 make 755 handovers, with no violation. Nor have seeds 1000 to 1299, with `ANCHORS=1 REBOOTS=1 LISTED=1` too, which make 218. Seeds 2000 to 2299, with `ANCHORS=1 TAKEOVERS=1`, make 367, and **seed 2236 stalls**: see item 12 below. |
 | `a_key_is_rotated…` in `crates/cli/tests/documents.rs` | Real processes follow the guide, and then replace a dark seat, while a client pays, reads and follows a feed. |
 | The binary of `8cf3c353`, by hand, on a network that it founded | After a handover its wallet is told to upgrade, and its verifier refuses a new receipt. Its shop keeps a paid invoice open past the deadline, and marks it paid once upgraded. |
 | `lantern-lab bench --validators 16 --wan --faulty 5:dark --wallets 2000 --rate 200 --reads 5 --seconds 50 --replace 5@10 --kill-validators 5@40` | All five vote, and all 10,000 payments are confirmed. The worst 10 s have a p99 of 402 ms, against 447 ms with no replacement. One run each, of a development build on 8 cores. |
@@ -54,6 +54,7 @@ The random runs keep within the fault model in two ways. No key changes while a 
 9. **Accepting a loss** on a newcomer turns its handover into a doubt, which `lantern trust` then ends with no report. Refuse that, or state it.
 10. **A predecessor that reboots**, or restarts with an anchor, never reports again. Beside `f` silent liars that stops payments until one speaks. So does a second change of keys before the first one's newcomers vote. Decide whether these limits may stand, and have `approve` warn of the second.
 11. **The checker in `check/`** knows only the founders, and the explorer refuses a pasted receipt until it has met that committee.
+12. **Seed 2236 must pass.** A newcomer restarts with its anchor before the opening, and so must recover. It still says that it is ready, replaces a working key, and waits for a liar for good, as do payments. Either such a newcomer must not be backed, or an anchored restart must keep its right to count its predecessors.
 
 These need not wait:
 

@@ -3,7 +3,7 @@
 > 2027-01-08, `bd00dace`. **Partly holds.**
 
 A model that had written none of it read [key handover](../decisions/key-handover.md), and tried each suspicion in the simulator. It ran nothing under load. The argument in `handover.rs` held.
-What broke lay outside the model: relays, anchors and cursors, where a seat still stood for a key. All are fixed, and nobody has attacked the fixes.
+What broke lay outside the model: relays, anchors and cursors, where a seat still stood for a key. Those are fixed, and nobody has attacked the fixes. One seed of the widened scenarios [still stalls](../decisions/key-handover.md#before-merging).
 
 ## What broke
 
@@ -22,6 +22,8 @@ What broke lay outside the model: relays, anchors and cursors, where a seat stil
 | [Z640](../bugs/Z640-full-validators-dropped-roll-calls.md) | Validators that held too many votes dropped each other's roll calls |
 
 Reading many accounts had come meanwhile. `POST /v1/payments` did not ask for a committee, and the Rust client called a gateway a liar for a bulk read from across an opening. Both now do as the other routes do, with no test of their own.
+
+Two fixes first did harm. The roll call of Z632 deadlocked under a pile of batches, which is how Z640 was found. The rule of Z638 mistook a newcomer's own pruned tenure for another process's, and stalled seed 200.
 
 ## The rules, against the code
 

@@ -25,7 +25,7 @@ pub(crate) struct Inheritance {
     /// The peers that count for rule 2.
     pub heard: BTreeSet<ValidatorId>,
     is_complete: bool,
-    /// Each tenure that this log is known to have signed.
+    /// Each tenure that this log has signed, from the oldest that is not pruned.
     pub signed: BTreeSet<Tenure>,
     /// The committee in which it last joined, or ended a roll call.
     pub cleared_in: u16,
@@ -40,7 +40,11 @@ impl Safety {
         ours: Option<Signed<Tenure>>,
     ) {
         let is_forgotten = |it: &Signed<Tenure>| {
-            !self.inheritance.signed.contains(&it.statement)
+            let signed = &self.inheritance.signed;
+            let was_pruned = Some(&it.statement) < signed.first()
+                && it.statement.since >= self.position().incarnation;
+            !signed.contains(&it.statement)
+                && !was_pruned
                 && it.is_by(&self.network, &self.key.address())
         };
         if !self.is_taking_over() {

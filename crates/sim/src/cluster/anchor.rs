@@ -67,7 +67,7 @@ pub(super) struct Request {
     id: ValidatorId,
     swap: Option<Swap>,
     /// Who waits for the answer, in which life, and how long that takes.
-    asker: Option<(Party, u32, Millis)>,
+    pub asker: Option<(Party, u32, Millis)>,
 }
 
 /// What a test can do with anchors.

@@ -86,11 +86,19 @@ impl Cluster {
         let pair = [seat, self.holder(seat)];
         let lives = pair.map(|party| self.party_state(party).life);
         let life = lives[0].max(lives[1]) + 1;
-        for (party, its_life, _) in self.scheduled_actions.iter_mut().flatten() {
+        let rename = |party: &mut Party, its_life: &mut u32| {
             if let Some(side) =
                 (0..2).find(|&side| (pair[side], lives[side]) == (*party, *its_life))
             {
                 (*party, *its_life) = (pair[1 - side], life);
+            }
+        };
+        for (party, its_life, action) in self.scheduled_actions.iter_mut().flatten() {
+            rename(party, its_life);
+            if let Action::AtAnchor(request) = action
+                && let Some((asker, its_life, _)) = &mut request.asker
+            {
+                rename(asker, its_life);
             }
         }
         self.party_states.swap(pair[0].into(), pair[1].into());
