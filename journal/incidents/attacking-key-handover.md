@@ -64,3 +64,9 @@ Two fixes first did harm. The roll call of Z632 deadlocked under a pile of batch
 | A lock that only a replaced key held need not be finished | Fair, as after a lost disk. Certified transfers are still checked. |
 
 The other changes to fault tests are as strict as before, with one exception. A newcomer whose predecessor does not vote brings a truce, which hides the stall that [the security page](../../docs/security.md#rosters) states.
+
+## Changed tests that await a verdict
+
+- sim `world/handovers.rs`: a liar's seat may now change beside anchors and lost disks, and 70% of honest newcomers get anchors in anchored worlds. Stricter. It draws more dice, so anchored handover seeds take other paths.
+- gateway-rules `cursors_are_read_strictly`: two more valid cursors. Stricter.
+- sim seeds: seed 200 added to the handover test. `promote` now renames an anchor's asker. Planted bug reports-of-two-committees-add-up now names a new trap, since inheritance masks it in the old one, which stays. Scripted validators name reads by committee.
