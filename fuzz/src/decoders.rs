@@ -101,9 +101,27 @@ pub fn stream(bytes: &[u8]) {
 /// A record of a validator's log, or its snapshot.
 pub fn record(bytes: &[u8]) {
     canonical::<Snapshot>(bytes);
-    if let Some(Record::Learnt(entry)) =
-        canonical::<Record>(bytes).inspect(|record| _ = record_weight(record))
-    {
+    let Ok(record) = decode::<Record>(bytes) else {
+        return;
+    };
+    record_weight(&record);
+
+    // Only a batch has a second encoding, and nothing hashes that.
+    let mut short = Vec::new();
+    record.write_short(&mut short);
+    assert!(short.len() <= encode(&record).len());
+    assert_eq!(
+        decode::<Record>(&short).map(|same| encode(&same)),
+        Ok(encode(&record))
+    );
+    let is_late_batch =
+        matches!(&record, Record::Late(entry) if matches!(**entry, Entry::Batch(..)));
+    let count_at = 1 + usize::from(bytes[0] != 0) + 76;
+    if !(record.batch().is_some() || is_late_batch) || bytes[count_at..][..4] != [0xff; 4] {
+        assert_eq!(encode(&record), bytes);
+    }
+
+    if let Record::Learnt(entry) = record {
         use_entry(&entry);
     }
 }

@@ -293,6 +293,14 @@ fn records_keep_their_bytes() {
         name,
     );
 
+    let in_shorthand = |record: Record| {
+        let mut bytes = Vec::new();
+        record.write_short(&mut bytes);
+        (bytes != encode(&record)).then(|| (name(&record), bytes))
+    };
+    let lines: Vec<_> = seeds("record").filter_map(in_shorthand).collect();
+    pin(STORE, "shorthand", &lines);
+
     let snapshot: Snapshot = seeds("record").next().unwrap();
     pin(STORE, "base", &[("Base", encode(&snapshot))]);
 }
