@@ -29,9 +29,26 @@ pub fn write(
     is_named: &[bool],
     salt: u64,
 ) -> Vec<u8> {
-    let mut bytes = encode(&(kind::VOTE, signed.batch.header()));
-    bytes.reserve(signed.signatures.len() * size_of::<SignedTransfer>());
-    write_varint(&mut bytes, serial.into());
+    let mut bytes = Vec::with_capacity(signed.signatures.len() * size_of::<SignedTransfer>());
+    bytes.push(kind::VOTE);
+    write_unsigned(&mut bytes, &signed.batch, serial, repeats, is_named, salt);
+    for leaf in between(repeats, signed.signatures.len()).flatten() {
+        bytes.extend_from_slice(&signed.signatures[leaf].0);
+    }
+    bytes
+}
+
+/// Appends all of a batch but its signatures.
+pub fn write_unsigned(
+    bytes: &mut Vec<u8>,
+    batch: &Batch,
+    serial: u64,
+    repeats: &[Repeat],
+    is_named: &[bool],
+    salt: u64,
+) {
+    bytes.extend(encode(&batch.header()));
+    write_varint(bytes, serial.into());
 
     let mut named = Vec::with_capacity(is_named.len());
     let shorten = |place: usize, address: &Address| {
@@ -39,18 +56,13 @@ pub fn write(
         named.extend(is_named.then_some(*address));
         is_named
     };
-    shorthand::write(&mut bytes, signed.batch.transfers(), repeats, shorten);
+    shorthand::write(bytes, batch.transfers(), repeats, shorten);
     if !named.is_empty() {
         bytes.extend(salt.to_le_bytes());
     }
     for group in named.chunks(GROUP) {
         bytes.extend(names::checksum(salt, group).to_le_bytes());
     }
-
-    for leaf in between(repeats, signed.signatures.len()).flatten() {
-        bytes.extend_from_slice(&signed.signatures[leaf].0);
-    }
-    bytes
 }
 
 /// The stretches of so many `leaves` that are not `repeats`.
@@ -127,6 +139,14 @@ impl Packed {
             batch: Arc::new(batch),
             signatures,
         })
+    }
+
+    /// The batch, if it came with no signatures and no repeats.
+    pub fn expand_unsigned(&self, directory: &Directory) -> Result<Batch, RequestError> {
+        let bytes = &mut &self.frame[self.body..];
+        let draft = Draft::read(bytes, self.header.leaves as usize)?;
+        let addresses = resolve(bytes, &draft.prefixes, directory)?;
+        Batch::with_header(self.header, draft.fill(&addresses)?).map_err(|_| RequestError::NotKept)
     }
 
     fn own(&self, directory: &Directory) -> Result<&Own, RequestError> {

@@ -11,12 +11,14 @@
 //! | Most of an address | The account is in a certified state, and the validator has said that it can name all of those | `names`, `known`, `sweep`, `directory`, `links` |
 //! | A transfer | One of the connection's latest batches held it | `window`, `sent` |
 //! | A certificate's vote | The vouch for that batch held it | `votes` |
+//! | Senders' signatures | The validator's votes never help, so it gets the batch once that is certified | `onlookers` |
 
 mod batches;
 mod directory;
 mod known;
 mod links;
 mod names;
+mod onlookers;
 mod packer;
 mod sent;
 mod sweep;
@@ -33,5 +35,6 @@ pub use unpacker::{Arrived, Unpacker};
 mod kind {
     pub const VOTE: u8 = 0;
     pub const CERTIFY: u8 = 1;
+    pub const DELIVER: u8 = 2;
     pub const VOUCH: u8 = 22;
 }

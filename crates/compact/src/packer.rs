@@ -6,12 +6,18 @@
 //! A request is encoded once for each form in which someone needs it, and nearly always that is one.
 
 use crate::{
-    Fingerprinter, Piece, batches, kind, known::Known, links::Links, sent::Sent, sweep::Sweep,
-    unpacker::is_worth_keeping, votes,
+    Fingerprinter, Piece, batches, kind,
+    known::Known,
+    links::Links,
+    onlookers::{Held, Onlookers},
+    sent::Sent,
+    sweep::Sweep,
+    unpacker::is_worth_keeping,
+    votes,
 };
 use ahash::RandomState;
 use lantern_protocol::{
-    Address, Certificate, Digest, Millis, Network, SignedBatch, ValidatorId, Vote, encode,
+    Address, Batch, Certificate, Digest, Millis, Network, SignedBatch, ValidatorId, Vote, encode,
     shorthand::Repeat,
     wire::{Reply, ReplyFrame, Request, RequestError, RequestFrame},
 };
@@ -19,6 +25,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// The id under which validators are asked for their coverage. A sweep's are higher, and the rules' are lower.
 const COVERAGE: u64 = 1 << 63;
+/// The id under which onlookers are sent batches. Their answers are of no use.
+const DELIVERY: u64 = u64::MAX;
 
 /// About what a name saves.
 const BYTES_SAVED: usize = 28;
@@ -32,6 +40,7 @@ pub struct Packer {
     sweeps_id: u64,
     batchs_id: u64,
     sent: Sent,
+    onlookers: Onlookers,
     seed: u64,
     outbox: VecDeque<(Vec<ValidatorId>, RequestFrame)>,
     misses: u64,
@@ -60,6 +69,7 @@ impl Packer {
             sweeps_id: COVERAGE,
             batchs_id: 0,
             sent: Sent::new(hasher),
+            onlookers: Onlookers::new(network),
             seed,
             outbox: VecDeque::new(),
             misses: 0,
@@ -83,10 +93,18 @@ impl Packer {
     /// Notes that a link has opened, with this `version` of the wire, or has broken.
     pub fn set_link(&mut self, validator: ValidatorId, version: Option<u8>) {
         self.links.reset(validator, version);
+        self.onlookers.forgive(validator);
     }
 
-    /// Asks the questions of its own that are due at this steady time.
+    /// Sends what has become due at this steady time.
     pub fn tick(&mut self, now: Millis) {
+        for Held {
+            id, signed, from, ..
+        } in self.onlookers.release(now)
+        {
+            self.push(from, id, || Request::Vote(signed));
+        }
+
         let checkpoint = self.sweep.checkpoint().unwrap_or(self.known.checkpoint);
         let due = self.links.due(now, checkpoint);
         self.push(due, COVERAGE, || Request::Coverage);
@@ -126,6 +144,7 @@ impl Packer {
 
     /// Takes a verified reply. Returns whether it is for the rules.
     pub fn hear(&mut self, now: Millis, from: ValidatorId, answer: &ReplyFrame) -> bool {
+        self.onlookers.hear(from, answer.id, &answer.reply);
         match (answer.id, &answer.reply) {
             (COVERAGE, Reply::Coverage(told)) => self.links.hear(from, told, self.sent.serial),
             (COVERAGE, Reply::Rejected(RequestError::Busy | RequestError::NotReady)) => {}
@@ -156,15 +175,16 @@ impl Packer {
         }
     }
 
-    fn send_batch(&mut self, now: Millis, to: Vec<ValidatorId>, id: u64, signed: &SignedBatch) {
+    fn send_batch(&mut self, now: Millis, mut to: Vec<ValidatorId>, id: u64, signed: &SignedBatch) {
         self.batchs_id = id;
+        self.onlookers.hold(now, id, signed, &mut to);
         if to.is_empty() {
             return;
         }
         let serial = self.sent.serial;
         let repeats = self.sent.push(id, signed);
         self.links.send_batch(serial, &to);
-        let is_named = self.choose_names(signed, &repeats, to.len());
+        let is_named = self.choose_names(&signed.batch, &repeats, to.len());
 
         let has_names = is_named.contains(&true);
         let oldest = repeats.iter().map(|repeat| serial - repeat.back).min();
@@ -190,13 +210,8 @@ impl Packer {
     }
 
     /// Says of each place in a batch's shorthand whether its prefix will do. The batch goes down so many `links`.
-    fn choose_names(
-        &mut self,
-        signed: &SignedBatch,
-        repeats: &[Repeat],
-        links: usize,
-    ) -> Vec<bool> {
-        let transfers = signed.batch.transfers();
+    fn choose_names(&mut self, batch: &Batch, repeats: &[Repeat], links: usize) -> Vec<bool> {
+        let transfers = batch.transfers();
         let addresses: Vec<&Address> = (transfers.iter())
             .flat_map(|transfer| [&transfer.sender, &transfer.recipient])
             .collect();
@@ -213,7 +228,28 @@ impl Packer {
         is_named
     }
 
-    fn send_vouch(&mut self, to: Vec<ValidatorId>, id: u64, votes: &[Vote]) {
+    /// Sends onlookers the batch that was held back from them, with its `certificate`.
+    fn deliver(&mut self, now: Millis, held: Held, certificate: &Certificate) {
+        let (batch, salt) = (&held.signed.batch, draw(self.seed, "delivery", held.id));
+        let is_named = self.choose_names(batch, &[], held.from.len());
+        let mut votes = Vec::new();
+        votes::write(&mut votes, &certificate.votes, &[]);
+
+        let to = held.from.iter().filter(|&&to| self.links.is_compact(to));
+        let (named, others) =
+            to.partition(|&&to| self.links.takes_names(now, to, self.known.checkpoint));
+        for (to, is_named) in [(named, &is_named[..]), (others, &[])] {
+            self.push(to, DELIVERY, || {
+                let mut bytes = encode(&(kind::DELIVER, &votes));
+                batches::write_unsigned(&mut bytes, batch, 0, &[], is_named, salt);
+                Request::Compact(bytes)
+            });
+        }
+    }
+
+    fn send_vouch(&mut self, mut to: Vec<ValidatorId>, id: u64, votes: &[Vote]) {
+        let onlookers = self.onlookers.of(id);
+        to.retain(|to| !onlookers.contains(to));
         if let Some((_, sent)) = self.sent.window.find(|sent| sent.id == id)
             && is_worth_keeping(votes)
         {
@@ -231,6 +267,11 @@ impl Packer {
         certificate: &Certificate,
     ) {
         let Certificate { header, votes } = certificate;
+        if let Some(held) = self.onlookers.certified(now, header) {
+            to.retain(|to| !held.from.contains(to));
+            self.deliver(now, held, certificate);
+        }
+
         let head = encode(&(kind::CERTIFY, header));
         let sent = (self.sent.window).find(|sent| sent.signed.batch.header() == *header);
         if let Some((serial, sent)) = sent

@@ -6,7 +6,7 @@
 use crate::{Directory, batches::Packed, kind, votes, window::Window};
 use borsh::BorshDeserialize;
 use lantern_protocol::{
-    Certificate, Header, Invalid, SignedTransfer, Vote, decode, encode,
+    Certificate, Entry, Header, Invalid, SignedTransfer, Transfer, Vote, decode, encode,
     wire::{Request, RequestError, RequestFrame},
 };
 use std::{ops::Deref, sync::Arc};
@@ -21,8 +21,14 @@ pub struct Unpacker(Window<(Arc<Packed>, Vec<Vote>)>);
 /// A frame. As bytes it is always a plain one, but of a compact batch only the start: its id, its kind and its header.
 pub struct Arrived {
     bytes: Vec<u8>,
-    /// A compact batch, and those that came before it.
-    packed: Option<(Arc<Packed>, Vec<Arc<Packed>>)>,
+    rest: Option<Rest>,
+}
+
+enum Rest {
+    /// A batch to vote on, and those that came before it.
+    Vote(Arc<Packed>, Vec<Arc<Packed>>),
+    /// A batch to settle, and its votes.
+    Deliver(Box<Packed>, Vec<Vote>),
 }
 
 impl Unpacker {
@@ -37,6 +43,7 @@ impl Unpacker {
         let start = frame.len() - rest.len();
         let arrived = match kind {
             _ if length as usize != rest.len() + 1 => Err(Invalid::Encoding.into()),
+            kind::DELIVER => receive_delivery(id, frame, start),
             kind::VOTE => self.receive_batch(id, frame, start),
             _ => (self.read_votes(id, kind, rest))
                 .map(|request| encode(&RequestFrame { id, request }).into()),
@@ -56,7 +63,7 @@ impl Unpacker {
         self.0.push(packed.serial, leaves as usize, kept, |_, _| {});
         Ok(Arrived {
             bytes: encode(&(id, kind::VOTE, packed.header)),
-            packed: Some((packed, earlier)),
+            rest: Some(Rest::Vote(packed, earlier)),
         })
     }
 
@@ -83,6 +90,15 @@ impl Unpacker {
     }
 }
 
+fn receive_delivery(id: u64, frame: Vec<u8>, start: usize) -> Result<Arrived, RequestError> {
+    let votes = Vec::<u8>::deserialize(&mut &frame[start..]).map_err(|_| Invalid::Encoding)?;
+    let packed = Packed::new(id, frame, start + size_of::<u32>() + votes.len())?;
+    Ok(Arrived {
+        bytes: encode(&(id, kind::DELIVER, 0u8, packed.header)),
+        rest: Some(Rest::Deliver(packed.into(), votes::read(&votes, &[])?)),
+    })
+}
+
 pub(crate) fn is_worth_keeping(vouch: &[Vote]) -> bool {
     borsh::object_length(vouch).is_ok_and(|bytes| bytes <= KEPT_VOUCH_BYTES)
 }
@@ -90,26 +106,43 @@ pub(crate) fn is_worth_keeping(vouch: &[Vote]) -> bool {
 impl Arrived {
     /// About how long it would be if it had come plain. Memory and time are charged by this.
     pub fn weight(&self) -> usize {
-        let leaves = (self.packed.as_ref()).map_or(0, |(batch, _)| batch.header.leaves as usize);
-        self.bytes.len() + leaves * size_of::<SignedTransfer>()
+        let rest = match &self.rest {
+            None => 0,
+            Some(Rest::Vote(batch, _)) => {
+                batch.header.leaves as usize * size_of::<SignedTransfer>()
+            }
+            Some(Rest::Deliver(batch, votes)) => {
+                let certificate = borsh::object_length(&(batch.header, votes));
+                batch.header.leaves as usize * Transfer::SIZE
+                    + certificate.expect("counting cannot fail")
+            }
+        };
+        self.bytes.len() + rest
     }
 
     /// Decodes it as a request. [`RequestError::NotKept`] means that it refers to something that this validator lacks.
     pub fn request(&self, directory: &Directory) -> Result<RequestFrame, RequestError> {
-        let Some((batch, earlier)) = &self.packed else {
-            return Ok(decode(&self.bytes)?);
+        let (id, request) = match &self.rest {
+            None => return Ok(decode(&self.bytes)?),
+            Some(Rest::Vote(batch, earlier)) => {
+                (batch.id, Request::Vote(batch.expand(directory, earlier)?))
+            }
+            Some(Rest::Deliver(batch, votes)) => {
+                let (header, votes) = (batch.header, votes.clone());
+                let entry = Entry::Batch(
+                    batch.expand_unsigned(directory)?.into(),
+                    Certificate { header, votes },
+                );
+                (batch.id, Request::Deliver(entry))
+            }
         };
-        Ok(RequestFrame {
-            id: batch.id,
-            request: Request::Vote(batch.expand(directory, earlier)?),
-        })
+        Ok(RequestFrame { id, request })
     }
 }
 
 impl From<Vec<u8>> for Arrived {
     fn from(bytes: Vec<u8>) -> Self {
-        let packed = None;
-        Self { bytes, packed }
+        Self { bytes, rest: None }
     }
 }
 

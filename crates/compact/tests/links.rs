@@ -423,3 +423,86 @@ fn a_certificate_repeats_neither_shortfalls_nor_its_vouch() {
         [4_549, 2_311, 2_311, 4_549]
     );
 }
+
+impl World {
+    /// Sends a batch, and perhaps its certificate 200 ms later. Each validator that is asked to vote refuses so many runs of the 100.
+    /// Returns the first letters of the requests that the last validator got, and their bytes for a transfer.
+    fn round(&mut self, refused: [u16; 4], is_certified: bool) -> (String, usize) {
+        self.id += 1;
+        let parties = self.accounts[..100].to_vec();
+        let transfers = parties
+            .iter()
+            .map(|&party| self.transfer(party, 0, party))
+            .collect();
+        let signed = SignedBatch::new(self.now, transfers).unwrap();
+        let (id, header, votes) = (self.id, signed.batch.header(), Vec::new());
+        let certificate = Certificate { header, votes };
+        let delivery = Request::Deliver(Entry::Batch(signed.batch.clone(), certificate.clone()));
+        let requests = [
+            Request::Vote(signed),
+            Request::Certify(certificate),
+            delivery,
+        ];
+
+        self.validators[3].bytes = 0;
+        for request in requests[..1 + usize::from(is_certified)].iter().cloned() {
+            self.packer
+                .send(self.now, vec![0, 1, 2, 3], RequestFrame { id, request });
+            self.wait(if is_certified { 200 } else { 300 });
+        }
+
+        let got = self
+            .validators
+            .each_mut()
+            .map(|validator| std::mem::take(&mut validator.got));
+        for (voter, refused) in (0..)
+            .zip(refused)
+            .filter(|(voter, _)| got[usize::from(*voter)].contains(&requests[0]))
+        {
+            let shortfalls = (0..refused)
+                .map(|run| Shortfall { run, accepted: 0 })
+                .collect();
+            let vote = Vote {
+                voter,
+                shortfalls,
+                signature: Signature([0; 64]),
+            };
+            let reply = Reply::Vote {
+                header,
+                vote,
+                refusals: Vec::new(),
+            };
+            assert!(self.packer.hear(self.now, voter, &ReplyFrame { id, reply }));
+        }
+        let letter = |got| ['V', 'C', 'D'][requests.iter().position(|sent| sent == got).unwrap()];
+        (
+            got[3].iter().map(letter).collect(),
+            self.validators[3].bytes / 100,
+        )
+    }
+
+    /// The letters of so many certified rounds.
+    fn rounds(&mut self, count: usize, refused: [u16; 4]) -> String {
+        (0..count).map(|_| self.round(refused, true).0).collect()
+    }
+}
+
+#[test]
+fn a_validator_whose_votes_never_help_gets_no_signatures_until_one_does() {
+    let mut world = World::new();
+    assert_eq!(world.rounds(13, [0, 0, 12, 20]), "VC".repeat(13));
+    assert_eq!(world.round([0, 0, 12, 20], true), ("D".into(), 29));
+    assert_eq!(world.rounds(3, [0, 0, 12, 20]), "DVCD");
+    assert_eq!(world.rounds(10, [0; 4]), "DDDDDDVCVCVCVC");
+}
+
+#[test]
+fn nothing_is_held_back_that_a_quorum_needs() {
+    let mut world = World::new();
+    assert_eq!(world.rounds(16, [0, 0, 100, 100]), "VC".repeat(16));
+    assert_eq!(world.rounds(3, [0, 0, 0, 100]), "VCDD");
+
+    // Another validator has failed, so no certificate comes.
+    assert_eq!(world.round([0, 0, 0, 100], false).0, "V");
+    assert_eq!(world.rounds(10, [0, 0, 0, 100]), "VC".repeat(10));
+}
