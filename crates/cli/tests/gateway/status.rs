@@ -94,3 +94,39 @@ async fn status_readiness_and_metrics_follow_the_validators() {
     net.kill(Server::Gateway(0));
     eventually("the validators themselves say so", || spare(&net) == -1);
 }
+
+#[tokio::test]
+async fn every_validator_is_sent_names_and_expands_them_even_after_a_restart() {
+    let mut net = Net::start("");
+    let admin = crate::harness::reserve_address();
+    reconfigure(&mut net, |config| config.admin = Some(admin));
+    let wait_for = async |metric: &str| {
+        let (began, line) = (
+            std::time::Instant::now(),
+            format!("lantern_gateway_{metric}\n"),
+        );
+        loop {
+            let page = reqwest::get(format!("http://{admin}/metrics")).await;
+            if page.unwrap().text().await.unwrap().contains(&line) {
+                return;
+            }
+            assert!(began.elapsed() < crate::harness::PATIENCE, "no {metric}");
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    wait_for(&format!(
+        "known_accounts {}",
+        net.network().genesis().state.accounts
+    ))
+    .await;
+    wait_for("named_links 4").await;
+
+    // A payment then needs the one that has restarted.
+    (0..2).for_each(|id| net.kill(Server::Validator(id)));
+    wait_for("named_links 2").await;
+    net.launch(Server::Validator(1));
+    wait_for("named_links 3").await;
+    let payment = net.sign("alice", 0, net.address("bob"), 1);
+    net.client().pay(&payment).await.unwrap();
+    wait_for("unexpanded_batches_total 0").await;
+}
