@@ -141,6 +141,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | [Lanes](decisions/lanes.md) | A frozen account leaves enough behind for any rival, and goes on at the same address. | Holds |
 | [Ids across lanes](decisions/ids-across-lanes.md) | Why a small invoice needs its payer's word beside a deadlock. | Holds |
 | [Rosters](decisions/rosters.md) | Operators switch on a version, or move a validator, by ballots that no payment waits for. | Holds |
+| [Key handover](decisions/key-handover.md) | A roster gives up to `f` seats to new keys. It is built, but failed its attack. | Left out |
 | [A wallet that thaws](decisions/a-wallet-that-thaws.md) | When a wallet opens a lane, what it holds, and how it calls a payment off. | Holds |
 | [Shipping it](decisions/releases.md) | Read first, write later: how a format changes while the network runs. The package, and what following the guides found. | Holds |
 | [Short receipts](decisions/short-receipts.md) | BLS shares on demand, only for what has settled, with keys that nobody has agreed on. | Holds |
@@ -191,6 +192,7 @@ These are in order of time.
 | [Reviewing the merchant](incidents/reviewing-the-merchant.md) | A payout was called paid without a receipt, and late money could go back twice. | Holds |
 | [Attacking the last changes](incidents/attacking-the-last-changes.md) | Eleven holes, of which three stopped reads. Why a gateway hung up on browsers. | Holds |
 | [Attacking rosters](incidents/attacking-rosters.md) | No fork, but liars could block rosters, and a hidden one could pay twice. | Partly holds |
+| [Attacking key handover](incidents/attacking-key-handover.md) | Eleven faults, nearly all where a seat stood for a key. Two gave a second vote. | Partly holds |
 | [Attacking the speed-ups](incidents/attacking-the-speed-ups.md) | Six holes in compact batches, pushed feeds and datagrams. Two are open. | Partly holds |
 | [Attacking lanes](incidents/attacking-lanes.md) | No overdraft, but one owner could stop every recovery. Three lesser holes. | Holds |
 | [Attacking the gate](incidents/attacking-the-gate.md) | One liar could erase honest receipts, so the gate is off. | Holds |

@@ -333,6 +333,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z462](Z462-restores-look-like-a-twin.md) |  | Five restores of an anchor look like a twin | Fixed |
 | [Z463](Z463-a-split-roll-call.md) |  | After half a takeover, a validator neither votes nor recovers | Fixed |
 | [Z464](Z464-a-survey-before-the-roster.md) |  | A treasury that knows of no roster surveys the wrong lane | Fixed, with no test |
+| [Z640](Z640-full-validators-dropped-roll-calls.md) |  | Validators that held too many votes dropped each other's roll calls | Fixed |
 | [Z660](Z660-a-disk-image-brings-back-a-nonce.md) |  | A disk image brought back a holder's nonce | Fixed |
 | [Z661](Z661-one-person-with-two-shares.md) |  | One person could be given the shares of two seats | Fixed |
 | [Z662](Z662-a-till-dropped-its-receipt.md) |  | A till said Paid, and dropped the only receipt | Fixed |

@@ -41,12 +41,12 @@ Among 100, each certificate adds 4.4 KB: about 14 bytes a transfer in batches of
 
 ## Validators whose votes never help
 Cutting them off would starve an honest one, and move the bytes to its peers. We tried sending them most batches once those are certified, without signatures: 28 bytes a transfer and the certificate, in a unit test.
-It is not in the product, since it has not been shown to work on real processes.
+It is kept in `afe13ff5`, and is not in the product, since it has not been shown to work on real processes.
 A liar that votes in full once in 5 s would escape it, since it cannot be told from a slow honest validator, which a quorum may need at any moment.
 
 ## The log is not compact
 The same shorthand with whole addresses wrote 57 MiB for about 392,000 transfers, which is 152 bytes each, against 180 in another run. Names would need a directory that outlives every record.
-It is not in the product. Twelve tests of disk budgets, archives and vaults failed with it. Those that we read fill a disk with one sender's long run, which then no longer fills it.
+It is kept in `9474c716` and `fa7a812c`, and is not in the product. Twelve tests of disk budgets, archives and vaults failed with it. Those that we read fill a disk with one sender's long run, which then no longer fills it.
 
 ## What is left
 - A validator's directory copies every address: 33 bytes an account, or 13 GB at 400 million. If other threads could read the ledger's rows, about 5 would do.
