@@ -4,8 +4,10 @@
 //! of randomness, so the real processes and the simulator drive the same code.
 
 mod limits;
+mod tuning;
 
 pub use limits::{Backoff, BoundedMap, RateLimit, RelayLimit};
+pub use tuning::{OFFER_LASTS, READ_LIFETIME};
 
 use lantern_protocol::{Certificate, Millis};
 use lantern_safety::{Duration, Instant, Now, WallTime};

@@ -166,12 +166,12 @@ impl Call {
                 cost::ACCOUNT_INFO * size.div_ceil(ACCOUNT_INFO_FANOUT) as u64
             }
             Self::Receipt(_) => cost::RECEIPT,
-            Self::Undecided(_) => cost::UNDECIDED,
-            Self::Credits(query) => cost::UNDECIDED + query.slots.len() as u64 / cost::SLOTS,
+            Self::Undecided(_) => cost::WHOLE_COMMITTEE,
+            Self::Credits(query) => cost::WHOLE_COMMITTEE + query.slots.len() as u64 / cost::SLOTS,
             Self::Deliver(receipt) => {
                 let bytes =
                     borsh::object_length(&**receipt).expect("a receipt's length fits in memory");
-                (bytes as u64 / cost::DELIVERED_BYTES).max(cost::SHORT_DELIVERY)
+                (bytes as u64 / cost::DELIVERED_BYTES).max(cost::WHOLE_COMMITTEE)
             }
         }
     }

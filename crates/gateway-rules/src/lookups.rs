@@ -14,10 +14,10 @@ use super::{
     Client, Effect, Failure, Response, Ticket,
     calls::Calls,
     context::{Context, RequestId},
-    tuning::lookups as tuning,
+    tuning::{lookups as tuning, quorum_calls::CALLER_TIMEOUT},
 };
 use lantern_protocol::{
-    Bundle, Receipt, SignedTransfer, Slot, ValidatorId,
+    Bundle, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
     wire::{Reply, Request, RequestError},
 };
@@ -101,11 +101,11 @@ pub struct Lookups {
 impl Default for Lookups {
     fn default() -> Self {
         Self {
-            calls: Calls::new(tuning::MAX_WAITING),
+            calls: Calls::new(MAX_BATCH),
             callers: 0,
             wanted: BTreeMap::new(),
             called: VecDeque::new(),
-            pooled: Calls::new(tuning::MAX_WAITING),
+            pooled: Calls::new(MAX_BATCH),
             is_pools_turn: false,
             open: BTreeMap::new(),
         }
@@ -209,7 +209,7 @@ impl Lookups {
                 return false;
             }
 
-            let wait = (tuning::DISK_TIME + round_trip * 2).min(tuning::TIMEOUT / 4);
+            let wait = (tuning::DISK_TIME + round_trip * 2).min(CALLER_TIMEOUT / 4);
             let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait) else {
                 return true;
             };
@@ -310,7 +310,7 @@ impl Lookup {
             }));
         }
 
-        if context.now >= self.started + tuning::TIMEOUT {
+        if context.now >= self.started + CALLER_TIMEOUT {
             return Some(Err(Code::Unavailable));
         }
 

@@ -17,6 +17,7 @@ use super::{
     seen::Seen,
     tuning::quorum_calls as tuning,
 };
+use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
     Address, BASE_DEPTH, CreditsQuery, MAX_DEPTH, Receipt, ValidatorId,
     api::{AccountView, Code, Delivered, UndecidedQuery},
@@ -382,7 +383,7 @@ impl QuorumCalls {
                 }
                 unattended += 1;
             }
-            call.caller.is_some() || now < call.started + tuning::LIST_LIFETIME
+            call.caller.is_some() || now < call.started + READ_LIFETIME
         });
         self.bytes = self.open.values().map(|call| call.bytes).sum();
 

@@ -31,9 +31,10 @@ use super::{
     context::{Context, RequestId},
     pace::Pace,
     relay,
-    tuning::reads as tuning,
+    tuning::{flow::CALM_INTERVAL, reads as tuning},
 };
 use kinds::Kind;
+use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
     Digest, PartBarrier, Query, Read, ReadBarrier, Signed, ValidatorId,
     api::Code,
@@ -101,7 +102,7 @@ pub struct Reads<Q: Kind = Query> {
 
 impl<Q: Kind> Reads<Q> {
     pub fn new(context: &Context) -> Self {
-        let interval = context.batch_interval().max(tuning::LEAST_INTERVAL);
+        let interval = context.batch_interval().max(CALM_INTERVAL);
         Self {
             waiting: Waiting::new(),
             open: BTreeMap::new(),
@@ -361,7 +362,7 @@ impl<Q: Kind> OpenRead<Q> {
     }
 
     fn has_ended(&self, context: &Context) -> bool {
-        if context.now >= self.started + tuning::LIFETIME {
+        if context.now >= self.started + READ_LIFETIME {
             return true;
         }
         if self.is_late(context) || self.results.whole() < context.network.quorum() {

@@ -5,6 +5,7 @@
 //! Byzantine validator cannot use it as a pipe, or fill the links that its batches need.
 
 use super::{context::Context, tuning::relay as tuning};
+use lantern_core::OFFER_LASTS;
 use lantern_protocol::{
     Signed, ValidatorId,
     wire::{RelayedMessage, Request},
@@ -49,7 +50,8 @@ pub fn carry(context: &mut Context, from: ValidatorId, relayed: Signed<RelayedMe
 
     let has_offer = |validator| {
         let last_offer = context.peers.offered_relay(validator);
-        last_offer.is_some_and(|last| now < last + tuning::OFFER_LASTS)
+        // Until the next offer, and then for as long as the validator holds that good.
+        last_offer.is_some_and(|last| now < last + tuning::SLOW_OFFER_INTERVAL + OFFER_LASTS)
     };
     if !has_offer(from) && !has_offer(to) {
         return;

@@ -19,7 +19,7 @@ pub mod flow {
     use std::ops::RangeInclusive;
 
     /// The longest time between batches while validators keep up. At the full load, their certificates then take a fifth of a
-    /// core at each validator.
+    /// core at each validator. Reads at their full rate are at least as far apart.
     pub const CALM_INTERVAL: Duration = Duration(25);
 
     /// The transfers a second at which batches are that far apart. Fewer `validators` make a cheaper certificate, so the
@@ -190,17 +190,11 @@ pub mod cost {
     /// To make a receipt, a validator hashes a whole batch.
     pub const RECEIPT: u64 = 5;
 
-    /// Every validator signs a list of undecided transfers.
-    pub const UNDECIDED: u64 = 20;
+    /// Every validator has work to do. It signs a list, checks a delivered certificate, or reads its disk for a subscriber.
+    pub const WHOLE_COMMITTEE: u64 = 20;
 
-    /// It signs which payments a read counted too, and that costs one more for each so many slots.
+    /// A list of the payments that a read counted costs one more for each so many slots.
     pub const SLOTS: u64 = 2;
-
-    /// A subscriber may bring an old cursor, for which every validator reads its disk.
-    pub const SUBSCRIBE: u64 = 20;
-
-    /// Every validator checks a delivered receipt's certificate.
-    pub const SHORT_DELIVERY: u64 = 20;
 
     /// A long receipt costs one for each so many bytes. This lets one client send 4 MB a second, which is just more than
     /// the longest receipt of 100 validators.
@@ -353,14 +347,11 @@ pub mod siblings {
 pub mod relay {
     use super::Duration;
 
-    /// How often a validator that is behind is offered a relay. It holds an offer good for five seconds.
+    /// How often a validator that is behind is offered a relay.
     pub const OFFER_INTERVAL: Duration = Duration(1_000);
 
     /// The same for one that answers slowly. It is more likely overloaded than cut off, and relaying would add to its load.
     pub const SLOW_OFFER_INTERVAL: Duration = Duration(10_000);
-
-    /// How long its messages are relayed after an offer: until the next, and as long again as it holds one good.
-    pub const OFFER_LASTS: Duration = Duration(15_000);
 }
 
 /// Passing clients' receipts on to the validators.
@@ -395,9 +386,6 @@ pub mod reads {
     /// The queries a second at which reads are furthest apart. It is far below the rate for
     /// batches, because a read costs validators more than a batch does.
     pub const FULL_RATE: u64 = 100;
-
-    /// Reads are at least this far apart at that rate, even if a small committee's batches are not.
-    pub const LEAST_INTERVAL: Duration = Duration(25);
 
     /// The most queries that wait for a read: eight full ones.
     pub const MAX_WAITING: usize = 8 * MAX_QUERIES;
@@ -435,9 +423,6 @@ pub mod reads {
 
     /// When a read's callers are told to try again, so that they can try another gateway too.
     pub const CALLER_TIMEOUT: Duration = Duration(6_000);
-
-    /// When the read itself ends. Validators keep one no longer.
-    pub const LIFETIME: Duration = Duration(30_000);
 }
 
 /// Deliveries, account information, and lists of undecided transfers.
@@ -458,14 +443,11 @@ pub mod quorum_calls {
         longest: Duration(4_000),
     };
 
-    /// When a caller is told to try again, so that it can try another gateway too.
+    /// When the caller of one of these, or of a lookup, is told to try again, so that it can try another gateway too.
     pub const CALLER_TIMEOUT: Duration = Duration(5_000);
 
     /// After so many repeats, which take two seconds, a question about credits makes do with fewer than a quorum.
     pub const REPEATS_FOR_CREDITS: u32 = 3;
-
-    /// How long a list goes on without a caller. It is as slow as a read, so it lasts as long.
-    pub const LIST_LIFETIME: Duration = super::reads::LIFETIME;
 
     /// The most lists that go on without a caller. Each may hold a page from every validator.
     pub const MAX_UNATTENDED: usize = 64;
@@ -507,17 +489,11 @@ pub mod lookups {
     /// The most lookups under way, since each costs the validators that it asks a batch's hashes.
     pub const MAX_OPEN: usize = 128;
 
-    /// The most slots that wait to be looked up, and the most clients' calls: one longest batch.
-    pub const MAX_WAITING: usize = 8_192;
-
     /// The most requests that can wait for one slot. Each gets its own copy of the receipt.
     pub const MAX_ASKERS: usize = 64;
 
     /// Validators get two round trips to answer, and this to read the batch from their disks.
     pub const DISK_TIME: Duration = Duration(100);
-
-    /// When a lookup fails, so that its caller can try another gateway.
-    pub const TIMEOUT: Duration = Duration(5_000);
 }
 
 /// The payment feed.
@@ -537,25 +513,19 @@ pub mod feed {
     pub const AUDITED_HEARTBEAT_INTERVAL: Duration = Duration(500);
 
     /// How long that lasts: time for a read, and then for a poll of each slow source. So it is also how long a gap may
-    /// wait for an audit, and the time between two reads for routine audits.
+    /// wait for an audit, how long a new subscriber's holes get before it needs one, and the time between routine audits' reads.
     pub const QUICK_AUDIT: Duration = Duration(3_000);
 
     /// The most heartbeats in one step. A cursor names every validator, so with thousands of
     /// subscribers each is sent one less often.
     pub const HEARTBEATS_PER_STEP: usize = 40;
 
-    /// After a short absence a subscriber's holes are read within this time, and it needs no audit.
-    pub const FIRST_AUDIT_AFTER: Duration = Duration(3_000);
-
     /// How often a subscriber is audited while it lacks something at more than `f` validators.
     pub const AUDIT_INTERVAL: Duration = Duration(10_000);
 
     /// The same while it lacks something at `f` or fewer. Byzantine validators alone can bring that
-    /// about for every subscriber, and each audit costs a quorum read.
+    /// about for every subscriber, and each audit costs a quorum read. So one source's losses bring audits forward no more often.
     pub const RARE_AUDIT_INTERVAL: Duration = Duration(60_000);
-
-    /// How often one source's losses may bring audits forward, while `f` or fewer lack anything. It may be Byzantine.
-    pub const PROMPT_AUDIT_INTERVAL: Duration = RARE_AUDIT_INTERVAL;
 
     /// How often a fast source is asked what is new. It adds half of this to a payment's delay.
     pub const FAST_POLL_INTERVAL: Duration = Duration(100);

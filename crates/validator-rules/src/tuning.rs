@@ -171,9 +171,6 @@ pub mod net {
     /// would wait in the same queue there, and make that longer. But a link may be open and carry next to nothing.
     pub const SILENCE_ON_AN_OPEN_LINK: Duration = Duration(10_000);
 
-    /// How long an offer to relay stands. A gateway renews it sooner.
-    pub const OFFER_LASTS: Duration = Duration(5_000);
-
     /// How many relays that are not listed gateways are remembered: as many as can be connected by default.
     pub const MAX_UNLISTED_RELAYS: usize = 256;
 
@@ -299,9 +296,6 @@ pub mod gate {
     /// three quarters of an honest batch may be repeats.
     pub const HONEST_BULK: usize = 8;
 
-    /// The bytes of entries that one offer draws on, and that are noted from one feed: a frame's worth.
-    pub const OFFER_BYTES: usize = lantern_protocol::wire::MAX_FRAME;
-
     /// How long an offer can be signed, and its seal is free, beside Δ. An offer that is lost holds up its maker's next for as long.
     pub const SEAL_LIFE: Duration = Duration(15_000);
 
@@ -416,9 +410,6 @@ pub mod leftovers {
 pub mod intake {
     use super::Duration;
 
-    /// Any `f` peers may have as many locks open as one stranger, but each may have this many: the longest honest hand-over.
-    pub const LEAST_OPEN: usize = super::finish::TRANSFERS_PER_PERIOD;
-
     /// A peer's batch of no more transfers than this may go a little beyond that.
     pub const FEW: usize = 16;
 
@@ -465,9 +456,6 @@ pub mod reads {
 
     /// How long a read is kept after it was last asked. A reader that still waits asks again sooner.
     pub const READ_TIMEOUT: Duration = Duration(10_000);
-
-    /// How long it is kept at most, since it holds on to its accounts' lists of locks.
-    pub const READ_LIFETIME: Duration = Duration(30_000);
 
     /// For each so many locks that a pass goes over, the next waits a millisecond, which bounds their share of the thread.
     pub const LOCKS_PER_MILLI: usize = 1_000;

@@ -100,7 +100,7 @@ impl Feed {
             } else if !self.room.fits(client, has_token, accounts.len()) {
                 Err(Code::Overloaded.into())
             } else {
-                let cost = cost::SUBSCRIBE + accounts.len() as u64 / cost::LISTED;
+                let cost = cost::WHOLE_COMMITTEE + accounts.len() as u64 / cost::LISTED;
                 context.clients.charge(context.now, client, cost)
             };
         if let Err(failure) = admitted {

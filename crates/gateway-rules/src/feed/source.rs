@@ -226,7 +226,7 @@ impl FeedSource {
     pub fn take_new_losses(&mut self, now: Instant) -> (Vec<Ticket>, bool) {
         let is_prompt = !self.new_losses.is_empty() && now >= self.next_prompt_audit;
         if is_prompt {
-            self.next_prompt_audit = now + tuning::PROMPT_AUDIT_INTERVAL;
+            self.next_prompt_audit = now + tuning::RARE_AUDIT_INTERVAL;
         }
         (std::mem::take(&mut self.new_losses), is_prompt)
     }

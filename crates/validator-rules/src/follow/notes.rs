@@ -9,12 +9,12 @@ use crate::{
     replica::{Bulk, Replica, Toll},
     tuning::{
         follow::{SEARCHED_PER_MILLI, SWEEP_INTERVAL},
-        gate::{OFFER_BYTES, SEAL_LIFE},
+        gate::SEAL_LIFE,
     },
 };
 use lantern_protocol::{
     Entry, EntryId, MAX_BATCH, Transfer, ValidatorId,
-    wire::{MAX_PAGE, MAX_WANTED_LEAVES},
+    wire::{MAX_FRAME, MAX_PAGE, MAX_WANTED_LEAVES},
 };
 use lantern_safety::{Duration, Instant, Proven};
 use std::collections::BTreeMap;
@@ -57,11 +57,10 @@ impl Notes {
         let feed = self.feeds.entry(peer).or_default();
         if let Some(note) = self.notes.get_mut(&id) {
             note.bulk = bulk;
-        } else if feed.load < 2 * OFFER_BYTES {
+        } else if feed.load < 2 * MAX_FRAME {
             // So the room also holds at most a page of entries, and a batch of transfers.
             let news: Vec<_> = replica.news(entry).collect();
-            let load =
-                (bytes.max(OFFER_BYTES / MAX_PAGE)).max(news.len() * (OFFER_BYTES / MAX_BATCH));
+            let load = (bytes.max(MAX_FRAME / MAX_PAGE)).max(news.len() * (MAX_FRAME / MAX_BATCH));
             let listed_at = replica.now().steady;
             feed.ids.push(id);
             feed.load += load;
@@ -90,7 +89,7 @@ impl Notes {
             None => match self
                 .feeds
                 .get(&peer)
-                .map_or(0, |feed| feed.load / OFFER_BYTES)
+                .map_or(0, |feed| feed.load / MAX_FRAME)
             {
                 0 => true,
                 1 => toll() != Toll::Whole,

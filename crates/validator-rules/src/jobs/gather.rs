@@ -2,10 +2,9 @@
 
 use crate::{
     disk::{Disk, read_batch, read_entry_with},
-    tuning::gate::OFFER_BYTES,
     weight::entry_weight,
 };
-use lantern_protocol::{Batch, EntryId, Network, Seal};
+use lantern_protocol::{Batch, EntryId, Network, Seal, wire::MAX_FRAME};
 use lantern_safety::{LogIndex, Proven};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +14,7 @@ use std::{
 /// Entries of our feed by their records, each with some of its leaves in rising order.
 pub(crate) type WantedLeaves = BTreeMap<LogIndex, (EntryId, Vec<u16>)>;
 
-/// As much of what is wanted as one offer can hold.
+/// As much of what is wanted as one offer can hold. It draws on a frame's worth of entries.
 #[derive(Debug, Default)]
 pub(crate) struct Gathered {
     /// The leaves that were gone over, whether or not they are certified.
@@ -31,7 +30,7 @@ pub(super) fn gather(network: &Network, disk: &dyn Disk, wanted: WantedLeaves) -
     let mut batches = BTreeMap::<LogIndex, Arc<Batch>>::new();
     let mut slots = BTreeSet::new();
     for (index, (id, mut leaves)) in wanted {
-        if room == 0 || gathered.bytes >= OFFER_BYTES {
+        if room == 0 || gathered.bytes >= MAX_FRAME {
             break;
         }
         leaves.truncate(room);

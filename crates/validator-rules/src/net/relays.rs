@@ -9,9 +9,9 @@
 
 use crate::{
     caller::{Connection, Return, Source},
-    tuning::net::{MAX_UNLISTED_RELAYS, OFFER_LASTS},
+    tuning::net::MAX_UNLISTED_RELAYS,
 };
-use lantern_core::RelayLimit;
+use lantern_core::{OFFER_LASTS, RelayLimit};
 use lantern_protocol::{Network, ValidatorId};
 use lantern_safety::Instant;
 use std::collections::{BTreeMap, VecDeque};

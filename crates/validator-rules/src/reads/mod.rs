@@ -47,13 +47,12 @@ use super::{
     follow::Follower,
     net::Net,
     replica::Replica,
-    tuning::reads::{
-        MAX_READS_PER_CONNECTION, PART_INTERVAL, READ_LIFETIME, READ_OVERHEAD, READ_TIMEOUT, ROOM,
-    },
+    tuning::reads::{MAX_READS_PER_CONNECTION, PART_INTERVAL, READ_OVERHEAD, READ_TIMEOUT, ROOM},
 };
 use barriers::Barriers;
 use credits::Answers;
 use direct::Direct;
+use lantern_core::READ_LIFETIME;
 use lantern_protocol::{
     Address, Batch, CreditsQuery, Digest, LaneQuery, Nonce, PartBarrier, Query, Read, ReadBarrier,
     Signed, Slot, ValidatorId,

@@ -16,10 +16,8 @@ use crate::{
     Source,
     disk::{DiskPressure, VotingReserve},
     tuning::{
-        finish::MAX_COLLECTED,
-        intake::{
-            FEW, LEAST_OPEN, NEEDED_FOR, RESERVE_BURST, RESERVE_PER_MILLI, SHORT_BEFORE_RESERVE,
-        },
+        finish::{MAX_COLLECTED, TRANSFERS_PER_PERIOD},
+        intake::{FEW, NEEDED_FOR, RESERVE_BURST, RESERVE_PER_MILLI, SHORT_BEFORE_RESERVE},
         leftovers::{COUNT_FOR, COUNT_INTERVAL, MOST_IN_CALM},
     },
 };
@@ -146,7 +144,8 @@ impl Replica {
     /// Whether a batch of `peer`'s may take new locks. What reads wait for is handed over by itself, and is most often short.
     /// It must not be kept out by the peer's other locks.
     pub(super) fn may_bring(&mut self, peer: Bringer, signed: &SignedBatch) -> bool {
-        let most = LEAST_OPEN.max(MOST_IN_CALM / self.network.faults().max(1));
+        // Any `f` peers may have as many locks open as one stranger, but each may have the longest honest hand-over.
+        let most = TRANSFERS_PER_PERIOD.max(MOST_IN_CALM / self.network.faults().max(1));
         let length = signed.signatures.len();
         let allowed = if length <= FEW {
             most + MAX_COLLECTED
@@ -168,7 +167,7 @@ impl Replica {
     fn has_fewer_open(&mut self, bringer: Bringer, most: usize) -> bool {
         let now = self.now.steady;
         let mut brought = self.intake.brought.remove(&bringer).unwrap_or_default();
-        if brought.locks >= most.min(LEAST_OPEN) && now >= brought.count_at {
+        if brought.locks >= most.min(TRANSFERS_PER_PERIOD) && now >= brought.count_at {
             brought.count_at = now + COUNT_INTERVAL;
             brought.runs.retain(|&(until, last, _)| {
                 now < until && self.safety.locks().has(last) && !self.is_frozen(&last.lane())
