@@ -236,10 +236,23 @@ func (c *Case) whenCertified() Books {
 }
 
 // whenDecided counts an equivocator's transfer only once its receipt has been delivered.
-func (c *Case) whenDecided() Books {
+func (c *Case) whenDecided() Books { return c.decidedAt(c.facts().delivered) }
+
+// whenPublished also counts one once validators have had time to share what a follower was shown.
+func (c *Case) whenPublished() Books {
+	decided := maps.Clone(c.facts().delivered)
+	for _, s := range c.Shown {
+		if s.Transfer != nil {
+			earliest(decided, *s.Transfer, s.At+patience)
+		}
+	}
+	return c.decidedAt(decided)
+}
+
+func (c *Case) decidedAt(decided map[Transfer]Time) Books {
 	f := c.facts()
 	return c.books(func(t Transfer) Time {
-		if at, ok := f.delivered[t]; f.cheats[t.Sender] && ok {
+		if at, ok := decided[t]; f.cheats[t.Sender] && ok {
 			return at
 		} else if f.cheats[t.Sender] {
 			return never
@@ -289,11 +302,11 @@ func (t Transfer) String() string {
 // beforeTheEnd are the checks that still mean something if the network stopped, so that there are no last reads.
 var beforeTheEnd = []string{"P5/late", "P9/behind", "P10/never-back", "D6/exit", "D6/hung", "D17/slow-read", "D23/blackout",
 	"D24/damage", "D27/over-budget", "D27/stays-full", "D83/memory", "D102/reboot", "D105/goes-on", "D106/pays-again",
-	"D118/opens", "D120/moved", "D120/found"}
+	"D118/opens", "D120/moved", "D120/found", "D124/mends", "D124/over-udp", "D124/back-on-tcp", "D124/behind",
+	"D77/behind", "D77/each-gateway", "D168/store-opens", "D168/old-wallet"}
 
 // ofNamedActs are the checks that the default timetable does not put to the test.
-var ofNamedActs = []string{"D86/delivered", "D113/signs-again",
-	"D118/too-few", "D118/opens", "D120/moved", "D120/found", "D120/payments", "D122/left-late"}
+var ofNamedActs = []string{"D86/delivered", "D113/signs-again"}
 
 // Report judges a record, prints the verdict, and returns the exit code.
 func Report(path string) int {
@@ -320,8 +333,10 @@ func Report(path string) int {
 		t := tallies[i]
 		id, _, _ := strings.Cut(check.name, "/")
 		promises[id] = Tally{Tested: promises[id].Tested + t.Tested, Broken: promises[id].Broken + t.Broken}
-		ofAnchors := slices.ContainsFunc(anchorChecks, func(c Check) bool { return c.name == check.name })
-		if ok = ok && !(on.Anchored && ofAnchors && t.Tested == 0); t.Tested == 0 && (slices.Contains(ofNamedActs, check.name) || ofAnchors && !on.Anchored) {
+		same := func(c Check) bool { return c.name == check.name }
+		ofAnchors, ofUpgrade := slices.ContainsFunc(anchorChecks, same), slices.ContainsFunc(upgradeChecks, same)
+		due := ofAnchors && on.Anchored || ofUpgrade && on.Upgraded
+		if ok = ok && !(due && t.Tested == 0); t.Tested == 0 && !due && (slices.Contains(ofNamedActs, check.name) || ofAnchors || ofUpgrade) {
 			continue
 		} else if t.Tested == 0 {
 			untested = append(untested, check.name)
@@ -371,6 +386,10 @@ func (c *Case) figures() map[string]any {
 	for _, s := range c.Stalls {
 		stalls[s.Of] = append(stalls[s.Of], s.Length)
 	}
+	var datagrams int64
+	for _, carried := range c.Carried {
+		datagrams += carried.Datagrams
+	}
 	spread := func(lists map[string][]Time) map[string][]int64 {
 		out := map[string][]int64{}
 		for name, times := range lists {
@@ -380,6 +399,6 @@ func (c *Case) figures() map[string]any {
 		}
 		return out
 	}
-	return map[string]any{"seconds": int(end.Seconds()), "certified": len(c.facts().certified), "faults": faults, "validator_samples": phases, "feed_gaps": gaps,
+	return map[string]any{"seconds": int(end.Seconds()), "certified": len(c.facts().certified), "faults": faults, "validator_samples": phases, "feed_gaps": gaps, "datagrams": datagrams,
 		"waits_count_p50_p99_max_ms": spread(waits), "machine_stalls_count_p50_p99_max_ms": spread(stalls)}
 }

@@ -35,11 +35,15 @@ func (s *Scene) reloadUntil(n *Node, words string) {
 	s.keepTrying("reload", func() (bool, string) { return said() > before, fmt.Sprintf("%v should say %q", n, words) })
 }
 
+func (c *Client) answers(n *Node) bool {
+	return n.ready() || c.request(briefly(), n.url(), nil).Status != 0
+}
+
 func (s *Scene) reload() {
 	at := now()
 	each(slices.Concat(s.Honest, s.Gateways, s.Indexers, []*Node{s.Merchant}), func(n *Node) {
 		// The act before may only just have started it.
-		await(comeback, func() bool { return n.ready() || s.request(briefly(), n.url(), nil).Status != 0 })
+		await(comeback, func() bool { return s.answers(n) })
 		s.reloadUntil(n, "reloaded")
 	})
 	each(s.Gateways, s.changeTokens)

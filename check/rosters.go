@@ -14,9 +14,9 @@ import (
 var rosterChecks = []Check{
 	commands("D118/too-few", "too-few"),
 	inTime("D118/opens", "roster"),
-	comesBack("D120/moved", "roster-move"),
+	comesBack("D120/moved", "roster-move", "roster-version"),
 	inTime("D120/found", "found"),
-	besideFault("D120/payments", func(f Fault) bool { return f.Kind == "roster-move" }),
+	besideFault("D120/payments", func(f Fault) bool { return strings.HasPrefix(f.Kind, "roster") }),
 }
 
 // openRoster asks which roster is open. The command's Got is its number.
@@ -34,14 +34,13 @@ func (s *Scene) openRoster() Command {
 	return c
 }
 
-func (s *Scene) rosterMove() {
-	x, address, at, before := s.x, s.address(), now(), s.openRoster().Got
-	x.command("roster", "describe", "--endpoint", address)
-	s.Home.command("roster", "draft", x.path("seat.json"))
+// approveRoster has a quorum of operators approve the draft, in this order, and says whether it opened.
+func (s *Scene) approveRoster(operators []*Node) bool {
+	at, before := now(), s.openRoster().Got
 	approve := func(v *Node) { v.command("roster", "approve", s.Home.path("roster.json")) }
 
 	// These are one too few for two whole turns, even if every liar that runs backs the draft.
-	operators, few := shuffled(s.rng, s.Honest), quorum-1-count(s.Network.Byzantine, (*Node).running)
+	few := quorum - 1 - count(s.Network.Byzantine, (*Node).running)
 	each(operators[:few], approve)
 	s.hold("pay", 3*Time(*turnFlag)*time.Millisecond)
 	early := s.openRoster()
@@ -53,7 +52,15 @@ func (s *Scene) rosterMove() {
 		number := s.openRoster().Got
 		return number == before+1, fmt.Sprint("roster ", number)
 	})
-	if s.note(at, s.name, s.Home, nil); !opened {
+	s.note(at, s.name, s.Home, nil)
+	return opened
+}
+
+func (s *Scene) rosterMove() {
+	x, address := s.x, remote(s.address())
+	x.command("roster", "describe", "--endpoint", address)
+	s.Home.command("roster", "draft", x.path("seat.json"))
+	if !s.approveRoster(shuffled(s.rng, s.Honest)) {
 		return
 	}
 

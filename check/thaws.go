@@ -51,7 +51,7 @@ type (
 )
 
 // ownersOf says how many owners an act needs. newOwners must make them before the genesis.
-var ownersOf = map[string]int{"thaw": 3, "call-off": 2}
+var ownersOf = map[string]int{"thaw": 3, "freeze": 3, "call-off": 2}
 
 func (t *Town) newOwners(count int) (owners []*Owner) {
 	for i, amounts := range [][2]uint64{{5e6, 2e6}, {2e6, 5e6}, {2e6, 5e6}}[:count] {
@@ -156,7 +156,9 @@ func (s *Scene) leavePending(o *Owner, device int, gateway string) (key string, 
 // thaw plays three contests. The heavier rival is certified in secret, or the lighter, or neither.
 func (s *Scene) thaw() {
 	at := now()
-	s.eachOwner(s.contest)
+	s.eachOwner(func(rng *rand.Rand, o *Owner, gateway string, kept chan SignedTransfer) {
+		s.freeze(rng, o, gateway, kept)()
+	})
 	s.note(at, s.name, s.Home, nil)
 }
 
@@ -169,9 +171,10 @@ func (s *Scene) showUntilAnswered(b *Batch, nodes ...*Node) []Vote {
 	return slices.Concat(votes[:]...)
 }
 
-func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan SignedTransfer) {
+// freeze has an owner's devices split the votes.
+func (s *Scene) freeze(rng *rand.Rand, o *Owner, gateway string, kept chan SignedTransfer) (thaw func()) {
 	if !s.payAs(rng, o, "wallet", o.devices[0]) {
-		return
+		return nothing
 	}
 	s.Home.copy(o.devices[0], o.devices[1])
 
@@ -184,7 +187,7 @@ func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan Sign
 	}
 	if rivals[0].Slot != rivals[1].Slot || rivals[0].Sender != o.Address {
 		record.Wrong("D6/hung", "two devices did not both sign for one slot, but %v and %v", rivals[0].Transfer, rivals[1].Transfer)
-		return
+		return nothing
 	}
 	both := [2]Transfer{rivals[0].Transfer, rivals[1].Transfer}
 	s.noteSigned(both[0])
@@ -202,7 +205,11 @@ func (s *Scene) contest(rng *rand.Rand, o *Owner, gateway string, kept chan Sign
 	if o.withheld {
 		receipt, o.withheld = s.certifyInSecret(first, votes)
 	}
+	return func() { s.thawOwner(rng, o, both, commands, receipt) }
+}
 
+// thawOwner is given the rivals, the commands that signed them, and the first one's receipt if that is withheld.
+func (s *Scene) thawOwner(rng *rand.Rand, o *Owner, both [2]Transfer, commands [2][]string, receipt Receipt) {
 	// One device pays while the other thaws. Then that one pays too.
 	paidAgain, second := false, fork(rng)
 	each([]func(){
