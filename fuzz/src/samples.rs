@@ -555,6 +555,7 @@ fn roster_replies() -> [Reply; 3] {
         Reply::Tenures(Tenures {
             phase: Phase::Voting,
             held: vec![tenure()],
+            reported: 4,
         }),
     ]
 }
@@ -564,6 +565,8 @@ fn tenure() -> Signed<Tenure> {
         attested: 5,
         since: 7,
         is_anchored: true,
+        fence: 6,
+        cleared: 3,
     };
     signed(3, tenure)
 }

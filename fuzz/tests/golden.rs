@@ -284,10 +284,12 @@ fn records_keep_their_bytes() {
         Record::Asked(vec![(2, lantern_protocol::time::WallTime(7))]),
         Record::Overdue(7, 2),
         Record::Established(true),
+        Record::Alone(lantern_protocol::time::WallTime(7)),
+        Record::Reported(vec![(3, lantern_protocol::time::WallTime(7))]),
         Record::Learnt(seal.unwrap().into()),
     ];
 
-    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established);
+    let name = names!(Record: Voted Certified Learnt Locks Cursors Recovery Founded Suspect Jump Proofs Extends Missing Late StillMissing Anchor Unanchored Asked Overdue Roster Ballot Tenures Established Alone Reported);
     pin_kinds(
         STORE,
         "records",

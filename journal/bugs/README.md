@@ -357,8 +357,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z607](Z607-an-enrolment-during-an-upgrade.md) |  | An enrolment during an upgrade bars no older key file | Fixed |
 | [Z608](Z608-a-word-of-leaving-never-lapsed.md) |  | An old word of leaving undid a later enrolment | Fixed |
 | [Z760](Z760-an-older-build-with-an-older-key-file.md) |  | An older build with an older key file voted beside the anchored process | Fixed |
-| [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Open |
-| [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Open |
+| [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Fixed, within stated limits |
+| [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Fixed |
 | [Z740](Z740-buried-by-hand-overs.md) |  | After an outage, validators buried each other in hand-overs | Fixed |
 | [Z800](Z800-a-payment-on-its-way-was-missing.md) |  | SDKs called a payment missing while it was on its way | Fixed |
 | [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |

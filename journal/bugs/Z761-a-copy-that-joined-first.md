@@ -1,34 +1,43 @@
 # Z761: A copy that joined before peers heard of an enrolment goes on voting
 
-> 2027-01-08, `fd5e0d41`. **Open.**
+> 2027-01-08, `fd5e0d41`. **Fixed,** within [limits](#the-limits).
 
 ## How it showed
 
 By reading, and then in the simulator. A key is enrolled, but its process has not yet told enough peers. A copy of the older key file recovers meanwhile, and votes.
 The anchored process later joins, and both vote. Nobody lies. An enrolment that waits for upgraded peers leaves longer for this.
 
-## Why no design seems to close it
+## A wrong guess
 
-This argument is model-labelled. Take the anchored process A, and the copy A′, which peers can no longer reach once it has joined.
+We first argued that no design closes this: A′, the copy, cannot be stopped once it is cut off, and the enrolled process A must vote if A′ has died.
+A second model agreed with the first half only. A need not vote with nobody's help. That verdict is model-labelled.
 
-- A′ sees what it would had the key never been enrolled, and had lost its disk. It must vote, for as long as a validator with no anchor may vote without reaching its peers.
-- A and the peers see what they would had A′ died after joining. A must then vote, or a dead copy would shut the key out for ever.
+## The fix
 
-Leases from peers would close it, at the price of trusting clocks for safety. So would a change of key. Short of those, a peer that reaches A′ could show it the enrolment and stop it. That is not built.
+A waits if peers show a fence with no anchor that its own log does not account for. `lantern anchor enrol --alone` ends the wait. `safety/src/tenure/copies.rs` has the rules and the argument.
 
-## A second opinion
+| Option | Verdict |
+|---|---|
+| Have the command tell the peers | A copy could still begin before the command ends, and a stopped network could not enrol. |
+| Wait if a peer's first answer shows the copy | The enrolment then erases that tenure, so a restart or a race gets past. The model has this as `ErasesCopies`. |
+| Keep each key's latest tenure with no anchor too | Built. A copy on `8cf3c353` signs none, so peers also log the fences that they report for. They now report to an enrolled key only for the fence that its tenure names. |
+| Keep the operator's word only in the log | Every standby would need it again. Tenures carry it instead. |
+| Have a recovery with no anchor tell `n − f − 1` | Built first. It closed limit 3 in the model, but failed `reports_from_2f_plus_1_voters_restore_a_vote_and_a_read`. |
 
-Another model, which wrote none of this, read the argument and the test. Its verdict is model-labelled: **the argument is sound on its premises, but does not show that no design can close this.**
+The price: a later copy that is barred may leave a tenure with a liar, and so cost the next anchored recovery one command.
 
-It does show that A′ cannot be stopped once it has joined. D25 makes it vote with no peer in reach, and a hostile sender brings it no news. But two premises are choices.
+## The limits
 
-- **That A must vote with nobody's help.** Peers remember the recovery of A′, and A asks them before its first vote. If they show one that A did not make, A could wait until its operator says that the copy is gone.
-  A dead copy then costs one command, as a doubt does, and not the key.
-- **That enrolling ends before peers hear of it.** If the command first had to tell as many peers as the first start does, the copy in the test would be barred.
-  What would be left is a copy that began before the command ended.
+These arguments are the author's, and model-labelled. They rest on three promises. A validator with no anchor votes without reaching its peers. It recovers with `2f + 1` of them. With no copy, an enrolment needs no further step, beside `f` dark or lying peers.
+In each case A′ is cut off once it votes, and A sees just what it would in a past with no live copy.
 
-Neither was built or modelled, and copies that are still recovering would need care. So this stays an open bug, and is no proved limit.
+1. **A′ began before A's store last ran with no anchor.** Let A′ be the original, and let A recover from a copy of its key. All see what they would had A′ lost its disk. Both voted before the enrolment too.
+   The rule is a little looser than this needs. The command clears the store's whole fence, even if a peer raised that, since `8cf3c353` did not log which fences were its own.
+2. **Over `f` of those that reported to A′ lie, or hold no record of it.** A peer on `8cf3c353` logs none. If A′ runs that build, it signs nothing before it votes, so a lost disk could take the record only on one peer's word.
+   If that were enough, one liar could hold up every enrolment. The other honest reporters, at most `f`, look dark.
+3. **Among `3f + 3`, `f` liars and lost disks.** Of six, A′ recovers with P, Q and the liar. P and Q lose their disks, and each recovers with R, S and the liar. No honest validator has then heard of A′. One lost disk is enough if Q is dark.
 
 ## Tests
 
-`an_enrolment_stops_a_copy_that_joined_before_peers_heard_of_it`, in `traps/tenures.rs`, is expected to fail.
+The last seven of `traps/tenures.rs`, with planted bugs, `an_enrolment_and_a_copy_do_not_both_join` in the model, and `an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that` on real processes.
+By hand, a store that had recovered on `8cf3c353` enrolled with no further step, and a copy on that build made an enrolment wait until `--alone`.

@@ -41,6 +41,6 @@ By hand, four real validators with no anchors were upgraded in turn from `8cf3c3
 
 ## The cost
 
-An anchored start asks each peer one more question, beside the one for its report. The first after enrolment takes a second round trip. An answer has up to 83 bytes for each validator, and only news is verified.
+An anchored start asks each peer one more question, beside the one for its report. The first after enrolment takes two more round trips ([Z762](../bugs/Z762-two-disks-beside-an-older-build.md)). An answer has up to 198 bytes for each validator, and only news is verified.
 Among `3f + 3`, an anchored recovery needs one peer more than it did.
 No tuning constant was added. Nothing was timed on real processes.

@@ -10,7 +10,13 @@ pub enum Args {
     Setup(validator::Args),
     /// Tie a stopped validator's key to that anchor. `lantern init` does this for a new one
     #[command(alias = "enroll")]
-    Enrol(validator::Args),
+    Enrol {
+        #[command(flatten)]
+        args: validator::Args,
+        /// Vouch that no other process runs with this key, if the log asks for that. If one does run, both will vote
+        #[arg(long)]
+        alone: bool,
+    },
     /// Show whether the anchor answers, and whether a process holds the key's row
     Status(validator::Args),
     /// Free a stopped validator's key from its anchor. It then recovers from its peers
@@ -33,9 +39,14 @@ pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
             );
             out.print(&json!({ "anchor": anchor }), prose);
         }
-        Args::Enrol(args) => {
-            let (anchor, enrolled) = enrolment::enrol(&args.load()?).await?;
+        Args::Enrol { args, alone } => {
+            let config = args.load()?;
+            let (anchor, enrolled) = enrolment::enrol(&config).await?;
+            if alone {
+                enrolment::vouch_alone(&config)?;
+            }
             let next = match enrolled {
+                Enrolled::Already if alone => "Its next start has your word that no copy runs.",
                 Enrolled::Already => "It was already, so nothing has changed.",
                 Enrolled::Whole => "Its store is whole, so its next start is an ordinary one.",
                 Enrolled::Unproved => {

@@ -2,6 +2,7 @@
 //!
 //! Liars answer everyone, and show nothing. A lost disk begins a tenure too, which is passed on in the same way.
 //! A peer on an old disk *doubts*: it answers, having forgotten all, until it has done as a recovery does. An older build keeps nothing.
+//! A *copy* of the key, with no anchor, may recover meanwhile. Neither process joins once it has been shown the other's tenure.
 
 use crate::{Set, members};
 use stateright::{Model, Property};
@@ -12,9 +13,13 @@ pub const NO_RECOVERY_MISSES_IT: &str = "no recovery misses it";
 pub const NO_ROLL_CALL_MISSES_IT: &str = "no roll call misses it";
 /// Nor can a doubt, with as many old or lost disks at once as any doubt survives.
 pub const NO_DOUBT_MISSES_IT: &str = "no doubt misses it";
+/// The process and a copy do not both join.
+pub const ONE_VOTES: &str = "one votes";
 
 /// The process's own tenure. Each further bit is that of one lost disk.
 const TENURE: Set = 1;
+/// The copy's.
+const COPY: Set = 1 << 7;
 
 /// What the adversary has to work with. `f` validators lie.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +34,10 @@ pub struct Scenario {
     pub older: usize,
     /// Whether the process recovers. Otherwise it has just been enrolled, and restarts.
     pub has_fence: bool,
+    /// Whether the process and the copy need answers that held at one moment. They do, but most properties hold even if not.
+    pub asks_again: bool,
+    /// Whether there is a copy.
+    pub has_copy: bool,
     /// The rule that is weakened.
     pub flaw: Option<Flaw>,
 }
@@ -52,6 +61,10 @@ pub enum Flaw {
     TrustsItsDisk,
     /// A doubter counts doubters, however many are missing (bug Z605).
     DoubtNeedsFew,
+    /// The process joins though it was shown a copy (bug Z761).
+    IgnoresCopies,
+    /// A peer keeps only the greater of the two tenures.
+    ErasesCopies,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -61,12 +74,14 @@ struct Node {
     own: Set,
     /// Who has answered, until it joins.
     answers: Option<Set>,
-    /// Which of them doubted then.
+    /// Which of them count for less than a voter.
     doubters: Set,
     is_doubting: bool,
+    /// Who had answered when it began to ask again.
+    earlier: Option<Set>,
 }
 
-/// The process, and then its honest peers.
+/// The process, then its honest peers, and then any copy.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     nodes: Vec<Node>,
@@ -79,6 +94,8 @@ pub struct World {
 pub enum Step {
     /// This peer logs its tenure, and answers.
     Tell(usize),
+    /// The process or the copy has enough answers, and needs them again.
+    AskAgain,
     /// It has enough answers.
     Join,
     /// It forgets, and begins a tenure.
@@ -91,18 +108,34 @@ impl World {
     fn forget(&mut self, me: usize, is_doubting: bool) {
         let own = self.nodes[me].own | TENURE << (self.lost + self.gone_back);
         self.nodes[me] = Node {
+            is_doubting,
+            ..Node::beginning(own)
+        };
+    }
+}
+
+impl Node {
+    fn beginning(own: Set) -> Self {
+        Self {
             knows: own,
             own,
             answers: Some(0),
-            doubters: 0,
-            is_doubting,
-        };
+            ..Self::default()
+        }
     }
 }
 
 impl Scenario {
     fn faults(&self) -> usize {
         (self.size - 1) / 3
+    }
+
+    fn peers(&self) -> std::ops::Range<usize> {
+        1..self.size - self.faults()
+    }
+
+    fn must_ask_again(&self, node: Node) -> bool {
+        matches!(node.own, TENURE | COPY) && node.earlier.is_none() && self.asks_again
     }
 
     fn for_a_recovery(&self) -> usize {
@@ -134,7 +167,7 @@ impl Scenario {
         match me {
             0 if peer <= self.older => self.flaw == Some(Flaw::CountsOlder),
             0 => answers.is_none() || is_doubting || self.flaw == Some(Flaw::CountsRecovering),
-            _ => answers.is_none(),
+            _ => answers.is_none() || world.nodes[me].own == COPY,
         }
     }
 
@@ -144,7 +177,10 @@ impl Scenario {
         let has_heard = voters >= self.for_a_recovery();
         let counts_doubters = all >= self.nearly_all() || self.flaw == Some(Flaw::CountsDoubters);
         let is_kept = if counts_doubters { all } else { voters } >= self.for_a_roll_call();
+        let knows = |tenure| world.nodes[me].knows & tenure != 0;
         match (world.nodes[me].own, self.has_fence) {
+            (TENURE, _) if knows(COPY) && self.flaw != Some(Flaw::IgnoresCopies) => false,
+            (COPY, _) if knows(TENURE) => false,
             (TENURE, true) => has_heard && (is_kept || self.flaw == Some(Flaw::FewAnswers)),
             (TENURE, false) => is_kept || self.flaw == Some(Flaw::TrustsItsDisk),
             _ => has_heard,
@@ -156,7 +192,7 @@ impl Scenario {
         let denies =
             |node: &&Node| (node.answers.is_none() || in_doubt) && node.knows & TENURE == 0;
         match world.nodes[0].answers {
-            None => world.nodes.iter().filter(denies).count() + self.faults(),
+            None => world.nodes[self.peers()].iter().filter(denies).count() + self.faults(),
             Some(_) => 0,
         }
     }
@@ -168,12 +204,8 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<World> {
         let mut nodes = vec![Node::default(); self.size - self.faults()];
-        nodes[0] = Node {
-            knows: TENURE,
-            own: TENURE,
-            answers: Some(0),
-            ..Node::default()
-        };
+        nodes[0] = Node::beginning(TENURE);
+        nodes.extend(self.has_copy.then(|| Node::beginning(COPY)));
         vec![World {
             nodes,
             lost: 0,
@@ -183,48 +215,70 @@ impl Model for Scenario {
 
     fn actions(&self, world: &World, actions: &mut Vec<Self::Action>) {
         for me in 0..world.nodes.len() {
-            let peers = (1..world.nodes.len()).filter(|&peer| peer != me);
-            let steps = peers
-                .map(Step::Tell)
-                .chain([Step::Join, Step::LoseDisk, Step::GoBack]);
+            let peers = self.peers().filter(|&peer| peer != me);
+            let steps = peers.map(Step::Tell).chain([
+                Step::AskAgain,
+                Step::Join,
+                Step::LoseDisk,
+                Step::GoBack,
+            ]);
             actions.extend(steps.map(|step| (me, step)));
         }
     }
 
     fn next_state(&self, world: &World, (me, step): Self::Action) -> Option<World> {
         let (mut next, node) = (world.clone(), world.nodes[me]);
+        let may_forget = me > self.older && self.peers().contains(&me);
         match step {
             Step::Tell(peer) if self.counts(world, me, peer) => {
                 let mut answers = node.answers?;
                 if peer > self.older {
                     next.nodes[peer].knows |= node.own;
                 }
-                let mut news = world.nodes[peer].knows & !node.knows;
-                if me != 0 && self.flaw == Some(Flaw::NotPassedOn) {
+                if self.flaw == Some(Flaw::ErasesCopies) && next.nodes[peer].knows & TENURE != 0 {
+                    next.nodes[peer].knows &= !COPY;
+                }
+                let mut news = next.nodes[peer].knows & !node.knows;
+                if self.peers().contains(&me) && self.flaw == Some(Flaw::NotPassedOn) {
                     news = 0;
                 }
-                for other in members(answers) {
-                    if world.nodes[other].own & news != 0 && self.flaw != Some(Flaw::AnswersLast) {
-                        answers &= !(1 << other);
-                    }
-                }
-                next.nodes[me].knows |= news;
-                let doubts = Set::from(world.nodes[peer].is_doubting) << peer;
-                next.nodes[me].doubters = (node.doubters & answers & !(1 << peer)) | doubts;
-                next.nodes[me].answers = Some(answers | 1 << peer);
+                let lapses = |&other: &usize| {
+                    world.nodes[other].own & news != 0 && self.flaw != Some(Flaw::AnswersLast)
+                };
+                let lapsed: Set = self.peers().filter(lapses).map(|other| 1 << other).sum();
+                let earlier = node.earlier.map(|earlier| earlier & !lapsed);
+                answers = (answers & !lapsed | 1 << peer) & earlier.unwrap_or(Set::MAX);
+                let is_away = node.own == COPY && world.nodes[peer].answers.is_some();
+                let doubts = Set::from(world.nodes[peer].is_doubting || is_away) << peer;
+                next.nodes[me] = Node {
+                    knows: node.knows | news,
+                    answers: Some(answers),
+                    doubters: (node.doubters & !(1 << peer) | doubts) & answers,
+                    earlier,
+                    ..node
+                };
             }
-            Step::Join if self.may_join(world, me, node.answers?) => {
+            Step::AskAgain
+                if self.must_ask_again(node) && self.may_join(world, me, node.answers?) =>
+            {
+                next.nodes[me] = Node {
+                    knows: node.knows,
+                    earlier: node.answers,
+                    ..Node::beginning(node.own)
+                };
+            }
+            Step::Join if !self.must_ask_again(node) && self.may_join(world, me, node.answers?) => {
                 next.nodes[me] = Node {
                     knows: node.knows,
                     own: node.own,
                     ..Node::default()
                 };
             }
-            Step::LoseDisk if me > self.older && world.lost < self.disks => {
+            Step::LoseDisk if may_forget && world.lost < self.disks => {
                 next.lost += 1;
                 next.forget(me, false);
             }
-            Step::GoBack if me > self.older && world.gone_back < self.old_disks => {
+            Step::GoBack if may_forget && world.gone_back < self.old_disks => {
                 next.gone_back += 1;
                 next.forget(me, true);
             }
@@ -235,6 +289,11 @@ impl Model for Scenario {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
+            Property::always(ONE_VOTES, |_, world: &World| {
+                let votes =
+                    |own| (world.nodes.iter()).any(|it| it.own == own && it.answers.is_none());
+                !(votes(TENURE) && votes(COPY))
+            }),
             Property::always(NO_RECOVERY_MISSES_IT, |it: &Self, world| {
                 it.deniers(world, false) < it.for_a_recovery()
             }),

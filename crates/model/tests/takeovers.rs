@@ -81,6 +81,8 @@ fn told(size: usize, has_fence: bool, flaw: Option<tenure::Flaw>) -> tenure::Sce
         old_disks: 0,
         older: 0,
         has_fence,
+        asks_again: false,
+        has_copy: false,
         flaw,
     }
 }
@@ -137,9 +139,13 @@ fn no_old_disk_or_older_build_hides_an_enrolment() {
 
 /// Bug Z762.
 #[test]
-#[should_panic(expected = "no recovery misses it")]
 fn no_two_forgotten_disks_beside_an_older_build_hide_an_enrolment() {
-    holds("6 validators", enrolled(6, 1, None));
+    let asking = |asks_again| tenure::Scenario {
+        asks_again,
+        ..enrolled(6, 1, None)
+    };
+    holds("6 validators", asking(true));
+    breaks("asking once", asking(false), tenure::NO_RECOVERY_MISSES_IT);
 }
 
 #[test]
@@ -155,6 +161,56 @@ fn each_rule_of_enrolment_is_needed() {
             &format!("{flaw:?}"),
             enrolled(size, older, Some(flaw)),
             property,
+        );
+    }
+}
+
+fn copied(
+    size: usize,
+    disks: usize,
+    old_disks: usize,
+    flaw: Option<tenure::Flaw>,
+) -> tenure::Scenario {
+    tenure::Scenario {
+        disks,
+        old_disks,
+        asks_again: true,
+        has_copy: true,
+        ..told(size, false, flaw)
+    }
+}
+
+/// Bug Z761.
+#[test]
+fn an_enrolment_and_a_copy_do_not_both_join() {
+    holds("6 validators", copied(6, 0, 0, None));
+    for size in [4, 5, 7] {
+        for (disks, old_disks) in [(1, 0), (0, 1)] {
+            let scenario = copied(size, disks, old_disks, None);
+            holds(&format!("{scenario:?}"), scenario);
+        }
+    }
+}
+
+#[test]
+fn among_3f_plus_3_a_lost_disk_beside_f_liars_hides_a_copy() {
+    breaks("6 validators", copied(6, 1, 0, None), tenure::ONE_VOTES);
+}
+
+#[test]
+fn each_rule_about_copies_is_needed() {
+    use tenure::{Flaw::*, *};
+    for (size, disks, old_disks, flaw) in [
+        (4, 0, 0, IgnoresCopies),
+        (4, 0, 0, ErasesCopies),
+        (4, 1, 0, CountsRecovering),
+        (5, 1, 0, NotPassedOn),
+        (7, 0, 1, CountsDoubters),
+    ] {
+        breaks(
+            &format!("{flaw:?}"),
+            copied(size, disks, old_disks, Some(flaw)),
+            ONE_VOTES,
         );
     }
 }

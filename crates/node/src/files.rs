@@ -110,9 +110,16 @@ pub(crate) fn declare_old(config: &Config, store: &Store) -> Result<(), Error> {
 
 /// Makes the next start recover, and lets it do so with no anchor.
 pub(crate) fn declare_unanchored(config: &Config, store: &Store) -> Result<(), Error> {
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-    let left = Record::Unanchored(WallTime(now.as_millis() as u64));
-    declare(config, store, &[Record::Suspect, left])
+    declare(config, store, &[Record::Suspect, Record::Unanchored(now())])
+}
+
+/// Lets an enrolment pass every copy that has run until now.
+pub(crate) fn declare_alone(config: &Config, store: &Store) -> Result<(), Error> {
+    declare(config, store, &[Record::Alone(now())])
+}
+
+fn now() -> WallTime {
+    WallTime(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 fn declare(config: &Config, store: &Store, records: &[Record]) -> Result<(), Error> {

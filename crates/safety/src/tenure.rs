@@ -13,27 +13,49 @@
 //!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
 //! 5. With an anchor, no older build is among those `n - f - 1`, and no doubter unless nearly all have answered. The enrolment is
 //!    then *established*, which is logged. Later starts on that log may count both, until it recovers or another process signs.
-//! 6. An older build does not bar itself. So a peer that holds an enrolment reports for no fence that was taken after that was signed.
+//! 6. An older build does not bar itself. So a peer that holds an enrolment reports only for the fence that it names.
+//! 7. With a fence, or by rule 5, the answers must all have held at one moment: each peer answered before it, and was asked again after.
+//! 8. An enrolment is not established beside a copy that may have joined with no anchor: see `tenure/copies.rs`.
 //!
 //! # Why that is safe
 //!
-//! Let a process have joined with a tenure, and let one of the `n - f - 1` peers that answered lose its disk, at any time after
-//! answering. That peer then hears from `2f + 1` others. If the process is one, it learns the tenure. If not, `f + 1` are among
-//! those that answered, and one is honest. Had that one answered the process later, it would have shown the peer's new tenure, and
-//! the peer would have been told again. So it had the tenure already, by induction on the order in which recoveries end.
+//! Let a process have joined with a tenure, and let one of the `n - f - 1` peers that held it at that moment lose its disk afterwards.
+//! That peer then hears from `2f + 1` others. If the process is one, it learns the tenure. If not, `f + 1` are among those that
+//! held it, and one is honest. That one still has it, by induction on the order in which recoveries end.
 //!
 //! So every honest one of the `n - f - 1` knows of it whenever its disk is relied on. They share `f + 1` with any later recovery, which
 //! bars a key file from before enrolment. With a fence there are `2f + 1`, who share as many with a roll call (`takeover.rs`).
 //!
-//! An older build keeps nothing, and a doubter's disk may have forgotten the peer's new tenure: hence rule 5. If only `m` are missing
-//! (`roll.rs`), `f + 1 - m` honest ones answer both the peer and the process, and all would have to forget.
+//! An older build keeps nothing, and a doubter's disk may have forgotten a copy: hence rule 5. If only `m` are missing
+//! (`roll.rs`), `f + 1 - m` honest ones answer both the copy and the process, and all would have to forget.
+
+mod copies;
 
 use crate::{Record, Safety, WallTime, recovery::most_missing};
 use lantern_protocol::{
     Signed, ValidatorId, Verify,
     wire::{Phase, RequestError, Tenure, Tenures},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+/// What we knew when we asked a peer for its tenures.
+#[derive(Clone, Copy, Debug)]
+pub struct TenureQuestion {
+    theirs: Option<Tenure>,
+    moment: u64,
+}
+
+/// A peer's word that it holds our tenure.
+#[derive(Debug)]
+struct Answer {
+    phase: Phase,
+    /// The moments from its first such answer until the last question that it answered.
+    held: RangeInclusive<u64>,
+    /// Whether it only refused the question, as an older build does.
+    is_excused: bool,
+    /// See [`Tenures::reported`].
+    reported: WallTime,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Tenancy {
@@ -45,10 +67,18 @@ pub(crate) struct Tenancy {
     signed_for: Option<WallTime>,
     /// Whether it signed that before peers had told the time, and so must sign again.
     is_undated: bool,
-    /// The peers that hold ours, each with the phase in which it said so.
-    told: BTreeMap<ValidatorId, Phase>,
-    /// Those of them that only refused the question, as an older build does.
-    excused: BTreeSet<ValidatorId>,
+    /// The peers that hold ours.
+    told: BTreeMap<ValidatorId, Answer>,
+    /// Goes up whenever one is added.
+    moment: u64,
+    /// Like `known`, but the latest with no anchor, which an enrolment must not erase.
+    unanchored: BTreeMap<ValidatorId, Signed<Tenure>>,
+    /// The latest fence for which we reported to each peer, knowing of no anchor.
+    pub reported: BTreeMap<ValidatorId, WallTime>,
+    /// What peers have shown of our key's past.
+    past: copies::Past,
+    /// When an operator said that no copy runs, unless a tenure has passed that on.
+    pub alone_at: Option<WallTime>,
     /// Whether this log has joined by rule 5.
     pub is_established: bool,
     /// When an operator freed the key from its anchor, unless this log has joined since.
@@ -56,8 +86,28 @@ pub(crate) struct Tenancy {
 }
 
 impl Tenancy {
-    pub fn replay(&mut self, tenures: Vec<Signed<Tenure>>) {
-        (self.known).extend(tenures.into_iter().map(|signed| (signed.signer, signed)));
+    pub fn replay(&mut self, me: ValidatorId, tenures: Vec<Signed<Tenure>>) {
+        for signed in tenures {
+            self.alone_at.take_if(|_| signed.signer == me);
+            self.hold(signed);
+        }
+    }
+
+    fn outranks(&self, signed: &Signed<Tenure>) -> bool {
+        (self.known.get(&signed.signer)).is_none_or(|held| signed.statement > held.statement)
+    }
+
+    fn is_news(&self, signed: &Signed<Tenure>) -> bool {
+        self.outranks(signed) || self.is_latest_unanchored(signed)
+    }
+
+    fn hold(&mut self, signed: Signed<Tenure>) {
+        if self.is_latest_unanchored(&signed) {
+            self.unanchored.insert(signed.signer, signed.clone());
+        }
+        if self.outranks(&signed) {
+            self.known.insert(signed.signer, signed);
+        }
     }
 
     /// Has `peer` asked again.
@@ -92,9 +142,15 @@ impl Safety {
     fn needs_tenure(&self) -> bool {
         match self.fence_to_request() {
             None => {
-                self.wal.is_anchored() && !self.tenure_of(self.me).is_some_and(|it| it.is_anchored)
+                let is_signed = self.tenure_of(self.me).is_some_and(|it| it.is_anchored);
+                (self.wal.is_anchored() && !is_signed)
+                    || (self.is_enrolling() && self.tenancy.alone_at.is_some())
             }
-            fence => self.tenancy.signed_for != fence || self.rival_tenure().is_some(),
+            fence => {
+                self.tenancy.signed_for != fence
+                    || self.rival_tenure().is_some()
+                    || self.has_more_to_clear()
+            }
         }
     }
 
@@ -132,6 +188,8 @@ impl Safety {
                     None => self.takeovers.asked.get(&self.me)?.0,
                 },
                 is_anchored,
+                fence: fence.unwrap_or_default().0,
+                cleared: self.take_clearance(now).0,
             };
             self.tenancy.signed_for = fence;
             self.tenancy.told.clear();
@@ -147,12 +205,25 @@ impl Safety {
 
     /// Whether `peer` may be asked for its fence. One that could stop an anchored process with that must be able to prove it.
     pub fn may_ask_to_fence(&self, peer: ValidatorId) -> bool {
-        self.has_told(peer) || self.greatest_tenure().attested == 0
+        self.has_told(peer) || (!self.wal.is_anchored() && self.greatest_tenure().attested == 0)
     }
 
-    /// Whether it lacks an answer from `peer`, or could use a better one.
-    pub fn wants_tenures_of(&self, peer: ValidatorId) -> bool {
-        let phase = self.has_told(peer).then(|| self.tenancy.told[&peer]);
+    /// The peers from which it lacks an answer, or could use a better or a later one.
+    pub fn tenures_wanted(&self) -> Vec<ValidatorId> {
+        let Tenancy { told, moment, .. } = &self.tenancy;
+        let asks_again = self.phase() != Phase::Voting
+            && [Self::suffice, Self::keep_tenure]
+                .into_iter()
+                .any(|test| test(self, &self.usable_answers()) && !self.held_at_once(test));
+        let is_early = |peer| told.get(&peer).is_some_and(|it| it.held.end() < moment);
+        let peers = (0..).take(self.network.size());
+        peers
+            .filter(|&peer| self.wants_better_answer(peer) || (asks_again && is_early(peer)))
+            .collect()
+    }
+
+    fn wants_better_answer(&self, peer: ValidatorId) -> bool {
+        let phase = self.has_told(peer).then(|| self.tenancy.told[&peer].phase);
         match self.fence_to_request() {
             Some(_) if self.has_reported_as_voter(peer) => phase != Some(Phase::Voting),
             Some(_) => !phase.is_some_and(|phase| self.may_rely_on(phase)),
@@ -168,22 +239,39 @@ impl Safety {
         peer == Phase::Voting || (peer == Phase::Doubting && self.is_doubting())
     }
 
-    /// Rule 3. The caller must not [join](Self::try_join) without it.
+    /// The caller must not [join](Self::try_join) without this.
     pub fn is_tenure_lodged(&self) -> bool {
-        let told = &self.tenancy.told;
-        let reliable = told.values().filter(|&&phase| self.may_rely_on(phase));
-        let voters = told.values().filter(|&&phase| phase == Phase::Voting);
-        let missing = self.network.size() - 1 - told.len();
+        !self.tenancy.is_undated && self.held_at_once(Self::suffice)
+    }
+
+    /// Rule 7: whether answers that pass the `test` all held at one moment.
+    fn held_at_once(&self, test: fn(&Self, &[&Answer]) -> bool) -> bool {
+        let answers = self.usable_answers();
+        let passes_at = |moment| {
+            let held = answers.iter().filter(|it| it.held.contains(moment));
+            test(self, &Vec::from_iter(held.copied()))
+        };
+        let asks_once = self.fence_to_request().is_none() && !self.is_enrolling();
+        !self.needs_tenure()
+            && test(self, &answers)
+            && (asks_once
+                || answers.is_empty()
+                || answers.iter().any(|it| passes_at(it.held.start())))
+    }
+
+    /// Rule 3.
+    fn suffice(&self, answers: &[&Answer]) -> bool {
+        let reliable = answers.iter().filter(|it| self.may_rely_on(it.phase));
+        let voters = answers.iter().filter(|it| it.phase == Phase::Voting);
+        let missing = self.network.size() - 1 - answers.len();
         let has_heard = voters.count() > 2 * self.network.faults()
             || (reliable.count() > 2 * self.network.faults()
                 && missing <= most_missing(&self.network));
-        let is_kept = self.is_tenure_kept();
-        !self.needs_tenure()
-            && !self.tenancy.is_undated
-            && match self.fence_to_request() {
-                Some(_) => has_heard && (is_kept || self.greatest_tenure().attested == 0),
-                None => is_kept || !self.wal.is_anchored(),
-            }
+        let is_kept = self.keep_tenure(answers);
+        match self.fence_to_request() {
+            Some(_) => has_heard && (is_kept || self.greatest_tenure().attested == 0),
+            None => is_kept || !self.wal.is_anchored(),
+        }
     }
 
     /// The caller must not [count itself](Self::count_itself) without this. A word about the disk tells no peer of an anchor.
@@ -201,15 +289,19 @@ impl Safety {
     }
 
     fn is_tenure_kept(&self) -> bool {
-        let answers = (self.tenancy.told.iter())
-            .filter(|(peer, _)| !(self.is_enrolling() && self.tenancy.excused.contains(peer)))
-            .map(|(_, &phase)| phase);
+        self.held_at_once(Self::keep_tenure)
+    }
+
+    fn keep_tenure(&self, answers: &[&Answer]) -> bool {
+        let answers = (answers.iter())
+            .filter(|it| !(self.is_enrolling() && it.is_excused))
+            .map(|it| it.phase);
         // Doubters may be waiting for us, as after a reboot of all.
         let is_nearly_all =
             answers.clone().count() + 1 + most_missing(&self.network) >= self.network.size();
         let keepers = answers
             .filter(|&phase| self.is_keeper(phase) || (phase == Phase::Doubting && is_nearly_all));
-        !self.needs_tenure() && keepers.count() + 1 >= self.network.quorum()
+        keepers.count() + 1 >= self.network.quorum()
     }
 
     /// It is about to join.
@@ -227,91 +319,125 @@ impl Safety {
         }
     }
 
-    /// Takes the answer of `peer`, whose own tenure was `asked_under` when we asked. Returns whether that holds ours.
+    /// It is about to ask `peer` for its tenures.
+    pub fn tenure_question(&self, peer: ValidatorId) -> TenureQuestion {
+        TenureQuestion {
+            theirs: self.tenure_of(peer),
+            moment: self.tenancy.moment,
+        }
+    }
+
+    /// Takes the answer of `peer` to that `question`. Returns whether that holds ours.
     /// Nearly all of it is known already, so signatures are verified here, and only those of news.
     pub fn take_tenures(
         &mut self,
         peer: ValidatorId,
-        asked_under: Option<Tenure>,
+        question: TenureQuestion,
         answer: Tenures,
     ) -> bool {
         let (mut ours, mut theirs) = (None, None);
         for signed in answer.held {
             let (signer, tenure) = (signed.signer, Some(signed.statement));
-            if tenure > self.tenure_of(signer) && signed.verify(&self.network).is_err() {
+            let is_news = match signer == self.me {
+                true => tenure != self.tenure_of(signer),
+                false => self.tenancy.is_news(&signed),
+            };
+            if is_news && signed.verify(&self.network).is_err() {
                 return false;
             }
             if signer == self.me {
-                (ours, self.tenancy.shown) = (tenure, self.tenancy.shown.max(tenure));
+                (ours, self.tenancy.shown) = (ours.max(tenure), self.tenancy.shown.max(tenure));
+                self.tenancy.past.note(signed.statement);
             } else {
                 theirs = theirs.max(tenure.filter(|_| signer == peer));
                 self.learn_tenure(signed);
             }
         }
         let holds_ours = !self.needs_tenure() && ours >= self.tenure_of(self.me);
-        if holds_ours && asked_under.max(theirs) == self.tenure_of(peer) {
-            self.tenancy.told.insert(peer, answer.phase);
-            self.tenancy.excused.remove(&peer);
+        if holds_ours && question.theirs.max(theirs) == self.tenure_of(peer) {
+            let Tenancy { told, moment, .. } = &mut self.tenancy;
+            *moment += u64::from(told.get(&peer).is_none_or(|it| it.is_excused));
+            let earlier = told.get(&peer).filter(|it| !it.is_excused);
+            let answer = Answer {
+                phase: answer.phase,
+                held: earlier.map_or(*moment, |it| *it.held.start())..=question.moment,
+                is_excused: false,
+                reported: WallTime(answer.reported),
+            };
+            told.insert(peer, answer);
+        } else {
+            self.tenancy.forget_answer(peer);
         }
         holds_ours
     }
 
     /// `peer` runs a build from before tenures. Outside rule 5 it counts as a liar would, so that payments flow through an upgrade.
     pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
-        self.tenancy.told.insert(peer, Phase::Voting);
-        self.tenancy.excused.insert(peer);
+        let answer = Answer {
+            phase: Phase::Voting,
+            held: 0..=u64::MAX,
+            is_excused: true,
+            reported: WallTime::default(),
+        };
+        self.tenancy.told.insert(peer, answer);
     }
 }
 
 /// Its peers' tenures.
 impl Safety {
-    /// Logs a peer's verified tenure, unless a greater one is known.
+    /// Logs a peer's verified tenure, if it is news.
     pub fn learn_tenure(&mut self, signed: Signed<Tenure>) {
-        if signed.signer != self.me && Some(signed.statement) > self.tenure_of(signed.signer) {
-            self.tenancy.forget_answer(signed.signer);
+        if signed.signer != self.me && self.tenancy.is_news(&signed) {
+            if self.tenancy.outranks(&signed) {
+                self.tenancy.forget_answer(signed.signer);
+            }
             self.log_tenure(signed);
         }
     }
 
-    /// Rule 6. A process with an anchor tells us of a tenure that is dated no earlier than its fence was taken.
-    pub fn check_tenure_covers(
-        &self,
-        asker: ValidatorId,
-        fence: WallTime,
-    ) -> Result<(), RequestError> {
-        match self.tenure_of(asker) {
-            Some(held) if held.is_anchored && fence - self.max_skew() > WallTime(held.attested) => {
-                Err(RequestError::NotReady)
-            }
-            _ => Ok(()),
+    /// Rule 6. It is about to report to `asker`, and the report must wait for what this logs.
+    pub fn admit_fence(&mut self, asker: ValidatorId, fence: WallTime) -> Result<(), RequestError> {
+        match self.tenure_of(asker).filter(|held| held.is_anchored) {
+            Some(held) if held.fence != fence.0 => return Err(RequestError::NotReady),
+            Some(_) => {}
+            None => self.log_reported(asker, fence),
         }
+        Ok(())
     }
 
     fn log_tenure(&mut self, signed: Signed<Tenure>) {
         // One that knows of no anchor may be about to find itself barred. It must not pass for a successor.
-        if signed.statement.attested > 0 {
+        if signed.statement.attested > 0 && self.tenancy.outranks(&signed) {
             self.log_asked(signed.signer, WallTime(signed.statement.since));
         }
         self.wal.append(Record::Tenures(vec![signed.clone()]));
-        self.tenancy.known.insert(signed.signer, signed);
+        self.tenancy.hold(signed);
     }
 
-    /// Its answer to a peer, which must wait until the log is durable.
-    pub fn tenures(&self) -> Tenures {
+    fn held_tenures(&self) -> Vec<Signed<Tenure>> {
+        let outranked = (self.tenancy.unanchored.values())
+            .filter(|it| Some(it.statement) != self.tenure_of(it.signer));
+        (self.tenancy.known.values().chain(outranked).cloned()).collect()
+    }
+
+    /// Its answer to `asker`, which must wait until the log is durable.
+    pub fn tenures(&self, asker: ValidatorId) -> Tenures {
         Tenures {
             phase: match self.is_doubting() {
                 true => Phase::Doubting,
                 false => self.phase(),
             },
-            held: self.tenancy.known.values().cloned().collect(),
+            held: self.held_tenures(),
+            reported: self.tenancy.reported.get(&asker).map_or(0, |fence| fence.0),
         }
     }
 
     /// Logs them again, before their records are pruned.
     pub(crate) fn relog_tenures(&mut self) {
         if !self.tenancy.known.is_empty() {
-            self.wal.append(Record::Tenures(self.tenures().held));
+            self.wal.append(Record::Tenures(self.held_tenures()));
         }
+        self.relog_copies();
         if self.tenancy.is_established {
             self.wal.append(Record::Established(true));
         }

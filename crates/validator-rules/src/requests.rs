@@ -178,7 +178,8 @@ impl Validator {
                 net.reply(replica, to, Reply::Spell(spell));
             }
             Request::Blob(ASK_TENURES) if peer.is_some() => {
-                net.reply(replica, to, Reply::Tenures(replica.safety().tenures()));
+                let tenures = replica.safety().tenures(peer.expect("it is a peer"));
+                net.reply(replica, to, Reply::Tenures(tenures));
             }
             Request::Blob(name) => {
                 net.start_job_at_once(replica, Job::lookup(to, Lookup::Blob(name)))

@@ -25,6 +25,8 @@ pub fn record_weight(record: &Record) -> u64 {
         | Record::Asked(_)
         | Record::Tenures(_)
         | Record::Established(_)
+        | Record::Alone(_)
+        | Record::Reported(_)
         | Record::Founded
         | Record::Suspect
         | Record::Jump(_)

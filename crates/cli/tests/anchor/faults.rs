@@ -398,3 +398,30 @@ async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() 
     cluster.restart(&[1, LIAR, TWIN]).await;
     assert_ne!(cluster.refusals(0, &rival).await, []);
 }
+
+/// Bug Z761.
+#[tokio::test]
+async fn an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that() {
+    let (mut cluster, postgres) = (Cluster::new().await, crate::Postgres::new());
+    cluster.kill(&[0]);
+    let _ports = cluster.copy_to_twin();
+    std::fs::remove_dir_all(cluster.path(TWIN, "store")).unwrap();
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.succeeds(0, "anchor enrol", "Its store is whole");
+    cluster.restart(&[TWIN]).await;
+
+    cluster.start(0, "");
+    cluster.logs(0, "run `lantern anchor enrol --alone`").await;
+    let run = cluster.run(2, 0..1, 5);
+    assert_eq!(
+        cluster.ask(0, Request::Vote(batch(&run))).await,
+        Some(Reply::Rejected(RequestError::NotReady))
+    );
+    cluster.refuses(0, "anchor enrol --alone", "another process");
+
+    cluster.kill(&[0, TWIN]);
+    cluster.succeeds(0, "anchor enrol --alone", "your word that no copy runs");
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &run).await;
+}

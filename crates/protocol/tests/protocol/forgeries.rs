@@ -434,7 +434,7 @@ const REPLIES: &[Sample<Reply>] = &[
         })
     },
     |_| Reply::Status(status()),
-    |_| Reply::Tenures(BorshDeserialize::deserialize(&mut [0; 8].as_slice()).unwrap()),
+    |_| Reply::Tenures(BorshDeserialize::deserialize(&mut [0; 16].as_slice()).unwrap()),
     |_| Reply::Spell(lantern_protocol::wire::Spell(7)),
     |_| Reply::Timing(Default::default()),
     |_| Reply::ReadWaiting(vec![1]),

@@ -47,6 +47,11 @@ impl RecoveryState {
         self.incarnation
     }
 
+    /// No fence that this log has joined with is later.
+    pub fn fence(&self) -> WallTime {
+        self.fence
+    }
+
     /// Whether a recovery is under way.
     pub fn is_recovering(&self) -> bool {
         matches!(self.loss, Loss::Possible | Loss::Certain)

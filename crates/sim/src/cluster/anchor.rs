@@ -121,6 +121,15 @@ impl Cluster {
         disk.sync(disk.end());
     }
 
+    /// Stops a validator, and does as `lantern anchor enrol --alone` does once it is enrolled, with a clock that is so far `ahead`.
+    pub fn vouch_alone(&mut self, validator: Party, ahead: Millis) {
+        self.crash(validator);
+        let now = WallTime(self.time(validator).wall + ahead);
+        let disk = &mut self.host_mut(validator).disk;
+        disk.append(&Record::Alone(now));
+        disk.sync(disk.end());
+    }
+
     pub(crate) fn has_anchors(&self) -> bool {
         !self.anchors.is_empty()
     }

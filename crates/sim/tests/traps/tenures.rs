@@ -299,8 +299,12 @@ fn a_trusted_disk_votes_with_an_anchor_only_once_peers_know_of_that() {
     joins(&mut cluster, 0);
 }
 
-fn seven_with_no_anchors() -> Cluster {
-    let mut cluster = Cluster::new(Founding::new(7, &[100, 100, 0, 0], Parameters::default()));
+fn with_no_anchors(size: usize) -> Cluster {
+    let mut cluster = Cluster::new(Founding::new(
+        size,
+        &[100, 100, 0, 0],
+        Parameters::default(),
+    ));
     cluster.run(10_000);
     cluster
 }
@@ -315,7 +319,7 @@ fn at_most_one_votes(cluster: &mut Cluster, twin: Party) {
 /// Bug Z605. Of seven, 5 and 6 lie, and only 1 and 2 hear of the enrolment. Then 1's disk goes back.
 #[test]
 fn a_doubter_that_counts_doubters_needs_the_tenures_of_nearly_all() {
-    let mut cluster = seven_with_no_anchors();
+    let mut cluster = with_no_anchors(7);
     cluster.isolate(1);
     cluster.mend(0, 1);
     let [ours, theirs] = [0, 1].map(|id| cluster.disk(id).clone());
@@ -337,7 +341,7 @@ fn a_doubter_that_counts_doubters_needs_the_tenures_of_nearly_all() {
 /// Bug Z606. Of seven, 5 and 6 lie. Validator 1 answers and loses its disk, and 2 has forgotten that when it answers.
 #[test]
 fn an_old_disk_hides_no_lost_one_from_an_enrolment() {
-    let mut cluster = seven_with_no_anchors();
+    let mut cluster = with_no_anchors(7);
     let backup = cluster.disk(2).clone();
     (2..5).for_each(|peer| cluster.cut(0, peer));
     cluster.anchor(0);
@@ -430,18 +434,179 @@ fn an_old_key_file_on_an_older_build_gets_too_few_reports() {
     at_most_one_votes(&mut cluster, twin);
 }
 
-/// Bug Z761. Nobody lies.
-#[test]
-#[should_panic(expected = "two processes vote")]
-fn an_enrolment_stops_a_copy_that_joined_before_peers_heard_of_it() {
-    let mut cluster = honest_cluster();
+/// Enrols validator 0 while it is stopped. Returns a copy, which has yet to start.
+fn enrol_beside_a_copy(cluster: &mut Cluster) -> Party {
     cluster.crash(0);
     cluster.anchor(0);
-    let twin = old_key_on_an_empty_store(&mut cluster);
+    old_key_on_an_empty_store(cluster)
+}
+
+fn votes_and_is_cut_off(cluster: &mut Cluster, twin: Party) {
     cluster.start(twin);
     assert!(cluster.run_until(40_000, |it| it.is_voting(twin)));
     cluster.isolate(twin);
+}
+
+#[track_caller]
+fn waits_for_its_operator(cluster: &mut Cluster) {
+    let warnings = cluster.count(0, Event::CopyMayRun);
     cluster.start(0);
-    let both_vote = cluster.run_until(60_000, |it| it.is_voting(0) && it.is_voting(twin));
-    assert!(!both_vote, "two processes vote");
+    assert!(
+        !cluster.run_until(60_000, |it| it.is_voting(0)),
+        "two processes vote"
+    );
+    assert!(cluster.count(0, Event::CopyMayRun) > warnings);
+}
+
+fn hide_copies(cluster: &mut Cluster, liar: ValidatorId) {
+    edit_answers(cluster, liar, |reply| {
+        if let Reply::Tenures(tenures) = reply {
+            tenures.reported = 0;
+            (tenures.held).retain(|it| it.signer != 0 || it.statement.is_anchored);
+        }
+    });
+}
+
+fn restart(cluster: &mut Cluster, peers: std::ops::Range<ValidatorId>) {
+    for peer in peers {
+        cluster.crash(peer);
+        cluster.start(peer);
+        joins(cluster, peer);
+    }
+}
+
+fn recovers(cluster: &mut Cluster, validator: ValidatorId) {
+    cluster.wipe(validator);
+    cluster.start(validator);
+    joins(cluster, validator);
+}
+
+/// Bug Z761. Nobody lies.
+#[test]
+fn an_enrolment_waits_beside_a_copy_that_joined_before_peers_heard_of_it() {
+    let mut cluster = honest_cluster();
+    let twin = enrol_beside_a_copy(&mut cluster);
+    votes_and_is_cut_off(&mut cluster, twin);
+    waits_for_its_operator(&mut cluster);
+
+    // A new disk does not get round that.
+    cluster.wipe(0);
+    waits_for_its_operator(&mut cluster);
+
+    cluster.crash(twin);
+    cluster.vouch_alone(0, 0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    // One word is enough, even for a standby.
+    recovers(&mut cluster, 0);
+}
+
+#[test]
+fn a_word_that_no_copy_runs_does_not_cover_a_later_one() {
+    let mut cluster = honest_cluster();
+    let twin = enrol_beside_a_copy(&mut cluster);
+    // Its clock is an hour fast, and is mended. It then runs, but tells no peer of its enrolment.
+    cluster.vouch_alone(0, 3_600_000);
+    (1..4).for_each(|peer| lose_answers(&mut cluster, peer, u32::MAX));
+    cluster.start(0);
+    cluster.run(3_000);
+    cluster.crash(0);
+    restart(&mut cluster, 1..4);
+    votes_and_is_cut_off(&mut cluster, twin);
+    waits_for_its_operator(&mut cluster);
+}
+
+#[test]
+fn a_copy_is_remembered_through_pruning_and_every_lost_disk() {
+    let parameters = founding_of_four().network.parameters().clone();
+    let mut cluster = Cluster::new(Founding::new(7, &[100, 100, 0, 0], parameters));
+    let twin = enrol_beside_a_copy(&mut cluster);
+    votes_and_is_cut_off(&mut cluster, twin);
+    waits_for_its_operator(&mut cluster);
+    cluster.crash(0);
+    prune(&mut cluster, &[1, 2, 3, 4, 5, 6], 2);
+    restart(&mut cluster, 1..7);
+    (1..7).for_each(|peer| recovers(&mut cluster, peer));
+    waits_for_its_operator(&mut cluster);
+}
+
+/// The twin tells nobody of a tenure, as a build from before them would not.
+#[test]
+fn an_enrolment_waits_beside_a_copy_on_an_older_build() {
+    for is_pruned in [false, true] {
+        let mut cluster = honest_cluster();
+        let twin = enrol_beside_a_copy(&mut cluster);
+        (1..4).for_each(|peer| show_no_tenures(&mut cluster, peer));
+        votes_and_is_cut_off(&mut cluster, twin);
+        if is_pruned {
+            prune(&mut cluster, &[1, 2, LIAR], 2);
+        }
+        restart(&mut cluster, 1..4);
+        hide_copies(&mut cluster, LIAR);
+        waits_for_its_operator(&mut cluster);
+    }
+}
+
+/// The twin has taken its fence, but has no report until the enrolment is established.
+#[test]
+fn an_enrolment_stops_a_copy_on_an_older_build_that_is_still_recovering() {
+    let mut cluster = honest_cluster();
+    let twin = enrol_beside_a_copy(&mut cluster);
+    cluster.isolate(twin);
+    cluster.start(twin);
+    cluster.run(20_000);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    (1..4).for_each(|peer| show_no_tenures(&mut cluster, peer));
+    cluster.heal();
+    let has_joined = cluster.run_until(40_000, |it| it.is_voting(twin));
+    assert!(!has_joined, "two processes vote");
+}
+
+#[test]
+fn neither_its_own_recovery_nor_a_liar_makes_an_enrolment_wait() {
+    let mut cluster = honest_cluster();
+    recovers(&mut cluster, 0);
+    edit_answers(&mut cluster, LIAR, |reply| {
+        if let Reply::Tenures(tenures) = reply {
+            tenures.reported = u64::MAX;
+        }
+    });
+    cluster.run(1_000);
+    cluster.anchor(0);
+    joins(&mut cluster, 0);
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z762. Of eight, 6 and 7 lie, and 4 and 5 have not upgraded. Validator 1 answers and loses its disk, and 2 forgets that.
+#[test]
+fn no_two_forgotten_disks_beside_older_builds_hide_an_enrolment() {
+    let mut cluster = with_no_anchors(8);
+    let backup = cluster.disk(2).clone();
+    (2..6).for_each(|peer| cluster.cut(0, peer));
+    cluster.anchor(0);
+    cluster.run(3_000);
+    cluster.isolate(0);
+
+    (4..8).for_each(|peer| pass_for_older(&mut cluster, peer));
+    lose_answers(&mut cluster, 3, u32::MAX);
+    recovers(&mut cluster, 1);
+    restart(&mut cluster, 3..4);
+    lose_answers(&mut cluster, 1, u32::MAX);
+    cluster.roll_back_in_silence(2, backup);
+    reboot(&mut cluster, 2);
+    joins(&mut cluster, 2);
+    restart(&mut cluster, 6..8);
+    for peer in [2, 3, 6, 7] {
+        cluster.mend(0, peer);
+    }
+    cluster.run(20_000);
+
+    cluster.isolate(0);
+    restart(&mut cluster, 1..2);
+    (6..8).for_each(|liar| pass_for_older(&mut cluster, liar));
+    (2..4).for_each(|peer| lose_answers(&mut cluster, peer, u32::MAX));
+    let twin = old_key_on_an_empty_store(&mut cluster);
+    at_most_one_votes(&mut cluster, twin);
+    assert!(cluster.is_voting(twin), "the enrolment was not hidden");
 }

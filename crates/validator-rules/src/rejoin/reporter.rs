@@ -49,9 +49,10 @@ impl Reporter {
         if peer != Some(tenure.signer) {
             return Err(RequestError::Forbidden);
         }
-        take_turn(&mut self.may_tell_at, replica, to, tenure.signer)?;
+        let asker = tenure.signer;
+        take_turn(&mut self.may_tell_at, replica, to, asker)?;
         replica.learn_tenure(tenure);
-        net.reply(replica, to, Reply::Tenures(replica.safety().tenures()));
+        net.reply(replica, to, Reply::Tenures(replica.safety().tenures(asker)));
         Ok(())
     }
 
@@ -95,8 +96,7 @@ impl Reporter {
 
         let mut report = replica.report_locks(fence, after, follower.signed_end(asker))?;
         if let Some(fence) = fence {
-            report = replica.log_asked(asker, fence, report);
-            replica.safety().check_tenure_covers(asker, fence.time())?;
+            report = replica.log_asked(asker, fence, report)?;
         }
         let reply = replica.safety().reply_with(report, fence.is_some());
         net.reply_pending(replica, to, reply);

@@ -11,21 +11,23 @@ use crate::{
 };
 use lantern_protocol::{
     ValidatorId,
-    wire::{ASK_TENURES, Request, RequestError, Tenure, Tenures},
+    wire::{ASK_TENURES, Request, RequestError, Tenures},
 };
-use lantern_safety::Instant;
+use lantern_safety::{Instant, TenureQuestion};
 use std::collections::BTreeMap;
 
 /// Our exchanges with all peers.
 #[derive(Debug, Default)]
 pub(crate) struct Telling {
     peers: BTreeMap<ValidatorId, Exchange>,
+    /// Whether the operator has been told that a copy may run.
+    has_warned: bool,
 }
 
 #[derive(Debug)]
 struct Exchange {
     /// The id that awaits an answer, and the peer's own tenure when that was drawn. Only one answer to it is taken.
-    asked: Option<(u64, Option<Tenure>)>,
+    asked: Option<(u64, TenureQuestion)>,
     ask_at: Instant,
     /// Whether its last answer lacked our tenure, and we have not sent that since.
     lacks_ours: bool,
@@ -48,16 +50,21 @@ impl Telling {
         answer: Result<Tenures, RequestError>,
     ) {
         let exchange = self.peers.get_mut(&peer).expect("it was asked");
-        let (_, asked_under) = exchange.asked.take().expect("it was asked");
+        let (_, question) = exchange.asked.take().expect("it was asked");
         exchange.is_older = answer == Err(RequestError::NotKept);
         if let Ok(tenures) = answer {
             let was_barred = replica.safety().is_barred();
-            exchange.lacks_ours = !replica.take_tenures(peer, asked_under, tenures);
-            if !replica.safety().has_told(peer) && !replica.is_voting() {
+            let was_told = replica.safety().has_told(peer);
+            exchange.lacks_ours = !replica.take_tenures(peer, question, tenures);
+            let is_repeat = was_told && replica.safety().has_told(peer);
+            if !is_repeat && !replica.is_voting() {
                 exchange.ask_at = replica.now().steady + REPORT_INTERVAL;
             }
             if replica.safety().is_barred() && !was_barred {
                 replica.count(Event::Barred);
+            }
+            if replica.safety().suspects_copy() && !std::mem::replace(&mut self.has_warned, true) {
+                replica.count(Event::CopyMayRun);
             }
         }
     }
@@ -70,6 +77,7 @@ impl Telling {
             return;
         }
         let own = replica.own_tenure();
+        let wanted = replica.safety().tenures_wanted();
         for peer in replica.others() {
             let exchange = self.peers.entry(peer).or_insert(Exchange {
                 asked: None,
@@ -80,7 +88,7 @@ impl Telling {
             if exchange.is_older {
                 replica.excuse_from_tenures(peer);
             }
-            let is_wanted = exchange.is_older || replica.safety().wants_tenures_of(peer);
+            let is_wanted = exchange.is_older || wanted.contains(&peer);
             let ask_at = match is_urgent || exchange.lacks_ours {
                 true => exchange.ask_at,
                 false => exchange.ask_at + CLOCK_INTERVAL,
@@ -90,7 +98,7 @@ impl Telling {
             }
 
             exchange.ask_at = now + REPORT_TIMEOUT;
-            let draw = || (net.new_id(), replica.safety().tenure_of(peer));
+            let draw = || (net.new_id(), replica.safety().tenure_question(peer));
             let (id, _) = *exchange.asked.get_or_insert_with(draw);
             match (std::mem::take(&mut exchange.lacks_ours), own.clone()) {
                 (true, Some(own)) => {

@@ -4,24 +4,25 @@ use super::Replica;
 use crate::event::Event;
 use lantern_protocol::{
     Signed, ValidatorId,
-    wire::{Report, Tenure, Tenures},
+    wire::{Report, RequestError, Tenure, Tenures},
 };
-use lantern_safety::{Fence, Pending};
+use lantern_safety::{Fence, Pending, TenureQuestion};
 
 impl Replica {
     pub fn log_own_fence(&mut self) {
         self.safety.log_own_fence();
     }
 
-    /// Makes a `report` wait for the record that `asker` wanted its `fence`.
+    /// Makes a `report` wait for the record that `asker` wanted its `fence`, unless an enrolment forbids it.
     pub fn log_asked(
         &mut self,
         asker: ValidatorId,
         fence: Fence,
         report: Pending<Report>,
-    ) -> Pending<Report> {
+    ) -> Result<Pending<Report>, RequestError> {
         self.safety.log_asked(asker, fence.time());
-        self.safety.wal().hold_longer(report)
+        self.safety.admit_fence(asker, fence.time())?;
+        Ok(self.safety.wal().hold_longer(report))
     }
 
     pub fn own_tenure(&mut self) -> Option<Signed<Tenure>> {
@@ -36,10 +37,10 @@ impl Replica {
     pub fn take_tenures(
         &mut self,
         peer: ValidatorId,
-        asked_under: Option<Tenure>,
+        question: TenureQuestion,
         answer: Tenures,
     ) -> bool {
-        self.safety.take_tenures(peer, asked_under, answer)
+        self.safety.take_tenures(peer, question, answer)
     }
 
     pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
