@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Carried is how many datagrams the relays were given in the whole run.
@@ -74,12 +75,9 @@ func (w *Network) lose(tcp, udp int) {
 			rules += fmt.Sprintf("add rule ip losses in %s numgen random mod 100 <= %d drop\n", which, percent-1)
 		}
 	}
-	for _, end := range []string{"s", "d"} {
-		atRelay := fmt.Sprintf("%sport { %s }", end, strings.Join(ports, ", "))
-		drop(udp, "udp "+atRelay)
-		drop(tcp, "tcp "+atRelay)
-		drop(tcp, fmt.Sprintf("ip protocol tcp ip %saddr %s0/24", end, nodeSubnet))
-	}
+	drop(tcp, fmt.Sprintf("ip protocol tcp ip saddr %s0/24 ip daddr %[1]s0/24", remoteSubnet))
+	drop(udp, fmt.Sprintf("udp sport { %s }", strings.Join(ports, ", ")))
+	drop(udp, fmt.Sprintf("udp dport { %s }", strings.Join(ports, ", ")))
 	nft := exec.Command("nft", "-f", "-")
 	nft.Stdin = strings.NewReader(rules)
 	succeed(nft)
@@ -100,7 +98,7 @@ func metric(nodes []*Node, ending string) (sum float64) {
 
 // lossy loses a few packets, and restarts a validator meanwhile. Then UDP is blocked, and then more is lost than parity is meant for.
 func (s *Scene) lossy() {
-	const few, many = 2, 10
+	const few, many, tooMany = 2, 10, 30
 	at, listed := now(), s.Gateways[:2]
 	payAtEach := func(what string) {
 		each(listed, func(g *Node) { s.PayAt(g, what, s.sign(s.spare(), s.shop.Address, 1)) })
@@ -123,6 +121,13 @@ func (s *Scene) lossy() {
 	payAtEach("back-on-tcp")
 	s.lose(many, many)
 	payAtEach("back-on-tcp")
+
+	// TCP cannot carry the load at this rate, so it counts as a cut. Every answer must be right, and payments must resume.
+	back := s.Away(s.Validators...)
+	s.lose(tooMany, tooMany)
+	time.Sleep(10*time.Second + s.lasts)
 	s.lose(*lossFlag, *lossFlag)
+	back()
+	payAtEach("back-on-tcp")
 	s.note(at, s.name, s.Home, nil)
 }
