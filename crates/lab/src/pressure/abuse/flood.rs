@@ -17,6 +17,7 @@ use lantern_protocol::{
 };
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use std::{
+    net::Ipv4Addr,
     ops::Range,
     sync::{
         Arc, LazyLock,
@@ -184,11 +185,16 @@ pub fn in_parallel<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync +
     THREADS.install(|| items.par_iter().map(map).collect())
 }
 
-/// Connects from a loopback address that no honest client has. Dropping the socket resets it.
+/// Connects from a loopback address that no honest client has.
 pub async fn connect_as_stranger(endpoint: &str) -> Result<TcpStream> {
+    connect_from(Ipv4Addr::new(127, 0, 0, 9), endpoint).await
+}
+
+/// Connects from this loopback `address`. Dropping the socket resets it.
+pub async fn connect_from(address: Ipv4Addr, endpoint: &str) -> Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_zero_linger()?;
-    socket.bind(([127, 0, 0, 9], 0).into())?;
+    socket.bind((address, 0).into())?;
     Ok(socket
         .connect(lookup_host(endpoint).await?.next().ok_or(std::fmt::Error)?)
         .await?)
