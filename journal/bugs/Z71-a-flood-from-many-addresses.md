@@ -1,6 +1,6 @@
 # Z71: A flood from very many addresses starves honest payments
 
-> 2027-01-02, `41281c3`. **No fix is possible.**
+> 2027-01-02, `41281c3`. **No fix is possible.** It was narrowed on 2027-01-08.
 
 ## How it showed
 
@@ -17,13 +17,16 @@ All the senders may be honest, since an attacker's do nothing that an honest one
 None. Fees would make the flood cost money, but would not change that argument. A [token](../../docs/gateway.md#tokens-and-proxies) gives its holder room that others cannot take.
 The argument covers only load that is really over capacity. [Cheaper ways to crowd others out](../../docs/security.md#crowding-out-other-callers), as with idle connections from many addresses, could be made dearer. Nobody tried that here.
 
+The argument needs accounts that are all as idle as the honest one, and accounts cost a reserve. So a gateway now [serves the idlest first](../decisions/idle-accounts-first.md), with half of its window.
+A flood that uses its accounts again, or uses fresh keys, no longer holds up an idle payer whose account the gateway knows. The page on security has the price of what is left.
+
 ## What it cost
 
-Nothing.
+In a crowd, new and busy accounts can wait twice as long as before. A gateway needs up to 28 MB, and about 100 bytes for each sender that queues.
 
 ## Tests
 
-In `crates/gateway-rules/tests/gateway/draining.rs`, `a_flood_from_an_address_for_each_transfer_starves_no_honest_payment` is expected to fail. The same flood from ten addresses passes.
+In `crates/gateway-rules/tests/gateway/draining.rs`, `a_flood_from_an_address_for_each_transfer_starves_no_honest_payment` is expected to fail. The same flood from ten addresses passes. `crowds.rs`, beside it, has the floods that are now withstood.
 
 ## The independent attack
 

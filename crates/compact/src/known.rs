@@ -8,6 +8,7 @@
 use ahash::RandomState;
 use lantern_protocol::{Address, Digest, decode_chunk};
 use prefetch_index::prefetch_index;
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// How many searches are begun before the first is finished, so that their cache misses overlap.
 const TOGETHER: usize = 64;
@@ -77,6 +78,24 @@ impl Piece {
             at = if at + 1 < self.cells.len() { at + 1 } else { 0 };
         }
         (at, cell)
+    }
+}
+
+/// The packer learns accounts, and the gateway's rules ask about them too. One thread runs both, so neither waits.
+#[derive(Clone)]
+pub struct SharedKnown(Arc<RwLock<Known>>);
+
+impl SharedKnown {
+    pub fn new(hasher: RandomState) -> Self {
+        Self(Arc::new(Known::new(hasher).into()))
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Known> {
+        self.0.read().expect("a panic ends the process")
+    }
+
+    pub fn write(&self) -> RwLockWriteGuard<'_, Known> {
+        self.0.write().expect("a panic ends the process")
     }
 }
 

@@ -6,8 +6,8 @@
 //! A request is encoded once for each form in which someone needs it, and nearly always that is one.
 
 use crate::{
-    Fingerprinter, Piece, batches, kind, known::Known, links::Links, sent::Sent, sweep::Sweep,
-    unpacker::is_worth_keeping, votes,
+    Fingerprinter, Piece, batches, kind, known::SharedKnown, links::Links, sent::Sent,
+    sweep::Sweep, unpacker::is_worth_keeping, votes,
 };
 use ahash::RandomState;
 use lantern_protocol::{
@@ -37,7 +37,7 @@ struct Abridged {
 /// Makes a gateway's requests compact.
 pub struct Packer {
     links: Links,
-    known: Known,
+    known: SharedKnown,
     sweep: Sweep,
     /// The ids of the sweep's latest question, and of the latest batch.
     sweeps_id: u64,
@@ -67,7 +67,7 @@ impl Packer {
         let hasher = RandomState::with_seeds(a, b, c, d);
         Self {
             links: Links::new(network.size(), hasher.clone()),
-            known: Known::new(hasher.clone()),
+            known: SharedKnown::new(hasher.clone()),
             sweep: Sweep::new(network),
             sweeps_id: COVERAGE,
             batchs_id: 0,
@@ -79,16 +79,22 @@ impl Packer {
         }
     }
 
+    /// Tells whether an address is among the accounts that it knows, then or later.
+    pub fn accounts(&self) -> impl Fn(&Address) -> bool + Send + Sync + use<> {
+        let known = self.known.clone();
+        move |address| known.read().has_each(&[address])[0]
+    }
+
     /// Notes that the driver will read the genesis state from a disk, with what this returns, for [`Self::learn`].
     pub fn read_genesis(&mut self, network: &Network) -> Fingerprinter {
         self.sweep.spare(network.genesis().state.accounts);
-        self.known.fingerprinter.clone()
+        self.known.read().fingerprinter.clone()
     }
 
     /// Takes a chunk of the genesis state. Without one, the disk has failed, and validators are asked after all.
     pub fn learn(&mut self, piece: Option<Piece>) {
         match piece {
-            Some(piece) => self.known.learn(piece),
+            Some(piece) => self.known.write().learn(piece),
             None => self.sweep.spare(0),
         }
     }
@@ -100,7 +106,10 @@ impl Packer {
 
     /// Asks the questions of its own that are due at this steady time.
     pub fn tick(&mut self, now: Millis) {
-        let checkpoint = self.sweep.checkpoint().unwrap_or(self.known.checkpoint);
+        let checkpoint = self
+            .sweep
+            .checkpoint()
+            .unwrap_or(self.known.read().checkpoint);
         let due = self.links.due(now, checkpoint);
         self.push(due, COVERAGE, || Request::Coverage);
 
@@ -144,7 +153,7 @@ impl Packer {
             (COVERAGE, Reply::Rejected(RequestError::Busy | RequestError::NotReady)) => {}
             (COVERAGE, _) => self.links.reset(from, None),
             (id, reply) if id == self.sweeps_id => {
-                self.sweep.hear(now, from, reply, &mut self.known)
+                self.sweep.hear(now, from, reply, &mut self.known.write())
             }
             (id, _) if id > COVERAGE => {}
             (id, Reply::Rejected(RequestError::NotKept)) => {
@@ -163,10 +172,12 @@ impl Packer {
 
     /// How things stand.
     pub fn totals(&self, now: Millis) -> Totals {
-        let takes_names =
-            |&to: &ValidatorId| self.links.takes_names(now, to, self.known.checkpoint);
+        let takes_names = |&to: &ValidatorId| {
+            self.links
+                .takes_names(now, to, self.known.read().checkpoint)
+        };
         Totals {
-            known_accounts: self.known.accounts(),
+            known_accounts: self.known.read().accounts(),
             named_links: self.links.compact().filter(takes_names).count(),
             misses: self.misses,
         }
@@ -187,7 +198,7 @@ impl Packer {
         let mut forms: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for validator in to {
             let names =
-                has_names && (self.links).takes_names(now, validator, self.known.checkpoint);
+                has_names && (self.links).takes_names(now, validator, self.known.read().checkpoint);
             let repeats = oldest.is_some_and(|oldest| self.links.has(now, validator, oldest));
             forms.entry((names, repeats)).or_default().push(validator);
         }
@@ -216,7 +227,7 @@ impl Packer {
         let addresses: Vec<&Address> = (transfers.iter())
             .flat_map(|transfer| [&transfer.sender, &transfer.recipient])
             .collect();
-        let mut is_named = self.known.has_each(&addresses);
+        let mut is_named = self.known.read().has_each(&addresses);
 
         let written = batches::between(repeats, transfers.len());
         let places = written.flat_map(|leaves| &is_named[2 * leaves.start..2 * leaves.end]);

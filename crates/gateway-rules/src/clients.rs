@@ -19,9 +19,16 @@ use std::collections::BTreeMap;
 pub struct Owner {
     pub(super) client: Client,
     pub(super) weight: u32,
+    /// Whether the settings list it. A sibling is told only the weight.
+    #[borsh(skip)]
+    pub(super) is_listed: bool,
 }
 
 impl Owner {
+    pub(super) fn has_token(self) -> bool {
+        self.is_listed || self.weight > 1
+    }
+
     pub(super) fn weight(self) -> usize {
         self.weight.max(1) as usize
     }

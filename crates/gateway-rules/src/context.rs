@@ -2,7 +2,7 @@
 
 use super::{
     Effect, Failure, Meter, Quorum, Response, Settings, Ticket, clients::Clients, peers::Peers,
-    siblings::Siblings,
+    rests::Rests, siblings::Siblings,
 };
 use crate::Time;
 use lantern_protocol::{
@@ -24,6 +24,7 @@ pub struct Context {
     pub wall: WallTime,
     pub peers: Peers,
     pub clients: Clients,
+    pub rests: Rests,
     pub siblings: Siblings,
     pub effects: VecDeque<Effect>,
     pub meter: Meter,
@@ -38,6 +39,11 @@ impl Context {
         let salt = ahash::RandomState::with_seeds(seed, 4, 5, 6).hash_one("homes");
         Self {
             siblings: Siblings::new(settings.siblings, salt),
+            // A flood that fills the queue must not also fill this.
+            rests: Rests::new(
+                ahash::RandomState::with_seeds(seed, 7, 8, 9),
+                2 * settings.max_queue,
+            ),
             peers: Peers::new(&network),
             network,
             settings,

@@ -32,6 +32,7 @@ mod quorum_calls;
 mod reads;
 mod recent;
 mod relay;
+mod rests;
 mod round;
 mod seen;
 mod siblings;
@@ -159,6 +160,11 @@ impl Gateway {
         let context = &mut self.context;
         context.advance(now);
         (self.feed).subscribe(context, client, ticket, accounts, cursor);
+    }
+
+    /// Gives it a way to tell accounts from fresh keys. In a crowd, one that has been idle then hardly waits.
+    pub fn set_accounts(&mut self, is_account: impl Fn(&Address) -> bool + Send + Sync + 'static) {
+        self.context.rests.is_account = Box::new(is_account);
     }
 
     /// Replaces [`Settings::weights`], for what is submitted from now on.
@@ -364,9 +370,13 @@ impl Gateway {
 
 /// A client that submits a transfer now.
 fn submitter(context: &Context, client: Client, ticket: Ticket) -> Submitter {
-    let weight = context.settings.weights.get(&client).copied().unwrap_or(1);
+    let weight = context.settings.weights.get(&client).copied();
     Submitter {
-        owner: Owner { client, weight },
+        owner: Owner {
+            client,
+            weight: weight.unwrap_or(1),
+            is_listed: weight.is_some(),
+        },
         ticket,
         since: context.now,
         arrived: context.now,

@@ -11,6 +11,7 @@
 
 mod let_go;
 mod sender;
+mod turns;
 
 pub use sender::Pooled;
 
@@ -208,6 +209,7 @@ impl Pool {
             State::Waiting if sender.stall.is_none() => {
                 self.schedule.set_state(sender, State::Eager)
             }
+            State::Queued => self.schedule.credit_rest(context, sender),
             _ => {}
         }
         self.schedule.take_better_turn(context, sender, by);
@@ -579,6 +581,7 @@ impl Pool {
                     is_stuck: false,
                 },
             );
+            (self.schedule).end_turn(context, sender, length, limits.window);
             let run = sender.transfers.range(..length);
             runs.transfers.extend(run.map(|pooled| pooled.signed));
             runs.to_look_up.extend(sender.end_of_replays(length));

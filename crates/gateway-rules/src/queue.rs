@@ -8,10 +8,14 @@
 //! places, or the whole queue would pour through the window. But a sender in league with a Byzantine validator can get
 //! its own runs stuck, and must not fill the window that way. A client's receipts are what widened the window, so only
 //! that many of its stuck places count against other clients. The rest are *excused*: they hold up only that client.
+//!
+//! Addresses are cheap, so there may be more clients than the window can serve at once. That is a *crowd*, and lasts until
+//! no client waits without a place. In a crowd, every other place goes by account and not by client: to the sender that
+//! has [rested](super::rests) longest. Neither order can then be slowed to less than half by a flood that suits the other.
 
 use super::{Client, clients::Owner, tuning::queue as tuning};
 use hashbrown::HashMap;
-use lantern_protocol::Lane;
+use lantern_protocol::{BASE_DEPTH, Lane};
 use lantern_safety::Instant;
 use std::collections::BTreeSet;
 
@@ -53,8 +57,13 @@ pub struct Queue {
     lines: HashMap<Client, Line, ahash::RandomState>,
     /// The clients that have a sender ready to go.
     order: BTreeSet<Rank>,
+    /// Those of them that have tokens.
+    with_tokens: BTreeSet<Rank>,
+    /// All senders that are ready to go, by the times from which each has rested and has waited.
+    by_rest: BTreeSet<(Instant, Instant, Lane)>,
+    /// In a crowd, how many more places have gone by rest than by client.
+    crowd: Option<isize>,
     /// The sums over all lines.
-    senders: usize,
     places: usize,
     excused: usize,
     departures: usize,
@@ -65,7 +74,9 @@ impl Queue {
         Self {
             lines: HashMap::with_hasher(hasher),
             order: BTreeSet::new(),
-            senders: 0,
+            with_tokens: BTreeSet::new(),
+            by_rest: BTreeSet::new(),
+            crowd: None,
             places: 0,
             excused: 0,
             departures: 0,
@@ -74,7 +85,12 @@ impl Queue {
 
     /// How many senders are ready to go.
     pub fn len(&self) -> usize {
-        self.senders
+        self.by_rest.len()
+    }
+
+    /// Whether there is a crowd, or one may be gathering.
+    pub fn is_long(&self) -> bool {
+        self.crowd.is_some() || self.len() > tuning::FEW_CLIENTS
     }
 
     /// How many have ever left it.
@@ -100,7 +116,7 @@ impl Queue {
 
     /// Whether nobody queues, and no place is taken.
     pub fn is_idle(&self) -> bool {
-        self.lines.is_empty() && self.senders + self.places + self.excused == 0
+        self.lines.is_empty() && self.len() + self.places + self.excused == 0
     }
 
     /// How many places are free in a window of this size.
@@ -111,27 +127,71 @@ impl Queue {
     /// The sender that goes next, if the window has room for it.
     ///
     /// A client with less than an even share goes even if the window is full. Otherwise one whose transfers
-    /// are stuck could hold up the rest. Those shares add up to less than one more window.
+    /// are stuck could hold up the rest. Those shares add up to less than one more window, unless runs are long.
     pub fn next(&self, window: usize) -> Option<Lane> {
         let rank = self.order.first()?;
+        let even_share = self.even_share(window);
+        if let Some(lead) = self.crowd {
+            return self.next_in_crowd(window, even_share, lead);
+        }
+
         let line = &self.lines[&rank.client];
-        let even_share = window / (self.lines.len() + 1);
         if self.free(window) <= line.excused && rank.places_by_weight >= even_share {
             return None;
         }
         line.senders.first().map(|(_, sender)| *sender)
     }
 
-    /// Queues a sender that has waited `since` then.
-    pub fn push(&mut self, owner: Owner, since: Instant, sender: Lane) {
-        self.senders += 1;
+    fn even_share(&self, window: usize) -> usize {
+        window / (self.lines.len() + 1)
+    }
+
+    /// In a crowd, only the holder of a token may overfill the window.
+    fn next_in_crowd(&self, window: usize, even_share: usize, lead: isize) -> Option<Lane> {
+        let rank = match self.with_tokens.first() {
+            Some(rank) if rank.places_by_weight <= even_share => rank,
+            _ if self.free(window) == 0 => return None,
+            _ if lead <= 0 => return self.by_rest.first().map(|(.., sender)| *sender),
+            _ => self.order.first()?,
+        };
+        let line = &self.lines[&rank.client];
+        line.senders.first().map(|(_, sender)| *sender)
+    }
+
+    /// The owner's sender that was next has taken so many `places`. A crowd begins if the `window` lacks a place for each
+    /// client. It also does if that is twice full, and lacks room for each client's longest run with no stake.
+    pub fn end_turn(&mut self, owner: Owner, places: usize, window: usize) {
+        let before = || (self.lines[&owner.client].places - places) / owner.weight();
+        if owner.has_token() && before() <= self.even_share(window) {
+            return;
+        }
+        if let Some(lead) = &mut self.crowd {
+            *lead += places as isize * if *lead <= 0 { 1 } else { -1 };
+            return;
+        }
+
+        let is_overfilled = self.free(2 * window) == 0;
+        let each = if is_overfilled { BASE_DEPTH.into() } else { 1 };
+        if self.lines.len() * each >= window && self.has_unserved() {
+            self.crowd = Some(0);
+        }
+    }
+
+    /// Whether a client waits that has less than one place for each of its shares.
+    fn has_unserved(&self) -> bool {
+        (self.order.first()).is_some_and(|rank| rank.places_by_weight == 0)
+    }
+
+    /// Queues a sender that has waited `since` then, and has `rested` since then.
+    pub fn push(&mut self, owner: Owner, since: Instant, rested: Instant, sender: Lane) {
+        self.by_rest.insert((rested, since, sender));
         self.change(owner, |line| {
             assert!(line.senders.insert((since, sender)), "a sender queues once")
         });
     }
 
-    pub fn remove(&mut self, owner: Owner, since: Instant, sender: Lane) {
-        self.senders -= 1;
+    pub fn remove(&mut self, owner: Owner, since: Instant, rested: Instant, sender: Lane) {
+        self.by_rest.remove(&(rested, since, sender));
         self.departures += 1;
         self.change(owner, |line| {
             assert!(
@@ -139,6 +199,7 @@ impl Queue {
                 "the sender was queued"
             )
         });
+        self.crowd = self.crowd.filter(|_| self.has_unserved());
     }
 
     /// One of the owner's senders, which had `old` places, now has `new`. The owner has lately had so many
@@ -170,8 +231,10 @@ impl Queue {
         if line.rank != new_rank {
             if let Some(old_rank) = std::mem::replace(&mut line.rank, new_rank) {
                 self.order.remove(&old_rank);
+                self.with_tokens.remove(&old_rank);
             }
             self.order.extend(new_rank);
+            (self.with_tokens).extend(new_rank.filter(|_| owner.has_token()));
         }
 
         if line.places == 0 && line.senders.is_empty() {

@@ -75,10 +75,7 @@ impl Submit {
         transfers.retain(|signed| !self.recent.answer(by.ticket, &signed.transfer));
         transfers.retain(|signed| !matches!(self.pool.join(context, by, signed), Some(Ok(()))));
 
-        let room =
-            context
-                .clients
-                .room(context.now, by.owner, context.settings.max_queue, checking);
+        let room = self.pool.room(context, by.owner, checking, transfers);
         transfers
             .drain(room.min(transfers.len())..)
             .map(|signed| signed.transfer.slot())
@@ -87,12 +84,9 @@ impl Submit {
 
     /// Takes transfers whose signatures have been checked.
     pub fn submit(&mut self, context: &mut Context, by: Submitter, transfers: &[SignedTransfer]) {
-        let room = context.clients.room(
-            context.now,
-            by.owner,
-            context.settings.max_queue,
-            Checking::default(),
-        );
+        let room = self
+            .pool
+            .room(context, by.owner, Checking::default(), transfers);
         for (index, signed) in transfers.iter().enumerate() {
             if self.recent.answer(by.ticket, &signed.transfer) {
                 continue;

@@ -3,7 +3,7 @@
 //! A sender is in the queue exactly while its state is `Queued`, and has a timer exactly while it is `BackingOff`. Only
 //! [`Schedule`] changes the state, which keeps that true.
 
-use super::Submitter;
+use super::{Submitter, turns::Rest};
 use crate::{
     Client, Failure, Ticket,
     clients::Owner,
@@ -124,6 +124,7 @@ pub struct Sender {
     pub owner: Owner,
     /// Its turn in that line: the time from which it counts as having waited.
     pub turn: Instant,
+    pub rest: Rest,
     /// When it came, or last had a receipt.
     pub progressed: Instant,
     pub state: State,
@@ -151,6 +152,7 @@ impl Sender {
             transfers: VecDeque::with_capacity(1),
             owner,
             turn,
+            rest: Rest::beginning(now),
             progressed: now,
             state: State::Waiting,
             sent: None,
@@ -502,13 +504,19 @@ impl Schedule {
 
     pub fn set_state(&mut self, sender: &mut Sender, state: State) {
         match std::mem::replace(&mut sender.state, state) {
-            State::Queued => self.queue.remove(sender.owner, sender.turn, sender.address),
+            State::Queued => {
+                self.queue
+                    .remove(sender.owner, sender.turn, sender.rest.since, sender.address)
+            }
             State::BackingOff { until } => drop(self.backing_off.remove(&(until, sender.address))),
             State::Eager => drop(self.eager.remove(&sender.address)),
             State::Waiting | State::Away { .. } => {}
         }
         match state {
-            State::Queued => self.queue.push(sender.owner, sender.turn, sender.address),
+            State::Queued => {
+                self.queue
+                    .push(sender.owner, sender.turn, sender.rest.since, sender.address)
+            }
             State::BackingOff { until } => drop(self.backing_off.insert((until, sender.address))),
             State::Eager => drop(self.eager.insert(sender.address)),
             State::Waiting | State::Away { .. } => {}
@@ -546,7 +554,10 @@ impl Schedule {
                 sender.unstall(context);
                 sender.pass(context, home, 0)
             }
-            None => State::Queued,
+            None => {
+                self.credit_rest(context, sender);
+                State::Queued
+            }
         };
         self.set_state(sender, state);
     }

@@ -5,6 +5,7 @@ mod asking;
 mod backlog;
 mod busy_committee;
 mod credits;
+mod crowds;
 mod cut_off;
 mod draining;
 mod feed;
