@@ -80,6 +80,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 | Page | What was decided | Status |
 |---|---|---|
 | [One queue](decisions/one-queue.md) | The flow control: a backlog waits once, in order, at a gateway. | Holds |
+| [Idle accounts first](decisions/idle-accounts-first.md) | In a flood from many addresses, half of the window goes by account. | Partly holds |
 | [One flow controller](decisions/one-flow-controller.md) | What slow payments waited for in the gateway, and what haste costs. | Holds |
 | [Haste in a short queue](decisions/haste-in-a-short-queue.md) | Each millisecond of the tail against its floor, and why repeats had stopped at full size. | Holds |
 | [When a batch leaves, and what a hot sender does meanwhile](decisions/gateway-pace.md) | The interval between batches, and what a busy sender does meanwhile. | Partly holds |

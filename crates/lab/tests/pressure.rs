@@ -63,6 +63,14 @@ fn the_funded_flood_is_confirmed() {
 }
 
 #[test]
+fn the_flood_from_many_addresses_is_confirmed() {
+    let abuse = &bench("--abuse sybils")["abuse"];
+    assert_above_zero(abuse, &["confirmed_per_s"]);
+    assert_eq!(abuse["accounts"], 2_000);
+    assert_eq!(abuse["unconfirmed"], 0);
+}
+
+#[test]
 fn senders_withhold_crash_and_equivocate_at_validators() {
     let abuse = &bench("--abuse direct")["abuse"];
     assert_above_zero(
