@@ -109,7 +109,8 @@ impl Flow {
         let fallen = self.standing_queue * 3 / 4;
         self.standing_queue = waits.min().unwrap_or_default().max(fallen);
 
-        let earned = tuning::repeats_earned(receipts, context.network.quorum());
+        let keeps_up = self.interval(context) <= tuning::CALM_INTERVAL;
+        let earned = tuning::repeats_earned(receipts, context.network.quorum(), keeps_up);
         self.last_refund = tuning::FREE_REPEAT.0 * earned;
         self.repeats.refund(self.last_refund);
     }

@@ -243,6 +243,12 @@ impl Gateway {
         })
     }
 
+    /// Puts those who are sent one request in the order in which to send it: the farthest first. Its copies share the gateway's
+    /// link and cores, so the last leaves some milliseconds after the first, and only near validators have those to spare.
+    pub fn order_for_sending(&self, to: &mut [ValidatorId]) {
+        to.sort_by_cached_key(|&validator| std::cmp::Reverse(self.context.peers.delay(validator)));
+    }
+
     /// Leaves in `transfers` only those whose signatures are worth checking. One that is in the pool already is
     /// as good as submitted. Returns the slots of those that `client` has no room for, which the driver refuses.
     pub fn admit(

@@ -56,9 +56,12 @@ pub mod flow {
     pub const FIRST_ROUND_TRIP: Duration = Duration(250);
 
     /// How many repeats so many `receipts` pay for, with the `votes` of their certificate. Repeats then add a small part to what
-    /// a batch costs anyway.
-    pub fn repeats_earned(receipts: usize, votes: usize) -> u64 {
-        receipts.min(receipts / 16 + 3 * votes) as u64
+    /// a batch costs anyway. In a large committee they pay for up to twice as many while it `keeps_up`, which at the full
+    /// load lets busy senders go in nearly every batch.
+    pub fn repeats_earned(receipts: usize, votes: usize, keeps_up: bool) -> u64 {
+        let usual = receipts.min(receipts / 16 + 3 * votes);
+        let more = usual * votes.clamp(32, 64) / 32;
+        (if keeps_up { more } else { usual }) as u64
     }
 
     /// Even with no receipts, one transfer may be repeated this often, so that a quiet gateway can too.

@@ -43,6 +43,33 @@ fn a_busy_sender_among_others_waits_only_for_the_next_batch() {
     assert!(batched(&world) <= 2 * 2_200 + 500, "{}", batched(&world));
 }
 
+/// Each batch must repeat nearly twice as much as is new in it.
+#[test]
+fn a_sender_of_a_fifth_of_all_payments_goes_in_every_batch_of_a_large_committee() {
+    let mut world = World::new(100, 220);
+    for step in 0..200 {
+        if step == 100 {
+            world.confirmed.clear();
+        }
+        let mut transfers = pay(&world, 8 * (step + 1)..8 * (step + 2), 1);
+        transfers.extend([0, 1].map(|nth| world.transfer(1, 2 * step + nth, 2, 2)));
+        world.submit(0, 1, transfers);
+        world.run(10);
+    }
+    assert!(world.confirmed.len() >= 450);
+    assert!(world.slowest() <= 220 + 25, "{} ms", world.slowest());
+}
+
+#[test]
+fn the_farthest_validators_are_sent_a_request_first() {
+    let mut world = wide_area();
+    world.round_trips[2] = 140;
+    pay_beside_a_busy_sender(&mut world, 0..100);
+    let mut to = [1, 2, 3];
+    world.gateways[0].order_for_sending(&mut to);
+    assert_eq!(to, [3, 2, 1]);
+}
+
 #[test]
 fn a_pause_of_a_needed_validator_slows_no_later_payment() {
     let mut world = wide_area();
