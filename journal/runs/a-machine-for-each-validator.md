@@ -54,7 +54,7 @@ These are mean ms of the slowest 1%, with the last voter's stages.
 | The log's sync | 5 | 18 | 5 | 7 | 10 |
 | Outside the gateway's trace | 33 | 28 | 40 | 46 | 88 |
 
-**In run 8 validators took only 17 ms of that tail.** Look next at retries, which we take for money spent on arrival, and at the gateways' machines. In run 1 their `links` threads ran for 34% of a core and waited 44% for one, beside the load and the tunnel.
+**In run 8 validators took only 17 ms of that tail.** Look next at the gateways' machines: retries [proved too few to set p99](../decisions/the-tail-by-cause.md). In run 1 their `links` threads ran for 34% of a core and waited 44% for one, beside the load and the tunnel.
 Run 1 was slower because one machine lost 26% of its time: 58% of the slowest tenth waited for it.
 
 ## What holds the rate
