@@ -62,6 +62,7 @@ pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore};
 pub use tuning::{
     follow::{poll_interval, push_interval},
+    intake::FEW as LEAST_HAND_OVER,
     replica::PARKED_BYTES,
 };
 pub use weight::record_weight;

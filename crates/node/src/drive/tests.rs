@@ -4,15 +4,12 @@ use crate::{
     jobs::start_lookups,
     verify::tests::{hub, key},
 };
-use lantern_protocol::{Digest, Verify, wire::RequestFrame};
+use lantern_net::{Dialer, LinkLimits};
+use lantern_protocol::{Digest, SignedBatch, Transfer, Verify, wire::RequestFrame};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Caller, Identity, Restore, Source, Testimony};
 
-/// All work comes in by the first queue, so that one must hear of what each later step has cost.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
-    let hub = Arc::new(hub());
-    let folder = tempfile::TempDir::new().unwrap();
+fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -> Driver<'a> {
     let store = Store::create(Setup {
         folder: folder.path().join("store"),
         owner: Digest::default(),
@@ -38,9 +35,9 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
     let mut restore = Restore::new(identity, None);
     let (witness, _) = restore.consult(Testimony::Nothing, false);
     let pruner = Pruner::start(storage.clone(), 0);
-    let mut driver = Driver {
-        hub: &hub,
-        links: &Links::new(),
+    Driver {
+        hub,
+        links,
         load: 0,
         machine: Box::new(restore.finish(hub.now())),
         writer: Writer::start(log, witness, storage.clone(), pruner.told()),
@@ -52,7 +49,16 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         answers_room: None,
         approved: hub.approved.subscribe(),
         rank: None,
-    };
+    }
+}
+
+/// All work comes in by the first queue, so that one must hear of what each later step has cost.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
+    let hub = Arc::new(hub());
+    let folder = tempfile::TempDir::new().unwrap();
+    let links = Links::new();
+    let mut driver = driver(&hub, &links, &folder);
 
     let caller = Caller {
         connection: 0,
@@ -90,6 +96,40 @@ async fn the_first_queue_is_charged_for_the_rules_and_for_lookups() {
         after[0] == class && after[1] > source,
         "the lookup's time was not charged"
     );
+
+    driver.writer.finish();
+    driver.jobs.finish();
+    driver.pruner.finish();
+}
+
+/// Z860. The peer never answers the handshake, as in a partition.
+#[tokio::test]
+async fn long_hand_overs_do_not_wait_for_a_link_that_is_down() {
+    let peer = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let dialer = Dialer::new(
+        peer.local_addr().unwrap().to_string(),
+        key(1).address(),
+        None,
+    );
+    let links = Links::from([(1, Link::spawn(dialer, LinkLimits::default(), drop))]);
+    let (hub, folder) = (Arc::new(hub()), tempfile::TempDir::new().unwrap());
+    let mut driver = driver(&hub, &links, &folder);
+
+    let transfer = |sequence| Transfer {
+        sender: key(9).address(),
+        sequence,
+        recipient: key(10).address(),
+        amount: 1,
+        reference: <_>::default(),
+    };
+    let is_queued = [100, LEAST_HAND_OVER as u64].map(|length| {
+        let run = (0..length).map(|sequence| transfer(sequence).sign(&hub.network, &key(9)));
+        let request = Request::Finish(SignedBatch::new(0, run.collect()).unwrap());
+        let effect = Effect::Request(Audience::One(1), RequestFrame { id: 0, request });
+        assert!(driver.carry_out(effect).is_continue());
+        links[&1].outbox().queued() > 0
+    });
+    assert_eq!(is_queued, [false, true]);
 
     driver.writer.finish();
     driver.jobs.finish();
