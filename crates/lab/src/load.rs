@@ -4,6 +4,7 @@
 
 mod cheats;
 mod driver;
+mod lost;
 mod probe;
 mod progress;
 mod reads;
@@ -32,6 +33,7 @@ use std::{
     path::PathBuf,
     sync::{Arc, Mutex},
 };
+use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
 /// Each idle connection to a gateway takes a file, and an outage leaves thousands behind.
@@ -110,6 +112,9 @@ struct Run {
     lines: Vec<Line>,
     /// The honest validators at which settling is measured.
     witnesses: Vec<ValidatorId>,
+    /// The room for polls on each line.
+    places: Vec<Semaphore>,
+    refused: cheats::Refused,
     gateways: Vec<String>,
     http: reqwest::Client,
     /// The cheats, probes and reads that are under way.
@@ -218,6 +223,8 @@ impl Armed {
             clock,
             record: checking.record(clock),
             timeline: Mutex::default(),
+            places: Vec::from_iter(lines.iter().map(|_| Semaphore::new(probe::PLACES))),
+            refused: Mutex::default(),
             lines,
             gateways: load.folder.peers.gateways,
             http: reqwest::Client::builder()

@@ -136,6 +136,31 @@ fn a_scenario_is_played_with_its_delays_and_faults_and_fails_on_a_missed_limit()
     assert!(!output.status.success());
 }
 
+/// Z861. For a second, crashing senders reach only validator 0, which can pass nothing on.
+#[test]
+fn a_crashed_transfer_is_sent_again_if_its_only_holder_loses_its_disk() {
+    const WIPED: &str = r#"
+        seed = 1
+        faults = [
+            { from = 1, until = 4, fault = "kill", validators = [1, 2, 3] },
+            { from = 2, until = 4, fault = "wipe", validators = [0] },
+        ]
+        network = { validators = 4, gateways = 1, wallets = 5000 }
+        load = { rate = 200, seconds = 5, crash_rate = 0.1 }
+    "#;
+    let _alone = alone();
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("wiped.toml"), WIPED).unwrap();
+    let played = lab(folder.path(), "scenario wiped.toml --out out").output();
+    let output = played.unwrap();
+
+    let result = last_line(&output.stdout);
+    assert_eq!(result["violations"], json!([]));
+    assert_eq!(result["unstuck"], result["crashed"]);
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(log.contains("only [0] held a crashed transfer"), "{log}");
+}
+
 struct Running(Child);
 
 impl Drop for Running {

@@ -70,6 +70,29 @@ fn copies_at_two_siblings_are_voted_on_once_and_both_get_the_receipt() {
     );
 }
 
+/// Z700. A wallet with no receipt after five seconds sends a copy to the other gateway, as the SDKs do.
+#[test]
+fn twice_the_capacity_for_ten_seconds_costs_under_a_tenth_of_goodput() {
+    let mut world = siblings();
+    let mut paid = BTreeSet::new();
+    let due = |world: &World, step: u64| pay(world, 50 * step..50 * (step + 1), 1);
+    // At full capacity, the last would be confirmed after 20 s.
+    for step in 0..2_200 {
+        let gateway = step as usize % 2;
+        if step < 1_000 {
+            world.submit(gateway, 1, due(&world, step));
+        }
+        if (500..1_500).contains(&step) {
+            let mut copies = due(&world, step - 500);
+            copies.retain(|signed| !paid.contains(&signed.transfer.slot()));
+            world.submit(1 - gateway, 2, copies);
+        }
+        world.run(10);
+        paid.extend(world.confirmed.drain(..).map(|(it, _)| it.slot()));
+    }
+    assert_eq!((paid.len(), world.codes()), (50_000, vec![]));
+}
+
 #[test]
 fn without_a_backlog_nothing_is_passed() {
     let mut world = siblings();

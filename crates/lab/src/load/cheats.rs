@@ -4,8 +4,9 @@
 //! tried again until an honest validator has taken it up: only then has it happened. If all that took up a
 //! crashed transfer lose their disks before it settles, nobody need hold it, and it has not happened yet.
 
-use super::{Run, probe, reads};
+use super::{Run, lost, probe, reads};
 use crate::{
+    line::lock,
     measure::unix_ms,
     testnet::{Conduct, Node},
     traffic::Due,
@@ -21,7 +22,7 @@ use lantern_protocol::{
 use rand::seq::SliceRandom;
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 use tokio::time::sleep;
@@ -34,6 +35,10 @@ struct Attempt {
     votes: Vec<(Vote, Vec<VoteRefusal>)>,
 }
 
+/// While one task tries crashed transfers again: those that others have left to it. If each tried for itself, a backlog's
+/// tries would fill the validators' queues, and none would be read in time.
+pub type Refused = Mutex<Option<Vec<Due>>>;
+
 /// Each of `rows` reaches about 40% of the validators, and its sender vanishes.
 pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
     let reach = (run.network.size() * 2).div_ceil(5);
@@ -44,6 +49,7 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
             .collect::<Vec<_>>()
     };
     let mut reached = draw();
+    let mut tries_for_all = false;
     for tries in 1u32.. {
         // One for each sender, so that each run is one leaf.
         let mut senders = HashSet::new();
@@ -71,14 +77,27 @@ pub async fn crash(run: Arc<Run>, mut rows: Vec<Due>) {
             run.tasks.spawn(watch(run.clone(), due, holders, amnesias));
         }
 
-        if rows.is_empty() {
+        tries_for_all = pool_refused(&mut lock(&run.refused), &mut rows, tries_for_all);
+        if !tries_for_all {
             return;
         }
+        rows.sort_by_key(|due| (due.row.at_us, due.signed.transfer.sequence));
         if attempt.votes.is_empty() || tries.is_multiple_of(20) {
             reached = draw();
         }
         sleep(PAUSE).await;
     }
+}
+
+/// Leaves `rows` to the task that tries for all, or takes the others' if this one `was_trying`. Returns whether it goes on.
+fn pool_refused<T>(left: &mut Option<Vec<T>>, rows: &mut Vec<T>, was_trying: bool) -> bool {
+    if !was_trying && let Some(left) = left {
+        left.append(rows);
+        return false;
+    }
+    rows.extend(left.take().into_iter().flatten());
+    *left = (!rows.is_empty()).then(Vec::new);
+    left.is_some()
 }
 
 /// Times a crashed transfer. It is shown again only if all its `holders` lose their disks first.
@@ -91,12 +110,15 @@ fn watch(
     Box::pin(async move {
         let slot = due.signed.transfer.slot();
         tokio::select! {
-            () = probe::unstick(run.clone(), slot, due.row.at_us) => {}
-            () = run.record.forgotten(&holders, amnesias), if !holders.is_empty() => {
-                eprintln!("{:8}only {holders:?} held a crashed transfer, and lost it", "");
-                crash(run.clone(), vec![due]).await;
-            }
+            () = probe::unstick(run.clone(), slot, due.row.at_us) => return,
+            () = run.record.forgotten(&holders, amnesias), if !holders.is_empty() => {}
+            () = lost::with_holders(&run, slot, &holders), if !holders.is_empty() => {}
         }
+        eprintln!(
+            "{:8}only {holders:?} held a crashed transfer, and lost it",
+            ""
+        );
+        crash(run, vec![due]).await;
     })
 }
 
@@ -308,4 +330,20 @@ impl Attempt {
         run.record.add(Event::Receipt(encode(&receipt)));
         Some(receipt)
     }
+}
+
+/// Z701.
+#[test]
+fn one_task_at_a_time_tries_all_that_was_refused() {
+    let mut left = None;
+    let mut first = vec![1];
+    assert!(pool_refused(&mut left, &mut first, false));
+    assert!(!pool_refused(&mut left, &mut vec![2], false));
+    assert!(!pool_refused(&mut left, &mut vec![], false));
+
+    first.clear();
+    assert!(pool_refused(&mut left, &mut first, true));
+    assert_eq!(first, [2]);
+    assert!(!pool_refused(&mut left, &mut vec![], true));
+    assert!(pool_refused(&mut left, &mut vec![3], false));
 }

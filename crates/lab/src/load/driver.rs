@@ -25,8 +25,9 @@ use tokio::{
 };
 
 const TICK: Duration = Duration::from_millis(1);
-/// The longest that one turn of the loop takes in news. A flood of refusals must not hold up the rows that come due.
-const LISTENING: Micros = SECOND / 200;
+/// The loop begins rows for at most this long, and then may take in news for as long as sending took. So a flood of refusals holds
+/// up no rows, and a load that is short of cores falls behind. It must not leave its receipts unread, and send again.
+const TURN: Micros = SECOND / 200;
 
 /// What the loop does besides sending rows.
 pub struct Plan {
@@ -100,8 +101,9 @@ impl Driver {
         self.run.clock.reach(0).await;
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut sending_took = 0;
         loop {
-            let listen_until = self.run.clock.now() + LISTENING;
+            let listen_until = self.run.clock.now() + TURN.max(sending_took);
             while self.run.clock.now() < listen_until
                 && let Ok((gateway, news)) = self.news.try_recv()
             {
@@ -113,12 +115,15 @@ impl Driver {
                 sdk.take_pulses();
             }
             self.senders.set_conditions(sdk.conditions(), now);
-            while let Some(due) = schedule.take(now)? {
+            while self.run.clock.now() < now + TURN
+                && let Some(due) = schedule.take(now)?
+            {
                 self.begin(due, now);
             }
             self.release_crashes(now);
             self.begin_reads(now);
             self.flush(now);
+            sending_took = self.run.clock.now() - now;
 
             if schedule.finished()
                 && now >= self.plan.span
