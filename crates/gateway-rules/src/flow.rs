@@ -11,8 +11,7 @@
 //! **Haste.** Small batches and repeated runs both save time, and both make work for validators. That is a good trade
 //! until validators have a *standing queue*: a wait that no batch of the last span escaped. A burst or a pause makes
 //! none. More batches would only wait in that queue, so the time between them grows with it. A repeat costs far less than
-//! it saves, so repeats stop only once that queue is most of a batch's time. Nor does haste help in a *stall*, when no batch gets a
-//! quorum: validators would have hundreds of small batches to work through when it ends, just as the backlog needs them.
+//! it saves, so repeats stop only once that queue is most of a batch's time.
 //!
 //! **Byzantine validators cannot steer it.**
 //!
@@ -67,8 +66,6 @@ pub struct Flow {
     waits: Samples<Duration>,
     standing_queue: Duration,
     round_trip: Option<Duration>,
-    /// When the first batch left, since any last had receipts or ended.
-    unanswered_since: Option<Instant>,
     pace: Pace,
     /// What is owed for repeats. They may go on while one more lot of receipts would pay that.
     repeats: RateLimit<1>,
@@ -85,7 +82,6 @@ impl Flow {
             waits: Samples::default(),
             standing_queue: Duration::ZERO,
             round_trip: None,
-            unanswered_since: None,
             pace: Pace::new(
                 Duration(context.settings.calm_interval()),
                 tuning::full_rate(context.network.size()),
@@ -98,7 +94,6 @@ impl Flow {
 
     /// A batch has left with so many `transfers`, of which so many `repeats` were out for votes already.
     pub fn sent(&mut self, now: Instant, transfers: usize, repeats: usize) {
-        self.unanswered_since.get_or_insert(now);
         self.pace.sent(now, transfers - repeats);
         (self.repeats).charge(now, tuning::FREE_REPEAT.0 * repeats as u64);
     }
@@ -106,7 +101,6 @@ impl Flow {
     /// Votes have given so many `receipts`, which `took` so long. With no queues they would have taken `delay`.
     pub fn voted(&mut self, context: &Context, receipts: usize, took: Duration, delay: Duration) {
         let now = context.now;
-        self.unanswered_since = None;
         self.round_trip = Some(self.round_trip.map_or(took, |old| (old * 3 + took) / 4));
 
         self.waits.add(now, context.peers.quorums_wait(now - took));
@@ -126,7 +120,6 @@ impl Flow {
     pub fn ended(&mut self, context: &Context, receipts: usize, took: Duration, delay: Duration) {
         let (now, span) = (context.now, span(context, delay));
         self.receipts.add(now, receipts);
-        self.unanswered_since = None;
 
         // With no queue, what came in one round trip would come in each of a span's. So the window can double in that time.
         let is_calm = self.standing_queue <= tuning::CALM_INTERVAL;
@@ -189,9 +182,6 @@ impl Flow {
         // A light client goes even if the window is full, and must not wait for much longer than a full batch does.
         let even = Duration(context.settings.queueing_ms) / batches_in_a_window(context) as u64;
         let longest = even.max(tuning::EASING_PER_VALIDATOR * context.network.size() as u64);
-        if self.is_stalled(context) {
-            return longest.max(self.pace.interval());
-        }
 
         // Part of that queue is the work on the batch itself, which a longer interval adds to. In a backlog, only the rate matters.
         let eased = if context.siblings.is_backlog(context.now) {
@@ -201,11 +191,6 @@ impl Flow {
         };
         let excess = self.standing_queue - tuning::CALM_INTERVAL;
         eased.min(excess).min(longest).max(self.pace.interval())
-    }
-
-    fn is_stalled(&self, context: &Context) -> bool {
-        let patience = self.round_trip() + Duration(context.settings.queueing_ms);
-        (self.unanswered_since).is_some_and(|since| context.now > since + patience)
     }
 
     /// Whether the next batch may repeat runs that are out for votes. That saves time on the network, and none in a queue.

@@ -57,27 +57,6 @@ fn a_short_backlog_drains_at_nine_tenths_of_capacity() {
     assert!(drained >= 90, "a short backlog drained at {drained}%");
 }
 
-/// Each batch that leaves in a stall is work for every validator when it ends.
-#[test]
-fn few_batches_leave_while_none_gets_a_quorum() {
-    let mut world = World::new(4, 100);
-    world.cast(0..1, Role::Dark);
-    let batches = [0, 1, 2, 3, 4].map(|second| {
-        if second == 1 {
-            world.stall(1, 2_000);
-        }
-        world.effects.clear();
-        for step in 100 * second..100 * (second + 1) {
-            world.submit(0, 1, pay(&world, step..step + 1, 1));
-            world.run(10);
-        }
-        let requests = world.requests();
-        (requests.filter(|(_, request)| matches!(request, Request::Vote(_)))).count()
-    });
-    let [before, _, stalled, _, after] = batches;
-    assert!(stalled < before / 3 && after == before, "{batches:?}");
-}
-
 /// How many certificates a validator gets on a new link, if the old one broke so long after a payment's was sent.
 fn certificates_sent_again(after_ms: u64) -> usize {
     let mut world = World::new(4, 100);
