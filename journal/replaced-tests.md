@@ -1202,7 +1202,7 @@ An independent reviewer read every change to a test from `d64283d` to `bea75e0`.
 `every-fault` [failed once](runs/scenarios-after-the-last-fixes.md#every-fault), on two transfers that had been abandoned just before a disk was lost. `15a0a12` applied the rule that shows such a transfer again to scenarios with a timetable too.
 
 An independent reviewer agreed that the old test can raise a false alarm, but found the new one slightly weaker. It hides a failure to finish whenever all holders later lose their disks, even if the transfer had been passed on or was long overdue.
-So it was undone, and the lab is as it was. A rule as strict would first have to show that no honest validator holds the transfer. That was not built.
+So it was undone. A rule as strict would first have to show that no honest validator holds the transfer. [Z861](bugs/Z861-lost-with-its-only-holder.md) later added one.
 
 ## A third audit: anchors, lanes and the send log's table
 

@@ -22,15 +22,29 @@ We played `partition` with the gateway's real rules in virtual time, where capac
 The first loses at least a round trip, here 160 ms, since no vote can come sooner. It loses more if the window has far to open: at 40,000 a second it brought 30,191, and the drain was 87%. A long backlog makes that up, and drained at 98%.
 Every payment was confirmed, the slowest in 9.7 s. So the rules alone miss the limit when a backlog is short. That does not explain all of 63%. Real links must also be dialled again, and the capacity is measured only to about a quarter.
 
-Part of the rest was [Z740](Z740-buried-by-hand-overs.md). With that mended, `partition` and `freeze` [still miss](../decisions/haste-in-a-short-queue.md#outages), and three things remain:
-
-- The first second after it brings only about 55% of capacity.
-- The lab's polls for settling fill the strangers' queue, and take about a sixth of the validators' time. Its crashing senders share those connections. We take the slowest payments for those senders' next ones.
-- Reads that began in the outage still end only with the backlog. A fetch of a lost entry still took ten seconds, and we did not find why.
+Part of the rest was [Z740](Z740-buried-by-hand-overs.md), [Z860](Z860-hand-overs-waited-for-a-link.md) and [the lab's own polls](Z701-unconfirmed-after-overload.md). Those made the slowest payments and reads.
 
 With `f` validators dark, every batch needs every other link, so it waits for whichever has lost a packet. [Another transport](../decisions/links-that-lose-packets.md) missed the target at 1% too. The surge was not traced.
 
 [The latest full-size runs](../runs/a-machine-for-each-validator.md) had no outage, so they say nothing of drains. A lasting overload can do worse than any of these: see [Z700](Z700-overload-halves-goodput.md).
+
+## The latest runs
+
+These are all that we ran, on 16 cores of a machine whose load average was 70 to 280. Each measured its own capacity. The limits are 16 s and 0.9.
+
+| Scenario | Code | The slowest payment, s | A read's p99, s | Drained; capacity, thousands a second | Of capacity |
+|---|---|---|---|---|---|
+| `partition` | `995ceb6b` | **17.1** | 26.5 | 51; 57 | **0.89** |
+| | With Z860's fix | 13.5 | 11.4 | 52; 68 | **0.76** |
+| | And Z701's | 12.5, 12.4 | 12.6, 11.1 | 45; 72, and 60; 56 | **0.63,** 1.08 |
+| | And the trial below | 11.9, 12.9 | 11.4, 12.1 | 57; 66, and 51; 61 | **0.85, 0.83** |
+| `freeze` | With both fixes | 9.9 | 10.2 | 64; 65 | 0.98 |
+| | And the trial | 10.1 | 10.5 | 61; 93 | **0.65** |
+
+So only the drain still misses. After a partition its first two seconds bring about half to two thirds of capacity, and that capacity is itself measured loosely.
+
+Before a gateway notices a cut, it may send 200 small batches, which validators work through afterwards. `de31bc79` sent few once none had got a quorum for a while.
+The first two seconds then brought 82,000 and 58,000 receipts, against 53,000 and 77,000. That is no gain that shows, so it was not kept.
 
 ## The fix
 

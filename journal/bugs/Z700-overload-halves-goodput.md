@@ -14,16 +14,29 @@ One shard's median payment took 41 s, so P5 cannot have held. We cut the run off
 It is not known. Gateways' machines went from 11 to 57 MB/s in, and had no idle time. Wallets then took their gateways for silent, and moved.
 The load shared those machines, and took two of each six cores. Gateways' long replies took up to one, and validators' feeds three quarters of one, for only 120 payments a second through the SDK.
 
-Our guess is that subscribers moved too, and had old receipts fetched again, with certificates that refusals had made long.
+We found one cause, in the lab. Each turn of its loop sent every row that was due, but read receipts for only 5 ms. When it was short of cores, turns grew to a second, and it sent again what had long been confirmed.
+That fits the silent gateways and the long replies. But it hardly lowered what validators settled on one machine, so it is not shown to be all.
+
+A backlog also costs gateways more for each transfer. Most go through a sibling, and every copy's signature is checked. That was not measured by itself.
 
 ## The fix
 
-There is none. A run with the load on machines of its own would show how much of this is the product's.
+Since `f9f661e3`, the loop reads for as long as it sends. Nothing in the product was changed. With four gateways and the load on three cores, offered 165,000 a second for 6 s, one run each gave:
+
+| | Receipts a second meanwhile | Sent again | p99, s |
+|---|---|---|---|
+| Before | 5,000 | 327,874 | 15.2 |
+| Reading for as long as it sent | 37,000 | 0 | 8.3 |
+| That, and at most 5 ms of rows in a turn, as shipped | 99,000 | 0 | 4.1 |
+
+We also overloaded validators: five live ones on one core, with `--wan` and 1% crashing, for ten seconds. Offered 24,000 a second, they confirmed 14,300 and 18,800 from the third second on. Offered 44,000, they confirmed 17,600 and 16,000.
+That shows no loss, but the machine was too noisy to rule out a tenth. Before [Z701's fix](Z701-unconfirmed-after-overload.md), one run at 44,000 confirmed 12,500.
 
 ## What it cost
 
-Nothing was changed.
+A load that is short of cores falls further behind, which `load_lag_ms` shows.
 
 ## Tests
 
-**It has no test.** It showed in `scripts/many-machines` with `--set-up peak --rate 500000 --seconds 40`, on Zen 4, in a build without LTO. Faster machines or builds need a higher rate.
+`twice_the_capacity_for_ten_seconds_costs_under_a_tenth_of_goodput`, in `crates/gateway-rules/tests/gateway/siblings.rs`, passes. It has the gateways' rules, and not their processor time.
+**No test shows the collapse,** or covers the lab's loop. It showed in `scripts/many-machines` with `--set-up peak --rate 500000 --seconds 40`, on Zen 4, in a build without LTO. Faster machines or builds need a higher rate.

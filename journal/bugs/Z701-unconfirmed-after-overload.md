@@ -1,6 +1,6 @@
 # Z701: After an overload, some honest payments were never confirmed
 
-> 2027-01-08, `9decd14b`. **Open.**
+> 2027-01-08, `9decd14b`. **Fixed** in the lab, in `f9f661e3`. The runs on many machines have not been repeated.
 
 ## How it showed
 
@@ -15,19 +15,29 @@ No confirmed transfer was lost. No later build has been offered as much.
 
 ## The cause
 
-It is not known. One shard of run 3 had cleared all but 270 payments two seconds after the load. Its last hundred came at a few a second, until the lab stopped. So they may be very slow, and not stuck.
+The lab polled a validator for every crashed transfer that had yet to settle, however many polls were unanswered. And each refused batch of crashing senders was tried again by itself, up to ten times a second.
+All of that shares one connection to each validator, which gives strangers little time while it is busy. Once that queue passed a second, validators shed the batches in it. Once it passed three, the lab threw away the answers.
 
-Validators' room for strangers was full, and the lab's crashing senders and its probes are strangers. We take the missing transfers for ones that no validator ever locked, and the unconfirmed payments for those that had to follow them.
-If so, part of the fault is the lab's. Neither guess is shown.
+So many crashed transfers had reached no validator. The lab's sender does not send one again when it returns, as a real wallet would. Its next payment therefore waited.
 
 ## The fix
 
-There is none.
+A load keeps at most 128 polls unanswered at a validator, and one task tries all its refused transfers together.
+
+We offered seven validators on two cores 60,000 a second for 15 s, with `--wan`. A tenth of senders crashed, which is as many a second as on many machines. This is one run each, and "after" has [Z860's fix](Z860-hand-overs-waited-for-a-link.md) too.
+
+| | Before | After |
+|---|---|---|
+| Crashed transfers seen to settle | 23,021 of 89,677 | All, the slowest in 33 s |
+| Payments' p99.99; the slowest, s | 22.0; 29.0 | 7.1; 9.7 |
+| A read's p99, s | 2.9 | **7.3** |
+
+So the trickle was reproduced, though no payment went unconfirmed.
 
 ## What it cost
 
-Nothing was changed.
+More crashed transfers reach validators in an overload, and reads wait for those. At a slow or far validator polls are rarer, so `settle_ms` may err further on the slow side.
 
 ## Tests
 
-**It has no test.** It showed in `scripts/many-machines` with `--set-up peak --validators 7 --rate 600000`, and twelve gateways.
+`the_polls_of_a_backlog_build_no_queue_at_a_validator` and `one_task_at_a_time_tries_all_that_was_refused`, in `crates/lab/src/load`.

@@ -42,8 +42,9 @@ These are the model's p99 (`710664f8`, with pauses that now interrupt work), for
 The first seed's "all" had the first form of 3, below. Change 3 matters only for pauses of over 300 ms: with 400 ms, it cut the slowest 1%'s time in the queue from 195 to 133 ms by itself.
 The controller never capped those gateways, before or after. In overload, goodput was 81,700 a second against 82,400. **Validators pay up to 4% more.**
 
-**On the emulator the new code was slower in every run.** We take that for the machine's noise, but have no quiet run to show it. p99 was 365, 438 and 410 before, and **447 and 492** after. With 1% loss it was 369 before, and **541 and 442** after.
+**On the emulator the new code was slower in every run.** That seems to have been the machine's noise. p99 was 365, 438 and 410 before, and **447 and 492** after. With 1% loss it was 369 before, and **541 and 442** after.
 In those slower runs the tail's time in the gateway's queue was no longer, and its time at validators, or on the way to them, was longer.
+Later we ran `995ceb6b` in turn with and without this change, on eight cores of their own and with no loss. p99 was 447, 385, 352 and 414 with it, and 426, 361, 356 and 430 without.
 
 A lone early run used to be repeated even in a backlog. To stop that took a fifth off certificates' bytes, in the model with one laggard.
 
