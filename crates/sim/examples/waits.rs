@@ -8,18 +8,23 @@ use lantern_protocol::{
     Millis, Nonce, Parameters, Query, SignedTransfer, ValidatorId, Verify,
     wire::{Reply, Request},
 };
-use lantern_sim::{Cluster, Founding, Party, liars::Kind};
+use lantern_sim::{Cluster, Founding, Party, Strained, liars::Kind};
 use lantern_validator_rules::{self as rules, Machine};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use std::collections::BTreeMap;
 
 /// Each with its default. From `payments` on, they are rates a second.
-const SETTINGS: [(&str, usize); 10] = [
+const SETTINGS: [(&str, usize); 13] = [
     ("seed", 0),
     ("seconds", 10),
     ("validators", 31),
     // Whether the `f` faulty validators are the worst liars, and not dark.
     ("attacking", 0),
+    // If not zero, one honest validator is [`Strained`], and has time for so many of its peers' transfers a second.
+    ("strained", 0),
+    // The ms that their requests wait there at least, and between its ticks.
+    ("lag", 600),
+    ("tick", 300),
     ("payments", 500),
     ("reads", 100),
     // Honest senders that reach 40% of the validators, and vanish.
@@ -50,6 +55,8 @@ struct Run {
     strangers: [Vec<Party>; 2],
     next_wallet: usize,
     next_ticket: u64,
+    /// Each read's query, to ask again if the gateway gives up.
+    queries: BTreeMap<u64, Query>,
     /// When each began. An abandoned transfer has its sender, and the validator at which it is watched.
     reading: BTreeMap<u64, Millis>,
     abandoned: Vec<(Millis, usize, ValidatorId)>,
@@ -86,6 +93,26 @@ impl Machine for WithoutFloods {
     }
 }
 
+/// It knows that its links to these peers are open, as a process does.
+struct Linked(Box<dyn Machine>, Option<Vec<ValidatorId>>);
+
+impl Machine for Linked {
+    fn handle(&mut self, now: rules::Time, input: rules::Input) {
+        if let Some(peers) = self.1.take() {
+            self.0.handle(now, rules::Input::Linked(peers));
+        }
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self) -> Option<rules::Effect> {
+        self.0.poll()
+    }
+
+    fn validator(&self) -> &rules::Validator {
+        self.0.validator()
+    }
+}
+
 fn main() {
     let mut settings = BTreeMap::from(SETTINGS.map(|(name, number)| (name.to_owned(), number)));
     for argument in std::env::args().skip(1) {
@@ -109,11 +136,20 @@ fn main() {
         }
     }
     assert_eq!(run.cluster.violations(), [""; 0]);
+    print!("{:?} ", rules::X); //X
     println!(
         "reads: {}; abandoned: {}",
         summary(run.read_times, run.reading.len()),
         summary(run.abandoned_times, run.abandoned.len())
     );
+}
+
+fn read(ticket: u64, query: Query) -> Input {
+    Input::Call {
+        client: ticket,
+        ticket,
+        call: Call::Read(query),
+    }
 }
 
 fn summary(mut times: Vec<Millis>, unfinished: usize) -> String {
@@ -127,7 +163,7 @@ fn summary(mut times: Vec<Millis>, unfinished: usize) -> String {
 
 impl Run {
     fn new(settings: BTreeMap<String, usize>) -> Self {
-        let senders: usize = SETTINGS[4..].iter().map(|(name, _)| settings[*name]).sum();
+        let senders: usize = SETTINGS[7..].iter().map(|(name, _)| settings[*name]).sum();
         let wallets = (senders + 100) * (settings["seconds"] + WARM_UP as usize / 1_000);
         let balances = vec![1_000; wallets];
         let founding = Founding::new(settings["validators"], &balances, Parameters::default());
@@ -136,7 +172,7 @@ impl Run {
         cluster.conditions.sync = 10;
 
         let is_faulty = |id: &ValidatorId| id % 3 == 1 && usize::from(id / 3) < network.faults();
-        let (faulty, honest): (Vec<_>, _) = cluster.validators().partition(is_faulty);
+        let (faulty, honest): (Vec<_>, Vec<_>) = cluster.validators().partition(is_faulty);
         for id in faulty {
             match settings["attacking"] {
                 0 => cluster.crash(id),
@@ -145,6 +181,15 @@ impl Run {
                     cluster.wrap(id, |liar| Box::new(WithoutFloods(liar)));
                 }
             }
+        }
+        if settings["strained"] > 0 {
+            let [rate, lag, tick] = ["strained", "lag", "tick"].map(|name| settings[name] as u64);
+            cluster.wrap(honest[1], |inner| Strained::wrap(inner, rate, lag, tick));
+        }
+        for &id in &honest {
+            let is_up = |peer: &_| settings["attacking"] > 0 || honest.contains(peer);
+            let peers = cluster.validators().filter(is_up).collect();
+            cluster.wrap(id, |inner| Box::new(Linked(inner, Some(peers))));
         }
         cluster.spread_over_regions();
         cluster.run(2_000);
@@ -163,6 +208,7 @@ impl Run {
             strangers,
             next_wallet: SHOPS + 1,
             next_ticket: 0,
+            queries: BTreeMap::new(),
             reading: BTreeMap::new(),
             abandoned: Vec::new(),
             read_times: Vec::new(),
@@ -195,15 +241,13 @@ impl Run {
     }
 
     fn read(&mut self, gateway: usize, wallet: usize) -> u64 {
-        let call = Call::Read(Query {
+        let query = Query {
             nonce: Nonce(self.dice.random()),
             account: self.cluster.founding.address(wallet),
-        });
-        self.call(gateway, |ticket| Input::Call {
-            client: ticket,
-            ticket,
-            call,
-        })
+        };
+        let ticket = self.call(gateway, |ticket| read(ticket, query));
+        self.queries.insert(ticket, query);
+        ticket
     }
 
     fn pay_and_read(&mut self, is_timed: bool) {
@@ -279,6 +323,11 @@ impl Run {
                     Effect::Answered { ticket, result } if result.is_ok() => {
                         let began = self.reading.remove(&ticket);
                         (self.read_times).extend(began.map(|began| self.cluster.now() - began));
+                    }
+                    Effect::Answered { ticket, .. }
+                        if let Some(&query) = self.queries.get(&ticket) =>
+                    {
+                        gateway.handle(self.cluster.time(party), read(ticket, query))
                     }
                     _ => {}
                 }

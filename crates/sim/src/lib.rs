@@ -18,3 +18,5 @@ pub use disk::MemoryDisk;
 pub use founding::Founding;
 pub use sweep::{Failure, Sweep, sweep};
 pub use world::{Options, Outcome, simulate};
+mod strained;
+pub use strained::Strained;

@@ -85,6 +85,9 @@ impl Validator {
                 self.room.check_vote(replica)?;
                 let (vote, refusals) = replica.vote(&signed, to.source)?;
                 self.reads.on_voted(replica, to.source, &signed.batch);
+                if let Some(collector) = peer {
+                    self.finisher.on_voted(collector, &signed.batch, now);
+                }
                 let parts = (signed.batch.header(), refusals);
                 let reply = vote.map_with(parts, |vote, (header, refusals)| Reply::Vote {
                     header,
@@ -95,7 +98,7 @@ impl Validator {
             }
             Request::Certify(certificate) => {
                 if let Some(collector) = peer {
-                    self.finisher.on_certificate(collector);
+                    self.finisher.on_certificate(collector, &certificate.header);
                 }
                 match self.room.admits_certificate(replica, &certificate) {
                     true => replica.on_certificate(payer, certificate),

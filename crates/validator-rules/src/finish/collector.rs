@@ -40,6 +40,7 @@ struct VoteRound {
     issued_at: Instant,
     /// Whether the time that a quorum took, or failed, to answer has been noted.
     is_timed: bool,
+    is_sized: bool,
     /// When to send a certificate that is not complete.
     send_at: Option<Instant>,
     /// What the last certificate sent fell short by.
@@ -103,12 +104,11 @@ impl Collector {
         let mut tried_at = Vec::new();
         for run in signed.batch.runs() {
             let sender = transfers[run.start].lane();
-            let next = replica.safety().ledger().next(&sender);
             let locked = replica.safety().locks().of(&sender);
             let is_known = |transfer: &Transfer| {
                 let lock = locked.and_then(|locked| locked.get(transfer.sequence));
-                transfer.sequence < next
-                    || lock.is_some_and(|lock| lock.signed.transfer == *transfer)
+                lock.is_some_and(|lock| lock.signed.transfer == *transfer)
+                    || transfer.sequence < replica.safety().ledger().next(&sender)
             };
             if !transfers[run.clone()].iter().all(is_known) {
                 new.extend(run.map(|leaf| signed.get(leaf)));
@@ -138,7 +138,7 @@ impl Collector {
     /// Notes the senders in a holder's batch whose transfers we have locked, for the next batch that we issue.
     pub fn gather(&mut self, replica: &Replica, holder: ValidatorId, signed: &SignedBatch) {
         if self.senders.values().all(Vec::is_empty) {
-            self.issue_at = replica.now().steady + GATHER_DELAY;
+            self.issue_at = replica.now().steady + if crate::on('G') { GATHER_DELAY / 2 } else { GATHER_DELAY };
         }
 
         let theirs = self.senders.entry(holder).or_default();
@@ -148,7 +148,7 @@ impl Collector {
         theirs.truncate(MAX_BATCH);
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing, under_way: &super::UnderWay) {
         let now = replica.now().steady;
         let one_way = Duration(replica.network().parameters().delay_ms);
         let is_over = |round: &VoteRound| now >= round.issued_at + one_way * 2;
@@ -181,7 +181,7 @@ impl Collector {
         let unanswered = self.rounds.iter().filter(|(_, round)| !round.is_timed);
         let room = (self.window).room(unanswered.map(|(header, _)| header.leaves as usize));
         if now >= self.issue_at && room > 0 && !self.senders.is_empty() {
-            let stuck = self.take_gathered(replica, pacing, budget(replica, room));
+            let stuck = self.take_gathered(replica, pacing, under_way, budget(replica, room));
             for signed in super::in_batches(replica, stuck, MAX_COLLECTED) {
                 self.issue(replica, net, signed);
             }
@@ -193,6 +193,7 @@ impl Collector {
             return;
         };
 
+        crate::x(0, 1); crate::x(1, signed.signatures.len());
         let round = VoteRound {
             own_vote: Some(vote),
             senders: senders_of(&signed).collect(),
@@ -208,6 +209,7 @@ impl Collector {
         &mut self,
         replica: &Replica,
         pacing: &Pacing,
+ under_way: &super::UnderWay,
         most: usize,
     ) -> Vec<SignedTransfer> {
         // One sender from each holder in turn, in a secret order, so that Byzantine holders cannot fill the batch.
@@ -229,6 +231,8 @@ impl Collector {
         let mut uncontested = Vec::new();
         let mut frozen = Vec::new();
         for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
+            let now = replica.now().steady;
+            if (crate::on('E') || (crate::on('C') && replica.overdue().tries(sender) == 0)) && under_way.since(sender).is_some_and(|at| now < at + pacing.patience(now)) { continue; }
             if replica.is_frozen(sender) {
                 frozen.push(sender);
             } else {
@@ -240,8 +244,15 @@ impl Collector {
         }
         frozen.truncate(frozen_per_period(replica));
 
+        let is_full = uncontested.len() >= most;
+        crate::x(2, is_full as usize);
         let senders = uncontested.into_iter().chain(frozen).take(most);
-        share_out(replica, senders.collect(), most)
+        let taken = share_out(replica, senders.collect(), most);
+        if crate::on('Q') && is_full {
+            let rest = |list: &Vec<Lane>| list.iter().filter(|s| !seen.contains(s)).copied().collect();
+            self.senders = lists.iter().map(|(&h, list)| (h, rest(list))).collect();
+        }
+        taken
     }
 
     /// Looks in a voter's refusals for transfers that conflict with those that we issued.
@@ -274,7 +285,7 @@ impl Collector {
         }
     }
 
-    pub fn on_vote(&mut self, replica: &mut Replica, net: &mut Net, header: Header, vote: Vote) {
+    pub fn on_vote(&mut self, replica: &mut Replica, net: &mut Net, pacing: &mut Pacing, header: Header, vote: Vote) {
         let Some(round) = self.rounds.get_mut(&header) else {
             return;
         };
@@ -289,9 +300,14 @@ impl Collector {
 
         let now = replica.now().steady;
         let quorum = replica.network().quorum();
-        if round.votes.len() >= quorum && !std::mem::replace(&mut round.is_timed, true) {
+        if crate::on('W') && round.votes.len() > replica.network().size() / 2 && !round.is_timed && !std::mem::replace(&mut round.is_sized, true) {
             let (faults, took) = (replica.network().faults(), now - round.issued_at);
             self.window.on_answer(faults, header.leaves as usize, took);
+        }
+        if round.votes.len() >= quorum && !std::mem::replace(&mut round.is_timed, true) {
+            let (faults, took) = (replica.network().faults(), now - round.issued_at);
+            if !round.is_sized { self.window.on_answer(faults, header.leaves as usize, took); }
+            pacing.on_round(took, now);
         }
 
         let whole = round

@@ -11,6 +11,7 @@
 mod collector;
 mod pacing;
 mod rota;
+mod under_way;
 
 use super::{
     caller::Source,
@@ -21,7 +22,7 @@ use super::{
     replica::{Line, Replica},
     tuning::{
         finish::{
-            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD,
+            FIRST_RETRY, LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD,
             TRANSFERS_PER_PERIOD,
         },
         intake::FEW,
@@ -29,13 +30,14 @@ use super::{
 };
 use collector::Collector;
 use lantern_protocol::{
-    Header, Lane, SignedBatch, SignedTransfer, Slot, ValidatorId, Vote,
+    Batch, Header, Lane, SignedBatch, SignedTransfer, Slot, ValidatorId, Vote,
     wire::{Request, VoteRefusal},
 };
-use lantern_safety::{Duration, Instant};
+use lantern_safety::{Duration, Hasher, Instant};
 use pacing::{Pacing, budget, finishable_locks, frozen_per_period, room_at};
 use rota::Rota;
 use std::collections::{BTreeMap, BTreeSet};
+use under_way::UnderWay;
 
 /// A period that has just begun.
 #[derive(Clone, Copy, Debug)]
@@ -47,16 +49,27 @@ pub(super) struct Period {
     pub stuck_since: Instant,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Finisher {
     period: u64,
     pacing: Pacing,
     rota: Rota,
+    under_way: UnderWay,
     collector: Collector,
 }
 
 /// As a holder of locks.
 impl Finisher {
+    pub fn new(hasher: &Hasher) -> Self {
+        Self {
+            period: 0,
+            pacing: Pacing::default(),
+            rota: Rota::default(),
+            under_way: UnderWay::new(hasher),
+            collector: Collector::default(),
+        }
+    }
+
     /// If a new period has begun, makes overdue the locks that have timed out. [`Self::hand_over`] must follow.
     pub fn begin_period(&mut self, replica: &mut Replica) -> Option<Period> {
         let number = replica.now().wall.0 / PERIOD.0;
@@ -74,6 +87,11 @@ impl Finisher {
         };
         replica.age_locks(of_source, budget);
 
+        self.under_way.forget_old(now);
+        if self.pacing.has_resumed(replica) {
+            let wait = self.pacing.retry_after(0, MAX_RETRY) + replica.queue_delay();
+            replica.overdue_mut().wake(now + MAX_RETRY, wait);
+        }
         self.pacing.estimate_settling_time(replica, timeout);
         Some(Period {
             number,
@@ -104,7 +122,9 @@ impl Finisher {
             };
             (collector, room_at(replica, period.budget, poll_time))
         };
-        let collectors = self.rota.collectors(replica, net, period.number);
+        let patience = self.pacing.patience(replica.now().steady);
+        let patience = if crate::on('R') { patience } else { Duration(1000) }; //X
+        let collectors = self.rota.collectors(replica, net, period.number, patience);
         let collectors: Vec<_> = collectors.into_iter().map(with_room).collect();
         let most = collectors.iter().map(|(_, room)| *room).max();
         let most = most.unwrap_or(period.budget);
@@ -113,12 +133,14 @@ impl Finisher {
         let mut stuck = self.try_lines(replica, &lines, most);
         let ought_to_settle = !stuck.is_empty();
         let room = (most.saturating_sub(stuck.len())).min(frozen_per_period(replica));
+ let room = if crate::on('F') { room.min(32) } else { room }; //X
         stuck.extend(self.try_lines(replica, &[Line::Hopeless], room));
         if stuck.is_empty() {
             return;
         }
 
         replica.count(Event::Overdue);
+ crate::x(3, stuck.len()); //X
         let batches = in_batches(replica, stuck, FEW);
         for (collector, mut room) in collectors {
             if collector == replica.me() {
@@ -136,7 +158,7 @@ impl Finisher {
                 net.tell(replica, Audience::One(collector), Request::Finish(batch));
             }
             if ought_to_settle {
-                self.rota.on_handed_over(collector, replica.now().steady);
+                self.rota.expect_certificate(collector, replica.now().steady);
             }
         }
     }
@@ -179,6 +201,15 @@ impl Finisher {
             return Vec::new();
         }
 
+        let now = replica.now().steady;
+        if let Some(since) = self.under_way.since(&sender) {
+            // The account has waited for about a first retry already, whatever a liar has asked of us since.
+            let until = since.min(now - FIRST_RETRY) + self.pacing.patience(now);
+            if now < until && !is_frozen && replica.overdue_mut().put_off(sender, until) {
+                return Vec::new();
+            }
+        }
+
         let stuck: Vec<_> = finishable_locks(replica, &sender).collect();
         let next_line = if is_frozen || stuck.is_empty() {
             Line::Hopeless
@@ -195,7 +226,6 @@ impl Finisher {
             .retry_after(replica.overdue().tries(&sender), longest);
 
         // Half a period early, so that a wait of two periods does not become three.
-        let now = replica.now().steady;
         let due = now + wait + replica.queue_delay() - PERIOD / 2;
         let sequence = replica.safety().ledger().next(&sender);
         let next = sender.slot(sequence);
@@ -203,8 +233,18 @@ impl Finisher {
         stuck
     }
 
+    /// We have voted on `collector`'s batch. That is a try only if its batches lead to certificates.
+    pub fn on_voted(&mut self, collector: ValidatorId, batch: &Batch, now: Instant) {
+        if !crate::on('D') { return; } //X
+        if !(self.rota).has_owed_since(collector, now - self.pacing.patience(now)) {
+            self.under_way.on_voted(batch, now);
+        }
+        self.rota.expect_certificate(collector, now);
+    }
+
     /// `collector` has sent us a certificate.
-    pub fn on_certificate(&mut self, collector: ValidatorId) {
+    pub fn on_certificate(&mut self, collector: ValidatorId, header: &Header) {
+        self.under_way.on_certificate(header);
         self.rota.on_certificate(collector);
     }
 }
@@ -212,7 +252,7 @@ impl Finisher {
 /// As a collector.
 impl Finisher {
     pub fn collect(&mut self, replica: &mut Replica, net: &mut Net) {
-        self.collector.tick(replica, net, &self.pacing);
+        self.collector.tick(replica, net, &self.pacing, &self.under_way);
     }
 
     pub fn on_handed_over(
@@ -234,7 +274,7 @@ impl Finisher {
         refusals: &[VoteRefusal],
     ) {
         self.collector.on_refusals(replica, &header, refusals);
-        self.collector.on_vote(replica, net, header, vote);
+        self.collector.on_vote(replica, net, &mut self.pacing, header, vote);
     }
 }
 

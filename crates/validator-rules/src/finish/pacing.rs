@@ -14,14 +14,35 @@ use crate::{
 };
 use lantern_core::Backoff;
 use lantern_protocol::{Lane, SignedTransfer};
-use lantern_safety::Duration;
+use lantern_safety::{Duration, Instant};
 
 #[derive(Debug, Default)]
 pub(super) struct Pacing {
     settling_time: Duration,
+    /// The longest that a quorum has lately taken to answer a batch of ours, and when that was.
+    slowest_round: (Duration, Instant),
+    /// How many transfers have settled, and when that last changed.
+    settled: (u64, Instant),
 }
 
 impl Pacing {
+    /// How long another collector's round may take before it is taken for lost. Liars cannot slow a quorum, so they cannot raise this.
+    pub fn patience(&self, now: Instant) -> Duration {
+        (self.round_time(now) * 2).clamp(SLOW_ROUND, MAX_LOCK_TIMEOUT)
+    }
+
+    pub fn on_round(&mut self, took: Duration, now: Instant) {
+        if took >= self.round_time(now) {
+            self.slowest_round = (took, now);
+        }
+    }
+
+    /// Among 100, our turns are five seconds apart. So a slow one is remembered for longer than that.
+    fn round_time(&self, now: Instant) -> Duration {
+        let (took, at) = self.slowest_round;
+        took / (1 + (now - at).0 / MAX_RETRY.0)
+    }
+
     /// How long a lock that is not stuck may take to settle, as this period began.
     pub fn settling_time(&self) -> Duration {
         self.settling_time
@@ -36,7 +57,7 @@ impl Pacing {
     pub fn strangers_timeout(&self, replica: &Replica) -> Duration {
         let backlog_age = (replica.certificate_delay()).since_prompt(replica.now().steady);
         match backlog_age < PROMPT_CERTIFICATE {
-            true => (self.settling_time - PERIOD).max(PROMPT_CERTIFICATE),
+            true => (self.settling_time - PERIOD).max(if crate::on('T') { PROMPT_CERTIFICATE - PERIOD / 2 } else { PROMPT_CERTIFICATE }),
             false => self.lock_timeout(),
         }
     }
@@ -51,6 +72,17 @@ impl Pacing {
         let by_locks = replica.mean_lock_age(timeout).min(backlog_age) * 3 + PERIOD;
         let by_certificates = certificates.average() * 2;
         self.settling_time = by_locks.max(by_certificates).min(MAX_LOCK_TIMEOUT);
+    }
+
+    /// Whether something has settled since the last call, after a standstill. Tries that were made in that could not succeed.
+    /// A liar cannot make a standstill while anyone pays, nor end one without a quorum.
+    pub fn has_resumed(&mut self, replica: &Replica) -> bool {
+        let (transfers, now) = (replica.safety().ledger().transfers(), replica.now().steady);
+        if transfers == self.settled.0 {
+            return false;
+        }
+        let (_, before) = std::mem::replace(&mut self.settled, (transfers, now));
+        now >= before + self.lock_timeout() * 2
     }
 
     /// The wait after an account has had so many `tries`. It grows in proportion to the timeout.
@@ -106,9 +138,10 @@ impl Window {
         let affordable = answered * SLOW_ROUND.0 as usize / took.0.max(1) as usize;
         let size = match affordable.checked_sub(answered) {
             Some(spare) => self.0 + spare,
+            None if crate::on('V') => affordable.max(self.0 / 2),
             None => affordable,
         };
-        let repaid = ALWAYS_AFFORDABLE / faults.max(1);
+        let repaid = ALWAYS_AFFORDABLE / if crate::on('F') { 33 } else { faults.max(1) };
         self.0 = size.clamp(repaid.min(MAX_COLLECTED), TRANSFERS_PER_PERIOD + repaid);
     }
 }

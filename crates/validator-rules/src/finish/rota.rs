@@ -7,20 +7,20 @@
 use crate::{
     net::Net,
     replica::Replica,
-    tuning::finish::{COLLECTORS, SLOW_ROUND},
+    tuning::finish::COLLECTORS,
 };
 use lantern_protocol::ValidatorId;
-use lantern_safety::Instant;
+use lantern_safety::{Duration, Instant};
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
 pub(super) struct Rota {
-    /// When each peer was first handed something that ought to settle, if it has sent no certificate since.
+    /// When each peer was first handed something that ought to settle, or asked for votes, if it has sent no certificate since.
     owing_since: BTreeMap<ValidatorId, Instant>,
 }
 
 impl Rota {
-    pub fn on_handed_over(&mut self, collector: ValidatorId, now: Instant) {
+    pub fn expect_certificate(&mut self, collector: ValidatorId, now: Instant) {
         self.owing_since.entry(collector).or_insert(now);
     }
 
@@ -28,12 +28,17 @@ impl Rota {
         self.owing_since.remove(&collector);
     }
 
+    /// Whether `collector` has owed us a certificate since before `time`.
+    pub fn has_owed_since(&self, collector: ValidatorId, time: Instant) -> bool {
+        (self.owing_since.get(&collector)).is_some_and(|&since| since <= time)
+    }
+
     /// Whom to hand over to in this `period`.
-    pub fn collectors(&self, replica: &Replica, net: &Net, period: u64) -> Vec<ValidatorId> {
+    pub fn collectors(&self, replica: &Replica, net: &Net, period: u64, patience: Duration) -> Vec<ValidatorId> {
         let (network, now) = (replica.network(), replica.now().steady);
         let is_up = |&id: &ValidatorId| id == replica.me() || net.reaches(id, now);
         let is_sound = |id: &ValidatorId| {
-            is_up(id) && (self.owing_since.get(id)).is_none_or(|&since| now < since + SLOW_ROUND)
+            is_up(id) && !self.has_owed_since(*id, now - patience)
         };
 
         let turns = (period * u64::from(COLLECTORS)..).take(COLLECTORS.into());

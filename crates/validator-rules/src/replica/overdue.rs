@@ -66,11 +66,19 @@ struct Account {
     due: Option<Instant>,
     tries: u32,
     tried_at: Option<Instant>,
+    /// Until when its next try was put off for one that was under way, if it was.
+    put_off: Option<Instant>,
     /// The first sequence of its last try that ought to have settled something, and how many such tries began with that one.
     stuck_at: (u64, u32),
 }
 
 impl Account {
+    /// The earliest time for its next try, if tries are at least a `wait` apart.
+    fn soonest(&self, wait: Duration) -> Instant {
+        let after_last = self.tried_at.map(|at| at + wait);
+        self.put_off.or(after_last).unwrap_or(Instant::ZERO)
+    }
+
     fn is_frozen(&self) -> bool {
         matches!(self.contest, Contest::Frozen | Contest::Blocked)
     }
@@ -126,12 +134,14 @@ impl Overdue {
             due: Some(now),
             tries: 0,
             tried_at: None,
+            put_off: None,
             stuck_at: (0, 0),
         };
         let mut account = self.remove(&sender).unwrap_or_else(|| new().into());
 
         // Its tries succeeded, so its new locks need not back off.
-        if account.tries > 0 && account.through < extent(locked).0 {
+        if (account.tries > 0 || account.put_off.is_some()) && account.through < extent(locked).0 {
+            account.put_off = None;
             (account.tries, account.tried_at, account.due) = (0, None, Some(now));
         }
         account.through = locked.last();
@@ -185,7 +195,7 @@ impl Overdue {
     }
 
     /// Takes the next account out of `line`, and returns the slot through which it is overdue. It must then be
-    /// [tried again](Self::try_again), [given up](Self::give_up) or [forgotten](Self::forget).
+    /// [tried again](Self::try_again), [put off](Self::put_off), [given up](Self::give_up) or [forgotten](Self::forget).
     pub fn take_next(&mut self, line: Line) -> Option<Slot> {
         std::iter::from_fn(|| self.lines[line as usize].pop()).find_map(|sender| {
             let account = self.accounts.get(&sender)?;
@@ -253,7 +263,20 @@ impl Overdue {
         }
         account.tries += 1;
         account.tried_at = Some(now);
+        account.put_off = None;
         self.reschedule(sender, line, due);
+    }
+
+    /// Puts off a try that is due, unless it has been put off before. Returns whether it did.
+    pub fn put_off(&mut self, sender: Lane, until: Instant) -> bool {
+        let account = self.accounts.get_mut(&sender);
+        let Some(account) = account.filter(|account| account.put_off.is_none()) else {
+            return false;
+        };
+        account.put_off = Some(until);
+        let line = account.line;
+        self.reschedule(sender, line, until);
+        true
     }
 
     /// Moves a frozen account to the line where it belongs.
@@ -266,11 +289,24 @@ impl Overdue {
         let Some(account) = self.accounts.get(&sender) else {
             return;
         };
-        let soonest = account.tried_at.map_or(Instant::ZERO, |at| at + least_wait);
+        let soonest = account.soonest(least_wait);
         match account.due {
             Some(due) => self.reschedule(sender, Line::Awaited, due.min(soonest)),
             None if account.line == Line::Awaited => {}
             None => self.reschedule(sender, Line::Awaited, Instant::ZERO),
+        }
+    }
+
+    /// Cuts short, as [`Self::hurry`] does, the backoff of all that is due `by` a time and ought to settle. None changes its line.
+    pub fn wake(&mut self, by: Instant, least_wait: Duration) {
+        let resting = self.resting.range(..=(by, LAST_LANE));
+        let woken = resting.filter_map(|&(due, sender)| {
+            let account = &self.accounts[&sender];
+            let soonest = account.soonest(least_wait);
+            (account.line != Line::Hopeless && soonest < due).then_some((sender, account.line, soonest))
+        });
+        for (sender, line, due) in woken.collect::<Vec<_>>() {
+            self.reschedule(sender, line, due);
         }
     }
 

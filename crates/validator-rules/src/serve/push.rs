@@ -71,7 +71,7 @@ impl Pusher {
         self.subscribers.retain(|_, subscriber| {
             let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
             let mut page = super::page(replica, subscriber.to.source, from, checkpoint);
-            if now >= subscriber.polled_at + SILENCE || !reaches_the_end(&page) {
+            if now >= subscriber.polled_at + if crate::on('P') { crate::tuning::follow::LONGEST_POLL_TIMEOUT } else { SILENCE } || !reaches_the_end(&page) {
                 return false;
             }
 
