@@ -136,7 +136,6 @@ fn main() {
         }
     }
     assert_eq!(run.cluster.violations(), [""; 0]);
-    print!("{:?} ", rules::X); //X
     println!(
         "reads: {}; abandoned: {}",
         summary(run.read_times, run.reading.len()),

@@ -10,13 +10,13 @@ mod dice;
 mod disk;
 mod founding;
 pub mod liars;
+mod strained;
 mod sweep;
 mod world;
 
 pub use cluster::{Cluster, Conditions, Party};
 pub use disk::MemoryDisk;
 pub use founding::Founding;
+pub use strained::Strained;
 pub use sweep::{Failure, Sweep, sweep};
 pub use world::{Options, Outcome, simulate};
-mod strained;
-pub use strained::Strained;

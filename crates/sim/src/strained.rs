@@ -6,11 +6,13 @@ use lantern_protocol::{Millis, ValidatorId, wire::Request};
 use lantern_validator_rules::{Effect, Input, Machine, Time, Validator};
 use std::collections::{BTreeMap, VecDeque};
 
+/// The liars among 100.
 const FLOODERS: usize = 33;
 
 /// One peer's requests. They are served in order, each once the last has been paid for.
 #[derive(Default)]
 struct Lane {
+    /// Each with the end of its lag.
     requests: VecDeque<(Millis, Input)>,
     /// In thousandths of a transfer.
     debt: u64,

@@ -472,7 +472,3 @@ impl Validator {
         }
     }
 }
-/// X
-pub static X: [std::sync::atomic::AtomicUsize; 4] = [const { std::sync::atomic::AtomicUsize::new(0) }; 4];
-fn x(i: usize, n: usize) { X[i].fetch_add(n, std::sync::atomic::Ordering::Relaxed); }
-fn on(c: char) -> bool { static S: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("ON").unwrap_or_default()); S.contains(c) }

@@ -363,7 +363,7 @@ pub mod finish {
     /// payment. And peers limit what each may ask of them, so a larger batch would hold up the collector's polls.
     pub const MAX_COLLECTED: usize = 1_024;
 
-    /// A batch that a quorum takes longer than this to answer has probably put us in debt at our peers, and our polls wait
+    /// A batch that a majority takes longer than this to answer has probably put us in debt at our peers, and our polls wait
     /// behind it. The collector's window then shrinks in proportion.
     pub const SLOW_ROUND: Duration = Duration(1_000);
 

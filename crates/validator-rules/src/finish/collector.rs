@@ -7,7 +7,7 @@
 //! away, and more batches would only wait in front of the payments that they have yet to see.
 //!
 //! Peers charge us for all that we send, and our polls wait behind it. Byzantine holders can hand over any amount, so
-//! what we send on is bounded: few proofs and certificates go to everyone, and the window shrinks while peers are slow to answer.
+//! what we send on is bounded: few proofs and certificates go to everyone, and the window shrinks while most peers are slow to answer.
 
 use super::pacing::{Pacing, Window, budget, finishable_locks, frozen_per_period};
 use crate::{
@@ -40,7 +40,8 @@ struct VoteRound {
     issued_at: Instant,
     /// Whether the time that a quorum took, or failed, to answer has been noted.
     is_timed: bool,
-    is_sized: bool,
+    /// How long a majority took, once it has answered.
+    majority_took: Duration,
     /// When to send a certificate that is not complete.
     send_at: Option<Instant>,
     /// What the last certificate sent fell short by.
@@ -138,7 +139,7 @@ impl Collector {
     /// Notes the senders in a holder's batch whose transfers we have locked, for the next batch that we issue.
     pub fn gather(&mut self, replica: &Replica, holder: ValidatorId, signed: &SignedBatch) {
         if self.senders.values().all(Vec::is_empty) {
-            self.issue_at = replica.now().steady + if crate::on('G') { GATHER_DELAY / 2 } else { GATHER_DELAY };
+            self.issue_at = replica.now().steady + GATHER_DELAY;
         }
 
         let theirs = self.senders.entry(holder).or_default();
@@ -148,7 +149,7 @@ impl Collector {
         theirs.truncate(MAX_BATCH);
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing, under_way: &super::UnderWay) {
+    pub fn tick(&mut self, replica: &mut Replica, net: &mut Net, pacing: &Pacing) {
         let now = replica.now().steady;
         let one_way = Duration(replica.network().parameters().delay_ms);
         let is_over = |round: &VoteRound| now >= round.issued_at + one_way * 2;
@@ -181,7 +182,7 @@ impl Collector {
         let unanswered = self.rounds.iter().filter(|(_, round)| !round.is_timed);
         let room = (self.window).room(unanswered.map(|(header, _)| header.leaves as usize));
         if now >= self.issue_at && room > 0 && !self.senders.is_empty() {
-            let stuck = self.take_gathered(replica, pacing, under_way, budget(replica, room));
+            let stuck = self.take_gathered(replica, pacing, budget(replica, room));
             for signed in super::in_batches(replica, stuck, MAX_COLLECTED) {
                 self.issue(replica, net, signed);
             }
@@ -193,7 +194,6 @@ impl Collector {
             return;
         };
 
-        crate::x(0, 1); crate::x(1, signed.signatures.len());
         let round = VoteRound {
             own_vote: Some(vote),
             senders: senders_of(&signed).collect(),
@@ -209,7 +209,6 @@ impl Collector {
         &mut self,
         replica: &Replica,
         pacing: &Pacing,
- under_way: &super::UnderWay,
         most: usize,
     ) -> Vec<SignedTransfer> {
         // One sender from each holder in turn, in a secret order, so that Byzantine holders cannot fill the batch.
@@ -231,8 +230,6 @@ impl Collector {
         let mut uncontested = Vec::new();
         let mut frozen = Vec::new();
         for sender in in_turn.filter(|sender| pacing.is_worth_trying(replica, sender)) {
-            let now = replica.now().steady;
-            if (crate::on('E') || (crate::on('C') && replica.overdue().tries(sender) == 0)) && under_way.since(sender).is_some_and(|at| now < at + pacing.patience(now)) { continue; }
             if replica.is_frozen(sender) {
                 frozen.push(sender);
             } else {
@@ -244,15 +241,8 @@ impl Collector {
         }
         frozen.truncate(frozen_per_period(replica));
 
-        let is_full = uncontested.len() >= most;
-        crate::x(2, is_full as usize);
         let senders = uncontested.into_iter().chain(frozen).take(most);
-        let taken = share_out(replica, senders.collect(), most);
-        if crate::on('Q') && is_full {
-            let rest = |list: &Vec<Lane>| list.iter().filter(|s| !seen.contains(s)).copied().collect();
-            self.senders = lists.iter().map(|(&h, list)| (h, rest(list))).collect();
-        }
-        taken
+        share_out(replica, senders.collect(), most)
     }
 
     /// Looks in a voter's refusals for transfers that conflict with those that we issued.
@@ -285,11 +275,19 @@ impl Collector {
         }
     }
 
-    pub fn on_vote(&mut self, replica: &mut Replica, net: &mut Net, pacing: &mut Pacing, header: Header, vote: Vote) {
+    pub fn on_vote(
+        &mut self,
+        replica: &mut Replica,
+        net: &mut Net,
+        pacing: &mut Pacing,
+        header: Header,
+        vote: Vote,
+    ) {
         let Some(round) = self.rounds.get_mut(&header) else {
             return;
         };
 
+        let before = round.votes.len();
         if let Some(pending) = round.own_vote.take() {
             match replica.safety().wal().release(pending) {
                 Ok(own) => _ = round.votes.insert(own.voter, own),
@@ -300,13 +298,19 @@ impl Collector {
 
         let now = replica.now().steady;
         let quorum = replica.network().quorum();
-        if crate::on('W') && round.votes.len() > replica.network().size() / 2 && !round.is_timed && !std::mem::replace(&mut round.is_sized, true) {
-            let (faults, took) = (replica.network().faults(), now - round.issued_at);
-            self.window.on_answer(faults, header.leaves as usize, took);
+        let took = now - round.issued_at;
+
+        // A debt of ours would delay every honest peer. The last of a quorum may be late for its own reasons, and no sooner
+        // with a shorter batch.
+        let majority = replica.network().size() / 2 + 1;
+        if before < majority {
+            round.majority_took = took;
         }
-        if round.votes.len() >= quorum && !std::mem::replace(&mut round.is_timed, true) {
-            let (faults, took) = (replica.network().faults(), now - round.issued_at);
-            if !round.is_sized { self.window.on_answer(faults, header.leaves as usize, took); }
+        if before < quorum && round.votes.len() >= quorum {
+            if !std::mem::replace(&mut round.is_timed, true) {
+                let (faults, answered) = (replica.network().faults(), header.leaves as usize);
+                self.window.on_answer(faults, answered, round.majority_took);
+            }
             pacing.on_round(took, now);
         }
 

@@ -5,7 +5,8 @@
 //! honest validator soon has it.
 //!
 //! Under overload every lock looks stuck, and to finish them all would add to the overload. So the timeout grows with
-//! the backlog, each account's tries back off, and a period's work is capped, the more so for a collector that is slow to answer. Within that cap, what reads wait for
+//! the backlog, each account's tries back off, and wait for one that is under way (`under_way.rs`).
+//! And a period's work is capped, the more so for a collector that is slow to answer. Within that cap, what reads wait for
 //! has half, and what will probably never settle goes last. `replica/overdue.rs` keeps each line fair among callers.
 
 mod collector;
@@ -22,7 +23,7 @@ use super::{
     replica::{Line, Replica},
     tuning::{
         finish::{
-            FIRST_RETRY, LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD,
+            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD, SLOW_ROUND,
             TRANSFERS_PER_PERIOD,
         },
         intake::FEW,
@@ -37,7 +38,6 @@ use lantern_safety::{Duration, Hasher, Instant};
 use pacing::{Pacing, budget, finishable_locks, frozen_per_period, room_at};
 use rota::Rota;
 use std::collections::{BTreeMap, BTreeSet};
-use under_way::UnderWay;
 
 /// A period that has just begun.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +54,6 @@ pub(super) struct Finisher {
     period: u64,
     pacing: Pacing,
     rota: Rota,
-    under_way: UnderWay,
     collector: Collector,
 }
 
@@ -63,9 +62,8 @@ impl Finisher {
     pub fn new(hasher: &Hasher) -> Self {
         Self {
             period: 0,
-            pacing: Pacing::default(),
+            pacing: Pacing::new(hasher),
             rota: Rota::default(),
-            under_way: UnderWay::new(hasher),
             collector: Collector::default(),
         }
     }
@@ -87,7 +85,7 @@ impl Finisher {
         };
         replica.age_locks(of_source, budget);
 
-        self.under_way.forget_old(now);
+        self.pacing.under_way.forget_old(now);
         if self.pacing.has_resumed(replica) {
             let wait = self.pacing.retry_after(0, MAX_RETRY) + replica.queue_delay();
             replica.overdue_mut().wake(now + MAX_RETRY, wait);
@@ -122,9 +120,7 @@ impl Finisher {
             };
             (collector, room_at(replica, period.budget, poll_time))
         };
-        let patience = self.pacing.patience(replica.now().steady);
-        let patience = if crate::on('R') { patience } else { Duration(1000) }; //X
-        let collectors = self.rota.collectors(replica, net, period.number, patience);
+        let collectors = self.rota.collectors(replica, net, period.number);
         let collectors: Vec<_> = collectors.into_iter().map(with_room).collect();
         let most = collectors.iter().map(|(_, room)| *room).max();
         let most = most.unwrap_or(period.budget);
@@ -133,14 +129,12 @@ impl Finisher {
         let mut stuck = self.try_lines(replica, &lines, most);
         let ought_to_settle = !stuck.is_empty();
         let room = (most.saturating_sub(stuck.len())).min(frozen_per_period(replica));
- let room = if crate::on('F') { room.min(32) } else { room }; //X
         stuck.extend(self.try_lines(replica, &[Line::Hopeless], room));
         if stuck.is_empty() {
             return;
         }
 
         replica.count(Event::Overdue);
- crate::x(3, stuck.len()); //X
         let batches = in_batches(replica, stuck, FEW);
         for (collector, mut room) in collectors {
             if collector == replica.me() {
@@ -158,7 +152,8 @@ impl Finisher {
                 net.tell(replica, Audience::One(collector), Request::Finish(batch));
             }
             if ought_to_settle {
-                self.rota.expect_certificate(collector, replica.now().steady);
+                self.rota
+                    .expect_certificate(collector, replica.now().steady);
             }
         }
     }
@@ -202,12 +197,11 @@ impl Finisher {
         }
 
         let now = replica.now().steady;
-        if let Some(since) = self.under_way.since(&sender) {
-            // The account has waited for about a first retry already, whatever a liar has asked of us since.
-            let until = since.min(now - FIRST_RETRY) + self.pacing.patience(now);
-            if now < until && !is_frozen && replica.overdue_mut().put_off(sender, until) {
-                return Vec::new();
-            }
+        if let Some(until) = self.pacing.end_of_try(&sender, now)
+            && !is_frozen
+            && replica.overdue_mut().put_off(sender, until)
+        {
+            return Vec::new();
         }
 
         let stuck: Vec<_> = finishable_locks(replica, &sender).collect();
@@ -235,16 +229,17 @@ impl Finisher {
 
     /// We have voted on `collector`'s batch. That is a try only if its batches lead to certificates.
     pub fn on_voted(&mut self, collector: ValidatorId, batch: &Batch, now: Instant) {
-        if !crate::on('D') { return; } //X
-        if !(self.rota).has_owed_since(collector, now - self.pacing.patience(now)) {
-            self.under_way.on_voted(batch, now);
+        let patience = self.pacing.patience(now).max(SLOW_ROUND);
+        let has_failed = self.rota.has_owed(collector, patience, now);
+        if !has_failed && batch.transfers().len() <= MAX_COLLECTED {
+            self.pacing.under_way.on_voted(batch, now);
         }
         self.rota.expect_certificate(collector, now);
     }
 
     /// `collector` has sent us a certificate.
     pub fn on_certificate(&mut self, collector: ValidatorId, header: &Header) {
-        self.under_way.on_certificate(header);
+        self.pacing.under_way.on_certificate(header);
         self.rota.on_certificate(collector);
     }
 }
@@ -252,7 +247,7 @@ impl Finisher {
 /// As a collector.
 impl Finisher {
     pub fn collect(&mut self, replica: &mut Replica, net: &mut Net) {
-        self.collector.tick(replica, net, &self.pacing, &self.under_way);
+        self.collector.tick(replica, net, &self.pacing);
     }
 
     pub fn on_handed_over(
@@ -274,7 +269,8 @@ impl Finisher {
         refusals: &[VoteRefusal],
     ) {
         self.collector.on_refusals(replica, &header, refusals);
-        self.collector.on_vote(replica, net, &mut self.pacing, header, vote);
+        self.collector
+            .on_vote(replica, net, &mut self.pacing, header, vote);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Back-pressure on finishing: how long to wait before a try, and how much to take on. Holders and collectors share it.
 
+use super::under_way::UnderWay;
 use crate::{
     replica::Replica,
     tuning::{
@@ -14,21 +15,38 @@ use crate::{
 };
 use lantern_core::Backoff;
 use lantern_protocol::{Lane, SignedTransfer};
-use lantern_safety::{Duration, Instant};
+use lantern_safety::{Duration, Hasher, Instant};
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Pacing {
     settling_time: Duration,
     /// The longest that a quorum has lately taken to answer a batch of ours, and when that was.
     slowest_round: (Duration, Instant),
     /// How many transfers have settled, and when that last changed.
     settled: (u64, Instant),
+    pub under_way: UnderWay,
 }
 
 impl Pacing {
+    pub fn new(hasher: &Hasher) -> Self {
+        Self {
+            settling_time: Duration::ZERO,
+            slowest_round: Default::default(),
+            settled: Default::default(),
+            under_way: UnderWay::new(hasher),
+        }
+    }
+
+    /// Until when an account that is due should wait for a try that is under way. To be due, it has waited for about a first
+    /// retry already, however lately we were asked to vote.
+    pub fn end_of_try(&self, sender: &Lane, now: Instant) -> Option<Instant> {
+        let since = self.under_way.since(sender)?.min(now - FIRST_RETRY);
+        Some(since + self.patience(now)).filter(|&end| now < end)
+    }
+
     /// How long another collector's round may take before it is taken for lost. Liars cannot slow a quorum, so they cannot raise this.
     pub fn patience(&self, now: Instant) -> Duration {
-        (self.round_time(now) * 2).clamp(SLOW_ROUND, MAX_LOCK_TIMEOUT)
+        (self.round_time(now) * 2).min(MAX_LOCK_TIMEOUT)
     }
 
     pub fn on_round(&mut self, took: Duration, now: Instant) {
@@ -57,7 +75,7 @@ impl Pacing {
     pub fn strangers_timeout(&self, replica: &Replica) -> Duration {
         let backlog_age = (replica.certificate_delay()).since_prompt(replica.now().steady);
         match backlog_age < PROMPT_CERTIFICATE {
-            true => (self.settling_time - PERIOD).max(if crate::on('T') { PROMPT_CERTIFICATE - PERIOD / 2 } else { PROMPT_CERTIFICATE }),
+            true => (self.settling_time - PERIOD).max(PROMPT_CERTIFICATE),
             false => self.lock_timeout(),
         }
     }
@@ -98,15 +116,25 @@ impl Pacing {
     ///
     /// So an account is left alone while it is in a batch that may yet be certified. But anyone can keep putting a
     /// transfer in batches that never are. That gives us its lock too, so we wait only until that is overdue here.
+    /// While rounds are slow, a collector's batch is waited for longer: until our own second try.
     pub fn is_worth_trying(&self, replica: &Replica, sender: &Lane) -> bool {
         let safety = replica.safety();
         let Some(locked) = safety.locks().of(sender) else {
             return false;
         };
 
-        let backoff = self.retry_after(replica.overdue().tries(sender), MAX_RETRY);
-        let has_waited =
-            replica.now().steady >= locked.tried_at() + self.settling_time.max(backoff / 2);
+        let (now, tries) = (replica.now().steady, replica.overdue().tries(sender));
+        let patience = self.patience(now);
+        let is_under_way = |since| now < since + patience;
+        if patience > SLOW_ROUND
+            && tries < 2
+            && self.under_way.since(sender).is_some_and(is_under_way)
+        {
+            return false;
+        }
+
+        let backoff = self.retry_after(tries, MAX_RETRY);
+        let has_waited = now >= locked.tried_at() + self.settling_time.max(backoff / 2);
         let is_overdue = replica
             .overdue()
             .through(sender)
@@ -116,7 +144,7 @@ impl Pacing {
     }
 }
 
-/// How many transfers a collector may have out for votes. It tends to what its peers get through in [`SLOW_ROUND`].
+/// How many transfers a collector may have out for votes. It tends to what most peers get through in [`SLOW_ROUND`].
 #[derive(Debug)]
 pub(super) struct Window(usize);
 
@@ -133,15 +161,14 @@ impl Window {
         self.0.saturating_sub(taken.sum())
     }
 
-    /// A quorum `took` so long to answer a batch of so many transfers, or had not done so by then.
+    /// A majority `took` so long to answer a batch of so many transfers, or a quorum had not done so by then.
     pub fn on_answer(&mut self, faults: usize, answered: usize, took: Duration) {
         let affordable = answered * SLOW_ROUND.0 as usize / took.0.max(1) as usize;
         let size = match affordable.checked_sub(answered) {
             Some(spare) => self.0 + spare,
-            None if crate::on('V') => affordable.max(self.0 / 2),
             None => affordable,
         };
-        let repaid = ALWAYS_AFFORDABLE / if crate::on('F') { 33 } else { faults.max(1) };
+        let repaid = ALWAYS_AFFORDABLE / faults.max(1);
         self.0 = size.clamp(repaid.min(MAX_COLLECTED), TRANSFERS_PER_PERIOD + repaid);
     }
 }

@@ -7,7 +7,7 @@
 use crate::{
     net::Net,
     replica::Replica,
-    tuning::finish::COLLECTORS,
+    tuning::finish::{COLLECTORS, SLOW_ROUND},
 };
 use lantern_protocol::ValidatorId;
 use lantern_safety::{Duration, Instant};
@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
 pub(super) struct Rota {
-    /// When each peer was first handed something that ought to settle, or asked for votes, if it has sent no certificate since.
+    /// When each peer was first handed something that ought to settle, or asked for our vote, if it has sent no certificate since.
     owing_since: BTreeMap<ValidatorId, Instant>,
 }
 
@@ -28,18 +28,16 @@ impl Rota {
         self.owing_since.remove(&collector);
     }
 
-    /// Whether `collector` has owed us a certificate since before `time`.
-    pub fn has_owed_since(&self, collector: ValidatorId, time: Instant) -> bool {
-        (self.owing_since.get(&collector)).is_some_and(|&since| since <= time)
+    /// Whether `collector` has owed us a certificate for this `long`.
+    pub fn has_owed(&self, collector: ValidatorId, long: Duration, now: Instant) -> bool {
+        (self.owing_since.get(&collector)).is_some_and(|&since| now >= since + long)
     }
 
     /// Whom to hand over to in this `period`.
-    pub fn collectors(&self, replica: &Replica, net: &Net, period: u64, patience: Duration) -> Vec<ValidatorId> {
+    pub fn collectors(&self, replica: &Replica, net: &Net, period: u64) -> Vec<ValidatorId> {
         let (network, now) = (replica.network(), replica.now().steady);
         let is_up = |&id: &ValidatorId| id == replica.me() || net.reaches(id, now);
-        let is_sound = |id: &ValidatorId| {
-            is_up(id) && !self.has_owed_since(*id, now - patience)
-        };
+        let is_sound = |id: &ValidatorId| is_up(id) && !self.has_owed(*id, SLOW_ROUND, now);
 
         let turns = (period * u64::from(COLLECTORS)..).take(COLLECTORS.into());
         let mut chosen: Vec<_> = turns.map(|turn| network.rota(turn)).collect();

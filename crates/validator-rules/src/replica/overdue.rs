@@ -297,15 +297,20 @@ impl Overdue {
         }
     }
 
-    /// Cuts short, as [`Self::hurry`] does, the backoff of all that is due `by` a time and ought to settle. None changes its line.
+    /// Ends the backoff of all that is due `by` a time and ought to settle. Each is due `least_wait` after its last try.
     pub fn wake(&mut self, by: Instant, least_wait: Duration) {
         let resting = self.resting.range(..=(by, LAST_LANE));
         let woken = resting.filter_map(|&(due, sender)| {
             let account = &self.accounts[&sender];
             let soonest = account.soonest(least_wait);
-            (account.line != Line::Hopeless && soonest < due).then_some((sender, account.line, soonest))
+            (account.line != Line::Hopeless && soonest < due).then_some((
+                sender,
+                account.line,
+                soonest,
+            ))
         });
         for (sender, line, due) in woken.collect::<Vec<_>>() {
+            self.accounts.get_mut(&sender).expect("it is overdue").tries = 1;
             self.reschedule(sender, line, due);
         }
     }

@@ -4,13 +4,13 @@
 //! A listed gateway's barriers go along, so that peers need not wait for the gateway to pass those on either.
 //!
 //! A push only saves time. A peer that misses one polls, which also sets right where the next push begins. Only a peer that keeps
-//! polling gets any, so one that has stopped reading cannot make them pile up.
+//! polling gets any, so one that has stopped reading cannot make them pile up. But its polls may wait here for seconds, behind its batches.
 
 use crate::{
     caller::Return,
     net::Net,
     replica::Replica,
-    tuning::{follow::push_interval, net::SILENCE},
+    tuning::follow::{LONGEST_POLL_TIMEOUT, push_interval},
 };
 use lantern_protocol::{
     Position, ReadBarrier, ValidatorId,
@@ -71,7 +71,7 @@ impl Pusher {
         self.subscribers.retain(|_, subscriber| {
             let (from, checkpoint) = (subscriber.listed, subscriber.checkpoint);
             let mut page = super::page(replica, subscriber.to.source, from, checkpoint);
-            if now >= subscriber.polled_at + if crate::on('P') { crate::tuning::follow::LONGEST_POLL_TIMEOUT } else { SILENCE } || !reaches_the_end(&page) {
+            if now >= subscriber.polled_at + LONGEST_POLL_TIMEOUT || !reaches_the_end(&page) {
                 return false;
             }
 
