@@ -324,7 +324,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z583](Z583-a-lost-vouch-loses-its-certificate.md) |  | A lost vouch loses its certificate too | Fixed |
 | [Z584](Z584-a-late-miss-lost-a-vote.md) |  | A validator that was late to say `NotKept` was never sent the batch again | Fixed |
 | [Z585](Z585-a-push-ended-the-rest.md) |  | Each push made a validator search that feed again | Fixed |
-| [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Open |
+| [Z570](Z570-retries-miss-a-short-quorum.md) |  | An abandoned transfer's retries miss every short spell with a quorum | Partly fixed |
 | [Z560](Z560-a-row-voided-by-another-process.md) |  | A row that another process made void was paid twice | Fixed |
 | [Z561](Z561-an-opening-between-two-reads.md) |  | An opening that settled between two reads hid a hold | Fixed |
 | [Z590](Z590-a-starved-validator-sets-the-rate.md) |  | A starved validator sets the network's rate | Fixed on one machine; not shown at full size |
@@ -367,4 +367,4 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z701](Z701-unconfirmed-after-overload.md) |  | After an overload, some honest payments were never confirmed | Fixed |
 | [Z860](Z860-hand-overs-waited-for-a-link.md) |  | Hand-overs piled up on links that were down | Fixed |
 | [Z861](Z861-lost-with-its-only-holder.md) |  | Scenarios never sent again a transfer whose only holder lost its disk | Fixed |
-| [Z702](Z702-slow-reads-under-attack.md) |  | Under attack at full size, reads take over 20 s | Open |
+| [Z702](Z702-slow-reads-under-attack.md) |  | Under attack at full size, reads take over 20 s | Partly fixed |

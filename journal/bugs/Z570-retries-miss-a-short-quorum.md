@@ -1,6 +1,6 @@
 # Z570: An abandoned transfer's retries miss every short spell with a quorum
 
-> 2027-01-08, `1b4869da`. **Open.**
+> 2027-01-08, `1b4869da`. **Partly fixed.**
 
 ## How it showed
 
@@ -11,26 +11,25 @@ All five honest validators were needed. Until a blackout, they could vote togeth
 
 ## The cause
 
-A holder's tries back off to one in 8 s, which is `MAX_RETRY`. Nothing brings the next one forward when a quorum is back. So each try can fall between two spells, for as long as the faults recur.
+A holder's tries back off to one in 8 s, which is `MAX_RETRY`. Nothing brought the next one forward when a quorum is back. So each try could fall between two spells, for as long as the faults recur.
 The failed run has no record of tries, so for that run this is inferred. The act below shows it directly.
 
 No money is lost, and whoever holds the transfer can still finish it.
 
 ## The fix
 
-There is none yet. A holder could try its backed-off locks again when it sees a certificate after a spell with none. That must not let a liar undo the back-off, which is what protects an overloaded network.
+When something settles after two lock timeouts in which nothing did, a holder ends the backoff of all that ought to settle. A liar cannot make such a standstill while anyone pays, nor end one without a quorum.
+One early try was not enough: a collector passed it over while its own batch from the outage was still unanswered.
+
+If nobody else pays in the spell, nothing shows that the quorum is back, and the bug remains.
 
 ## What it cost
 
-Nothing was changed.
+After an outage, backed-off transfers are handed over sooner, within the same cap for each period.
 
 ## Tests
 
     scripts/check-promises target/debug/lantern -seed 305 -faulty dark -budget-mib 64 -acts flicker -excuse P8/undecided
 
 That leaves 16 transfers with one validator, and then gives it a quorum for 3 s in every 8. On `1b4869da` eight settled only once the faults had ended, after about 40 s with a quorum. On `f2658f26` six did, so the bug is older than the new finishing.
-**CI has no test of it.** The act takes over two minutes, and no trap was written for the simulator.
-
-## The independent attack
-
-There is no fix to attack.
+CI runs the two tests of short spells in [`slow_rounds.rs`](../../crates/sim/tests/traps/slow_rounds.rs). The one in which nobody pays is expected to fail.

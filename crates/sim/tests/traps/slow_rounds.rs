@@ -52,15 +52,26 @@ fn one_late_voter_does_not_shrink_a_collectors_window() {
     assert_eq!(cluster.validator(1).status().locked, 990);
 }
 
-#[test]
-fn a_slow_round_is_not_taken_for_a_lost_one() {
+fn one_try_is_enough(first: fn(&mut Cluster)) {
     let mut cluster = with_laggard(7, 1_500);
-    warm_up(&mut cluster);
+    first(&mut cluster);
     let before = cluster.count(1, Event::Voted);
     cluster.vote(0, &payments(&cluster, 0..1)).unwrap();
     assert!(cluster.run_until(3_000, |cluster| cluster.account(1, 0).next == 1));
     let batches = cluster.count(1, Event::Voted) - before;
     assert!(batches <= 2, "it was in {batches} batches");
+}
+
+#[test]
+fn a_slow_round_is_not_taken_for_a_lost_one() {
+    one_try_is_enough(warm_up);
+}
+
+/// Bug Z702.
+#[test]
+#[should_panic(expected = "it was in")]
+fn the_first_slow_round_is_not_taken_for_a_lost_one_either() {
+    one_try_is_enough(|_| ());
 }
 
 /// How long a lone holder's transfer takes, while a liar that sends certificates keeps asking for votes on it.
