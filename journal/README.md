@@ -211,6 +211,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | Page | What was run |
 |---|---|
 | [A machine for each validator](runs/a-machine-for-each-validator.md) | Nine runs at full size. The target held, and so did 400,000 a second. What holds the tail, the rate and the reads. |
+| [The final figures](runs/the-final-figures.md) | The build that ships, at full size. |
 | [Full-size figures on fifty machines](runs/figures-on-fifty-machines.md) | The manual's figures for `2efc42b`, `8cf3c353` and `55e50b09`. |
 | [Small, compact batches at full size](runs/small-batches-at-full-size.md) | The flow controller, names and pushed feeds among 100 validators. One starved machine broke P5. |
 | [A million transfers a second](runs/the-peak.md) | A miss: 360,000 held, and 500,000 nearly did. The rules' thread is the limit, and overload collapses. |
