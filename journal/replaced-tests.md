@@ -1424,6 +1424,22 @@ Another model, which wrote none of `fd5e0d41` or `95b5c09c`, judged the reviewer
 Their peers that pass for older now also report to any copy. [Z760](bugs/Z760-an-older-build-with-an-older-key-file.md)'s rule had made those withhold their reports, so that two planted bugs went unnoticed.
 `a-doubt-needs-few-tenures` now switches that rule off too, since an honest peer's withheld report stops the same copy. That is **weaker.**
 
+## Enrolling beside a copy
+
+A model that did not write `31cf71dc` read and ran its changed tests. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| Z761's test is no longer expected to fail | Stricter: the same schedule and 60 s, but the enrolled process may not vote at all, must warn, and must join after the word. `with_no_anchors(7)` is mechanical. |
+| Z762's model test has the new rule on | As strict, and it must break with the rule off. The older scenarios leave it off, and so allow more schedules than the product does. |
+| `an-enrolment-counts-doubters` also switched off rule 7 | **Weaker:** no simulated test held the older rule alone. That rule is not dead. Without it `an_old_disk_hides_no_copy_from_an_enrolment` fails, which the planted bug now uses, with its one edit. |
+| `an-answer-outlives-its-disk` also switches off rule 7 | **Weaker,** and it stays so: all of `traps/takeovers.rs` passes without the older rule. By reading, that is not dead. It alone serves starts that ask once, and a peer that lost and learnt a tenure between its two answers. |
+| Three planted bugs match new text, and `forgeries.rs` has a longer `Tenures` | Mechanical. |
+| The golden files of `wire-5` and `store-6` | Fair. `8cf3c353` has neither, and none of its own has changed. |
+| Z600's pinned seed, which was not edited | **Weaker,** and not listed: it no longer caught `a-question-outlasts-a-roll-call`. The seed stays, and `a_report_from_before_a_roll_call…` now scripts that schedule. |
+
+Nobody else has checked this model's own change. The model's scenario of [Z765](bugs/Z765-a-lost-disk-hides-a-copy.md) asserted its own failure, and is now expected to fail.
+
 ## The speed work, and feeds for many accounts
 
 A model that wrote none of these commits read what their diffs changed in tests. It ran none of those tests. The verdicts are model-labelled.

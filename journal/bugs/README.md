@@ -359,6 +359,9 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z760](Z760-an-older-build-with-an-older-key-file.md) |  | An older build with an older key file voted beside the anchored process | Fixed |
 | [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Fixed, within stated limits |
 | [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Fixed |
+| [Z763](Z763-a-copy-cleared-another.md) |  | A second copy of a key cleared the first | Fixed |
+| [Z764](Z764-a-peers-fence-cleared-a-copy.md) |  | Enrolling cleared a copy that began before a peer's fence | Partly fixed |
+| [Z765](Z765-a-lost-disk-hides-a-copy.md) |  | Among `3f + 3`, liars and a lost disk hide a copy from an enrolment | Open |
 | [Z740](Z740-buried-by-hand-overs.md) |  | After an outage, validators buried each other in hand-overs | Fixed |
 | [Z800](Z800-a-payment-on-its-way-was-missing.md) |  | SDKs called a payment missing while it was on its way | Fixed |
 | [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |

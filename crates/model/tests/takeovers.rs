@@ -192,9 +192,11 @@ fn an_enrolment_and_a_copy_do_not_both_join() {
     }
 }
 
+/// Bug Z765.
 #[test]
-fn among_3f_plus_3_a_lost_disk_beside_f_liars_hides_a_copy() {
-    breaks("6 validators", copied(6, 1, 0, None), tenure::ONE_VOTES);
+#[should_panic(expected = "one votes")]
+fn among_3f_plus_3_no_lost_disk_beside_f_liars_hides_a_copy() {
+    holds("6 validators", copied(6, 1, 0, None));
 }
 
 #[test]

@@ -207,7 +207,7 @@ fn end_unless_damaged(store: &Store) -> Result<Option<(Position, WallTime)>, Err
     }
 }
 
-/// Where a log ends, and its fence there. Its last recovery state names that, and the incarnation.
+/// Where a log ends, and its own last fence. Its last recovery state names that, and the incarnation.
 fn end_of(log: &Log) -> Result<(Position, WallTime), lantern_store::Error> {
     let mut end = Position {
         incarnation: 0,
@@ -217,7 +217,7 @@ fn end_of(log: &Log) -> Result<(Position, WallTime), lantern_store::Error> {
         let bytes = log.reader().read(index..index + 1)?.concat();
         if let Ok(Record::Recovery(state)) = decode(&bytes) {
             end.incarnation = state.incarnation().0;
-            return Ok((end, state.fence()));
+            return Ok((end, state.own_fence()));
         }
     }
     Ok((end, WallTime::default()))

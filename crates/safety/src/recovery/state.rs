@@ -47,9 +47,9 @@ impl RecoveryState {
         self.incarnation
     }
 
-    /// No fence that this log has joined with is later.
-    pub fn fence(&self) -> WallTime {
-        self.fence
+    /// The fence that began this incarnation, unless that came from a fast clock. The present one may be a peer's.
+    pub fn own_fence(&self) -> WallTime {
+        self.incarnation.min(self.fence)
     }
 
     /// Whether a recovery is under way.

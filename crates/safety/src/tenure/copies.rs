@@ -2,8 +2,8 @@
 //!
 //! 1. Each validator keeps every key's latest tenure with no anchor, and passes it on, even once an enrolment outranks it.
 //! 2. A copy on an older build signs none. So a peer also logs each fence that it reports for while it knows of no anchor.
-//! 3. A tenure *clears* the fences that its log took, those that an earlier tenure cleared, and those from before its operator's
-//!    word that no copy runs.
+//! 3. A tenure *clears* the fences that its log took, those that an earlier enrolment cleared, and those from before its operator's
+//!    word that no copy runs. What a copy cleared counts for nothing, since an earlier copy may still vote.
 //! 4. Until its enrolment is established, a process counts no answer once it is shown a tenure that it has not cleared. Nor does
 //!    it count a peer that names such a fence. That proves nothing, so a liar's word is only as bad as its silence.
 //!
@@ -29,8 +29,9 @@ pub(super) struct Past {
 
 impl Past {
     pub fn note(&mut self, shown: Tenure) {
-        self.cleared = self.cleared.max(WallTime(shown.cleared));
-        if !shown.is_anchored {
+        if shown.is_anchored {
+            self.cleared = self.cleared.max(WallTime(shown.cleared));
+        } else {
             self.unanchored = self.unanchored.max(WallTime(shown.since));
         }
     }

@@ -8,7 +8,7 @@ use super::{
 };
 use lantern_protocol::{
     Network, Verify,
-    wire::{Reply, Request, RequestFrame},
+    wire::{Phase, Reply, Request, RequestFrame},
 };
 use lantern_sim::Party;
 use lantern_validator_rules::{Effect, Input, Machine, Restore, Time, Validator, anchor::Row};
@@ -147,6 +147,62 @@ fn a_replaced_process_that_hears_from_all_recovers_by_itself() {
     let mut cluster = after_a_takeover(&[1, 2, LIAR], |_, _| {});
     refuses_the_rival(&mut cluster, 30_000);
     assert!(cluster.count(0, Event::Recovering) > 0);
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Keeps back validator 3's first report until the very moment at which a recovery begins.
+struct LateReport {
+    honest: Box<dyn Machine>,
+    report: Option<Input>,
+}
+
+impl Machine for LateReport {
+    fn handle(&mut self, now: Time, input: Input) {
+        let recovers = |it: &Self| it.validator().safety().phase() == Phase::Recovering;
+        if let Input::Reply(3, frame) = &input
+            && matches!(frame.reply, Reply::Report(_) | Reply::RosterReport(..))
+            && !recovers(self)
+        {
+            self.report.get_or_insert(input);
+            return;
+        }
+        self.honest.handle(now, input);
+        if recovers(self)
+            && let Some(report) = self.report.take()
+        {
+            self.honest.handle(now, report);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.honest.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.honest.validator()
+    }
+}
+
+/// Bug Z600. Validators 1 and 2 take its own fence for a successor's.
+#[test]
+fn a_report_from_before_a_roll_call_is_not_adopted_in_its_recovery() {
+    let mut cluster = anchored();
+    cluster.wipe(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    reboot(&mut cluster, 0);
+    assert!(cluster.run_until(1_000, |it| it.is_running(0)));
+    let report = None;
+    cluster.wrap(0, |honest| Box::new(LateReport { honest, report }));
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+
+    let before = cluster.count(0, Event::OldDisk);
+    (1..3).for_each(|peer| Hider::wrap(&mut cluster, peer, 1));
+    cluster.set_anchor_row(0, cluster.anchor_row(0));
+    assert!(cluster.run_until(5_000, |it| it.count(0, Event::OldDisk) > before));
+    joins(&mut cluster, 0);
     bob_pays(&mut cluster, HONEST);
 }
 

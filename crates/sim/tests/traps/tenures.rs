@@ -516,6 +516,88 @@ fn a_word_that_no_copy_runs_does_not_cover_a_later_one() {
     waits_for_its_operator(&mut cluster);
 }
 
+/// Bug Z763. The second copy restarts, and so signs twice. Only the liar is told.
+#[test]
+fn a_second_copy_does_not_clear_the_first() {
+    let mut cluster = honest_cluster();
+    let twin = enrol_beside_a_copy(&mut cluster);
+    votes_and_is_cut_off(&mut cluster, twin);
+    let second = old_key_on_an_empty_store(&mut cluster);
+    (1..3).for_each(|peer| lose_answers(&mut cluster, peer, u32::MAX));
+    for _ in 0..2 {
+        cluster.start(second);
+        cluster.run(5_000);
+        cluster.crash(second);
+    }
+    restart(&mut cluster, 1..3);
+    cluster.wipe(0);
+    waits_for_its_operator(&mut cluster);
+
+    cluster.crash(0);
+    hide_copies(&mut cluster, LIAR);
+    waits_for_its_operator(&mut cluster);
+}
+
+/// Nobody lies. Validator 1's recovery raises the store's fence past the copy's.
+fn enrols_after_a_copy_and_a_peers_fence(cluster: &mut Cluster) {
+    cluster.crash(0);
+    let twin = old_key_on_an_empty_store(cluster);
+    votes_and_is_cut_off(cluster, twin);
+    cluster.start(0);
+    joins(cluster, 0);
+    recovers(cluster, 1);
+    cluster.run(1_000);
+
+    cluster.crash(0);
+    cluster.clear_own_fences(0);
+    cluster.anchor(0);
+    waits_for_its_operator(cluster);
+}
+
+/// Bug Z764.
+#[test]
+fn a_peers_fence_does_not_clear_a_copy() {
+    enrols_after_a_copy_and_a_peers_fence(&mut with_no_anchors(7));
+}
+
+/// The open part of bug Z764.
+#[test]
+#[should_panic(expected = "two processes vote")]
+fn an_incarnation_from_a_fast_clock_does_not_clear_a_copy() {
+    let mut cluster = with_no_anchors(7);
+    cluster.replace_machine(0, 3_600_000);
+    cluster.start(0);
+    cluster.run(5_000);
+    cluster.skew(0, 0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    enrols_after_a_copy_and_a_peers_fence(&mut cluster);
+}
+
+/// Of seven, 5 and 6 lie, and 4 never hears of the copy. Then 1's disk goes back.
+#[test]
+fn an_old_disk_hides_no_copy_from_an_enrolment() {
+    let mut cluster = with_no_anchors(7);
+    let backup = cluster.disk(1).clone();
+    let twin = enrol_beside_a_copy(&mut cluster);
+    cluster.crash(4);
+    votes_and_is_cut_off(&mut cluster, twin);
+    cluster.start(4);
+    joins(&mut cluster, 4);
+    // The liars must not object to validator 0 either, so they forget the copy's fence.
+    (5..7).for_each(|liar| recovers(&mut cluster, liar));
+
+    cluster.roll_back_in_silence(1, backup);
+    cluster.isolate(1);
+    cluster.mend(0, 1);
+    reboot(&mut cluster, 1);
+    (2..4).for_each(|peer| lose_answers(&mut cluster, peer, u32::MAX));
+    (5..7).for_each(|liar| hide_copies(&mut cluster, liar));
+    cluster.start(0);
+    let has_joined = cluster.run_until(60_000, |it| it.is_voting(0));
+    assert!(!has_joined, "two processes vote");
+}
+
 #[test]
 fn a_copy_is_remembered_through_pruning_and_every_lost_disk() {
     let parameters = founding_of_four().network.parameters().clone();
