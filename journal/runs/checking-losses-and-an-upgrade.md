@@ -31,6 +31,9 @@ They excused `P8/undecided` and `P3/signed-twice-after-loss`, which "Excused" co
 | 17 | 609 | As run 10, with the share mended | 426 | 99,847 | 536 and 7 | Passed |
 | 18 | 610 | As run 11, likewise | 404 | 165,878 | 555 and 0 | Passed |
 | 19 | 615 | As run 16, likewise | 176 | 21,479 | 332 and 0 | Passed. The slowest payment took 6.2 s |
+| 20 | 616 | None | 446 | 150,030 | 582 and 10 | Passed |
+| 21 | 617 | `-upgrade-from -loss 1` | 333 | 125,650 | 498 and 1 | Passed |
+| 22 | 618 | `-faulty dark -acts false-delivery,merchant-snapshot` | 23 | 5,446 | 37 and 0 | Passed |
 
 ## A store over its budget
 
@@ -49,7 +52,7 @@ Run 19 shows 10% with seven validators and no delay. `-loss 27` should show the 
 
 ## Each check can fail
 
-Each of the 140 noticed a spoilt record, in every run that tested it. `D124/mends` also failed for real, in run 3.
+All 140 were tested, and each noticed a spoilt record in every run that tested it. `D124/mends` also failed for real, in run 3.
 Run 8 used a copy of the check that wiped one store at its upgrade, deleted another's witness, thawed an account where it should look for none, and never thawed the other two.
 That broke `D168/store-opens` twice, `P2/vote-forgotten` once, `D121/too-soon` once and `D121/thaws` twice. The two receipts that it never delivered broke four checks of the ledgers and the indexers.
 In run 5, `D168/store-opens` could see a recovery but not a doubt. None has met a bug planted in the product.
