@@ -1468,3 +1468,19 @@ A model that wrote none of these commits read what their diffs changed in tests.
 
 Nobody else has checked this model's own changes. With `29a92501`, the act `thaw` [asks again](runs/checking-tills-and-backends.md#the-seeds-that-had-failed) when an honest validator gives no vote.
 With `3d358949`, every run of the outside check gained a till and a backend, and each timetable the act `reload`. No limit changed, and a seed gives the older acts the same faults.
+
+## The lab's load in an overload, and lossy links
+
+A model that wrote none of these changes read their code. It repeated none of the runs that had failed. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `f9f661e3`: at most 128 polls are unanswered at a validator | The old probe was wrong: it flooded the connection that its own crashing senders use. `settle_ms` and `unstick_ms` are measured as strictly. Each runs from when the transfer was due until an answer shows it settled, and no sample is dropped. But validators in a backlog have **less work,** so a gain over a run with the older lab is not all the product's. |
+| `f9f661e3`: one task tries all refused crashed transfers again | **Fewer requests,** and fair, since a crashed wallet makes none. The transfers, their reach and their clocks are the same, and each must still settle. |
+| `f9f661e3`: a turn begins rows for at most 5 ms, and reads for as long as it sent | The old loop was wrong: it sent again what had been confirmed. No row is dropped, the impatient wallets' waits are the same, and `confirm_ms` still runs from when a row was due. But it is **weaker when the load is short of cores.** Rows then go later, which lowers the offered rate, and the checker's record has them from when they were begun. Such a run shows P5 only if `confirm_ms.max` does, and its offered rate only if `load_lag_ms` is small. |
+| `f9f661e3`: `load/lost.rs` sends a crashed transfer again | The old test was wrong, since P6 excuses a transfer whose holders all lose their disks. The new one is **a little weaker, and can hide a failure to finish.** It does not ask a validator that is down, which may hold the transfer. And it excuses a holder that ran for long without answering, and then recovered. Both need every holder to recover, and the lab prints each case. A mend for both was written too late to ship. |
+| `e8efbf25`: the outside check's `lossy` loses 10%, where it lost 27% and 19% | The old act was wrong, since its rules overlapped. The new one is as strict at the rate that it names. It is **weaker at 30%,** which excuses lateness, so the stop of 40 s at the old rate stands as a finding. |
+| `f86193cd`: `a_lone_transfer_is_checked_although…` expects its check a step sooner | Not a fault test, and stricter. Its inputs are the same. |
+
+[Z701](bugs/Z701-unconfirmed-after-overload.md) is open again: only the lab changed, and its symptom was never reproduced. Even afterwards, the slowest crashed transfer took 33 s.
+[Z861](bugs/Z861-lost-with-its-only-holder.md) is a real gap in the lab, with a test. That it explains the failures of `every-fault` is an inference.

@@ -367,7 +367,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |
 | [Z802](Z802-liars-take-the-slowest-places.md) |  | Liars can take the slowest validators' leave to wait | Open |
 | [Z700](Z700-overload-halves-goodput.md) |  | Overload more than halves goodput | Open |
-| [Z701](Z701-unconfirmed-after-overload.md) |  | After an overload, some honest payments were never confirmed | Fixed |
+| [Z701](Z701-unconfirmed-after-overload.md) |  | After an overload, some honest payments were never confirmed | Open |
 | [Z860](Z860-hand-overs-waited-for-a-link.md) |  | Hand-overs piled up on links that were down | Fixed |
 | [Z861](Z861-lost-with-its-only-holder.md) |  | Scenarios never sent again a transfer whose only holder lost its disk | Fixed |
 | [Z702](Z702-slow-reads-under-attack.md) |  | Under attack at full size, reads take over 20 s | Partly fixed |

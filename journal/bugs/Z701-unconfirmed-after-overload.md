@@ -1,6 +1,6 @@
 # Z701: After an overload, some honest payments were never confirmed
 
-> 2027-01-08, `9decd14b`. **Fixed** in the lab, in `f9f661e3`. The runs on many machines have not been repeated.
+> 2027-01-08, `9decd14b`. **Open.** `f9f661e3` mended a likely cause, in the lab. No unconfirmed payment was reproduced, and the runs on many machines have not been repeated.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ No confirmed transfer was lost. No later build has been offered as much.
 The lab polled a validator for every crashed transfer that had yet to settle, however many polls were unanswered. And each refused batch of crashing senders was tried again by itself, up to ten times a second.
 All of that shares one connection to each validator, which gives strangers little time while it is busy. Once that queue passed a second, validators shed the batches in it. Once it passed three, the lab threw away the answers.
 
-So many crashed transfers had reached no validator. The lab's sender does not send one again when it returns, as a real wallet would. Its next payment therefore waited.
+So we infer that many crashed transfers had reached no validator. The lab's sender does not send one again when it returns, as a real wallet would. Its next payment therefore waited.
 
 ## The fix
 

@@ -1,6 +1,6 @@
 # Z861: Scenarios never sent again a transfer whose only holder lost its disk
 
-> 2027-01-08, `f9f661e3`. **Fixed** in the lab.
+> 2027-01-08, `f9f661e3`. **Fixed** in the lab. That it caused the failures of `every-fault` is not shown.
 
 ## How it showed
 
