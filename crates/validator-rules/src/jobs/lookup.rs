@@ -2,7 +2,7 @@
 //!
 //! There is no index by recipient. A merchant's payments are found by reading the feed, as an indexer
 //! would, and each request reads a bounded stretch of it. The last few seconds are still in memory, so a
-//! gateway that keeps up costs one table lookup for each transfer.
+//! gateway that keeps up costs one look through a [`Sieve`] for each transfer.
 
 use crate::weight::entry_weight;
 use crate::{
@@ -10,7 +10,8 @@ use crate::{
     tuning::jobs::{MEMORY_SPEEDUP, REPLY_BYTES, SCAN_BYTES},
 };
 use lantern_protocol::{
-    Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Slot, Transfer,
+    Address, Batch, Bundle, Digest, Entry, InclusionBuilder, Network, Position, Sieve, Slot,
+    Transfer,
     wire::{Export, MAX_NOTICES, MAX_PAGE, Notice, Notices, Payments, Reply, RequestError},
 };
 use lantern_safety::{Hasher, LogIndex};
@@ -46,7 +47,7 @@ impl Lookup {
         match self {
             Self::Receipt(slot, index) => entry(index)
                 .and_then(|entry| {
-                    bundle(network, &entry, |transfer| transfer.slot() == slot)?
+                    bundle(network, &entry, None, |transfer| transfer.slot() == slot)?
                         .receipts()
                         .next()
                 })
@@ -54,10 +55,11 @@ impl Lookup {
             Self::Entries(indexes, may_share) => entries(disk, indexes, may_share),
             Self::Payments(accounts, hasher, mut stretch) => {
                 let mut watched = hashbrown::HashSet::<Address, _>::with_hasher(hasher);
+                let sieve = Sieve::of(&accounts);
                 watched.extend(accounts);
                 let is_wanted = |transfer: &Transfer| watched.contains(&transfer.recipient);
                 let (bundles, until, gap) = stretch.scan(disk, is_wanted, |entry| {
-                    let bundle = bundle(network, &entry, is_wanted)?;
+                    let bundle = bundle(network, &entry, Some(&sieve), is_wanted)?;
                     Some((bundle.size(), bundle))
                 });
                 Reply::Payments(Payments {
@@ -69,11 +71,12 @@ impl Lookup {
             }
             Self::Notices(recipients, hasher, mut stretch) => {
                 let mut watched = hashbrown::HashSet::with_hasher(hasher);
+                let sieve = Sieve::of_prefixes(recipients.iter().copied());
                 watched.extend(recipients);
                 let is_wanted =
                     |transfer: &Transfer| watched.contains(&Notices::prefix(&transfer.recipient));
                 let (found, until, gap) = stretch.scan(disk, is_wanted, |entry| {
-                    let found = notices(network, &entry, is_wanted);
+                    let found = notices(network, &entry, &sieve, is_wanted);
                     Some((found.len() * REPLY_BYTES / MAX_NOTICES, found))
                 });
                 Reply::Notices(Notices {
@@ -199,15 +202,36 @@ fn entries(disk: &dyn Disk, indexes: Vec<LogIndex>, may_share: bool) -> Reply {
 }
 
 /// Notices of the certified transfers of `entry` that are `wanted`.
-fn notices(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<Notice> {
+fn notices(
+    network: &Network,
+    entry: &Entry,
+    sieve: &Sieve,
+    wanted: impl Fn(&Transfer) -> bool,
+) -> Vec<Notice> {
     let notice = |leaf: usize| Notice::of(&entry.transfers()[leaf]);
-    Vec::from_iter(leaves(network, entry, wanted).into_iter().map(notice))
+    Vec::from_iter(
+        leaves(network, entry, Some(sieve), wanted)
+            .into_iter()
+            .map(notice),
+    )
 }
 
-/// The leaves of `entry` that are certified and `wanted`. Few are wanted, so that is asked first.
-fn leaves(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Vec<usize> {
+/// The leaves of `entry` that are certified and `wanted`. Few are wanted, so that is asked first. A `sieve` must pass them all.
+fn leaves(
+    network: &Network,
+    entry: &Entry,
+    sieve: Option<&Sieve>,
+    wanted: impl Fn(&Transfer) -> bool,
+) -> Vec<usize> {
     let transfers = entry.transfers();
-    let mut leaves = Vec::from_iter((0..transfers.len()).filter(|&leaf| wanted(&transfers[leaf])));
+    let all = 0..transfers.len();
+    let mut leaves: Vec<_> = match (entry, sieve) {
+        (Entry::Batch(batch, _), Some(sieve)) => {
+            all.filter(|&leaf| batch.may_pay(leaf, sieve)).collect()
+        }
+        _ => all.collect(),
+    };
+    leaves.retain(|&leaf| wanted(&transfers[leaf]));
     if !leaves.is_empty() {
         let certified = entry.certified(network);
         leaves.retain(|leaf| {
@@ -219,10 +243,15 @@ fn leaves(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) 
 }
 
 /// Receipts for the certified transfers of `entry` that are `wanted`, if there are any.
-fn bundle(network: &Network, entry: &Entry, wanted: impl Fn(&Transfer) -> bool) -> Option<Bundle> {
+fn bundle(
+    network: &Network,
+    entry: &Entry,
+    sieve: Option<&Sieve>,
+    wanted: impl Fn(&Transfer) -> bool,
+) -> Option<Bundle> {
     match entry {
         Entry::Batch(batch, certificate) => {
-            let leaves = leaves(network, entry, wanted);
+            let leaves = leaves(network, entry, sieve, wanted);
             let builder = (!leaves.is_empty()).then(|| InclusionBuilder::new(batch))?;
             let inclusions = leaves
                 .into_iter()

@@ -19,7 +19,7 @@ use crate::{
         replica::PROMPT_CERTIFICATE,
     },
 };
-use lantern_protocol::{Address, Batch, Lane, Slot};
+use lantern_protocol::{Address, Batch, Lane, Sieve, Slot};
 use lantern_safety::{Duration, Instant, Locks, Map};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -92,8 +92,7 @@ impl Waits {
 
         let mut work: usize = found.values().map(|found| found.slots.len()).sum();
         let mut unattended = Vec::new();
-        replica.recent_locks().for_each(|(transfer, source)| {
-            work += 1;
+        work += replica.visit_recent_locks(&Sieve::of(found.keys()), |transfer, source| {
             let is_read = |account| found.contains_key(account);
             if matches!(source, Source::Stranger(_))
                 && (is_read(&transfer.recipient) || is_read(&transfer.sender))

@@ -5,13 +5,14 @@
 //! index of overdue locks is costly. So they stay here until finishing has room for them. Each caller's wait apart, so
 //! that a flood keeps nobody else's from being noticed.
 
+use super::prefetch::prefetch_body;
 use crate::{
     Source,
     memory::Scale,
     tuning::replica::{BATCH_OVERHEAD, KEEP_BATCH, MAX_BATCHED_TRANSFERS, MEAN_AGE_BALLAST},
 };
 use lantern_core::BoundedMap;
-use lantern_protocol::{Batch, Header, Slot, Transfer};
+use lantern_protocol::{Batch, Header, Sieve, Slot, Transfer};
 use lantern_safety::{Accepted, Duration, Hasher, Instant, LogIndex, Rows};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -110,13 +111,28 @@ impl Batches {
         })
     }
 
-    /// The transfers that recent locks may be on, each with who brought it.
-    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
-        self.listed().flat_map(|(source, _, seen)| {
-            let runs = seen.recent.iter();
-            let transfers = runs.flat_map(|run| &seen.batch.transfers()[run.clone()]);
-            transfers.map(move |transfer| (transfer, source))
-        })
+    /// Shows `visit` the transfers that recent locks may be on, each with who brought it: all that strangers brought, and the
+    /// others whose `recipients` pass. Returns how many there are, shown or not.
+    pub fn visit_recent_locks(
+        &self,
+        recipients: &Sieve,
+        mut visit: impl FnMut(&Transfer, Source),
+    ) -> usize {
+        let mut count = 0;
+        let mut shown = Vec::new();
+        for (source, _, Seen { batch, recent, .. }) in self.listed() {
+            let is_strangers = matches!(source, Source::Stranger(_));
+            for run in recent {
+                count += run.len();
+                let leaves = run
+                    .clone()
+                    .filter(|&leaf| is_strangers || batch.may_pay(leaf, recipients));
+                shown.extend(leaves.map(|leaf| &batch.transfers()[leaf]));
+            }
+            shown.iter().copied().for_each(prefetch_body);
+            shown.drain(..).for_each(|transfer| visit(transfer, source));
+        }
+        count
     }
 
     /// The mean age of the recent locks that are within their `timeout`. It shows a backlog long before any

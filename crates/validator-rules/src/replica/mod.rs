@@ -68,7 +68,7 @@ use gate::Gate;
 use intake::{Bringer, Intake};
 use lantern_core::MAX_BATCH_AGE;
 use lantern_protocol::{
-    Lane, Network, Position, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
+    Lane, Network, Position, Sieve, Signed, SignedBatch, Slot, Transfer, ValidatorId, Vote,
     wire::{Phase, RequestError, VoteRefusal},
 };
 use lantern_safety::{
@@ -429,9 +429,13 @@ impl Replica {
 
 /// The index of open locks.
 impl Replica {
-    /// The transfers that recent locks may be on.
-    pub fn recent_locks(&self) -> impl Iterator<Item = (&Transfer, Source)> {
-        self.batches.recent_locks()
+    /// The transfers that recent locks may be on: see [`Batches::visit_recent_locks`].
+    pub fn visit_recent_locks(
+        &self,
+        recipients: &Sieve,
+        visit: impl FnMut(&Transfer, Source),
+    ) -> usize {
+        self.batches.visit_recent_locks(recipients, visit)
     }
 
     /// A measure of the backlog: see [`Batches::mean_age`].

@@ -20,10 +20,12 @@ fn prefetch<T>(value: &T) {
 
 /// Starts to load the first group of `transfers` themselves.
 pub(super) fn prefetch_bodies(transfers: &[Transfer]) {
-    for transfer in transfers.iter().take(GROUP) {
-        prefetch(&transfer.sender);
-        prefetch(&transfer.recipient);
-    }
+    transfers.iter().take(GROUP).for_each(prefetch_body);
+}
+
+pub(super) fn prefetch_body(transfer: &Transfer) {
+    prefetch(&transfer.sender);
+    prefetch(&transfer.recipient);
 }
 
 /// Starts to load the senders' accounts and locks, and the recipients' accounts if the amount is below `recipients_below`.
