@@ -36,20 +36,20 @@ or if a liar's feed uses the room up ([Z10](Z10-no-room-to-catch-up.md)).
 ## Tests
 
 `one_whose_disk_is_full_waits_no_turn…` in `validator/budget.rs` has turns of an hour, and failed without the fix. `pruner.rs` has a unit test of the room that is kept.
-In `traps/pleas.rs`, `payments_wait_no_longer_than_30_s…` was expected to fail, and passes by the roll call. `payments_do_not_wait_for_a_cramped…` gets receipts with no checkpoint at all, and so does `one_that_is_short_of_room_votes_again…` with real processes, which fails with the leeway taken out.
+In `traps/checkpoint_requests.rs`, `payments_wait_no_longer_than_30_s…` was expected to fail, and passes by the roll call. `payments_do_not_wait_for_a_cramped…` gets receipts with no checkpoint at all, and so does `one_that_is_short_of_room_votes_again…` with real processes, which fails with the leeway taken out.
 The outside check that found it, with the same seed, kept P5: validators went beyond their budgets after 4 ms, and the slowest single payment took 8.2 s. One run of the old binary here did not break P5 either, so the test above is the evidence.
 
 ## The independent attack
 
 The twin was a validator that is short of room just after a checkpoint, beside `f` liars that answer polls and withhold their votes. They seem able, so its plea waited four turns, and in the simulator no payment was certified for 120 s.
 A plea now also counts at once at a validator that has tried an unfrozen lock seven times in vain, which takes about nine seconds.
-The test is `liars_that_answer_polls…` in `traps/pleas.rs`, and `liars_gain_no_extra_checkpoints_by_freezing_an_account` shows that a frozen account does not count.
+The test is `liars_that_answer_polls…` in `traps/checkpoint_requests.rs`, and `liars_gain_no_extra_checkpoints_by_freezing_an_account` shows that a frozen account does not count.
 A flood that keeps locks from being finished ([J3](J3-abandoning-delays-reads.md)) can now also make liars' pleas count in every turn.
 
 The unit test of the room that is kept fails with that room taken out.
 
 A second attack found that tries were counted even when they succeeded. After one outage, senders that kept leaving new locks stayed overdue, and made every later try look like a failure.
-In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `liars_gain_no_extra_checkpoints_by_abandoning…` in `traps/pleas.rs` failed without that.
+In the simulator three liars of ten then got 9 checkpoints in 12 turns, while every transfer settled. Now a try is in vain only if nothing of its account has settled since. `liars_gain_no_extra_checkpoints_by_abandoning…` in `traps/checkpoint_requests.rs` failed without that.
 Liars that answer roll calls, and let each lock settle just before its eighth try, can still make a plea wait four turns. Payments then go at the leeway's pace.
 
 A third attack looked for an account that is not frozen and yet never settles, to make liars' pleas count, and found none by reading. A later one ran the roll call in the simulator, and found no harm. Three liars of ten pleaded, raised every fence as far as they may, and had the roll called on rivals, on a far sequence and on an unfunded transfer.

@@ -28,7 +28,7 @@ A plea is a cut dated zero, which older builds drop, so no format changed.
 
 ## Tests
 
-`traps/pleas.rs` in the simulator, and `validator/lopsided.rs` with real processes. All but the one that bounds liars' pleas failed with pleading turned off.
+`traps/checkpoint_requests.rs` in the simulator, and `validator/lopsided.rs` with real processes. All but the one that bounds liars' pleas failed with pleading turned off.
 The scenario `lopsided` confirmed all 4,800 payments, the slowest in 156 ms, and kept every limit.
 
 ## The independent attack

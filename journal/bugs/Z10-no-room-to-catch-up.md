@@ -31,7 +31,7 @@ A receipt that only its holder has cannot be delivered to such a validator until
 
 ## Tests
 
-`traps/overdrafts.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` passes with seals.
+`traps/over_budget.rs`, for which the simulator's file systems can now fill, and `the_room_beyond_the_budget…` in `validator/budget.rs`. The three that pass failed without the fix. `a_stranger_cannot_fill_two_validators…` passes with seals.
 
 ## The independent attack
 

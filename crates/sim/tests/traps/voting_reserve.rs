@@ -1,4 +1,4 @@
-//! What the leeway gives, and what it takes: payments go on without a checkpoint, and the disk goes beyond its budget.
+//! What the voting reserve gives, and what it takes: payments go on without a checkpoint, and the disk goes beyond its budget.
 
 use super::*;
 use lantern_protocol::wire::Request;
@@ -67,9 +67,9 @@ fn later_ones_take_no_more_than_another_budget() {
     assert!(pay_on_without_a_checkpoint(12) <= 2 * BUDGET);
 }
 
-/// The default budget, with each byte of log standing for many. Payments go on for as long as its leeway lasts (Z12).
+/// The default budget, with each byte of log standing for many. Payments go on for as long as its voting reserve lasts (Z12).
 #[test]
-fn a_large_budget_holds_its_own_leeway() {
+fn a_large_budget_holds_its_own_voting_reserve() {
     const LARGE: u64 = 17 << 30;
     const SCALE: u64 = LARGE / 500_000;
     let mut cluster = short_of_room(LARGE, SCALE);
@@ -86,7 +86,7 @@ fn a_large_budget_holds_its_own_leeway() {
 /// Z12 is open for a budget that is too small to spare any.
 #[test]
 #[should_panic(expected = "votes took a store over its budget")]
-fn votes_from_the_leeway_keep_within_the_budget() {
+fn votes_from_the_voting_reserve_keep_within_the_budget() {
     let needed = pay_on_without_a_checkpoint(12);
     assert!(
         needed <= BUDGET,

@@ -160,7 +160,7 @@ fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
     let turn = Parameters::default().checkpoint_turn_ms;
     let mut cluster = just_after_a_checkpoint_with(0, turn);
     (7..10).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
-    // The next turn begins before the payment has failed often enough for that to make the plea count.
+    // The next turn begins before the payment has failed often enough for that to make the request count.
     cluster.run(turn - (cluster.time(0).wall + 5_000) % turn);
     let made = cluster.count(0, Event::Checkpointed);
     cluster.cramp(0, DiskPressure::High);
@@ -177,7 +177,7 @@ fn payments_wait_no_longer_than_30_s_for_a_cramped_validator_beside_liars() {
 
 /// No checkpoint comes at all, as when liars waste turn after turn.
 #[test]
-fn payments_do_not_wait_for_a_cramped_validators_checkpoint_while_the_leeway_lasts() {
+fn payments_do_not_wait_for_a_cramped_validators_checkpoint_while_the_voting_reserve_lasts() {
     for pressure in [DiskPressure::High, DiskPressure::OverBudget] {
         let parameters = Parameters {
             checkpoint_turn_ms: 3_600_000,
@@ -230,23 +230,27 @@ fn payments_do_not_wait_for_a_cramped_validators_checkpoint_while_the_leeway_las
     }
 }
 
-/// The plea that `signer` would sign now.
-fn plea(cluster: &Cluster, signer: ValidatorId) -> Request {
+/// The request that `signer` would sign now.
+fn checkpoint_request(cluster: &Cluster, signer: ValidatorId) -> Request {
     let time = cluster.time(signer).wall;
-    let plea = CheckpointRequest { time };
+    let request = CheckpointRequest { time };
     let key = &cluster.founding.keys[usize::from(signer)];
-    Request::WantCheckpoint(Signed::new(&cluster.founding.network, signer, key, plea))
+    Request::WantCheckpoint(Signed::new(&cluster.founding.network, signer, key, request))
 }
 
 const TURNS: u64 = 40;
 
-/// How many checkpoints are made in [`TURNS`], while three liars plead, and pass on `others`.
-fn made_by_pleas(mut cluster: Cluster, others: &[Request]) -> u64 {
+/// How many checkpoints are made in [`TURNS`], while three liars ask for one, and pass on `others`.
+fn made_by_requests(mut cluster: Cluster, others: &[Request]) -> u64 {
     assert!(!cluster.validator(0).is_indispensable());
     for _ in 0..2 * TURNS {
         for liar in 7..10 {
-            for plea in others.iter().cloned().chain([plea(&cluster, liar)]) {
-                cluster.tell(liar, 0..7, plea);
+            for request in others
+                .iter()
+                .cloned()
+                .chain([checkpoint_request(&cluster, liar)])
+            {
+                cluster.tell(liar, 0..7, request);
             }
         }
         cluster.run(TURN / 2);
@@ -255,17 +259,17 @@ fn made_by_pleas(mut cluster: Cluster, others: &[Request]) -> u64 {
 }
 
 #[test]
-fn liars_pleas_bring_a_checkpoint_only_every_few_turns() {
-    let made = made_by_pleas(just_after_a_checkpoint(0), &[]);
+fn liars_requests_bring_a_checkpoint_only_every_few_turns() {
+    let made = made_by_requests(just_after_a_checkpoint(0), &[]);
     assert!((1..=TURNS / 4).contains(&made), "{made} were made");
 }
 
 #[test]
-fn they_gain_nothing_by_repeating_an_honest_validators_old_plea() {
+fn liars_gain_nothing_by_repeating_an_honest_validators_old_request() {
     let mut cluster = just_after_a_checkpoint(0);
-    let old = [0, 1].map(|honest| plea(&cluster, honest));
+    let old = [0, 1].map(|honest| checkpoint_request(&cluster, honest));
     cluster.run(2 * TURN);
-    let made = made_by_pleas(cluster, &old);
+    let made = made_by_requests(cluster, &old);
     assert!((1..=TURNS / 4).contains(&made), "{made} were made");
 }
 
@@ -276,7 +280,7 @@ fn liars_gain_no_extra_checkpoints_by_freezing_an_account() {
         let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, ALICE, amount)]);
         cluster.tell(cluster.client(), voters, Request::Vote(rival));
     }
-    let made = made_by_pleas(cluster, &[]);
+    let made = made_by_requests(cluster, &[]);
     assert!((1..=TURNS / 4).contains(&made), "{made} were made");
 }
 
@@ -300,7 +304,7 @@ fn liars_gain_no_extra_checkpoints_by_abandoning_one_transfer_after_another() {
             cluster.tell(cluster.client(), [holder], Request::Vote(batch));
         }
         for liar in 7..10 {
-            cluster.tell(liar, 0..7, plea(&cluster, liar));
+            cluster.tell(liar, 0..7, checkpoint_request(&cluster, liar));
         }
         cluster.run(STEP);
     }
@@ -310,9 +314,9 @@ fn liars_gain_no_extra_checkpoints_by_abandoning_one_transfer_after_another() {
     assert!((1..=1 + TURNS / 4).contains(&made), "{made} were made");
 }
 
-/// They seem able, so only the payments that fail can show that the one that pleads is needed.
+/// They seem able, so only the payments that fail can show that the one that asks is needed.
 #[test]
-fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_plea_wait() {
+fn liars_that_answer_polls_and_withhold_votes_do_not_make_a_needed_request_wait() {
     const TURN: Millis = 30_000;
     let mut cluster = just_after_a_checkpoint_with(0, TURN);
     (7..10).for_each(|liar| cluster.corrupt(liar, Some(Kind::Stalls)));
@@ -352,7 +356,7 @@ fn liars_gain_no_extra_checkpoints_by_spoiling_the_roll_call() {
                 cluster.tell(liar, [voter], fence);
             }
             for liar in 7..10 {
-                cluster.tell(liar, 0..7, plea(&cluster, liar));
+                cluster.tell(liar, 0..7, checkpoint_request(&cluster, liar));
             }
             cluster.run(TURN / 2);
         }

@@ -1,14 +1,14 @@
-//! The knock: a caller that has a key proves it in its first bytes, before the TLS handshake.
+//! The key proof: a caller that has a key proves it in its first bytes, before the TLS handshake.
 //!
 //! A server learns who is calling only at the end of the TLS handshake, a round trip after it
 //! accepted the connection. Until then a committee member would look like any stranger, and
 //! strangers who keep dialling could evict it every time. A port of its own would not help, since
-//! strangers can dial that too. So, as in port knocking, the caller first sends a signature over
+//! strangers can dial that too. So the caller first sends a signature over
 //! the server's key and the time. The server then runs the handshake in one of the
 //! [`Places`](crate::Places) that it keeps for that key.
 //!
-//! A knock grants no access: the handshake must still prove the same key. It is optional. A server
-//! honours only a later knock than it has seen from that key, so a replay is worthless.
+//! A proof grants no access: the handshake must still prove the same key. It is optional. A server
+//! honours only a later proof than it has seen from that key, so a replay is worthless.
 
 use lantern_protocol::{Address, Backend, Claim, SecretKey, Signature, decode, encode};
 use std::{io, time::SystemTime};
@@ -20,9 +20,9 @@ const DOMAIN: &str = "lantern/knock";
 const MARKER: u8 = b'K';
 const LENGTH: usize = 1 + 32 + 8 + 64;
 
-/// What a caller says of itself. Nothing in it is true until [`Knock::is_signed_for`] says so.
+/// What a caller says of itself. Nothing in it is true until [`KeyProof::is_signed_for`] says so.
 #[derive(Clone, Copy, Debug)]
-pub struct Knock {
+pub struct KeyProof {
     /// The caller's key.
     pub key: Address,
     /// The caller's clock, in microseconds since 1970.
@@ -30,8 +30,8 @@ pub struct Knock {
     signature: Signature,
 }
 
-impl Knock {
-    /// A knock by `identity` on `server`, made now.
+impl KeyProof {
+    /// A proof by `identity` on `server`, made now.
     pub fn new(identity: &SecretKey, server: Address) -> Self {
         let time = SystemTime::UNIX_EPOCH
             .elapsed()
@@ -49,7 +49,7 @@ impl Knock {
         encode(&(MARKER, self.key, self.time, self.signature))
     }
 
-    /// Waits for a caller's first bytes, and takes them off `socket` if they are a knock.
+    /// Waits for a caller's first bytes, and takes them off `socket` if they are a key proof.
     pub async fn read(socket: &mut TcpStream) -> io::Result<Option<Self>> {
         let mut bytes = [0; LENGTH];
         if socket.peek(&mut bytes[..1]).await? == 0 {
