@@ -5,7 +5,10 @@
 //! the library refuses them itself. So frames are counted here, as they arrive, and a request gives back only what
 //! it knows to be free again.
 
-use crate::{connection::Connection, yielding::write_to_socket};
+use crate::{
+    connection::{Connection, PIECE_BYTES, STREAM_BYTES},
+    yielding::write_to_socket,
+};
 use std::{
     io::{self, IoSlice},
     pin::Pin,
@@ -13,10 +16,6 @@ use std::{
     task::{Context, Poll, ready},
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-
-/// What the tables take for a stream, and for a piece of a body.
-pub(crate) const STREAM_BYTES: usize = 1_200;
-pub(crate) const PIECE_BYTES: usize = 256;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 

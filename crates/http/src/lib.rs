@@ -22,8 +22,10 @@ mod connection;
 mod entrance;
 mod frames;
 mod json;
+mod refusal;
 mod request;
 mod server;
+mod site;
 pub mod websocket;
 mod yielding;
 
@@ -31,8 +33,9 @@ pub use access::{Access, Token};
 pub use caller::{Caller, StreamPlace};
 pub use entrance::Entrance;
 pub use json::has_long_string;
-pub use request::Refusal;
-pub use server::{Interrupted, Server};
+pub use refusal::Refusal;
+pub use server::Server;
+pub use site::Interrupted;
 
 /// What a [`Server`] may hold.
 #[derive(Clone, Copy, Debug)]

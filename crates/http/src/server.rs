@@ -5,6 +5,7 @@ use crate::{
     connection::{Connection, Tables},
     frames::Counted,
     request,
+    site::{Interrupted, Site},
     yielding::Yielding,
 };
 use axum::{
@@ -56,19 +57,6 @@ pub struct Server {
     entrance: Arc<Entrance>,
     refuse: fn(Refusal) -> Response,
     interrupted: Interrupted,
-}
-
-/// For a path, what to say to a request that was taken from the router before it had answered.
-pub type Interrupted = fn(&str) -> Option<fn() -> Response>;
-
-/// What all connections share.
-pub(crate) struct Site {
-    pub router: TowerToHyperService<Router>,
-    pub limits: Limits,
-    pub entrance: Arc<Entrance>,
-    pub interrupted: Interrupted,
-    pub tables: Arc<Tables>,
-    pub refuse: fn(Refusal) -> Response,
 }
 
 impl Server {

@@ -15,7 +15,7 @@ mod statement;
 
 pub use openapi::openapi_json;
 
-use crate::{Config, Error, Merchant, keys::Caller};
+use crate::{Config, Error, Merchant, caller::Caller};
 use axum::{
     Json, Router,
     extract::{

@@ -3,23 +3,13 @@
 use crate::{
     Config, Error, Merchant,
     answers::patiently,
-    books::{Books, NOTES, Table},
+    books::{Books, Keeping, NOTES, Table},
     records::Instance,
     send_log::SendLog,
     witness::Witnesses,
 };
 use lantern_protocol::Network;
 use std::path::{Path, PathBuf};
-
-/// Where the books' writes are logged.
-pub enum Keeping {
-    /// On this instance's disk.
-    Files(Box<SendLog>),
-    /// In a table, by the instance of this name. A command that only halts is no instance.
-    Table(Table, Option<String>),
-    /// Nowhere, for a command that acknowledges nothing.
-    Nowhere,
-}
 
 /// The folder of this machine's logs, and this instance's name there.
 fn home(

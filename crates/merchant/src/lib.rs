@@ -13,8 +13,10 @@
 
 mod answers;
 mod books;
+mod caller;
 mod config;
 mod dates;
+mod endpoint;
 mod error;
 mod feed;
 mod handed_in;
@@ -28,6 +30,7 @@ mod latest;
 mod links;
 mod orders;
 mod payout;
+mod private_file;
 mod proof;
 mod reconcile;
 pub mod records;
@@ -45,17 +48,16 @@ mod write_queue;
 
 pub use books::refund_id;
 pub use config::{Cold, Config, Limits};
+pub use endpoint::Endpoint;
 pub use error::Error;
 pub use http::openapi_json;
 pub use invoice::{Exception, Hold, Invoice, Status, Terms};
 pub use keeping::Enrolment;
 pub use keys::{ApiKey, Scope};
 pub use payout::{Payout, PayoutKind, PayoutStatus, Vouched};
-pub use webhooks::Endpoint;
 
-use books::{Books, Order};
+use books::{Books, Keeping, Order};
 use history::Indexer;
-use keeping::Keeping;
 use lantern_client::{Client, PaymentLink, Wallet, format_money};
 use lantern_protocol::{Millis, Reference};
 use latest::Latest;

@@ -4,7 +4,7 @@ use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms, Vouched,
     answers::patiently,
     books::{Order, PAGE},
-    keys::Caller,
+    caller::Caller,
     records::Payment,
 };
 use futures_util::future::join_all;

@@ -4,7 +4,7 @@
 //! it can. Nothing waits for it, so it may have holes. If it has none from the log's end to the witness's mark, nothing
 //! that this machine logged is lost. The treasury halts all the same.
 
-use crate::witness::open_private;
+use crate::private_file::open_private;
 use serde::{Deserialize, Serialize};
 use std::{
     fs,

@@ -8,14 +8,14 @@
 //! one that another user could have written. A backup may be written back into the very same file, so each write also
 //! holds its own time, which must be the file's. Validators keep one for the same reason (`docs/design.md#old-disks`).
 
-use crate::{Config, tail::Tail};
+use crate::{Config, private_file::open_private, tail::Tail};
 use lantern_protocol::Digest;
-use rustix::{fs::OFlags, process::geteuid};
+use rustix::process::geteuid;
 use std::{
     env,
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
+    os::unix::fs::{FileExt as _, MetadataExt as _},
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
@@ -272,24 +272,6 @@ impl Witnesses {
         ]);
         Ok((file, seal.to_string()))
     }
-}
-
-/// Opens a file that no other user can have written, or can read.
-pub fn open_private(path: &Path, may_create: bool) -> io::Result<File> {
-    let file = File::options()
-        .read(true)
-        .write(true)
-        .create(may_create)
-        .truncate(false)
-        .mode(0o600)
-        .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed())
-        .open(path)?;
-    let about = file.metadata()?;
-    let is_private = about.uid() == geteuid().as_raw() && about.mode() & 0o077 == 0;
-    if !is_private || !about.is_file() || about.nlink() != 1 {
-        return Err(io::Error::other("it is not this user's alone"));
-    }
-    Ok(file)
 }
 
 /// The witness of a log that is being written.

@@ -8,6 +8,9 @@
 
 use std::time::Duration;
 
+/// How long a sender waits for a receipt before it asks a second gateway, however well the first seems.
+pub const COPY_AFTER: Duration = Duration::from_secs(5);
+
 /// A gateway is near if its round trip is at most this much longer than the nearest one's. That is more than gateways
 /// of one region differ by, and less than lies between regions.
 pub const DETOUR: Duration = Duration::from_millis(40);
@@ -184,6 +187,6 @@ pub fn until_next_pulse(waited: Duration) -> Duration {
     } else if waited < 6 * PULSE_INTERVAL {
         PULSE_INTERVAL
     } else {
-        waited.min(crate::COPY_AFTER)
+        waited.min(COPY_AFTER)
     }
 }

@@ -21,9 +21,10 @@ mod thaw;
 pub use call_off::{CALL_OFF, CallOff, Sending, Till, calls_off};
 pub use closed::{Closed, Hold, REFUND, Standing};
 pub use gateways::gateway_rank;
+pub use health::COPY_AFTER;
 pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
 pub use known::Known;
-pub use route::{COPY_AFTER, Choices, Move, Route, Setback};
+pub use route::{Choices, Move, Route, Setback};
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};
 

@@ -11,9 +11,6 @@ use crate::Condition;
 use lantern_protocol::{api::Code, time::Backoff};
 use std::time::Duration;
 
-/// How long a sender waits for a receipt before it asks a second gateway, however well the first seems.
-pub const COPY_AFTER: Duration = Duration::from_secs(5);
-
 /// That wait doubles for each further gateway, up to this multiple: 5 s, 10 s, then every 20 s.
 const MAX_COPY_FACTOR: u32 = 4;
 

@@ -4,12 +4,12 @@
 //! oldest payment, which can only repeat some.
 
 use super::{
-    Client, Paid,
+    Client,
     gateway::{Gateway, MAX_ANSWER, Miss},
 };
 use crate::Hint;
 use lantern_protocol::{
-    Address, Bundle, Network, Verify as _,
+    Address, Bundle, Network, Transfer, Verified, Verify as _,
     api::{Followed, PaymentEvent},
 };
 use reqwest::{Response, StatusCode};
@@ -19,6 +19,31 @@ use std::{
     vec,
 };
 use tokio::{sync::watch, task::yield_now, time::timeout};
+
+/// Verified payments to a subscription's accounts. A payment may come more than once, so keep the slots already seen.
+#[derive(Clone, Debug)]
+pub struct Paid {
+    /// The receipts. There are none when only the cursor moved.
+    pub bundles: Vec<Verified<Bundle>>,
+    /// Where to resume, once the receipts are stored.
+    pub cursor: String,
+    /// Whether a missed payment cannot be ruled out: a gateway says that some are no longer kept, and it could not be
+    /// proved that the subscriber [holds](crate::Payments::holding) them all. By itself this does not say that any was missed.
+    pub gap: bool,
+    /// With a gap: a quorum read proves that the subscriber lacks payments of at least this much. It is zero if no loss is
+    /// proved, and always unless the subscriber has said what it [holds](crate::Payments::holding).
+    pub missing: u128,
+}
+
+impl Paid {
+    /// The transfers that the receipts prove.
+    pub fn transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.bundles
+            .iter()
+            .flat_map(|bundle| &bundle.inclusions)
+            .map(|inclusion| &inclusion.transfer)
+    }
+}
 
 /// How long a feed may be silent before it counts as dead. An idle one speaks twice as often.
 const SILENCE: Duration = Duration::from_secs(12);

@@ -1,6 +1,6 @@
 //! One gateway, over HTTP. Whatever it sends is bounded in size, and none of it is checked here.
 
-use super::pulse::{Record, note_connection};
+use super::record::{Record, note_connection};
 use crate::{Error, Hint};
 use lantern_protocol::{
     Equivocation, Receipt, SignedTransfer,

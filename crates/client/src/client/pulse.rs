@@ -2,32 +2,15 @@
 //!
 //! Each pulse is a task of its own, so that a call which ends sooner still leaves the answer for the next.
 
-use super::{Client, gateway::Gateway};
+use super::{Client, gateway::Gateway, record::TAKING};
 use lantern_protocol::api::Pulse;
 use lantern_wallet_rules::{COPY_AFTER, Condition, Health, Outlook, until_next_pulse};
 use reqwest::StatusCode;
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::time::Duration;
 use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-
-tokio::task_local! {
-    /// The record of the gateway whose pulse this task takes.
-    static TAKING: Record;
-}
-
-/// Where one gateway's health is kept.
-#[derive(Clone, Debug)]
-pub struct Record {
-    health: Arc<Mutex<Health>>,
-    /// These two are the same for all of a client's gateways.
-    origin: Instant,
-    news: watch::Sender<()>,
-}
 
 /// One call's watch over the gateways that it waits for.
 pub struct Vigil<'a> {
@@ -38,32 +21,6 @@ pub struct Vigil<'a> {
     has_asked_all: bool,
     /// When silence changes what the caller last saw.
     next_change: Option<Duration>,
-}
-
-impl Record {
-    /// Records for the gateways of one client.
-    pub fn series() -> impl Iterator<Item = Self> {
-        let (origin, news) = (Instant::now(), watch::Sender::new(()));
-        std::iter::repeat_with(move || Self {
-            health: Arc::default(),
-            origin,
-            news: news.clone(),
-        })
-    }
-
-    fn with<T>(&self, act: impl FnOnce(&mut Health, Duration) -> T) -> T {
-        let mut health = self.health.lock().expect("no holder panics");
-        act(&mut health, self.origin.elapsed())
-    }
-}
-
-/// The HTTP client calls this for each new connection, in the task that wanted it.
-pub fn note_connection<C>(connection: C) -> C {
-    _ = TAKING.try_with(|record| {
-        record.with(Health::connected);
-        record.news.send_replace(());
-    });
-    connection
 }
 
 impl Client {

@@ -5,7 +5,7 @@
 //! blank signature*, which takes the slot just as a signed one does, and the signer is asked only when that is to be sent.
 //! It may be asked again, and answer differently: a signature is no part of a transfer's id.
 
-use super::{Wallet, send::held};
+use super::{Wallet, pending::held};
 use crate::Error;
 use lantern_protocol::{
     Address, Digest, MAX_RUN, Network, SecretKey, Signable, Signature, SignedTransfer, Transfer,

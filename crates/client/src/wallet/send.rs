@@ -11,17 +11,16 @@
 
 use super::{
     Fate, Payment, SHORT, Sent, Wallet,
-    outbox::{Run, Transaction},
+    outbox::{Run, Transaction, bundle},
+    pending::{held, unfinished},
     review::Contents,
     sync::Synced,
-    thaw::unfinished,
     till::may_send,
 };
 use crate::{Error, Hint};
 use futures_util::future::{join_all, maybe_done};
 use lantern_protocol::{
-    Bundle, MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _,
-    api::Code,
+    MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
 };
 use lantern_wallet_rules::{Till, Wish};
 use std::{
@@ -667,13 +666,6 @@ fn contents(transfer: &Transfer) -> Contents {
     (transfer.recipient, transfer.amount, transfer.reference)
 }
 
-pub(super) fn bundle(receipt: Receipt) -> Bundle {
-    Bundle {
-        inclusions: vec![receipt.inclusion],
-        certificate: receipt.certificate,
-    }
-}
-
 /// The row's reference, if that is the [stamp](Payment::stamped) of its key.
 fn stamp_of(sent: &Sent) -> Option<Reference> {
     let transfer = sent.signed.transfer;
@@ -683,13 +675,4 @@ fn stamp_of(sent: &Sent) -> Option<Reference> {
     };
     let stamp = payment.stamped(transfer.sender).reference;
     (stamp == transfer.reference).then_some(stamp)
-}
-
-/// The wallet's own reason for leaving a transfer pending.
-pub(super) fn held(detail: String) -> Error {
-    Error::Pending(Hint {
-        gateway: Hint::WALLET.into(),
-        code: None,
-        detail,
-    })
 }

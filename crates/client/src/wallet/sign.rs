@@ -6,7 +6,7 @@
 use super::{
     Fate, Payment, Sent, Wallet,
     outbox::{Tally, Transaction},
-    send::held,
+    pending::held,
     sync::Synced,
 };
 use crate::{Error, Hint, format_money};

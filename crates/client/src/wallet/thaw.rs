@@ -3,7 +3,12 @@
 //! Each step is decided, signed and stored in one transaction, from a quorum read and from all that the outbox knows.
 //! Only then is it sent. So whoever goes on after a crash finds that step known, and sends the same bytes.
 
-use super::{Wallet, key::Key, outbox::Transaction, send::bundle};
+use super::{
+    Wallet,
+    key::Key,
+    outbox::{Transaction, bundle},
+    pending::unfinished,
+};
 use crate::{Error, Hint, Rows, client::before, format_money};
 use lantern_protocol::{Equivocation, Network, SignedTransfer, Transfer, api::Code};
 use lantern_wallet_rules::{Closed, Hold, PATIENCE, Row, Step, Wish};
@@ -359,12 +364,4 @@ fn first_contest(books: &Transaction<'_>, top: &Row) -> Result<Option<Box<Equivo
     let both = books.signature_of(one)?.zip(books.signature_of(other)?);
     let both = both.filter(|(first, second)| !first.is_blank() && !second.is_blank());
     Ok(both.map(|(first, second)| Box::new(Equivocation { first, second })))
-}
-
-/// The time has run out with something signed, and perhaps on its way.
-pub(super) fn unfinished(error: Error) -> Error {
-    match error {
-        Error::Unanswered(hint) => Error::Pending(hint),
-        other => other,
-    }
 }

@@ -3,7 +3,10 @@
 //! A customer whose payment times out pays cash, and leaves. So that payment is sent only during a call that asks for it,
 //! and never after its link has expired. Its slot must still be filled before the account can go on.
 
-use super::{Fate, Payment, Sent, Wallet, send::held, thaw::unfinished};
+use super::{
+    Fate, Payment, Sent, Wallet,
+    pending::{held, unfinished},
+};
 use crate::{Error, PaymentLink, format_money};
 use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
 use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, calls_off};

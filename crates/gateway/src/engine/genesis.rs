@@ -1,6 +1,6 @@
 //! Reads the accounts of the genesis state, if the network folder has it, so that batches can name them.
 
-use super::driver::Message;
+use super::message::Message;
 use lantern_compact::Packer;
 use lantern_protocol::{Digest, Manifest, Network, decode};
 use std::{fs, io, path::PathBuf, sync::mpsc::Sender};

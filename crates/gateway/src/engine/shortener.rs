@@ -5,7 +5,7 @@
 
 use super::{
     canvass::{Canvass, Heard},
-    driver::Message,
+    message::Message,
     turns::Turns,
     workers::Workers,
 };

@@ -3,7 +3,7 @@
 //! Each gateway dials every sibling and speaks on that link, and listens on the connections that they dial.
 //! Both ends prove their gateway keys, so nobody else can pass transfers off as checked.
 
-use super::driver::Message;
+use super::message::Message;
 use crate::Sibling;
 use lantern_gateway_rules::SiblingId;
 use lantern_net::{

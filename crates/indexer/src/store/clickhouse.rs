@@ -18,6 +18,7 @@ mod block;
 mod inserts;
 mod lease;
 mod marks;
+mod place;
 mod shard;
 mod stock;
 mod tables;
@@ -42,8 +43,9 @@ use lantern_protocol::{
     history::{Bucket, Order},
 };
 use lease::Lease;
-use marks::{Marks, Place, Sight};
+use marks::{Marks, Sight};
 use parking_lot::Mutex;
+use place::{Place, month_of};
 use rand::seq::IndexedRandom as _;
 use shard::Shard;
 use std::{
@@ -52,7 +54,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use stock::{Stock, month_of};
+use stock::Stock;
 use tokio::sync::watch;
 
 /// The fewest positions that one step of a search is allowed to bring back from a server.

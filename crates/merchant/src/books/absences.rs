@@ -13,7 +13,7 @@
 //! checked in, and so has taken the absence out of its log. **While a log and the books have the same absence, that
 //! instance has acknowledged nothing since,** whatever has been reverted.
 
-use super::{Books, Write, recall::awaited_under, sql};
+use super::{Books, Write, doubts::awaited_under, sql};
 use crate::{
     Error, now,
     records::{HistoryCursor, Instance, LastEntry},

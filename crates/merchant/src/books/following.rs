@@ -9,8 +9,8 @@
 
 use super::{
     Books, Write,
+    doubts::LACKING,
     payouts::PayoutWrite,
-    recall::LACKING,
     sql,
     table::{Head, Page, Table},
 };

@@ -5,30 +5,27 @@
 //! that transfer has lost its slot, or can never be funded.** Nor is a payout signed while a *rival*, which is a
 //! transfer that the key has signed and the books have not, may yet pay it.
 
-use super::{Books, payouts::PayoutWrite, slots::from_base64, sql};
-use crate::{
-    Error, Payout, PayoutKind, PayoutStatus,
-    records::{Amount, HistoryCursor, OutboxRow},
+use super::{
+    Books,
+    lane_notes::{FLOORS, HOLDS, RIVALS, floors, lane_of, lane_start, note, store},
+    payouts::PayoutWrite,
+    slots::from_base64,
+    sql,
 };
-use lantern_protocol::{Address, Lane, Reference, SignedTransfer, Transfer};
+use crate::{
+    Error, Payout, PayoutStatus,
+    records::{Amount, OutboxRow},
+};
+use lantern_protocol::{Lane, Reference, SignedTransfer, Transfer};
 use lantern_wallet_rules::{Known, Row, Rules, Standing};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use sqlx::AnyConnection;
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap, btree_map},
     ops::Range,
 };
 use utoipa::ToSchema;
 
-/// The names under which the books keep their notes, among the cursors.
-const FLOORS: &str = "closed lanes";
-const RIVALS: &str = "rivals";
-const HOLDS: &str = "holds";
-
 const HELD: &str = "its lane has closed after a contest, and its transfer may still go through";
-
-/// For each closed lane, the slot below which the books account for all. Later ones count once they are confirmed.
-pub(super) type Floors = BTreeMap<u16, u64>;
 
 /// Money that a closed lane keeps for transfers which may still go through.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -41,59 +38,6 @@ pub struct Held {
     pub payouts: Vec<Reference>,
     /// What else it may yet pay: transfers that the key signed elsewhere, or before a restore.
     pub rivals: Vec<Transfer>,
-}
-
-/// The number of the lane that `sequence` is in.
-pub fn lane_of(sequence: u64) -> u16 {
-    Address::default().lane(0).slot(sequence).lane().number
-}
-
-/// The first sequence of that lane.
-pub fn lane_start(sequence: u64) -> u64 {
-    Address::default().lane(lane_of(sequence)).first()
-}
-
-async fn note<T: DeserializeOwned + Default>(
-    db: &mut AnyConnection,
-    name: &str,
-) -> Result<T, Error> {
-    let row = sql::find::<HistoryCursor>(db, "id", &[name]).await?.pop();
-    let note = row.map(|row| serde_json::from_str(&row.cursor)).transpose();
-    Ok(note
-        .map_err(|error| sqlx::Error::Decode(error.into()))?
-        .unwrap_or_default())
-}
-
-async fn store(
-    db: &mut AnyConnection,
-    name: &str,
-    note: &(impl Serialize + Sync),
-) -> Result<(), Error> {
-    let cursor = serde_json::to_string(note).expect("a note is plain JSON");
-    Ok(sql::put(
-        db,
-        &[HistoryCursor {
-            id: name.into(),
-            cursor,
-        }],
-    )
-    .await?)
-}
-
-pub(super) async fn floors(db: &mut AnyConnection, next: u64) -> Result<Floors, Error> {
-    match lane_of(next) {
-        0 => Ok(Floors::new()),
-        _ => note(db, FLOORS).await,
-    }
-}
-
-/// Each rival, as the discovered payout that it would be.
-pub(super) async fn rival_payouts(db: &mut AnyConnection) -> Result<Vec<Payout>, Error> {
-    let rivals: Vec<Transfer> = note(db, RIVALS).await?;
-    Ok(rivals
-        .iter()
-        .map(|rival| Payout::of_transfer(PayoutKind::Discovered, rival, 0))
-        .collect())
 }
 
 impl Books {

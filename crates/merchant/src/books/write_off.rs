@@ -9,7 +9,7 @@
 
 use super::{
     Books,
-    lanes::lane_of,
+    lane_notes::lane_of,
     payouts::{PENDING, PayoutWrite},
     sql,
 };

@@ -8,7 +8,7 @@ use crate::{
     Client, Error, Rows,
     client::{agreed_row, new_query},
     format_money,
-    wallet::send::held,
+    wallet::pending::held,
 };
 use lantern_protocol::{
     Address, Lane, LaneCounters, LaneProof, Network, SignedTransfer, Transfer, Verify as _,

@@ -10,9 +10,8 @@
 
 use super::{
     Result, Shard,
-    marks::{Mark, Place},
+    place::{Mark, Place, month_of},
     shard::took_too_long,
-    stock::month_of,
 };
 use crate::{
     position::{PER_DAY, Position},

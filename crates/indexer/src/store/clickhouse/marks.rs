@@ -5,46 +5,17 @@
 //! lowest number stays, and its highest rises just when its count of rows does. After anything else the month is *in
 //! doubt*. That is no damage, since it is how a month is moved, but its rows must be read before they are trusted.
 
-use super::inserts::{Insert, Unseen};
+use super::{
+    inserts::{Insert, Unseen},
+    place::{Mark, Place},
+};
 use crate::{
     position::{PER_MILLISECOND, Position, Window},
     store::Scope,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::{ToSpan as _, civil::Date, tz::Offset};
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-};
-
-/// A table, a month such as 202701, and the number of a shard.
-pub type Place = (String, u64, u32);
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
-    /// Of the parts that have rows.
-    pub lowest: u64,
-    pub highest: u64,
-    pub rows: u64,
-    /// The same two of all parts. A deletion leaves empty ones, which a merge may take in, or the server may drop.
-    pub outermost: (u64, u64),
-    /// A hash of the table's UUID, since another table can have the same numbers.
-    pub table: u64,
-}
-
-impl Mark {
-    fn follows(self, earlier: Self) -> bool {
-        let (floor, ceiling) = earlier.outermost;
-        let ends_rightly = match self.rows.cmp(&earlier.rows) {
-            Ordering::Less => false,
-            Ordering::Equal => (earlier.highest..=ceiling).contains(&self.highest),
-            Ordering::Greater => self.highest > earlier.highest,
-        };
-        self.table == earlier.table
-            && (floor..=earlier.lowest).contains(&self.lowest)
-            && ends_rightly
-    }
-}
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What the servers held at one look.
 pub type Sight = BTreeMap<Place, Mark>;

@@ -7,12 +7,12 @@
 
 use super::{
     Result, Shard,
-    marks::{Mark, Sight},
+    marks::Sight,
+    place::{Mark, month_of},
 };
 use crate::position::{PER_DAY, Position, time_of};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
-use jiff::{Timestamp, tz::Offset};
 use std::collections::BTreeMap;
 
 /// The [searched](super::tables::SEARCHED) tables.
@@ -28,13 +28,6 @@ const UUID: &str = "extract(path, '/store/[0-9a-f]{3}/([0-9a-f-]{36})/')";
 const BY_THE_LIST: u64 = 0;
 const BY_THE_PARTS: u64 = 1;
 const UNFINISHED: u64 = 2;
-
-/// The partition that holds a position, such as 202701.
-pub fn month_of(position: Position) -> u64 {
-    let time = Timestamp::from_millisecond(time_of(position) as i64).unwrap_or(Timestamp::MAX);
-    let date = Offset::UTC.to_datetime(time);
-    date.year() as u64 * 100 + date.month() as u64
-}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Stock {

@@ -10,8 +10,8 @@ use super::{
 use crate::{
     Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status, Vouched,
     books::{Filter, Listed, TreasuryState},
+    caller::Caller,
     http::{health::troubles, payouts::TreasuryView},
-    keys::Caller,
     now,
     orders::scope_of,
     records::{DepositLink, Metadata, Payment},

@@ -4,7 +4,7 @@
 //! logged out. Every form carries a token that is derived from the cookie, so another site cannot submit one.
 
 use super::HOME;
-use crate::{Config, Error, Merchant, Scope, http::Service, keys::Caller, now};
+use crate::{Config, Error, Merchant, Scope, caller::Caller, http::Service, now};
 use askama::Template;
 use axum::{
     Form,

@@ -1,0 +1,40 @@
+//! Why a validator could not start.
+
+use crate::database::Problem;
+use lantern_net::FileError;
+use lantern_protocol::Address;
+use std::{io, net::SocketAddr, path::PathBuf};
+
+/// Why a validator could not start.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says it")]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Store(#[from] lantern_store::Error),
+    #[error(transparent)]
+    Vault(#[from] lantern_vault::VaultError),
+    #[error("the key {0} is not in this network's committee")]
+    NotInCommittee(Address),
+    #[error("{} does not hold the whole genesis state; copy the network folder again", .0.display())]
+    GenesisState(PathBuf),
+    #[error("this store is an archive, and these settings would prune it; set `archive = true`, or else rename {} to {}", .0.display(), .1)]
+    Archive(PathBuf, &'static str),
+    #[error(
+        "the store keeps losing the blobs of its checkpoint; check the disk before starting again"
+    )]
+    BlobLost,
+    #[error(
+        "this store is not in the middle of a recovery, so there is no loss to accept; start the validator first, and see whether it stays `recovering`"
+    )]
+    NotRecovering,
+    #[error("cannot use the witness at {}: {}", .0.display(), .1)]
+    Witness(PathBuf, &'static str),
+    #[error(transparent)]
+    Anchor(#[from] Problem),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    System(#[from] io::Error),
+}

@@ -1,0 +1,56 @@
+//! Pruning the log, which both the pruner's thread and the writer's do.
+
+use crate::{
+    copier::Progress,
+    disk::{Storage, or_halt},
+    fair::Lane,
+    hub::Work,
+};
+use lantern_validator_rules::{DiskBudget, Input};
+use parking_lot::Mutex;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// What the rules last said, and the answer.
+#[derive(Default)]
+pub(crate) struct Told {
+    pub progress: Arc<Progress>,
+    pub is_indispensable: AtomicBool,
+    /// All the bytes that they have appended, what that was at the last look, and what it may come to.
+    pub appended: AtomicU64,
+    pub looked_at: AtomicU64,
+    pub ceiling: AtomicU64,
+    /// The size of an entry that they have just refused.
+    pub wanted: AtomicU64,
+    pub pruning: Mutex<()>,
+}
+
+impl Told {
+    /// Old records may take all but an eighth of the budget. So if much has come since the last look, they go before it is written.
+    pub fn prune_before_a_burst(&self, storage: &Storage) {
+        let unseen = (self.appended.load(Relaxed)).saturating_sub(self.looked_at.load(Relaxed));
+        if let Some(budget) = (storage.hub.config.budget()).filter(|budget| unseen > budget / 32) {
+            let reserved = storage.store.blobs().bytes() + storage.hub.unsynced_bytes.load(Relaxed);
+            self.prune(storage, reserved, budget, u64::MAX);
+        }
+    }
+
+    /// Prunes until the log and what is `reserved` fit in the `budget`, or the rules need all the rest.
+    pub fn prune(&self, storage: &Storage, reserved: u64, budget: u64, available: u64) {
+        let _alone = self.pruning.lock();
+        let (log, keep_from) = (&storage.log, self.progress.keep_from.load(Relaxed));
+        let room = DiskBudget::pruned_size(budget, available, self.progress.is_behind());
+        while reserved + log.bytes_from(0) > room
+            && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
+        {
+            or_halt(log.prune(start));
+            let pruned = Work::Disk(storage.load, Input::Pruned(start));
+            storage.hub.verified.push(Lane::OWN, Duration::ZERO, pruned);
+        }
+    }
+}
