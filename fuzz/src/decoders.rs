@@ -1,10 +1,13 @@
 //! Whatever decodes must encode back to the same, and must be safe to verify and then to use.
 
-use crate::samples::{NETWORK, SHORT, query};
+use crate::{
+    proofs::many_query,
+    samples::{NETWORK, SHORT, lane_query, query},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lantern_checker::{Act, Checker, Comparison, Event, Ledger, Promise, Setup};
 use lantern_client::{
-    PaymentLink, Phrase, format_amount, parse_amount,
+    Draft, PaymentLink, Phrase, WebhookKey, format_amount, parse_amount,
     short::{self, KeyHints, ShortKeys, ShortReceipt},
 };
 use lantern_gateway_rules::Cursor;
@@ -30,7 +33,7 @@ fn is_valid(value: &impl Verify) -> bool {
     verdict.is_ok()
 }
 
-fn use_entry(entry: &Entry) {
+pub fn use_entry(entry: &Entry) {
     if is_valid(entry) {
         entry.id(&NETWORK);
         assert!(
@@ -85,6 +88,7 @@ pub fn answer(bytes: &[u8]) {
             | Reply::SharedEntries(entries)
             | Reply::Export(Export { entries, .. }),
         ) => entries.iter().for_each(use_entry),
+        Some(Reply::Rosters(page)) => _ = Rosters::new(&NETWORK).learn_all(page.rosters),
         Some(Reply::Payments(page)) => page.bundles.iter().for_each(use_bundle),
         _ => {}
     }
@@ -104,7 +108,7 @@ pub fn stream(bytes: &[u8]) {
 /// A record of a validator's log, or its snapshot.
 pub fn record(bytes: &[u8]) {
     canonical::<Snapshot>(bytes);
-    if let Some(Record::Learnt(entry)) =
+    if let Some(Record::Learnt(entry) | Record::Late(entry)) =
         canonical::<Record>(bytes).inspect(|record| _ = record_weight(record))
     {
         use_entry(&entry);
@@ -141,12 +145,16 @@ pub fn json(bytes: &[u8]) {
         .as_ref()
         .map(use_entry);
     parsed::<ReadProof>(bytes).map(|proof| proof.verify(&NETWORK, &query()));
-    let many = lantern_protocol::ManyQuery {
-        nonce: query().nonce,
-        accounts: vec![query().account],
-    };
-    parsed::<lantern_protocol::ManyProof>(bytes).map(|proof| proof.verify(&NETWORK, &many));
-    parsed::<lantern_protocol::ManyQuery>(bytes);
+    parsed::<ManyProof>(bytes).map(|proof| proof.verify(&NETWORK, &many_query()));
+    parsed::<ManyQuery>(bytes);
+    parsed::<LaneProof>(bytes).map(|proof| proof.verify(&NETWORK, &lane_query()));
+    parsed::<LaneQuery>(bytes).map(|query| query.check_fields());
+    parsed::<LanesView>(bytes);
+    parsed::<RosterList>(bytes).map(|list| Rosters::new(&NETWORK).extend(&NETWORK, list.rosters));
+    parsed::<Vec<Signed<Credits>>>(bytes)
+        .iter()
+        .flatten()
+        .for_each(|page| _ = is_valid(page));
     parsed::<Vec<Signed<UndecidedPage>>>(bytes)
         .iter()
         .flatten()
@@ -161,13 +169,7 @@ pub fn json(bytes: &[u8]) {
         .iter()
         .flat_map(|event| &event.bundles)
         .for_each(use_bundle);
-    _ = serde_json::from_slice::<lantern_custody::Ceremony>(bytes).map(|it| {
-        it.plan
-            .check()
-            .map(|()| (it.plan.fingerprint(), it.plan.replaces().is_some()))
-    });
-    _ = serde_json::from_slice::<lantern_custody::Request>(bytes)
-        .map(|it| it.draft.check(&NETWORK));
+    _ = serde_json::from_slice::<Draft>(bytes).map(|draft| draft.check(&NETWORK));
     parsed::<Query>(bytes);
     parsed::<UndecidedQuery>(bytes);
     parsed::<CreditsQuery>(bytes).map(|query| query.verify(&NETWORK));
@@ -187,7 +189,7 @@ fn scanned<T: short::Code>(text: &str) -> Option<T> {
     (T::from_code(text).ok()).inspect(|value| assert_eq!(value.to_code(), text.trim()))
 }
 
-/// What people type, paste or scan: addresses, hashes, references, cursors, amounts, codes, short keys and recovery phrases.
+/// What people type, paste or scan: addresses, hashes, references, cursors, amounts, codes, keys, recovery phrases and URLs.
 pub fn text(bytes: &[u8]) {
     let Ok(text) = str::from_utf8(bytes) else {
         return;
@@ -215,6 +217,11 @@ pub fn text(bytes: &[u8]) {
         }
     }
     _ = Phrase::parse(text);
+    _ = WebhookKey::parse(text);
+    reads_back::<lantern_vault::VaultAddress>(text);
+    _ = text
+        .parse()
+        .map(|servers: lantern_postgres::Servers| servers.name());
 }
 
 /// A payment link.

@@ -7,12 +7,15 @@
 mod compact;
 mod datagrams;
 mod decoders;
+mod files;
 mod log;
+mod proofs;
 mod samples;
 mod validator;
 
 pub use decoders::{answer, ask, chunk, json, link, record, stream, text};
-pub use {compact::compact, datagrams::datagrams, log::log, validator::validator};
+pub use files::{holders, parcel, table};
+pub use {compact::compact, datagrams::datagrams, log::log, proofs::proofs, validator::validator};
 
 /// A target, with well-formed inputs to start from.
 pub struct Target {
@@ -25,7 +28,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 16] = [
     Target {
         name: "datagrams",
         run: datagrams,
@@ -85,6 +88,26 @@ pub const TARGETS: [Target; 12] = [
         name: "validator",
         run: validator,
         seeds: validator::seeds,
+    },
+    Target {
+        name: "proofs",
+        run: proofs,
+        seeds: proofs::seeds,
+    },
+    Target {
+        name: "table",
+        run: table,
+        seeds: files::tables,
+    },
+    Target {
+        name: "holders",
+        run: holders,
+        seeds: files::holders_files,
+    },
+    Target {
+        name: "parcel",
+        run: parcel,
+        seeds: files::parcels,
     },
 ];
 

@@ -104,7 +104,7 @@ pub fn query() -> Query {
     }
 }
 
-fn lane_query() -> LaneQuery {
+pub fn lane_query() -> LaneQuery {
     let Query { nonce, account } = query();
     LaneQuery {
         nonce,
@@ -684,6 +684,7 @@ pub fn json() -> Vec<Vec<u8>> {
 
     let address = query().account;
     let pending = [proof().first];
+    let lane = json!({"lane": 1, "next": 2, "balance": "3", "debited": "4", "depth": 16, "stake_address": address});
     let bodies = [
         json!(NETWORK.genesis()),
         json!(proof().first),
@@ -701,6 +702,13 @@ pub fn json() -> Vec<Vec<u8>> {
             missing: 0
         }),
         json!(query()),
+        json!(lane_query()),
+        json!(credits_query()),
+        json!([credits()]),
+        json!(RosterList {
+            rosters: vec![roster()]
+        }),
+        json!({"verified": false, "address": address, "contested": true, "lanes": [lane], "locks": [opening(1, 1, 4)]}),
         json!(UndecidedQuery {
             query: query(),
             after: Some(proof().slot())
@@ -711,7 +719,8 @@ pub fn json() -> Vec<Vec<u8>> {
             state: Delivery::Settled
         }),
     ];
-    bodies.map(|body| body.to_string().into_bytes()).into()
+    let bodies = bodies.into_iter().chain(crate::proofs::bodies());
+    bodies.map(|body| body.to_string().into_bytes()).collect()
 }
 
 pub fn texts() -> Vec<Vec<u8>> {
@@ -724,6 +733,11 @@ pub fn texts() -> Vec<Vec<u8>> {
         proof().first.to_code(),
         json!(SHORT.0.list()).to_string(),
         phrase,
+        SHORT.0.hints(&NETWORK, Reference::default()).to_code(),
+        format!("whsec_{}", "A".repeat(32)),
+        "https://s3.example:9000/receipts/a?region=eu-west-1".into(),
+        "postgres://ann@a.example:5432,b.example/db?sslmode=require&target_session_attrs=any"
+            .into(),
     ];
     made.into_iter()
         .chain(["0.5.9-3.0.1", "oldest", "12.50"].map(String::from))
@@ -745,7 +759,13 @@ pub fn links() -> Vec<Vec<u8>> {
         expires: Some(99),
         ..bare.clone()
     };
-    [bare, full]
+    let signed = full.clone().signed(
+        &NETWORK,
+        wallet(1),
+        "https://shop.example",
+        Some("/thanks".into()),
+    );
+    [bare, full, signed.expect("the origin is sound")]
         .map(|link| link.to_uri(&NETWORK).into_bytes())
         .into()
 }

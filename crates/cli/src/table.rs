@@ -1,36 +1,11 @@
-//! CSV files of addresses and amounts, as spreadsheets save them, up to tens of millions of rows.
-//!
-//! Payments are final, so nothing is guessed: columns are found by [name](columns), and an [amount](numbers) that could
-//! be read in two ways is refused. A mistake names its line.
+//! Reading a CSV file of addresses and amounts, with a progress bar.
 
-mod columns;
-mod numbers;
-mod records;
-#[cfg(test)]
-mod tests;
-
-pub use columns::Kind;
-pub use numbers::Money;
+pub use lantern_table::{Kind, Money};
 
 use crate::{options::cannot_read, output::Output};
-use anyhow::{Context as _, Result, ensure};
-use columns::Columns;
-use csv::ByteRecord;
-use lantern_protocol::{Address, Invalid, Reference};
-use rayon::prelude::*;
-use records::{Records, is_blank};
+use anyhow::{Context as _, Result};
+use lantern_table::Row;
 use std::{fs::File, path::Path};
-
-/// How many rows are parsed side by side. An address's checksum is most of the work.
-const BLOCK: usize = 1 << 16;
-
-/// One row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Row {
-    pub address: Address,
-    pub amount: u64,
-    pub reference: Option<Reference>,
-}
 
 /// Reads every row through `convert`.
 pub fn read<T: Send>(
@@ -42,67 +17,5 @@ pub fn read<T: Send>(
 ) -> Result<Vec<T>> {
     let file = File::open(path).with_context(|| cannot_read(path))?;
     let bar = out.progress("reading", file.metadata()?.len());
-    let name = || path.display().to_string();
-    let place = |line| format!("{}, line {line}", name());
-
-    let mut records =
-        Records::open(bar.wrap_read(file), columns::begins_table).with_context(name)?;
-    let columns = match &records.heading {
-        Some((line, names)) => Columns::named(names, kind, money).with_context(|| place(*line))?,
-        None => Columns::unnamed(kind),
-    };
-    if !columns.ignored.is_empty() {
-        tracing::info!(
-            "{}: these columns are ignored: {:?}",
-            name(),
-            columns.ignored
-        );
-    }
-
-    let has_commas = records.separator == b',';
-    let mut block = vec![(0, ByteRecord::new()); BLOCK];
-    let mut rows = Vec::new();
-    loop {
-        let mut filled = 0;
-        while let Some((line, record)) = block.get_mut(filled)
-            && let Some(at) = records.next(record).with_context(|| cannot_read(path))?
-        {
-            *line = at;
-            filled += usize::from(!is_blank(record));
-        }
-        if filled == 0 {
-            break;
-        }
-
-        let parse = |(line, record): &(u64, ByteRecord)| {
-            let row = row(record, &columns, money, has_commas);
-            row.and_then(&convert).with_context(|| place(*line))
-        };
-        for row in block[..filled].par_iter().map(parse).collect::<Vec<_>>() {
-            rows.push(row?);
-        }
-    }
-    ensure!(!rows.is_empty(), "{} has no rows", name());
-    Ok(rows)
-}
-
-fn row(record: &ByteRecord, columns: &Columns, money: Money<'_>, has_commas: bool) -> Result<Row> {
-    let cells = columns.pick(record, money)?;
-    let address: Address = match cells.address.parse() {
-        Err(_) if !columns::is_like_an_address(&cells.address) => anyhow::bail!(
-            "{:.40} is not a Lantern Pay address; delete any totals, notes and repeated headings",
-            format!("{:?}", cells.address)
-        ),
-        parsed => parsed?,
-    };
-    ensure!(!address.is_weak(), Invalid::WeakKey);
-
-    let reference = Some(&*cells.reference).filter(|reference| !reference.is_empty());
-    let reference = reference.map(str::parse).transpose();
-    Ok(Row {
-        address,
-        amount: money.parse(&cells.amount, has_commas)?,
-        reference: reference
-            .context("a reference is 32 hex digits, and an amount has no comma outside quotes")?,
-    })
+    lantern_table::read(bar.wrap_read(file), path, kind, money, convert)
 }

@@ -64,11 +64,13 @@ impl Parcel {
         })
     }
 
-    pub(crate) fn into_bytes(self) -> Vec<u8> {
+    /// As a vault stores it.
+    pub fn into_bytes(self) -> Vec<u8> {
         self.0
     }
 
-    pub(crate) fn from_bytes(bytes: Vec<u8>) -> Option<Self> {
+    /// Nothing, unless `bytes` begin as a parcel does.
+    pub fn from_bytes(bytes: Vec<u8>) -> Option<Self> {
         bytes.starts_with(HEADER).then_some(Self(bytes))
     }
 }

@@ -12,12 +12,14 @@ const GAPS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 /// How a network writes its money.
 #[derive(Clone, Copy, Debug)]
 pub struct Money<'a> {
+    /// The digits after the point.
     pub decimals: u8,
     /// Its name, or nothing.
     pub asset: &'a str,
 }
 
 impl<'a> Money<'a> {
+    /// As `genesis` says.
     pub fn of(genesis: &'a Genesis) -> Self {
         Self {
             decimals: genesis.decimals,
@@ -25,7 +27,7 @@ impl<'a> Money<'a> {
         }
     }
 
-    pub fn example(self) -> String {
+    pub(crate) fn example(self) -> String {
         format_amount(125 * 10u128.pow(self.decimals.into()) / 10, self.decimals)
     }
 

@@ -19,9 +19,7 @@ fn filled(text: &str) -> String {
 }
 
 fn read_bytes(bytes: &[u8], kind: Kind) -> Result<Vec<Row>, String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, bytes).unwrap();
-    read(file.path(), kind, USD, Output::new(true), Ok).map_err(|error| format!("{error:#}"))
+    read(bytes, "test.csv".as_ref(), kind, USD, Ok).map_err(|error| format!("{error:#}"))
 }
 
 fn payments(text: &str) -> Result<Vec<Row>, String> {

@@ -26,7 +26,9 @@ const UNIT: &[&str] = &["currency", "asset", "unit", "units"];
 /// What a file is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// Whom to pay.
     Payments,
+    /// The accounts of a genesis.
     Balances,
 }
 
