@@ -1,6 +1,6 @@
 # Fuzzing
 
-> 2027-01-01, `342157d`. **Holds.** Its runs are of that day's code.
+> 2027-01-01, `342157d`. **Holds.** Its first runs are of that day's code.
 
 **The problem.** No input may panic a server, and release builds abort on a panic. But a fuzzer cannot guess a signature, so
 blind bytes stop at the first check.
@@ -30,4 +30,34 @@ The only failure came before any mutation. One seed of `validator` restarts afte
 bug [that the simulator found](../incidents/bugs-found.md) a few minutes earlier. These runs predate the last two fixes of
 [the review](../incidents/hostile-review.md), to proofs and to letters.
 
-Not fuzzed here: TLS and framing, the HTTP server, configuration and key files, the gateway's rules, and the TypeScript SDK.
+## The decoders that came after `8cf3c353`
+
+On 2027-01-08, tables, parcels, proofs of lanes, drafts and lists of rosters had no target. Holders' files and proofs of many accounts had one, but no seed. The reader of
+tables moved to a crate of its own, since a fuzzer cannot reach into a binary.
+
+Each target then ran for two minutes, with inputs of up to 16 KiB. None failed. These runs are shallow: they had the lowest priority, at a load of about 200 on 32 cores.
+They predate `31cf71dc`, which changed tenures and added two records.
+
+| Target | What is new in it | Inputs | Edges |
+|---|---|---|---|
+| `answer` | Replies, with rosters, pushes, partial reads and shares | 534,688 | 4,523 |
+| `ask` | Requests, with openings of lanes, seals, ballots, tenures and vouches | 1,327,623 | 2,536 |
+| `chunk` |  | 1,790,347 | 289 |
+| `compact` | Compact batches and certificates | 593,066 | 2,209 |
+| `datagrams` | Coded datagrams and shards | 134,565 | 1,401 |
+| `holders` | Holders' ceremonies and requests | 350,641 | 4,309 |
+| `json` | Rosters, drafts, credits, and proofs of lanes and of many accounts | 338,624 | 7,275 |
+| `link` | A signed link as a seed | 1,438,264 | 1,683 |
+| `log` |  | 39,600 | 803 |
+| `parcel` | A vault's parcels | 398,700 | 1,736 |
+| `proofs` | Proofs in which one witness signs any counters | 35,735 | 1,632 |
+| `record` | Every kind of record in the golden files | 1,420,042 | 2,194 |
+| `stream` |  | 847,552 | 2,325 |
+| `table` | Tables of payouts and balances | 8,997 | 1,460 |
+| `text` | Short receipts, keys and hints. URLs of vaults and databases | 231,720 | 4,656 |
+| `validator` | A liar's ballots, tenures, seals and partial barriers, signed again | 9,733 | 11,643 |
+
+## Not fuzzed
+
+What a holder does with a well-signed hostile message, since each step costs a hash of its passphrase. What the merchant and the indexer read from their own databases, and the bodies of the merchant's API.
+A shop's published keys. Nor are TLS and framing, the HTTP server, configuration and key files, the gateway's rules, and the TypeScript SDK.
