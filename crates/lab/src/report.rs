@@ -44,6 +44,7 @@ pub struct Figures {
     link_bytes_per_transfer: Option<f64>,
     validator_cpu_us: Option<f64>,
     rules_cpu_us: Option<f64>,
+    vouched_share: BTreeMap<u16, f64>,
     validator_rss_mib: Option<f64>,
     validator_disk_mib: Option<f64>,
     catch_up_s: Option<f64>,
@@ -141,6 +142,8 @@ struct Merged {
     marks: Vec<Mark>,
     /// How many transfers each node put in batches, if it was ever heard from.
     batched: BTreeMap<Node, u64>,
+    /// How many transfers each validator took on a vouch, and out of how many.
+    vouched: BTreeMap<Node, (u64, u64)>,
     /// What the gateways sent each validator during the run, unless some of it could not be counted.
     link_bytes: Option<BTreeMap<ValidatorId, u64>>,
     /// Where the gateways' payments spent their time: in all, and for those confirmed in each second.
@@ -279,6 +282,7 @@ impl Merged {
             histories: Histories::default(),
             marks: Vec::new(),
             batched: BTreeMap::new(),
+            vouched: BTreeMap::new(),
             link_bytes: Some(BTreeMap::new()),
             profile: Profile::default(),
             stages: BTreeMap::new(),
@@ -293,6 +297,11 @@ impl Merged {
             match note {
                 Note::Sample(node, sample) => self.histories.add(node, sample),
                 Note::Batched(node, more) => *self.batched.entry(node).or_default() += more,
+                Note::Vouched(node, vouched, checked) => {
+                    let (part, whole) = self.vouched.entry(node).or_default();
+                    *part += vouched;
+                    *whole += vouched + checked;
+                }
                 Note::Traced(profile) => self.profile.merge(&profile),
                 Note::Stages(at_ms, totals) => {
                     let second = at_ms.saturating_sub(self.start_ms) / 1_000;
@@ -393,6 +402,7 @@ impl Merged {
                 .link_bytes_per_transfer(total.confirm.finished + total.sdk_confirm.finished),
             validator_cpu_us: median(honest.iter().filter_map(cpu_us)).map(round),
             rules_cpu_us: median(honest.iter().filter_map(rules_cpu_us)).map(round),
+            vouched_share: self.vouched_share(),
             validator_rss_mib: history::peak_mib(&honest, |sample| sample.peak_rss_kib),
             validator_disk_mib: history::peak_mib(&honest, |sample| sample.disk_kib),
             catch_up_s: self.current_after(Fault::is_timed).map(round),
@@ -476,6 +486,18 @@ impl Merged {
         )?;
         let ratio = (gateways? + finishers) as f64 / certified;
         ratio.is_finite().then(|| (ratio * 1e3).round() / 1e3)
+    }
+
+    fn vouched_share(&self) -> BTreeMap<u16, f64> {
+        let share = |id| {
+            let &(part, whole) = self.vouched.get(&Node::Validator(id))?;
+            Some((id, round(part as f64 / whole as f64)))
+        };
+        self.spec
+            .with(Conduct::Honest)
+            .into_iter()
+            .filter_map(share)
+            .collect()
     }
 
     fn honest(&self) -> Vec<&history::History> {

@@ -133,6 +133,13 @@ impl fmt::Display for Figures {
             f,
             "validator  {cpu} µs a transfer ({rules} in its rules), {rss} MiB of memory, {disk} MiB of disk"
         )?;
+        let shares = || self.vouched_share.values().copied();
+        let usual = show(super::median(shares()).map(super::round));
+        let most = show(shares().reduce(f64::max));
+        writeln!(
+            f,
+            "vouched    for {usual} of the median validator's transfers, and {most} at most"
+        )?;
 
         let catch_up = show(self.catch_up_s);
         let rebuild = show(self.rebuild_s);

@@ -78,6 +78,8 @@ pub enum Note {
     Failure(String),
     /// Gateways sent each validator so many bytes between two times of day, or else bytes that could not be counted.
     Sent((Millis, Millis), Option<Vec<u64>>),
+    /// A validator has taken so many more transfers on a vouch, and has checked so many itself.
+    Vouched(Node, u64, u64),
 }
 
 /// Samples nodes until it is dropped.
@@ -223,21 +225,32 @@ impl Shared {
         };
         let read = async || {
             let page = metrics(&http, admin).await?;
-            page.lines()
-                .find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
+            let total = |name: &str| {
+                page.lines()
+                    .find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
+            };
+            Some([
+                total(name)?,
+                total("lantern_validator_vouched_transfers_total ").unwrap_or(0),
+                total("lantern_validator_checked_transfers_total ").unwrap_or(0),
+            ])
         };
 
-        let mut counter = Counter::default();
+        let mut counters = <[Counter; 3]>::default();
         let mut is_first = true;
         loop {
             tokio::time::sleep(METRICS_PERIOD).await;
             let Some(process) = self.process(node) else {
                 continue;
             };
-            let Some(total) = read().await.filter(|_| self.process(node) == Some(process)) else {
+            let Some(totals) = read().await.filter(|_| self.process(node) == Some(process)) else {
                 continue;
             };
-            let more = counter.rise(process, total);
+            let [more, vouched, checked] =
+                [0, 1, 2].map(|nth| counters[nth].rise(process, totals[nth]));
+            if vouched + checked > 0 {
+                self.note(&Note::Vouched(node, vouched, checked));
+            }
             if std::mem::take(&mut is_first) || more > 0 {
                 self.note(&Note::Batched(node, more));
             }
