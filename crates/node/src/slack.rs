@@ -1,8 +1,11 @@
-//! How much of their time the verifying threads have lately had to spare.
+//! How much of their time some threads have lately had to spare.
 //!
 //! That decides whether a batch which may wait for its vouch does so. To wait saves most of its cost, and delays its vote by
 //! up to its gateway's round trip. So the further the gateway, the less slack there must be. A thread that is kept off its
 //! core counts as busy, so stolen time has the same effect as load.
+//!
+//! The verifying threads are measured, and so is the rules' thread, whose cores they compete for. Either may be short. While the
+//! rules are behind, verifying is [held back](crate::verify_ahead), so its threads alone would seem idle beside any queue.
 
 use parking_lot::Mutex;
 use std::time::{Duration, Instant};

@@ -660,6 +660,24 @@ fn a_batch_waits_for_its_vouch_only_with_its_listed_gateways_leave_and_no_slack(
 }
 
 #[test]
+fn a_batch_waits_for_its_vouch_while_the_rules_are_busy_and_the_verifying_threads_are_not() {
+    let (hub, gateway) = listed();
+    let later = Instant::now() + Duration::from_secs(3_600);
+    hub.rules_slack.begin(Instant::now(), 1);
+    assert!(hub.rules_slack.is_short(later, PATIENCE));
+
+    let [batch, vouch] = forgery(&hub, 7, 2);
+    send(&hub, &gateway, may_wait(7));
+    send(&hub, &gateway, batch);
+    assert!(try_next(&hub).is_none());
+
+    send(&hub, &gateway, vouch);
+    assert!(verify(&hub, next(&hub)).is_some());
+    assert!(hub.metrics.vouched_transfers.get() > 0);
+    assert_eq!(hub.metrics.checked_transfers.get(), 0);
+}
+
+#[test]
 fn a_batch_that_is_put_off_holds_up_nothing_and_still_goes_ahead_of_its_certificate() {
     let (hub, gateway) = busy();
     let [batch, vouch] = forgery(&hub, 7, 2);
