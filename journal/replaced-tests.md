@@ -1484,3 +1484,11 @@ A model that wrote none of these changes read their code. It repeated none of th
 
 [Z701](bugs/Z701-unconfirmed-after-overload.md) is open again: only the lab changed, and its symptom was never reproduced. Even afterwards, the slowest crashed transfer took 33 s.
 [Z861](bugs/Z861-lost-with-its-only-holder.md) is a real gap in the lab, with a test. That it explains the failures of `every-fault` is an inference.
+
+The same model read these, which had no verdict.
+
+| Change | Verdict |
+|---|---|
+| `cli/tests/equivocation.rs` lost `votes_for` to the harness. `6c8d94d7` shares a set-up in `node/src/drive/tests.rs`. `1e3d2bfe` changed two imports in `sdk/wallet.rs` | As strict. No limit or assertion changed. |
+| `31cf71dc`: the tests of Z761 and Z762 are no longer expected to fail | Stricter on safety. Z761's keeps its schedule and its 60 s, but the enrolment now waits for an operator. The model's other older scenarios run without the new rule. |
+| `31cf71dc`: the planted bugs `an-answer-outlives-its-disk` and `an-enrolment-counts-doubters` gained a second edit | **Weaker.** Neither now shows that the rule in its name is needed. |
