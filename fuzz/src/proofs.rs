@@ -50,16 +50,14 @@ fn witnesses<Q: Question>(
     })
 }
 
-fn lane_proof(lie: LaneCounters) -> LaneProof {
+fn lane_proof(query: LaneQuery, lie: LaneCounters) -> LaneProof {
     let witness = |(signer, counters, signature)| LaneWitness {
         signer,
         counters,
         path: Vec::new(),
         signature,
     };
-    let witnesses = witnesses(lane_query(), [lie, TRUTH, TRUTH])
-        .map(witness)
-        .collect();
+    let witnesses = witnesses(query, [lie, TRUTH, TRUTH]).map(witness).collect();
     LaneProof {
         leaf: 0,
         leaves: 1,
@@ -82,7 +80,14 @@ pub fn many_query() -> ManyQuery {
 
 fn draft(lie: LaneCounters, amount: u8) -> Value {
     let transfer = transfer([1, 1, 2, amount]).transfer;
-    json!({"transfer": transfer, "nonce": query().nonce, "proof": lane_proof(lie)})
+    let proof = lane_proof(
+        LaneQuery {
+            lane: 0,
+            ..lane_query()
+        },
+        lie,
+    );
+    json!({"transfer": transfer, "nonce": query().nonce, "proof": proof})
 }
 
 /// The liar can spoil a proof, or flag it as undecided. It cannot change a number, or get an unfunded draft signed.
@@ -94,7 +99,7 @@ pub fn proofs(mut bytes: &[u8]) {
         undecided: lie.undecided,
         ..TRUTH
     };
-    if let Ok(balance) = lane_proof(lie).verify(&NETWORK, &lane_query()) {
+    if let Ok(balance) = lane_proof(lane_query(), lie).verify(&NETWORK, &lane_query()) {
         assert_eq!((balance.counters, balance.amount), (expected, 193));
     }
     if let Ok(balances) = many_proof(lie).verify(&NETWORK, &many_query()) {
@@ -111,7 +116,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 /// Honest proofs, as the API sends them.
 pub fn bodies() -> [Value; 3] {
     [
-        json!(lane_proof(TRUTH)),
+        json!(lane_proof(lane_query(), TRUTH)),
         json!(many_proof(TRUTH)),
         draft(TRUTH, 5),
     ]

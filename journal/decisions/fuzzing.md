@@ -36,7 +36,8 @@ On 2027-01-08, tables, parcels, proofs of lanes, drafts and lists of rosters had
 tables moved to a crate of its own, since a fuzzer cannot reach into a binary.
 
 Each target then ran for two minutes, with inputs of up to 16 KiB. None failed. These runs are shallow: they had the lowest priority, at a load of about 200 on 32 cores.
-They predate `31cf71dc`, which changed tenures and added two records.
+They predate `31cf71dc`, which changed tenures and added two records. And the drafts in `json` and `proofs` then had a proof for the wrong lane, so
+only `holders` got past that check under libFuzzer.
 
 | Target | What is new in it | Inputs | Edges |
 |---|---|---|---|
