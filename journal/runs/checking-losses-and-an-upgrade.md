@@ -46,7 +46,7 @@ In runs 10 and 11, payments became late in the step that was meant to lose 10%, 
 When the links moved off loopback, three of the check's rules came to match each TCP packet between a caller and its relay, and two between the relay and the validator. So those lost 27% and 19%, each way.
 In run 16, `ss` showed 27% of all bytes sent again, windows of one to six packets and timeouts of up to 32 s on the fullest links. With one rule it showed 11%.
 
-**This changed a fault test after it failed, and no other model has checked that.** The steps now lose what they say, with the same limits.
+**This changed a fault test after it failed.** Another model has since [checked that](../replaced-tests.md#the-labs-load-in-an-overload-and-lossy-links). The steps now lose what they say, with the same limits.
 A new step loses 30%, but counts as a cut, so at that rate the check is weaker than it was. Payments can stop on such links, and no document says how much loss they survive.
 Run 19 shows 10% with seven validators and no delay. `-loss 27` should show the stop again.
 
