@@ -10,7 +10,7 @@ A checked transfer costs a validator about 8 µs, and a vouched one 2.1. Eight c
 - **Each validator leaves two gateways in five to the others.** [That was built and removed](a-million-on-eight-cores.md). It needs no message. But it cannot know who is dark or near, and nothing ensures that `f + 1` honest validators check.
 - **The gateway names the checkers, and the rest always wait.** That adds up to a round trip at any load. Not built.
 - **The gateway names who may wait, and each of those decides.** Chosen. It names `f`, so `f + 1` honest validators always check. A sixth of those are the slowest. Its own region goes next, since that wait is hidden behind the furthest vote.
-  A validator waits for a near gateway's vouch once its verifying threads are half busy, and for the furthest one's at nine tenths. A batch that waits is in no queue, so it holds up nothing.
+  A validator waits for a near gateway's vouch once its verifying threads, or [since `903c7d16`](#when-the-rules-are-the-busy-thread) its rules, are half busy, and for the furthest one's at nine tenths. A batch that waits is in no queue, so it holds up nothing.
 
 ## On a small network
 These are runs of `bench --wan`, of 10 or 12 s with four gateways, in one build with the plan off and on in turn. The machine's load average was 130 to 290, and the build had no LTO.
@@ -43,6 +43,22 @@ These are runs of `solo`, of 8 s with the fast signature code, 300 reads a secon
 
 **At a million the plan did worse.** In the last run the validator used only about four cores. By reading, busy senders' transfers filled the played gateways' small pools, since each run now stays open longer.
 We changed that before the runs on four cores, but did not run a million again. On a real network too, a longer round lowers what one sender can send.
+
+## When the rules are the busy thread
+At the peak on many machines, the slowest validator seldom waited for vouches. Its rules were 84% busy and held verifying back, so the verifying threads, which alone decided, looked 42% idle. `903c7d16` also counts the rules' thread.
+
+We also tried two-byte tags of recipients, by which feeds and reads find an account's payments. `44f06ccf` has the code, which is kept only in the history.
+In four pairs of runs on the emulator, lookup threads used 1.3 to 3.2 s with both changes, against 0.7 to 1.1 without, and validators used 10 to 22% more. We did not find why, and left the tags out.
+
+These are runs of `solo` at 650,000 a second, on eight cores of a busy machine, with no LTO.
+
+| Build | µs a transfer | p99, ms | Share vouched |
+|---|---|---|---|
+| `2bd59218` | 7.33, 7.40, 8.81 | 877, 438, 328 | |
+| With tags | 7.16, 7.21, 8.14 | 348, 516, 307 | 0.26, 0.31, 0.22 |
+| With tags and `903c7d16` | 7.45, 7.30, 8.32 | 418, 455, 365 | 0.33, 0.30, 0.27 |
+
+**So `903c7d16` showed no gain there.** It was kept for the cause that the counters showed at full size.
 
 ## What failed
 - **A wider window.** We first had gateways count a vouch's round trip as the network's delay for every voter, so that a slow one could fall far enough behind. Nine of the gateway's tests failed, five because
