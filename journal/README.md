@@ -225,6 +225,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [The outside check, with rosters and quicker links](runs/checking-rosters-and-quicker-links.md) | Three new acts, every run from `1b4869da` on, and why some failed. |
 | [The outside check, with a till and a backend](runs/checking-tills-and-backends.md) | Short receipts, work in bulk and reloads, and every run from `ca4a74db` on. |
 | [The outside check, with lost packets and an upgrade](runs/checking-losses-and-an-upgrade.md) | Datagrams under faults, an upgrade from `8cf3c353`, and verdicts on the check's own changes and excuses. |
+| [The check of `ad77b8da`](runs/checking-ad77b8da.md) | Thirteen runs of the outside check, one false gap, and the scenarios. |
 | [Earlier checks, and where documents weakened a promise](runs/promises-as-they-stood.md) | The counts of the runs on many machines, and W1 to W25. |
 | [The merchant service, checked again](runs/the-merchant-service-again.md) | Its reproductions, an upgrade, its witness, and what Z54 costs. |
 | [The merchant service, in ordinary use](runs/the-merchant-service-in-ordinary-use.md) | Upgrades, restarts and restores as the guide says, and what Z100 to Z104 cost. |
