@@ -244,6 +244,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 | [The history, after Z61](runs/the-history.md) | Indexers that were away, upgraded or damaged, and what checking each answer costs. |
 | [Beside Mysticeti and CometBFT](runs/beside-other-systems.md) | The same payments through two consensus systems. |
 | [What thawing cost](runs/what-thawing-cost.md) | Payments, withdrawals and thaws against `8cf3c353`, and that build's programs beside the new ones. |
+| [The final runs on one machine](runs/final-runs-on-one-machine.md) | Costs against `8cf3c353` and `fb2a8e5`, lossy links, a hung gateway and a reboot. |
 | [Seeds with anchors](runs/seeds-with-anchors.md) | Every range of a sweep with anchors, reboots and lanes together, and the seeds that failed. |
 
 ## Proposals
