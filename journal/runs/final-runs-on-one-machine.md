@@ -2,7 +2,7 @@
 
 > 2027-01-08, `ad77b8da`. **A record.**
 
-Sixteen validators meet the aims for lossy links and failures, and 100 on one machine are not shown to. A network of ten costs about what it did in `8cf3c353`, with fewer bytes and a lower p99. `solo` costs more.
+Sixteen validators meet the aims for lossy links and failures, and 100 on one machine are not shown to. A network of ten costs about what it did in `8cf3c353`, with fewer bytes and a lower p99. `solo` costs more, under a harder load.
 
 Every measured run is here. In each, every honest payment was confirmed, and there was no violation. Times are in ms, and costs in µs for a transfer. Lag is the p99 of `load_lag_ms`.
 But for the runs against the first version, the machine was virtual and otherwise idle, with 32 AMD EPYC cores and no AVX-512 IFMA. Under 0.9% of its time was stolen.
@@ -22,7 +22,7 @@ The builds took turns, each with its own lab. No run made a checkpoint. Loopback
 | `8cf3c353` | 23582 | 53.3 | 96.3 | 24.26 | 0.72 | 17.85 | 310 | 867 |  |
 | `ad77b8da` | 19256 | 27.4 | 252 | 29.38 | 1.27 | 17.89 | 475 | 1,277 | 0.07 |
 
-The two labs do not play the same load, as the bytes show, so this does not prove that the validator is dearer. Nor did we rule that out. The p99 may be that of batches which waited a round trip for a vouch, but we did not trace it.
+Since `bd9f2fe7`, `solo` plays a round trip and repeats. So this does not prove that the validator is dearer. Nor did we rule that out. The p99 may be that of payments which waited a round trip, but we did not trace it.
 
     lantern-lab bench --validators 10 --faulty 3:dark --wallets 4000000 --rate 100000 --seconds 15
 
