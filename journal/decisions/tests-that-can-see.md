@@ -59,3 +59,27 @@ tests took 78 s, on a busy machine.
 
 Planting all of them showed that no seed of the first 5,000 catches `install-drops-what-was-parked`. A parked transfer must settle
 in the middle of an install, and no peer may give it back. A scripted test now tries each such moment.
+
+## Planting all of them again, 2027-01-08
+
+The run was made in shards, on that day's earlier code. Of 153 bugs, 145 were caught, seven were missed, and one did not build.
+Eleven newer bugs were tried only by their authors, behind switches. The whole run was not repeated on the final code.
+
+| Bug | Missed by | Caught now by |
+|---|---|---|
+| `recovery-counts-doubters` | Every `doubts` trap | A new unit test, and an old one that was not named |
+| `doubt-ends-on-2f-reports` | Every `doubts` trap | A new unit test |
+| `words-hold-for-good` | Every `doubts` trap | A new unit test |
+| `a-bond-does-not-bind` | Every `rosters` trap | An old unit test that was not named |
+| `a-vouch-excuses-later-losses` | Its test of the feed | A new unit test |
+| `a-question-outlasts-a-roll-call` | The run | A new scripted test |
+| `page-not-verified` | One of its two tests, the simulator's | Only the other, in `protocol` |
+
+No bug's edit was changed. For each of the first five, the unit test passed on sound code and failed with the bug switched on.
+That was in one build with switches, and not through the script.
+
+The first four break rules of safety. A unit test shows that the rule is kept, but no trap now shows the harm of breaking it.
+We did not find why the traps pass. Our guess is that later rules, such as tenures and roll calls, stop those schedules first.
+We have no argument that any of these rules is implied by another, so all stay.
+
+`anchor-timeout-is-success` did not build. Its edit has been mended, and has not been run.

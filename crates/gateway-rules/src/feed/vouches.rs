@@ -40,3 +40,20 @@ impl Vouches {
         losses.len() >= quorum && losses.iter().any(|&(_, end)| spanning(end) >= quorum)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lantern_safety::Duration;
+
+    #[test]
+    fn a_vouch_excuses_only_payments_from_before_it() {
+        let at = |millis| Instant::ZERO + Duration(millis);
+        let losses = [(0, at(20)), (1, at(20)), (2, at(30))];
+        for (vouched, is_gap) in [(10, true), (20, true), (21, false)] {
+            let mut vouches = Vouches::default();
+            vouches.add(2, at(vouched));
+            assert_eq!(vouches.allow_gap(&losses, 3), is_gap, "at {vouched}");
+        }
+    }
+}
