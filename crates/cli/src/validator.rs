@@ -2,9 +2,12 @@
 
 use crate::{options::choose_passphrase, output::Output};
 use lantern_net::KeyFile;
-use lantern_node::Config;
+use lantern_node::{Config, Holding, Loss, Recovered};
 use serde_json::json;
-use std::path::PathBuf;
+use std::{
+    io::{IsTerminal as _, stdin},
+    path::PathBuf,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,25 +97,62 @@ pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Res
 pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> anyhow::Result<()> {
     let config = args.load()?;
     if accept_loss {
-        let validator = lantern_node::accept_loss(&config)?;
-        out.print(
-            &json!({ "validator": validator, "store": config.store }),
-            format_args!(
-                "Validator {validator} will doubt its disk at its next start, and votes once nearly all the others have answered.\n\
-                 A payment that only the lost disks knew of may then be spent again. To take this back, run `lantern recover`."
-            ),
-        );
-        return Ok(());
+        return give_up(&config, out);
     }
-    let validator = lantern_node::recover(&config)?;
+    let Recovered {
+        validator,
+        repairs,
+        holding,
+    } = lantern_node::recover(&config)?;
+    let mut lines = Vec::from_iter(repairs.iter().map(ToString::to_string));
+    lines.push(holding.map_or_else(
+        || "The store lacks blobs of its checkpoint, so it holds no ledger until a peer sends them.".into(),
+        describe,
+    ));
     out.print(
-        &json!({ "validator": validator, "store": config.store }),
+        &json!({ "validator": validator, "store": config.store, "ledger": holding, "repairs": repairs }),
         format_args!(
-            "Validator {validator} will recover at its next start, and votes again once it has caught up.\n\
-             Start it with `lantern validator`."
+            "{}\nValidator {validator} will recover at its next start, and votes again once it has caught up.\n\
+             Start it with `lantern validator`.",
+            lines.join("\n")
         ),
     );
     Ok(())
+}
+
+fn give_up(config: &Config, out: Output) -> anyhow::Result<()> {
+    let loss = Loss::weigh(config)?;
+    let (validator, holding) = (loss.validator, loss.holding);
+    let state =
+        describe(holding) + " It goes on from those, and from whatever its peers still hold.";
+    if stdin().is_terminal() && !out.json {
+        eprint!("{state}\nAny other payment is given up. Type yes to go on: ");
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        anyhow::ensure!(answer.trim() == "yes", "the loss was not accepted");
+    }
+    loss.accept()?;
+    out.print(
+        &json!({ "validator": validator, "store": config.store, "ledger": holding }),
+        format_args!(
+            "{state}\nValidator {validator} will doubt its disk at its next start, and votes once nearly all the others have answered.\n\
+             A payment that only the lost disks knew of may then be spent again. To take this back, run `lantern recover`."
+        ),
+    );
+    Ok(())
+}
+
+fn describe(
+    Holding {
+        settled,
+        checkpoint,
+    }: Holding,
+) -> String {
+    match settled {
+        0 => "The store holds no payment, only the balances of the genesis.".into(),
+        _ => format!(
+            "The store holds {settled} settled transfers, of which {checkpoint} are in its checkpoint."
+        ),
+    }
 }
 
 pub fn trust(args: Args, out: Output) -> anyhow::Result<()> {

@@ -29,6 +29,19 @@ pub enum Error {
         "this store is not in the middle of a recovery, so there is no loss to accept; start the validator first, and see whether it stays `recovering`"
     )]
     NotRecovering,
+    #[error("{1}, at record {0}; check the disk before starting again")]
+    Unusable(u64, lantern_store::Error),
+    #[error(
+        "this store lacks blobs of its checkpoint, so it has no ledger to go on from; add them to `blobs` from another \
+         backup or another validator's store, or restore another backup"
+    )]
+    NoLedger,
+    #[error(
+        "{} was set aside as damaged, and may hold payments that this ledger lacks; restore another backup, or if \
+         another validator has them or they must be given up, move that folder out of the store and run this again",
+        .0.display()
+    )]
+    SetAside(PathBuf),
     #[error("cannot use the witness at {}: {}", .0.display(), .1)]
     Witness(PathBuf, &'static str),
     #[error(transparent)]

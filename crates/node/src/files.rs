@@ -4,7 +4,8 @@ use crate::{
     Config, Error, archive,
     database::{Database, Problem},
     disk::mend,
-    machine, restore,
+    machine,
+    salvage::Salvage,
     witness::WitnessFile,
     writer,
 };
@@ -18,7 +19,7 @@ use std::{sync::Arc, time::UNIX_EPOCH};
 const SIGNATURE_CACHE: usize = 1 << 20;
 
 /// The log is pruned a segment at a time. This is about a second of the fullest load.
-const LARGEST_SEGMENT: u64 = 32 << 20;
+pub(crate) const LARGEST_SEGMENT: u64 = 32 << 20;
 
 /// What the files that a [`Config`] names say.
 pub(crate) struct Files {
@@ -123,16 +124,8 @@ fn now() -> WallTime {
 }
 
 fn declare(config: &Config, store: &Store, records: &[Record]) -> Result<(), Error> {
-    let append = || (records.iter()).try_for_each(|one| record(store, one).map(drop));
-    match append() {
-        // We cannot append the record. An operator might later repair the store by hand, and it
-        // would then be trusted although it is old. So wipe it, which also leads to recovery.
-        Err(lantern_store::Error::Damaged { .. }) => {
-            restore::wipe(config, store)?;
-            Ok(append()?)
-        }
-        outcome => Ok(outcome?),
-    }
+    Salvage::new(config, store).open()?;
+    Ok((records.iter()).try_for_each(|one| record(store, one).map(drop))?)
 }
 
 /// Appends one record, and returns the end of the log.

@@ -5,7 +5,7 @@
 //! after any install. No peer is trusted: a quorum signs a checkpoint, and a blob is named by its hash.
 
 use crate::Error;
-use futures_util::future::join_all;
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use lantern_net::{Connection, Dialer, Frame, SendQueue};
 use lantern_protocol::{
     Checkpoint, Digest, Manifest, Network, ValidatorId, Verify as _, decode, encode,
@@ -38,14 +38,18 @@ pub(crate) async fn refetch(
 ) -> Result<(), Error> {
     let mut fetched = BTreeSet::new();
     loop {
-        let greetings = peers
-            .iter()
-            .map(|peer| timeout(GREETING, greet(peer, network)));
-        let greeted = join_all(greetings).await.into_iter().flatten().flatten();
-        let (connections, shown): (Vec<_>, Vec<_>) = greeted.unzip();
+        let mut greetings: FuturesUnordered<_> = (peers.iter())
+            .map(|peer| timeout(GREETING, greet(peer, network)))
+            .collect();
+        let (mut sources, mut shown) = (Sources::new(), Vec::new());
+        while let Some(greeted) = greetings.next().await {
+            if let Ok(Some((connection, checkpoint))) = greeted {
+                sources.add(connection);
+                shown.push(checkpoint);
+            }
+        }
 
         if let Some(chosen) = choose(&ours.checkpoint, &shown, network.faults()) {
-            let mut sources = Sources::new(connections);
             let attempt = fetch_state(
                 store,
                 &mut sources,
@@ -184,40 +188,43 @@ struct Sources {
     outboxes: Vec<Option<SendQueue>>,
     /// Each peer's last is `None`.
     answers: mpsc::Receiver<(ValidatorId, Option<ReplyFrame>)>,
+    sender: mpsc::Sender<(ValidatorId, Option<ReplyFrame>)>,
     last_id: u64,
     missing: BTreeSet<Digest>,
     /// Hangs up when dropped.
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<()>,
 }
 
 impl Sources {
-    fn new(connections: Vec<Connection>) -> Self {
+    fn new() -> Self {
         let (sender, answers) = mpsc::channel(1);
-        let (mut outboxes, mut tasks) = (Vec::new(), JoinSet::new());
-        for (
-            Connection {
-                mut reader, writer, ..
-            },
-            peer,
-        ) in connections.into_iter().zip(0..)
-        {
-            let (outbox, sender) = (SendQueue::new(1 << 16), sender.clone());
-            outboxes.push(Some(outbox.clone()));
-            tasks.spawn(async move { _ = writer.drain(&outbox).await });
-            tasks.spawn(async move {
-                while let Ok(Ok(answer)) = reader.next().await.map(|bytes| decode(&bytes)) {
-                    _ = sender.send((peer, Some(answer))).await;
-                }
-                _ = sender.send((peer, None)).await;
-            });
-        }
         Self {
-            outboxes,
+            outboxes: Vec::new(),
             answers,
+            sender,
             last_id: 0,
             missing: BTreeSet::new(),
-            _tasks: tasks,
+            tasks: JoinSet::new(),
         }
+    }
+
+    /// Its heartbeats begin at once. Without them the peer would hang up while a slower one is awaited.
+    fn add(
+        &mut self,
+        Connection {
+            mut reader, writer, ..
+        }: Connection,
+    ) {
+        let peer = self.outboxes.len() as ValidatorId;
+        let (outbox, sender) = (SendQueue::new(1 << 16), self.sender.clone());
+        self.outboxes.push(Some(outbox.clone()));
+        (self.tasks).spawn(async move { _ = writer.drain(&outbox).await });
+        self.tasks.spawn(async move {
+            while let Ok(Ok(answer)) = reader.next().await.map(|bytes| decode(&bytes)) {
+                _ = sender.send((peer, Some(answer))).await;
+            }
+            _ = sender.send((peer, None)).await;
+        });
     }
 }
 

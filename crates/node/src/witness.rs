@@ -124,7 +124,7 @@ impl WitnessFile {
         }
     }
 
-    #[cfg(test)]
+    /// For whatever runs no rules.
     pub fn none() -> Self {
         Self {
             path: PathBuf::new(),

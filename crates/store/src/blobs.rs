@@ -3,7 +3,7 @@
 //! Each is synced as it is written. When a whole state was written and then synced once, the log's
 //! own syncs waited 226 ms behind it.
 
-use crate::{Error, error::At as _, file};
+use crate::{Error, aside::Aside, error::At as _, file};
 use lantern_protocol::Digest;
 use parking_lot::Mutex;
 use std::{
@@ -50,7 +50,7 @@ impl Blobs {
         })
     }
 
-    /// The blob with this name, unless it is missing or damaged. A damaged one is removed.
+    /// The blob with this name, unless it is missing or damaged. A damaged one stays until it is put again, or is not retained.
     pub fn get(&self, name: &Digest) -> Result<Option<Vec<u8>>, Error> {
         for folder in [&self.folder, &self.genesis] {
             let path = folder.join(name.to_string());
@@ -59,7 +59,6 @@ impl Blobs {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     return Err(error).at(&path);
                 }
-                Ok(_) if *folder == self.folder => self.remove(name)?,
                 _ => {}
             }
         }
@@ -95,6 +94,14 @@ impl Blobs {
             .copied()
             .collect();
         unwanted.iter().try_for_each(|name| self.remove(name))
+    }
+
+    /// Moves them all `aside`, if there are any.
+    pub(crate) fn set_aside(&self, aside: &mut Aside) -> Result<(), Error> {
+        if !std::mem::take(&mut *self.sizes.lock()).is_empty() {
+            aside.take(&self.folder)?;
+        }
+        fs::create_dir_all(&self.folder).at(&self.folder)
     }
 
     /// How much disk they take.

@@ -54,7 +54,7 @@ pub(crate) fn put(path: &Path, draft: &Path, bytes: &[u8]) -> Result<File, Error
     Ok(file)
 }
 
-fn write(path: &Path, bytes: &[u8]) -> Result<File, Error> {
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<File, Error> {
     let mut file = patiently(|| File::create(path)).at(path)?;
     file.write_all(bytes)
         .and_then(|()| file.sync_data())

@@ -90,16 +90,23 @@ impl Disk {
         }
     }
 
-    /// Harms each byte of each file in turn, and expects a start to notice.
+    /// Harms each byte of each file in turn, and expects a start to notice. Only harm to a table spares every record.
     fn assert_noticed(&self, harm: impl Fn(&mut Vec<u8>, usize)) {
         let sound = self.files();
-        assert!(sound.len() >= 6 && self.start_from(&sound).is_some());
+        let whole = self.start_from(&sound);
+        assert!(sound.len() >= 6 && whole.is_some());
+        let segments = segments(self);
         for (path, bytes) in &sound {
+            let full = segments.windows(2).find(|pair| pair[0].1 == *path);
+            let words = full.map_or(0, |pair| pair[1].0 - pair[0].0 + 2);
+            let table = bytes.len() - 4 * words as usize;
             for offset in 0..bytes.len() {
                 let mut files = sound.clone();
                 harm(files.get_mut(path).unwrap(), offset);
-                assert!(
-                    files == sound || self.start_from(&files).is_none(),
+                let is_spared = files == sound || offset >= table;
+                assert_eq!(
+                    self.start_from(&files),
+                    whole.clone().filter(|_| is_spared),
                     "{path:?} at {offset}"
                 );
             }
@@ -214,7 +221,8 @@ fn a_reader_sees_only_whole_records_while_the_log_grows_and_is_pruned() {
 #[test]
 fn a_wiped_store_is_empty_and_cannot_be_created_again() {
     let disk = Disk::new(3);
-    disk.store().wipe(None).unwrap();
+    let aside = disk.store().start_afresh().unwrap().unwrap();
+    assert_eq!(disk.store().set_aside().unwrap(), [aside]);
     assert_eq!(disk.store().open_log().unwrap().end(), 0);
     assert!(matches!(Store::create(disk.setup()), Err(Error::Exists(_))));
 }
@@ -255,7 +263,7 @@ fn blobs_are_checked_by_hash_and_fall_back_to_the_genesis() {
         (b"chunk".to_vec(), 5)
     );
     fs::write(disk.path(&format!("store/blobs/{name}")), b"chunq").unwrap();
-    assert_eq!((blobs.get(&name).unwrap(), blobs.bytes()), (None, 0));
+    assert_eq!((blobs.get(&name).unwrap(), blobs.bytes()), (None, 5));
     fs::create_dir(disk.path("state")).unwrap();
     fs::write(disk.path(&format!("state/{name}")), b"chunk").unwrap();
     blobs.retain(|_| false).unwrap();
@@ -343,7 +351,7 @@ fn putting_a_blob_again_mends_it_and_only_unwanted_blobs_are_removed() {
     assert_eq!((blobs.get(&unwanted).unwrap(), blobs.bytes()), (None, 4));
 }
 
-/// Damage is mended by wiping the store, which must not happen because a disk is failing or full.
+/// Damage is mended by recovering, which must not happen because a disk is failing or full.
 #[test]
 fn a_failing_or_full_disk_is_not_taken_for_damage() {
     let disk = Disk::new(0);
@@ -422,4 +430,34 @@ fn a_spare_does_not_let_anothers_store_be_opened_or_changed() {
     });
     assert!(matches!(foreign.unwrap().mend(), Err(Error::Foreign(_))));
     assert_eq!(disk.files(), before);
+}
+
+#[test]
+fn a_log_that_is_cut_anywhere_keeps_all_before_and_sets_aside_all_after() {
+    for end in 0..25 {
+        let disk = Disk::new(10);
+        let store = disk.store();
+        let (cut_at, aside) = store.cut_log(end..=end, &[record(end)]).unwrap();
+        assert_eq!((cut_at, aside.is_some()), (end, end < 20));
+        assert_eq!(store.set_aside().unwrap(), Vec::from_iter(aside.clone()));
+
+        let log = store.open_log().unwrap();
+        let read = |indexes| log.reader().read(indexes);
+        assert_eq!(read(0..end.min(20)).unwrap(), records(0..end.min(20)));
+        assert_eq!(read(end..99).unwrap(), records(end..end + 1));
+        assert_eq!(read(0..99).is_err(), end > 20);
+        assert_eq!(log.reader().check_tables().is_err(), end > 20);
+
+        // Putting back what was set aside gives the log as it was.
+        let Some(aside) = aside else { continue };
+        for (_, later) in segments(&disk).iter().filter(|(first, _)| *first > end) {
+            fs::remove_file(later).unwrap();
+        }
+        for file in fs::read_dir(aside).unwrap().map(Result::unwrap) {
+            fs::rename(file.path(), disk.path("store/log").join(file.file_name())).unwrap();
+        }
+        store.cut_log(0..=u64::MAX, &[]).unwrap();
+        let log = store.open_log().unwrap();
+        assert_eq!(log.reader().read(0..20).unwrap(), records(0..20));
+    }
 }

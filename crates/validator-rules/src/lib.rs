@@ -59,7 +59,7 @@ pub use lantern_core::Time;
 pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoveryState, anchor};
 pub use rejoin::Handover;
 pub use replica::Located;
-pub use restore::{Damaged, Identity, Restore};
+pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};
 pub use tuning::{
     follow::{poll_interval, push_interval},
     intake::FEW as LEAST_HAND_OVER,

@@ -22,8 +22,13 @@ use lantern_protocol::{
     Batch, Digest, Entry, Manifest, Millis, Network, SecretKey, State, ValidatorId, decode,
     decode_chunk,
 };
-use lantern_safety::{Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup};
+use lantern_safety::{
+    Cursors, Hasher, Load, LogIndex, MissingBatch, Record, Replay, Setup, WallTime,
+};
 use std::{collections::BTreeMap, sync::Arc};
+
+/// Says that an archive may lack receipts that are on no list. It points to a copy of the list that has no records.
+pub const UNKNOWN_RECEIPTS: Record = Record::StillMissing(LogIndex(0), LogIndex(0));
 
 /// What a validator is, apart from its disk.
 #[derive(Clone, Debug)]
@@ -42,7 +47,7 @@ pub struct Identity {
     pub memory_bytes: u64,
 }
 
-/// The disk does not hold what it should. The store must be replaced by an empty one, and recover.
+/// The disk does not hold what it should. The log must be cut before that point, and recover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the store is damaged: {0}")]
 pub struct Damaged(pub &'static str);
@@ -74,6 +79,8 @@ pub struct Restore {
     recallable: usize,
     /// Where an earlier start logged the jump to the snapshot's checkpoint.
     jump: Option<LogIndex>,
+    /// Whether nothing may have listed the receipts that this jump skips.
+    is_jump_unlisted: bool,
     /// If it doubts its disk: whether its operator trusts that.
     doubt: Option<bool>,
     list: List,
@@ -120,6 +127,7 @@ impl Restore {
             recalled_runs: 0,
             recallable: RECALLED_SPARE,
             jump: None,
+            is_jump_unlisted: false,
             doubt: None,
             follows_break: false,
             list: List::Unread,
@@ -178,6 +186,21 @@ impl Restore {
     /// The index of the next record to replay.
     pub fn replay_from(&self) -> u64 {
         self.replay.next_index().0
+    }
+
+    /// How many transfers have settled so far.
+    pub fn settled(&self) -> u64 {
+        self.replay.ledger().transfers()
+    }
+
+    /// Says that records have been lost from the log. This comes after the last one.
+    pub fn condemn(&mut self) {
+        self.replay.condemn(WallTime::default());
+    }
+
+    /// Says that this is an archive, whose snapshot may have been moved without the rules.
+    pub fn doubt_receipts_of_jump(&mut self) {
+        self.is_jump_unlisted = true;
     }
 
     /// The head of the log so far, unless it was never enrolled.
@@ -257,6 +280,7 @@ impl Restore {
             Record::Missing(exported, stretches) => {
                 self.indexes.missing.replay(exported, stretches)
             }
+            Record::StillMissing(first, end) if first == end => self.list_unknown_receipts(),
             Record::StillMissing(first, end) => self.read_list(*first, *end, disk),
             Record::Late(entry) => {
                 self.indexes.missing.strike(&self.network, entry);
@@ -312,8 +336,19 @@ impl Restore {
     fn replace_damaged_list(&mut self) {
         if self.list == List::Damaged {
             self.list = List::Read;
-            (self.indexes.missing).list_all(&self.network, self.replay.ledger());
+            (self.indexes.missing).list_all(&self.network, self.replay.ledger(), Vec::new());
         }
+    }
+
+    /// Any receipt may be missing that lies beyond what it has read of its peers' logs.
+    fn list_unknown_receipts(&mut self) {
+        self.replace_damaged_list();
+        let missing = &mut self.indexes.missing;
+        let exported = match missing.is_empty() {
+            true => self.cursors.iter().map(|(cursor, _)| *cursor).collect(),
+            false => missing.exported().to_vec(),
+        };
+        missing.list_all(&self.network, self.replay.ledger(), exported);
     }
 
     /// Decides what kind of start this is, once every record has been replayed. `trusts_disk` is the operator's word that
@@ -335,6 +370,11 @@ impl Restore {
     /// The validator, about to rejoin.
     pub fn finish(mut self, now: Time) -> Validator {
         self.replace_damaged_list();
+        let is_pending = (self.snapshot.as_ref()).is_some_and(|it| it.installed.is_pending());
+        let is_unlisted = self.is_jump_unlisted && is_pending && self.jump.is_none();
+        if is_unlisted {
+            self.list_unknown_receipts();
+        }
         let now = now.typed();
         let begins_recovery = !self.replay.is_trusted();
         let mut safety = self.replay.finish(now.wall);
@@ -344,6 +384,9 @@ impl Restore {
             None => safety.end_claims_doubt(),
         }
 
+        if is_unlisted {
+            safety.log_note(UNKNOWN_RECEIPTS);
+        }
         // The place of a jump is in the log until the next snapshot holds it. If it moved with each start, a client would be
         // told of the same gap twice.
         if let Some(snapshot) = &mut self.snapshot

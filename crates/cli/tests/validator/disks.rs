@@ -166,7 +166,7 @@ async fn a_full_disk_stops_the_validator_and_loses_no_vote() {
     }
 }
 
-fn damage_blobs(cluster: &Cluster) {
+pub fn damage_blobs(cluster: &Cluster) {
     for blob in fs::read_dir(cluster.path(0, "store/blobs")).unwrap() {
         fs::write(blob.unwrap().path(), "damaged").unwrap();
     }
@@ -194,6 +194,85 @@ async fn a_damaged_blob_does_not_cost_a_validator_its_votes() {
     assert_ne!(cluster.refusals(0, &cluster.run(3, 0..1, 6)).await, []);
     cluster.assert_settled(&[0, 1, 2], paid + 2).await;
     assert_eq!(cluster.status(0).await.position.incarnation, 0);
+}
+
+/// A12. The kernel accepts the connection, and nothing answers.
+#[tokio::test]
+async fn a_paused_peer_does_not_hold_up_the_blobs_that_replace_damaged_ones() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    cluster.pay_until_checkpoint(&ALL, 0).await;
+    cluster.kill(&[0]);
+    cluster.signal(3, rustix::process::Signal::STOP);
+    damage_blobs(&cluster);
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
+}
+
+/// A9.
+#[tokio::test]
+async fn a_damaged_blob_is_fetched_from_where_a_roster_has_moved_the_peers() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let succeeds = |id, command: &str| {
+        let output = cluster.lantern(id, command);
+        assert!(output.status.success(), "{output:?}");
+    };
+    let moves = [1, 2, 3].map(|id| (id, crate::cluster::reserve_port()));
+    for (id, port) in &moves {
+        let endpoint = port.local_addr().unwrap();
+        succeeds(*id, &format!("roster describe --endpoint {endpoint}"));
+    }
+    let draft = "roster draft --network ../network ../1/seat.json ../2/seat.json ../3/seat.json";
+    let drafted = async || cluster.lantern(0, draft).status.success().then_some(());
+    eventually("a draft", drafted).await;
+    for id in ALL {
+        succeeds(id, "roster approve ../0/roster.json");
+    }
+    for id in ALL {
+        let has_opened = async || cluster.log(id).contains("step=Open").then_some(());
+        eventually("an open roster", has_opened).await;
+    }
+    cluster.pay_until_checkpoint(&ALL, 0).await;
+
+    cluster.kill(&ALL);
+    for (id, port) in &moves {
+        let mut config = cluster.config(*id);
+        config.listen = port.local_addr().unwrap();
+        config.save(&cluster.path(*id, "validator.toml")).unwrap();
+    }
+    damage_blobs(&cluster);
+    cluster.restart(&ALL).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
+}
+
+/// A1.
+#[tokio::test]
+async fn a_validator_whose_manifest_is_damaged_while_it_runs_makes_the_next_checkpoint() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
+    damage_blobs(&cluster);
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, paid).await;
+    assert_eq!(cluster.exit(0), None);
+    cluster.restart(&[0]).await;
+    cluster.assert_settled(&ALL, paid).await;
+}
+
+/// A14. It is so far behind that it installs a checkpoint, and so loads its ledger again.
+#[tokio::test]
+async fn a_validator_that_has_reloaded_still_serves_its_older_receipts() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
+    let (_, mut paid) = cluster.pay_until_checkpoint(&ALL, paid).await;
+    cluster.kill(&[0]);
+    for _ in 0..3 {
+        (_, paid) = cluster.pay_until_checkpoint(&[1, 2, 3], paid).await;
+    }
+    cluster.restart(&ALL).await;
+    cluster.assert_settled(&ALL, paid).await;
+    assert!(cluster.log(0).matches("loaded").count() > 2);
+
+    let slot = cluster.run(1, 0..1, 1)[0].transfer.slot();
+    let reply = cluster.ask(0, Request::Receipt(slot)).await;
+    assert!(matches!(reply, Some(Reply::Receipt(_))), "{reply:?}");
 }
 
 /// The liar shows a true checkpoint. At first, nobody else is there to ask.

@@ -5,13 +5,20 @@ use super::{
     segment::{self, Segment},
 };
 use crate::{Error, error::At as _, file};
-use parking_lot::RwLock;
-use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs,
+    ops::Range,
+    path::PathBuf,
+};
 
 /// Reads and prunes a log.
 pub struct LogReader {
     pub(super) folder: PathBuf,
     pub(super) layout: RwLock<Layout>,
+    /// The offsets of each full segment in which a read has failed, as its records give them. Its table may be at fault.
+    pub(super) rebuilt: Mutex<BTreeMap<u64, Vec<u32>>>,
 }
 
 /// Where the written records are.
@@ -68,7 +75,7 @@ impl LogReader {
         }
     }
 
-    /// Saves a reader's place. It is kept in the log's folder, so that it is wiped or restored with the log.
+    /// Saves a reader's place. It is kept in the log's folder, so that it is set aside or restored with the log.
     pub fn set_bookmark(&self, index: u64) -> Result<(), Error> {
         file::replace(&self.folder.join(BOOKMARK), &index.to_le_bytes())
     }
@@ -111,8 +118,32 @@ impl LogReader {
             (indexes.start == layout.open).then(|| offset(records.start)..offset(records.end));
         drop(layout);
         let segment = Segment::open(&self.folder, indexes.start)?;
-        let place = place.map_or_else(|| segment.locate(&records, indexes.end), Ok)?;
-        segment.read(records, place)
+        if let Some(place) = place {
+            return segment.read(records, place);
+        }
+
+        let place = segment.locate(&records, indexes.end);
+        let damage = match place.and_then(|place| segment.read(records.clone(), place)) {
+            Err(damage @ Error::Damaged { .. }) => damage,
+            outcome => return outcome,
+        };
+        let mut rebuilt = self.rebuilt.lock();
+        let offsets = match rebuilt.entry(indexes.start) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => unknown.insert(segment.scan()?),
+        };
+        let offset = |index| offsets.get((index - indexes.start) as usize).copied();
+        let (start, end) = (offset(records.start).zip(offset(records.end))).ok_or(damage)?;
+        drop(rebuilt);
+        segment.read(records, start.into()..end.into())
+    }
+
+    /// Checks that each full segment's table leads to the next segment. Records are read without it, if need be.
+    pub fn check_tables(&self) -> Result<(), Error> {
+        let layout = self.layout.read();
+        layout.full.keys().try_for_each(|&first| {
+            Segment::open(&self.folder, first)?.check_ends_at(layout.around(first).end)
+        })
     }
 
     /// Where the log would start without its oldest segment, if that one is full.
@@ -134,8 +165,9 @@ impl LogReader {
                 .full
                 .pop_first()
                 .expect("there is a full segment");
+            self.rebuilt.lock().remove(&first);
             let path = segment::path(&self.folder, first);
-            fs::remove_file(&path).at(&path)?;
+            file::gone(fs::remove_file(&path)).at(&path)?;
             // Make each removal durable before the next, so that a crash cannot leave a gap in the
             // log.
             file::sync_folder(&self.folder)?;

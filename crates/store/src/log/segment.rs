@@ -17,6 +17,9 @@ use std::{
 
 const HEADER: usize = 8;
 
+/// Anything longer is not searched for records, and is taken to hold some.
+const LONGEST_TEAR: usize = 1 << 20;
+
 pub(super) fn path(folder: &Path, first: u64) -> PathBuf {
     folder.join(format!("{first:020}.log"))
 }
@@ -63,6 +66,21 @@ pub(super) fn decode(bytes: &[u8], first: u64) -> impl Iterator<Item = (&[u8], u
     })
 }
 
+/// Where each of the whole records at the start of `bytes` starts, and the last one ends.
+pub(super) fn offsets(bytes: &[u8], first: u64) -> Vec<u32> {
+    let ends = decode(bytes, first).map(|(_, end)| end as u32);
+    [0].into_iter().chain(ends).collect()
+}
+
+/// Whether `bytes` are only the beginning of the record with this `index`. A damaged length can say that too, but the next
+/// record then lies within them.
+pub(super) fn is_torn(bytes: &[u8], index: u64) -> bool {
+    let length = (bytes.first_chunk()).map_or(u32::MAX, |length| u32::from_le_bytes(*length));
+    let has_next = |start| decode(&bytes[start..], index + 1).next().is_some();
+    bytes.len() < (HEADER + length as usize).min(LONGEST_TEAR)
+        && !(HEADER..bytes.len()).any(has_next)
+}
+
 /// The table for a segment whose records lie between `offsets`.
 pub(super) fn table(offsets: &[u32]) -> Vec<u8> {
     offsets
@@ -105,6 +123,13 @@ impl Segment {
     /// Where `records` lie in a full segment that ends at the index `end`.
     pub fn locate(&self, records: &Range<u64>, end: u64) -> Result<Range<u64>, Error> {
         Ok(self.word(end - records.start + 1)?..self.word(end - records.end + 1)?)
+    }
+
+    /// Finds its records without its table.
+    pub fn scan(&self) -> Result<Vec<u32>, Error> {
+        let mut bytes = vec![0; self.size as usize];
+        self.file.read_exact_at(&mut bytes, 0).at(&self.path)?;
+        Ok(offsets(&bytes, self.first))
     }
 
     /// Reads and checks `records`, which lie at `place`.

@@ -169,7 +169,7 @@ impl Job {
             Work::StoreManifest(peer, name, bytes, snapshot) => {
                 disk.put_blob(&name, &bytes);
                 retain(disk, &[snapshot, name]);
-                let mut missing = chunks(disk, &name);
+                let mut missing = chunks(&bytes);
                 let chunks = missing.len();
                 missing.retain(|chunk| disk.blob(chunk).is_none());
                 Outcome::Stored(peer, name, Stored::Manifest { chunks, missing })
@@ -193,19 +193,19 @@ impl Job {
     }
 }
 
-fn chunks(disk: &dyn Disk, manifest: &Digest) -> Manifest {
-    let bytes = disk
-        .blob(manifest)
-        .expect("the manifest of a state that we hold is on the disk");
-    decode(&bytes).expect("a manifest that a quorum signed decodes")
+fn chunks(manifest: &[u8]) -> Manifest {
+    decode(manifest).expect("a manifest that a quorum signed decodes")
 }
 
+/// If the disk has damaged a manifest, nothing says which blobs are its chunks. So all stay, until a checkpoint replaces it.
 fn retain(disk: &dyn Disk, manifests: &[Digest]) {
-    let mut keep: Vec<_> = manifests
-        .iter()
-        .flat_map(|manifest| chunks(disk, manifest))
-        .collect();
-    keep.extend(manifests);
+    let mut keep = manifests.to_vec();
+    for name in manifests {
+        let Some(manifest) = disk.blob(name) else {
+            return;
+        };
+        keep.extend(chunks(&manifest));
+    }
     keep.sort_unstable();
     disk.retain_blobs(&keep);
 }

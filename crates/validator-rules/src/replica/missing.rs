@@ -48,9 +48,10 @@ impl Missing {
         }
     }
 
-    /// The list is lost, so any receipt may be missing, from anywhere in a peer's log.
-    pub fn list_all(&mut self, network: &Network, ledger: &Ledger) {
-        self.exported = network.validators().map(|_| Position::default()).collect();
+    /// Any receipt may be missing, from beyond these positions in peers' logs, or from anywhere if there are none.
+    pub fn list_all(&mut self, network: &Network, ledger: &Ledger, exported: Vec<Position>) {
+        self.exported = exported;
+        self.exported.resize(network.size(), Position::default());
         let accounts = (0..SHARDS).flat_map(|shard| ledger.shard(shard));
         for account in accounts.filter(|account| account.next > 0) {
             self.add(account.address, account.lane().first(), account.next);

@@ -1,0 +1,228 @@
+//! Backups of a running validator, and a sweep of harm to each kind of file. Nothing that may be the last copy is deleted.
+
+use crate::{
+    cluster::{ALL, Cluster, eventually},
+    disks::{back_up, restore_backup},
+};
+use lantern_protocol::wire::Phase;
+use serde_json::Value;
+use std::{
+    fs,
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+};
+
+/// A network with a checkpoint, several segments below it, and payments above it. Returns how many it has settled.
+async fn with_a_history() -> (Cluster, u64) {
+    let cluster = Cluster::with(200_000, |config| {
+        config.disk_budget_mib = NonZeroU32::new(8).unwrap()
+    })
+    .await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, paid).await;
+    for next in paid..paid + 3 {
+        cluster.pay(&ALL, &cluster.run(1, next..next + 1, 1)).await;
+    }
+    cluster.assert_settled(&ALL, paid + 3).await;
+    (cluster, paid + 3)
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+    paths.sort();
+    let within = |path: PathBuf| {
+        if path.is_dir() {
+            files(&path)
+        } else {
+            vec![path]
+        }
+    };
+    paths.into_iter().flat_map(within).collect()
+}
+
+fn segments(log: &Path) -> Vec<PathBuf> {
+    let is_segment = |path: &PathBuf| path.extension().is_some_and(|it| it == "log");
+    files(log).into_iter().filter(is_segment).collect()
+}
+
+fn flip(path: &Path, place: impl Fn(usize) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let place = place(bytes.len());
+    bytes[place] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn json(cluster: &Cluster, id: u16, command: &str) -> Value {
+    let output = cluster.lantern(id, &format!("{command} --json"));
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn refusal_of_loss(cluster: &Cluster) -> String {
+    let output = cluster.lantern(0, "recover --accept-loss");
+    assert!(!output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Loses every disk, restores validator 0's backup, and follows the guide.
+async fn come_back_from_backup(cluster: &mut Cluster, at_least: u64) {
+    cluster.reboot(&ALL);
+    restore_backup(cluster);
+    (1..4).for_each(|id| fs::remove_dir_all(cluster.path(id, "store")).unwrap());
+    let recovered = json(cluster, 0, "recover");
+
+    for id in ALL {
+        cluster.start(id, "");
+    }
+    let settled = cluster.status(0).await.settled;
+    assert!(settled >= at_least, "{settled} of {at_least} are left");
+    assert_eq!(recovered["ledger"]["settled"], settled);
+    assert_ne!(recovered["repairs"][0]["kept_until"], Value::Null);
+    for id in ALL {
+        eventually("a durable recovery", async || {
+            let status = cluster.status(id).await;
+            assert_eq!(status.phase, Phase::Recovering);
+            let before = recovered["repairs"][0]["kept_until"].as_u64().unwrap() + 2;
+            (status.position.index > if id == 0 { before } else { 0 }).then_some(())
+        })
+        .await;
+    }
+
+    cluster.kill(&ALL);
+    let shown =
+        ALL.map(|id| json(cluster, id, "recover --accept-loss")["ledger"]["settled"].take());
+    assert_eq!(shown[0], settled);
+    cluster.restart(&ALL).await;
+    cluster.pay(&ALL, &cluster.run(2, 0..1, 1)).await;
+    cluster.assert_settled(&ALL, settled + 1).await;
+}
+
+/// O18.
+#[tokio::test]
+async fn a_backup_whose_watermark_was_copied_last_gives_back_every_payment() {
+    let (mut cluster, paid) = with_a_history().await;
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(3, 0..1, 1)).await;
+    let [live, copy] = ["store", "backup"].map(|it| cluster.path(0, it).join("log/watermark"));
+    fs::copy(live, copy).unwrap();
+    come_back_from_backup(&mut cluster, paid).await;
+}
+
+#[tokio::test]
+async fn a_backup_whose_checkpoint_is_later_than_its_log_gives_back_every_payment() {
+    let (mut cluster, paid) = with_a_history().await;
+    cluster.kill(&[0]);
+    back_up(&cluster);
+    cluster.restart(&[0]).await;
+    let (checkpoint, _) = cluster.pay_until_checkpoint(&ALL, paid).await;
+    cluster.kill(&[0]);
+    fs::remove_dir_all(cluster.path(0, "backup/blobs")).unwrap();
+    for name in ["base", "blobs", "log/watermark"] {
+        let [live, copy] = ["store", "backup"].map(|it| cluster.path(0, it).join(name));
+        fs::rename(live, copy).unwrap();
+    }
+    come_back_from_backup(&mut cluster, checkpoint).await;
+}
+
+/// A3. One peer is down, so it could not recover.
+#[tokio::test]
+async fn damage_below_the_checkpoint_does_not_cost_a_validator_its_log() {
+    let (mut cluster, paid) = with_a_history().await;
+    cluster.kill(&[0, 3]);
+    let segments = segments(&cluster.path(0, "store/log"));
+    for full in &segments[..segments.len() - 1] {
+        flip(full, |size| size - 4);
+        flip(full, |size| size - 8);
+    }
+    cluster.start(0, "");
+    assert_ne!(cluster.status(0).await.phase, Phase::Recovering);
+    cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
+    cluster.assert_settled(&[0, 1, 2], paid + 1).await;
+    assert_eq!(crate::indexing::exported(&cluster, 0).await, paid);
+    assert!(cluster.log(0).contains("the log is kept"));
+}
+
+#[tokio::test]
+async fn any_harm_to_any_file_leaves_the_whole_ledger_or_says_what_is_lost() {
+    let (mut cluster, paid) = with_a_history().await;
+    cluster.kill(&ALL);
+    let store = cluster.path(0, "store");
+    let whole = json(&cluster, 0, "recover")["ledger"].take();
+    assert_eq!(whole["settled"], paid);
+    let last = segments(&store.join("log")).pop().unwrap();
+
+    let mut outcomes = std::collections::BTreeSet::new();
+    for path in files(&store) {
+        let bytes = fs::read(&path).unwrap();
+        for harm in ["flip", "length", "cut", "remove"] {
+            back_up(&cluster);
+            match harm {
+                "flip" if !bytes.is_empty() => flip(&path, |size| size / 2),
+                "length" if !bytes.is_empty() => flip(&path, |_| 3),
+                "cut" => fs::write(&path, &bytes[..bytes.len() / 2]).unwrap(),
+                _ => fs::remove_file(&path).unwrap(),
+            }
+            let said = json(&cluster, 0, "recover");
+            let case = format!("{harm} {path:?}: {said}");
+
+            outcomes.insert(if said["ledger"] == whole {
+                "whole"
+            } else if said["ledger"].is_null() {
+                assert!(path.starts_with(store.join("blobs")), "{case}");
+                assert!(refusal_of_loss(&cluster).contains("lacks blobs"), "{case}");
+                "no ledger"
+            } else {
+                assert_eq!(said["ledger"]["checkpoint"], whole["checkpoint"], "{case}");
+                assert!(said["repairs"][0]["kept_until"].is_u64(), "{case}");
+                // A log that only ends early is just what a copy of a running store has.
+                if path != last || ["flip", "length"].contains(&harm) {
+                    assert!(refusal_of_loss(&cluster).contains("set aside"), "{case}");
+                }
+                "less"
+            });
+
+            let left = Vec::from_iter(files(&store).iter().map(|it| fs::read(it).unwrap()));
+            let blobs = files(&cluster.path(0, "backup/blobs"));
+            for sound in segments(&cluster.path(0, "backup/log"))
+                .iter()
+                .chain(&blobs)
+            {
+                // A segment that becomes the last one loses only its table.
+                let held = fs::read(sound).unwrap();
+                let is_kept = left
+                    .iter()
+                    .any(|it| it.starts_with(&held[..held.len() * 9 / 10]));
+                assert!(
+                    is_kept || sound.file_name() == path.file_name(),
+                    "{sound:?}, {case}"
+                );
+            }
+            restore_backup(&cluster);
+        }
+    }
+    assert_eq!(outcomes.len(), 2 + usize::from(whole["checkpoint"] != paid));
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_a_small_file_and_its_spare_is_set_aside_whole() {
+    let (mut cluster, _) = with_a_history().await;
+    cluster.kill(&ALL);
+    for name in ["label", "base"] {
+        back_up(&cluster);
+        for lost in [format!("store/{name}"), format!("store/{name}.draft")] {
+            fs::write(cluster.path(0, &lost), "damaged").unwrap();
+        }
+        assert_eq!(json(&cluster, 0, "recover")["ledger"]["settled"], 0);
+        assert!(refusal_of_loss(&cluster).contains("damaged-log-1 was set aside"));
+        for part in ["log", "blobs"] {
+            let [before, after] = ["backup", "store/damaged-log-1"].map(|folder| {
+                let files = files(&cluster.path(0, folder).join(part));
+                Vec::from_iter(files.iter().map(|it| fs::read(it).unwrap()))
+            });
+            assert!(before == after, "{part} is not kept");
+        }
+        restore_backup(&cluster);
+    }
+}
