@@ -32,6 +32,7 @@ pub struct Now {
 }
 
 /// Adds and subtracts a [`Duration`]. Subtracting stops at zero, since "a minute ago" may be before a clock's origin.
+/// Adding stops at the greatest value, which no clock reaches, since a time in a message may be anything.
 macro_rules! shift_by_duration {
     ($($type:ident)*) => {$(
         impl $type {
@@ -43,7 +44,7 @@ macro_rules! shift_by_duration {
             type Output = Self;
 
             fn add(self, duration: Duration) -> Self {
-                Self(self.0 + duration.0)
+                Self(self.0.saturating_add(duration.0))
             }
         }
 
@@ -71,7 +72,7 @@ impl Mul<u64> for Duration {
     type Output = Self;
 
     fn mul(self, factor: u64) -> Self {
-        Self(self.0 * factor)
+        Self(self.0.saturating_mul(factor))
     }
 }
 

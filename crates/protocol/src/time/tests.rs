@@ -13,3 +13,10 @@ fn durations_are_measured_and_scaled() {
     assert_eq!(Duration(7) * 3, Duration(21));
     assert_eq!(Duration(7) / 3, Duration(2));
 }
+
+/// Bug Z1120. A time in a signed message can be anything.
+#[test]
+fn times_stop_at_their_end() {
+    assert_eq!(WallTime(u64::MAX) + Duration(1), WallTime(u64::MAX));
+    assert_eq!(Duration(u64::MAX / 2) * 3, Duration(u64::MAX));
+}

@@ -34,7 +34,7 @@ impl Closed {
         &self.rows
     }
 
-    /// Adds `row`, or replaces that of its lane.
+    /// Adds `row`, or replaces that of its lane. Its money must be in no other row, so that the sums stay within the supply.
     pub fn put(&mut self, row: Account) {
         let before = (self.rows.insert(row.lane(), row)).map_or(0, |old| old.balance);
         let held = |balance: u64| balance.saturating_sub(self.reserve);
