@@ -148,6 +148,11 @@ impl Gateway {
         self.submit.submit(context, by, transfers);
     }
 
+    /// What to say of a transfer for `slot` that there is no room for: `overloaded`, unless validators may have seen it.
+    pub fn crowded_out(&self, slot: Slot) -> Failure {
+        self.submit.crowded_out(self.context.now, slot)
+    }
+
     /// As [`Input::Subscribe`], for one feed of from 1 to 1,024 `accounts`.
     pub fn subscribe(
         &mut self,

@@ -11,6 +11,7 @@
 
 mod let_go;
 mod sender;
+mod sendings;
 mod turns;
 
 pub use sender::Pooled;
@@ -25,7 +26,9 @@ use super::{
     tuning::{CHORES_AT_ONCE, flow::CALM_INTERVAL, pool as tuning},
 };
 use hashbrown::HashMap;
-use lantern_protocol::{BASE_DEPTH, Lane, MAX_BATCH, MAX_RUN, SignedTransfer, Slot, api::Code};
+use lantern_protocol::{
+    BASE_DEPTH, Lane, MAX_BATCH, MAX_RUN, SignedTransfer, Slot, Transfer, api::Code,
+};
 use lantern_safety::{Duration, Instant};
 use let_go::LetGo;
 use sender::{Schedule, Sender, SentRun, State};
@@ -165,9 +168,10 @@ impl Pool {
         if let Some(joined) = self.join(context, by, &signed) {
             return joined;
         }
-        if let Some(rival) = self.let_go.rival_of(context.now, &signed) {
-            return Err(Unpooled::Conflicting(Box::new(rival)));
-        }
+        let sendings = self
+            .let_go
+            .admit(context.now, &signed)
+            .map_err(Unpooled::Conflicting)?;
 
         let (address, sequence) = (signed.transfer.lane(), signed.transfer.sequence);
         let sender = self.senders.entry(address).or_insert_with(|| {
@@ -197,7 +201,7 @@ impl Pool {
             return Err(Unpooled::Crowded);
         }
 
-        let pooled = Pooled::new(signed, by, sender.cause_of_wait(context, by));
+        let pooled = Pooled::new(signed, sendings, by, sender.cause_of_wait(context, by));
         sender.transfers.insert(index, Box::new(pooled));
         context.clients.hold(by.owner.client);
 
@@ -295,15 +299,17 @@ impl Pool {
             return;
         }
 
-        if let State::Away { home, .. } = sender.state {
+        if let State::Away { home, end } = sender.state {
             context
                 .siblings
                 .withdraw_for_good(context.now, home, slot, sender.progressed);
+            if slot.sequence < end {
+                sender.transfers[index].sendings.add();
+            }
         }
-        if sender.may_be_locked() {
-            self.let_go.keep(context, sender.transfers[index].signed);
+        if let Some(pooled) = self.take(context, slot, false, |_| true) {
+            self.let_go.take(context, &pooled, &Code::Pending.into());
         }
-        self.take(context, slot, false, |_| true);
     }
 
     /// Soon stops `ticket` waiting for anything.
@@ -339,7 +345,7 @@ impl Pool {
     }
 
     /// The sibling that has the sender's transfers, if one has.
-    pub fn home(&self, sender: &Lane) -> Option<SiblingId> {
+    fn home(&self, sender: &Lane) -> Option<SiblingId> {
         match self.senders.get(sender)?.state {
             State::Away { home, .. } => Some(home),
             _ => None,
@@ -354,10 +360,11 @@ impl Pool {
     /// Whatever was passed to `sibling` may have been lost, or its outcome may, so all of that is passed again.
     pub fn pass_again(&mut self, sibling: SiblingId) {
         for sender in self.senders.values_mut() {
-            if let State::Away { home, end } = &mut sender.state
-                && *home == sibling
+            if let State::Away { home, end } = sender.state
+                && home == sibling
             {
-                *end = 0;
+                sender.add_sending(end);
+                sender.state = State::Away { home, end: 0 };
             }
         }
         self.reroute();
@@ -484,8 +491,8 @@ impl Pool {
     /// Drops or forgets all that has expired.
     fn sweep(&mut self, context: &mut Context) {
         let now = context.now;
+        self.let_go.sweep(context);
         self.drop_expired(context);
-        self.let_go.forget_old(now);
 
         debug_assert!(
             !self.is_empty() || self.queue().is_idle(),
@@ -540,8 +547,7 @@ impl Pool {
                     .iter()
                     .all(|pooled| is_in_debt(pooled.client))
             {
-                let code = sender.overloaded();
-                self.drop_sender(context, address, &code.into());
+                self.drop_sender(context, address, &Code::Overloaded.into());
                 continue;
             }
 
@@ -565,7 +571,7 @@ impl Pool {
                 runs.repeats += length.min((run.end - first) as usize);
             }
 
-            sender.has_left = true;
+            sender.add_sending(first + length as u64);
             sender.sent = Some(SentRun {
                 round,
                 end: first + length as u64,
@@ -623,6 +629,22 @@ impl Pool {
                     is_stuck: true,
                 },
             );
+        }
+    }
+
+    /// Discounts the sendings that were refused outright in `round`, whose batch has these `transfers`.
+    pub fn count_refusals(&mut self, round: RequestId, transfers: &[Transfer], failed: &FailedRun) {
+        let Some(sender) = self.senders.get_mut(&failed.slot.lane()) else {
+            return;
+        };
+        let is_latest = sender.sent.is_some_and(|run| run.round == round);
+        for transfer in &transfers[failed.refused.clone()] {
+            if let Ok(index) = sender.find(transfer.sequence)
+                && let pooled = &mut sender.transfers[index]
+                && pooled.signed.transfer == *transfer
+            {
+                pooled.sendings.refuse(is_latest && failed.is_unlocked);
+            }
         }
     }
 
@@ -690,11 +712,38 @@ impl Pool {
         }
     }
 
-    /// The failure to pass on for a sender's transfers, when its home has given this one.
-    pub fn passed_on(&self, sender: &Lane, failure: &Failure) -> Failure {
-        match self.senders.get(sender) {
-            Some(sender) if failure.code == Code::Overloaded => sender.overloaded().into(),
-            _ => failure.clone(),
+    /// What to say of a transfer for `slot` that there is no room for.
+    pub fn crowded_out(&self, now: Instant, slot: Slot) -> Failure {
+        let pooled = self.senders.get(&slot.lane()).and_then(|sender| {
+            let index = sender.find(slot.sequence).ok()?;
+            Some(sender.transfers[index].sendings)
+        });
+        let sendings = pooled.or_else(|| self.let_go.sendings(now, slot));
+        (sendings.unwrap_or_default()).answer(&Code::Overloaded.into())
+    }
+
+    /// Drops the transfers that their `home` has dropped for this `failure`, and tells whoever waits for them.
+    pub fn dropped_at_home(
+        &mut self,
+        context: &mut Context,
+        home: SiblingId,
+        mut slots: Vec<Slot>,
+        failure: &Failure,
+    ) {
+        // From the back, so that a sender's later transfers do not start afresh before they go too.
+        slots.retain(|slot| self.home(&slot.lane()) == Some(home));
+        let take = |slot: &Slot| self.take(context, *slot, false, |_| true);
+        let taken: Vec<_> = slots.iter().rev().filter_map(take).collect();
+
+        for mut pooled in taken.into_iter().rev() {
+            let slot = pooled.signed.transfer.slot();
+            let failure = match context.siblings.was_withdrawn(context.now, home, &slot) {
+                // It may speak of a rival that we passed before.
+                true => &Code::Pending.into(),
+                false => failure,
+            };
+            pooled.sendings.hear_home(failure.code);
+            self.let_go.take(context, &pooled, failure);
         }
     }
 
@@ -733,9 +782,6 @@ impl Pool {
             .remove(&address)
             .expect("only a sender in the pool is dropped");
         sender.take_back(context);
-        if sender.may_be_locked() {
-            (sender.transfers.iter()).for_each(|pooled| self.let_go.keep(context, pooled.signed));
-        }
         sender.unstall(context);
         self.schedule.forget(context, &mut sender);
 
@@ -751,9 +797,7 @@ impl Pool {
         for (index, pooled) in sender.transfers.iter().enumerate() {
             context.clients.release(pooled.client, false);
             let failure = if index == 0 { failure } else { &of_the_rest };
-            pooled.tickets().for_each(|ticket| {
-                context.unconfirm(ticket, pooled.signed.transfer.slot(), failure)
-            });
+            self.let_go.take(context, pooled, failure);
         }
     }
 }

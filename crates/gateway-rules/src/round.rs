@@ -37,6 +37,12 @@ pub struct FailedRun {
     /// How many of its transfers are covered, and how many are not.
     pub covered: usize,
     pub uncovered: usize,
+    /// The leaves that a quorum of votes refused, and none accepted.
+    pub refused: Range<usize>,
+    /// Whether those votes also show that their voters have no lock on the rest of the run.
+    pub is_unlocked: bool,
+    /// Whether a quorum replied.
+    pub had_quorum: bool,
     pub verdict: Verdict,
 }
 
@@ -322,6 +328,9 @@ impl Round {
                     leaf,
                     covered: leaf - run.first_leaf,
                     uncovered: run.uncovered.len(),
+                    refused: self.tally.refused_outright(run.uncovered.clone()),
+                    is_unlocked: self.tally.is_unlocked(leaf),
+                    had_quorum: self.quorum_at.is_some(),
                     verdict: Verdict::new(&context.network, &self.tally, leaf, signed),
                 });
             }

@@ -83,7 +83,8 @@ struct Sibling {
     /// Since when it has had a quorum while we have had none.
     better_off_since: Option<Instant>,
     to_pass: Vec<Passed>,
-    to_withdraw: Vec<Slot>,
+    /// Each with how many of `to_pass` came before it.
+    to_withdraw: Vec<(Slot, usize)>,
     /// The latest slots that clients have withdrawn from it, in two generations. Time alone drops none, since a wallet may
     /// rest for any time between its tries.
     withdrawn: [BTreeMap<Slot, Withdrawal>; 2],
@@ -109,6 +110,22 @@ impl Sibling {
 
     fn withdrawals(&self, slot: &Slot) -> impl Iterator<Item = &Withdrawal> {
         self.withdrawn.iter().filter_map(|slots| slots.get(slot))
+    }
+
+    /// Takes what is to be withdrawn, and what is to be passed and has not been withdrawn since.
+    fn take_gathered(&mut self) -> (Vec<Slot>, Vec<Passed>) {
+        let withdrawn = std::mem::take(&mut self.to_withdraw);
+        let mut passed = std::mem::take(&mut self.to_pass);
+        let after_a_pass = withdrawn.iter().filter(|(_, before)| *before > 0);
+        let mut latest = BTreeMap::new();
+        latest.extend(after_a_pass.copied());
+
+        let mut count = 0;
+        passed.retain(|one| {
+            count += 1;
+            (latest.get(&one.signed.transfer.slot())).is_none_or(|before| *before < count)
+        });
+        (withdrawn.iter().map(|(slot, _)| *slot).collect(), passed)
     }
 
     fn patience(&self) -> Duration {
@@ -206,7 +223,9 @@ impl Siblings {
     }
 
     pub fn withdraw(&mut self, sibling: SiblingId, slots: impl Iterator<Item = Slot>) {
-        self.all[sibling].to_withdraw.extend(slots);
+        let sibling = &mut self.all[sibling];
+        let passed = sibling.to_pass.len();
+        sibling.to_withdraw.extend(slots.map(|slot| (slot, passed)));
     }
 
     /// As [`Self::withdraw`], for a transfer that leaves the pool, so that a rival may take its slot.
@@ -218,8 +237,8 @@ impl Siblings {
         since: Instant,
     ) {
         let since = self.waited_since(sibling, &slot, since);
+        self.withdraw(sibling, std::iter::once(slot));
         let sibling = &mut self.all[sibling];
-        sibling.to_withdraw.push(slot);
         if sibling.withdrawn[0].len() >= tuning::MAX_WITHDRAWN {
             sibling.withdrawn[1] = std::mem::take(&mut sibling.withdrawn[0]);
         }
@@ -343,8 +362,7 @@ impl Siblings {
         }
 
         for (to, sibling) in self.all.iter_mut().enumerate() {
-            let withdrawn = std::mem::take(&mut sibling.to_withdraw);
-            let passed = std::mem::take(&mut sibling.to_pass);
+            let (withdrawn, passed) = sibling.take_gathered();
             let messages = (is_status_due
                 .then_some(SiblingMessage::Status(self.own))
                 .into_iter())

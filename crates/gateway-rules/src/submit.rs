@@ -82,6 +82,10 @@ impl Submit {
             .collect()
     }
 
+    pub fn crowded_out(&self, now: Instant, slot: Slot) -> Failure {
+        self.pool.crowded_out(now, slot)
+    }
+
     /// Takes transfers whose signatures have been checked.
     pub fn submit(&mut self, context: &mut Context, by: Submitter, transfers: &[SignedTransfer]) {
         let room = self
@@ -168,24 +172,8 @@ impl Submit {
                         .push_back(Effect::Confirmed { ticket, bundle });
                 }
             }
-            SiblingMessage::Unconfirmed(mut slots, failure) => {
-                // From the back, so that a sender's later transfers do not start afresh before they go too.
-                slots.retain(|slot| self.pool.home(&slot.lane()) == Some(from));
-                let taken = slots.iter().rev().filter_map(|slot| {
-                    let failure = if context.siblings.was_withdrawn(context.now, from, slot) {
-                        // It may speak of a rival that we passed before.
-                        Code::Pending.into()
-                    } else {
-                        self.pool.passed_on(&slot.lane(), &failure)
-                    };
-                    Some((self.pool.take(context, *slot, false, |_| true)?, failure))
-                });
-                for (pooled, failure) in taken.collect::<Vec<_>>().iter().rev() {
-                    let slot = pooled.signed.transfer.slot();
-                    pooled
-                        .tickets()
-                        .for_each(|ticket| context.unconfirm(ticket, slot, failure));
-                }
+            SiblingMessage::Unconfirmed(slots, failure) => {
+                self.pool.dropped_at_home(context, from, slots, &failure)
             }
         }
         context.siblings.hear(context.now, from);
@@ -267,7 +255,7 @@ impl Submit {
         let slot = signed.transfer.slot();
         let otherwise = match why {
             Unpooled::Crowded => {
-                return context.unconfirm(by.ticket, slot, &Code::Overloaded.into());
+                return context.unconfirm(by.ticket, slot, &self.crowded_out(context.now, slot));
             }
             Unpooled::Replayed => Code::Pending.into(),
             Unpooled::Conflicting(first) => {
@@ -472,6 +460,7 @@ impl Submit {
     fn send_back(&mut self, context: &mut Context, round: &Round, runs: Vec<FailedRun>) {
         let builder = LazyCell::new(|| InclusionBuilder::new(&round.batch.batch));
         for failed in runs {
+            (self.pool).count_refusals(round.id, round.batch.batch.transfers(), &failed);
             let stalled_for = self.pool.run_failed(context, round.id, &failed);
             let FailedRun {
                 slot,

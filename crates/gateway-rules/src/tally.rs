@@ -63,6 +63,21 @@ impl Tally {
         self.refused[leaf].into()
     }
 
+    /// Those of one run's `leaves` that a quorum of votes refuse, and none covers.
+    pub fn refused_outright(&self, leaves: Range<usize>) -> Range<usize> {
+        let is_refused = |leaf: &usize| self.refused(*leaf) >= self.quorum.max(self.votes());
+        leaves.clone().find(is_refused).unwrap_or(leaves.end)..leaves.end
+    }
+
+    /// Whether all of a quorum's votes stop at `leaf` for lack of money, or of the recipient's account. Those are never
+    /// taken back, so a validator that had once accepted the transfer would not say that.
+    pub fn is_unlocked(&self, leaf: usize) -> bool {
+        let lacks = |(_, why): &(_, &VoteRefusal)| {
+            matches!(why, VoteRefusal::Unfunded { .. } | VoteRefusal::Unopened)
+        };
+        self.refusals(leaf).filter(lacks).count() >= self.quorum.max(self.votes())
+    }
+
     pub fn is_covered(&self, leaf: usize) -> bool {
         self.can_cover(leaf, self.votes.len())
     }

@@ -3,7 +3,11 @@
 //! A sender is in the queue exactly while its state is `Queued`, and has a timer exactly while it is `BackingOff`. Only
 //! [`Schedule`] changes the state, which keeps that true.
 
-use super::{Submitter, turns::Rest};
+use super::{
+    Submitter,
+    sendings::{Sendings, is_not_yet},
+    turns::Rest,
+};
 use crate::{
     Client, Failure, Ticket,
     clients::Owner,
@@ -29,16 +33,23 @@ pub struct Pooled {
     pub cause: QueueCause,
     /// Whose room in the pool it takes.
     pub(super) client: Client,
+    pub(super) sendings: Sendings,
     tickets: SmallVec<[Ticket; 2]>,
 }
 
 impl Pooled {
-    pub(super) fn new(signed: SignedTransfer, by: Submitter, cause: QueueCause) -> Self {
+    pub(super) fn new(
+        signed: SignedTransfer,
+        sendings: Sendings,
+        by: Submitter,
+        cause: QueueCause,
+    ) -> Self {
         Self {
             signed,
             arrived: by.arrived,
             cause,
             client: by.owner.client,
+            sendings,
             tickets: smallvec![by.ticket],
         }
     }
@@ -137,8 +148,6 @@ pub struct Sender {
     pub settled_below: u64,
     /// Whether it was taken back from a home that confirmed nothing for it. It is then not passed again.
     pub is_reclaimed: bool,
-    /// Whether validators may have been sent any of its transfers, other than by a home that still has them.
-    pub has_left: bool,
     pub contest: Option<Box<Contest>>,
     /// How often its run has begun with a slot that was said to be settled.
     settled_runs: u32,
@@ -161,7 +170,6 @@ impl Sender {
             stall: None,
             settled_below: 0,
             is_reclaimed: false,
-            has_left: false,
             contest: None,
             settled_runs: 0,
         }
@@ -216,19 +224,11 @@ impl Sender {
                 .any(|ticket| context.siblings.owner_of(ticket).is_some())
     }
 
-    /// Whether validators may have locked its transfers: those have left, and have met no refusal that can be believed.
-    pub fn may_be_locked(&self) -> bool {
-        self.has_left
-            && (self.stall.as_ref()).is_none_or(|stall| stall.failure.code == Code::Pending)
-    }
-
-    /// What to say if it is dropped for lack of room. "Overloaded" promises that no validator has heard of it.
-    pub fn overloaded(&self) -> Code {
-        if self.has_left {
-            Code::Pending
-        } else {
-            Code::Overloaded
-        }
+    /// Validators may have been sent its transfers before the sequence `end`.
+    pub fn add_sending(&mut self, end: u64) {
+        (self.transfers.iter_mut())
+            .take_while(|pooled| pooled.sequence() < end)
+            .for_each(|pooled| pooled.sendings.add());
     }
 
     /// Whether it queues here although its home is elsewhere, or is away at a sibling that is gone or has lost it.
@@ -296,7 +296,12 @@ impl Sender {
         stall.failures += 1;
         let says_more = verdict.failure.code != Code::Pending
             || (verdict.failure.blocked.is_some() && stall.failure.code == Code::Pending);
-        if says_more || stall.sequence != sequence {
+        // A conflict stays true. But "not yet" is true only of the round that said it, and its time is no part of an outage's.
+        let has_lapsed = is_not_yet(stall.failure.code);
+        if has_lapsed && !failed.had_quorum {
+            stall.since = now;
+        }
+        if says_more || has_lapsed || stall.sequence != sequence {
             stall.failure = verdict.failure.clone();
             stall.sequence = sequence;
         }
@@ -467,7 +472,7 @@ impl Sender {
     /// Tells the sibling that has its transfers, if one has, that we no longer wait for them.
     pub fn take_back(&mut self, context: &mut Context) {
         if let State::Away { home, end } = self.state {
-            self.has_left = true;
+            self.add_sending(end);
             let passed = self
                 .transfers
                 .iter()

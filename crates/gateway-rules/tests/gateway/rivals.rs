@@ -2,7 +2,7 @@
 
 use crate::{backlog::set_links, scripted::Role, world::World};
 use lantern_gateway_rules::{Input, Settings};
-use lantern_protocol::{Equivocation, SignedTransfer, api::Code, wire::Request};
+use lantern_protocol::{Equivocation, SignedTransfer, Verify, api::Code, wire::Request};
 
 fn was_sent(world: &World, signed: &SignedTransfer) -> bool {
     world.requests().any(|(_, request)| {
@@ -83,8 +83,8 @@ fn a_transfer_that_validators_refused_does_not_keep_its_slot() {
     assert_eq!(world.confirmed[0].0, sound.transfer);
 }
 
-#[test]
-fn a_home_hands_its_transfer_to_the_sibling_that_passes_it_a_rival() {
+/// The first gateway reaches no validator, and passes everything to its sibling.
+fn cut_off() -> (World, [SignedTransfer; 2]) {
     let settings = Settings {
         siblings: 1,
         ..Settings::default()
@@ -94,9 +94,156 @@ fn a_home_hands_its_transfer_to_the_sibling_that_passes_it_a_rival() {
     world.run(3_000);
 
     let rivals = [2, 3].map(|to| world.transfer(1, 0, to, 1));
+    (world, rivals)
+}
+
+#[test]
+fn a_home_hands_its_transfer_to_the_sibling_that_passes_it_a_rival() {
+    let (mut world, rivals) = cut_off();
     world.submit(1, 1, vec![rivals[0]]);
     world.submit(0, 2, vec![rivals[1]]);
     world.run(5_000);
     assert_returned(&world, rivals);
     assert_eq!(world.confirmed[0].0, rivals[0].transfer);
+}
+
+fn withdraw(world: &mut World, ticket: u64, signed: &SignedTransfer) {
+    let slots = vec![signed.transfer.slot()];
+    world.input(0, Input::Withdraw { ticket, slots });
+}
+
+fn await_answer(world: &mut World) -> Code {
+    let before = world.unconfirmed.len();
+    while world.unconfirmed.len() == before {
+        assert!(world.confirmed.is_empty());
+        world.run(100);
+    }
+    world.codes()[before]
+}
+
+/// Half of the validators lock the first transfer, and the gateway lets it go in the outage of the rest.
+fn outage() -> (World, [SignedTransfer; 2]) {
+    let mut world = World::new(4, 20);
+    let rivals = [2, 3].map(|to| world.transfer(1, 0, to, 1));
+    world.cast(2..4, Role::Dark);
+    world.submit(0, 1, vec![rivals[0]]);
+    world.run(1_000);
+    set_links(&mut world, 0..1, 2..4, false);
+    assert_eq!(await_answer(&mut world), Code::Unavailable);
+    (world, rivals)
+}
+
+#[track_caller]
+fn assert_kept(mut world: World, rivals: [SignedTransfer; 2]) {
+    world.cast(0..4, Role::Honest);
+    set_links(&mut world, 0..1, 0..4, true);
+    world.submit(0, 2, vec![rivals[1]]);
+    world.run(15_000);
+    assert_returned(&world, rivals);
+
+    world.submit(0, 2, vec![rivals[0]]);
+    world.run(1_000);
+    assert_eq!(world.confirmed[0].0, rivals[0].transfer);
+}
+
+/// Bug E2.
+#[test]
+fn a_retry_that_hangs_up_does_not_free_the_slot() {
+    let (mut world, rivals) = outage();
+    world.submit(0, 1, vec![rivals[0]]);
+    world.run(1_000);
+    withdraw(&mut world, 1, &rivals[0]);
+    assert_kept(world, rivals);
+}
+
+/// Bug E2.
+#[test]
+fn a_long_outage_does_not_free_the_slot() {
+    let (mut world, rivals) = outage();
+    world.run(4 * Settings::default().max_hold_ms);
+    assert_kept(world, rivals);
+}
+
+/// Bug E3.
+#[test]
+fn an_old_refusal_is_not_said_of_a_transfer_that_has_been_locked_since() {
+    let mut world = World::new(4, 20);
+    let rivals = [u64::MAX / 2, 1].map(|amount| world.transfer(1, 0, 2, amount));
+    world.submit(0, 1, vec![rivals[0]]);
+    world.run(2_000);
+    for validator in &mut world.validators {
+        validator.account(rivals[0].transfer.sender).balance = u64::MAX;
+    }
+    world.cast(2..4, Role::Dark);
+    world.run(1_000);
+    set_links(&mut world, 0..1, 2..4, false);
+    assert_eq!(await_answer(&mut world), Code::Unavailable);
+    assert_kept(world, rivals);
+}
+
+/// Bug E3. A validator refuses a run that begins after its account's next slot, even if it has locked all of it.
+#[test]
+fn a_new_refusal_does_not_undo_an_earlier_sending() {
+    let mut world = World::new(4, 20);
+    let rivals = [2, 3].map(|to| world.transfer(1, 1, to, 1));
+    world.cast(2..4, Role::Dark);
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1), rivals[0]]);
+    await_answer(&mut world);
+
+    world.cast(2..4, Role::Honest);
+    world.submit(0, 1, vec![rivals[0]]);
+    assert_eq!(await_answer(&mut world), Code::Pending);
+    world.submit(0, 2, vec![rivals[1]]);
+    world.run(5_000);
+    assert_returned(&world, rivals);
+}
+
+/// Bug Z1121.
+#[test]
+fn a_request_too_many_is_not_told_that_validators_never_saw_its_transfer() {
+    let mut world = World::new(4, 20);
+    let signed = world.transfer(1, 0, 2, 1);
+    (0..33).for_each(|client| world.submit(0, client, vec![signed]));
+    assert!(was_sent(&world, &signed));
+    assert_eq!(world.codes(), [Code::Pending]);
+
+    let (world, [let_go, _]) = outage();
+    let answers = [let_go, world.transfer(1, 1, 2, 1)]
+        .map(|signed| world.gateways[0].crowded_out(signed.transfer.slot()).code);
+    assert_eq!(answers, [Code::Pending, Code::Overloaded]);
+}
+
+/// Bug E2.
+#[test]
+fn a_transfer_that_went_through_a_sibling_keeps_its_slot_once_passing_has_ended() {
+    for hangs_up in [false, true] {
+        let (mut world, rivals) = cut_off();
+        world.cast(2..4, Role::Busy);
+        world.submit(0, 1, vec![rivals[0]]);
+        world.run(1_000);
+        assert!(was_sent(&world, &rivals[0]));
+        match hangs_up {
+            true => withdraw(&mut world, 1, &rivals[0]),
+            false => assert_eq!(await_answer(&mut world), Code::Pending),
+        }
+        set_links(&mut world, 1..2, 0..4, false);
+        set_links(&mut world, 0..1, 0..4, true);
+        world.are_siblings_cut = true;
+        world.run(10_000);
+        assert_kept(world, rivals);
+    }
+}
+
+/// Bug Z1122.
+#[test]
+fn a_transfer_that_is_passed_and_withdrawn_in_one_tick_does_not_stay_at_its_home() {
+    let (mut world, [gone, _]) = cut_off();
+    let wanted = world.transfer(2, 0, 1, 1);
+    let transfers = vec![gone, wanted].verified(&world.network).unwrap();
+    let now = world.time();
+    world.gateways[0].submit(now, 1, 1, now.steady, &transfers);
+    withdraw(&mut world, 1, &gone);
+    world.submit(0, 1, vec![wanted]);
+    world.run(1_000);
+    assert!(!was_sent(&world, &gone) && was_sent(&world, &wanted));
 }

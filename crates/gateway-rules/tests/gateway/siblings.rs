@@ -377,8 +377,15 @@ fn a_siblings_refusal_is_not_applied_to_a_rival() {
     world.submit(0, 1, vec![first]);
     world.input(0, Input::Withdraw { ticket: 1, slots });
     world.submit(0, 2, vec![rival]);
+    world.input(0, Input::Sibling(0, refusal.clone()));
+    assert_eq!(world.codes()[1..], []);
+
+    // Nor is it applied to a later sending of the same transfer.
+    world.submit(0, 3, vec![first]);
     world.input(0, Input::Sibling(0, refusal));
     assert_eq!(world.codes()[1..], [Code::Pending]);
+    world.run(15_000);
+    assert_eq!(world.codes()[1..], [Code::Pending, Code::Conflict]);
 }
 
 /// Z31. The first gateway is cut off. It remembers the withdrawal for good, but hides its home's refusals only for a while.
