@@ -1,6 +1,6 @@
 # Recovery without timers
 
-> 2027-01-08, `561629d`. **Holds.**
+> 2027-01-08, `561629d`. **Holds,** but `m` is now zero: see [whose answer counts](whose-answer-counts.md).
 
 ## The problem
 

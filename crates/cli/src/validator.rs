@@ -134,7 +134,7 @@ fn give_up(config: &Config, out: Output) -> anyhow::Result<()> {
     out.print(
         &json!({ "validator": validator, "store": config.store, "ledger": holding }),
         format_args!(
-            "{state}\nValidator {validator} will doubt its disk at its next start, and votes once nearly all the others have answered.\n\
+            "{state}\nValidator {validator} will doubt its disk at its next start, and votes once all the others have answered.\n\
              A payment that only the lost disks knew of may then be spent again. To take this back, run `lantern recover`."
         ),
     );

@@ -13,6 +13,7 @@
 //! - [`anchor`] has one validator, its copies, and the row that tells them apart.
 //! - [`takeover`] has a row that is restored after a standby has taken over, and the peers that know better.
 //! - [`tenure`] has those peers lose their disks, and learn again of a successor or an enrolment.
+//! - [`denials`] has them doubt their disks, or be replaced themselves, while a replaced process asks them.
 //! - [`rosters`] has the choice of a roster, with recovery.
 //! - [`shares`] has the shares of a short receipt, with recovery.
 //! - [`send_log`] is of the merchant service, and has no validators: twins and snapshots around one shared table.
@@ -27,6 +28,7 @@
 pub mod anchor;
 pub mod checkpoints;
 pub mod credits;
+pub mod denials;
 pub mod doubt;
 pub mod lanes;
 pub mod parts;
@@ -83,6 +85,7 @@ impl Searchable for anchor::Scenario {}
 impl Searchable for parts::Scenario {}
 impl Searchable for payments::Scenario {}
 impl Searchable for checkpoints::Scenario {}
+impl Searchable for denials::Scenario {}
 impl Searchable for doubt::Scenario {}
 impl Searchable for seals::Scenario {}
 impl Searchable for rosters::Scenario {}

@@ -49,7 +49,7 @@ pub enum Flaw {
     NotPassedOn,
     /// An answer counts though its sender has begun another tenure.
     AnswersLast,
-    /// A recovery needs only `2f + 1` answers, at any size.
+    /// A recovery needs only `2f + 1` answers, at any size (bug Z765).
     FewAnswers,
     /// The process counts a peer that recovers, since that will keep its tenure.
     CountsRecovering,
@@ -147,7 +147,7 @@ impl Scenario {
     }
 
     fn nearly_all(&self) -> usize {
-        self.size - 1 - (self.faults() - 1) / 2
+        self.size - 1
     }
 
     fn for_a_doubt(&self) -> usize {
@@ -181,7 +181,9 @@ impl Scenario {
         match (world.nodes[me].own, self.has_fence) {
             (TENURE, _) if knows(COPY) && self.flaw != Some(Flaw::IgnoresCopies) => false,
             (COPY, _) if knows(TENURE) => false,
-            (TENURE, true) => has_heard && (is_kept || self.flaw == Some(Flaw::FewAnswers)),
+            (TENURE, true) | (COPY, _) => {
+                has_heard && (is_kept || self.flaw == Some(Flaw::FewAnswers))
+            }
             (TENURE, false) => is_kept || self.flaw == Some(Flaw::TrustsItsDisk),
             _ => has_heard,
         }

@@ -194,7 +194,6 @@ fn an_enrolment_and_a_copy_do_not_both_join() {
 
 /// Bug Z765.
 #[test]
-#[should_panic(expected = "one votes")]
 fn among_3f_plus_3_no_lost_disk_beside_f_liars_hides_a_copy() {
     holds("6 validators", copied(6, 1, 0, None));
 }
@@ -207,6 +206,7 @@ fn each_rule_about_copies_is_needed() {
         (4, 0, 0, ErasesCopies),
         (4, 1, 0, CountsRecovering),
         (5, 1, 0, NotPassedOn),
+        (6, 1, 0, FewAnswers),
         (7, 0, 1, CountsDoubters),
     ] {
         breaks(

@@ -12,7 +12,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use lantern_net::KeyFile;
-use lantern_protocol::{Position, decode, time::WallTime};
+use lantern_protocol::{Position, decode};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
     Identity, LogIndex, Record, Testimony,
@@ -134,7 +134,7 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     check_peers_are_upgraded(&files).await?;
     let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
-    let (end, fence) = end_unless_damaged(&store)?.unzip();
+    let end = end_unless_damaged(&store)?;
 
     // This key file is an older copy. It may have run without the row, which then proves nothing.
     // Or the witness exposes the log, and the mark below could hide that.
@@ -142,11 +142,6 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
         declare_old(config, &store)?;
     }
     KeyFile::set_anchor(&config.key, Some(&name))?;
-
-    // An older build signed no tenure for its fences, which must not pass for a copy's.
-    if let Some(fence) = fence {
-        record(&store, &Record::Alone(fence))?;
-    }
 
     if row.head().is_none() && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
         witness.keep(Testimony::Word(found(config, &store, &mut database).await?));
@@ -169,7 +164,7 @@ pub fn vouch_alone(config: &Config) -> Result<(), Error> {
     let files = Files::load(config)?;
     let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
-    let (end, _) = end_unless_damaged(&store)?.unzip();
+    let end = end_unless_damaged(&store)?;
 
     // The record lengthens the log, which must not change what the witness shows.
     if end.is_some_and(|end| witness.testimony().exposes(end)) {
@@ -200,15 +195,15 @@ async fn check_peers_are_upgraded(files: &Files) -> Result<(), Problem> {
     }
 }
 
-fn end_unless_damaged(store: &Store) -> Result<Option<(Position, WallTime)>, Error> {
+fn end_unless_damaged(store: &Store) -> Result<Option<Position>, Error> {
     match mend(store).and_then(|()| end_of(&store.open_log()?)) {
         Err(lantern_store::Error::Damaged { .. }) => Ok(None),
         end => Ok(Some(end?)),
     }
 }
 
-/// Where a log ends, and its own last fence. Its last recovery state names that, and the incarnation.
-fn end_of(log: &Log) -> Result<(Position, WallTime), lantern_store::Error> {
+/// Where a log ends. Its last recovery state names the incarnation.
+fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
     let mut end = Position {
         incarnation: 0,
         index: log.end(),
@@ -217,10 +212,10 @@ fn end_of(log: &Log) -> Result<(Position, WallTime), lantern_store::Error> {
         let bytes = log.reader().read(index..index + 1)?.concat();
         if let Ok(Record::Recovery(state)) = decode(&bytes) {
             end.incarnation = state.incarnation().0;
-            return Ok((end, state.own_fence()));
+            break;
         }
     }
-    Ok((end, WallTime::default()))
+    Ok(end)
 }
 
 /// Frees a stopped validator's key from its anchor. A copy may have run until now, so the next start recovers.

@@ -5,7 +5,8 @@
 //!
 //! 1. A validator logs each fence that it asks for, before it asks. A peer logs who asked for it, before it reports.
 //! 2. After a break, nothing leaves until `n - f - 1` peers have answered, since the break, that this key has asked them for no
-//!    later fence. A restart asks so many anyway. A running process holds a *roll call*.
+//!    later fence. A restart asks so many anyway. A running process holds a *roll call*. As many must show no
+//!    successor's tenure, in answers that say what their senders can remember: see `tenure/denials.rs`.
 //! 3. A fence counts only if no break comes between taking it and the row's confirming that the validator has joined.
 //!
 //! # Why that is safe
@@ -13,7 +14,7 @@
 //! Suppose that a successor has recovered and voted. By 3, it held the row from its fence until `2f + 1` peers had logged that.
 //! So any fence of the replaced process that counts is earlier, and it gets the row back only afterwards, by a break. It then hears
 //! from all but `f` of its peers, and so from `f + 1` of those reporters. One is honest, and refuses. A peer that loses its
-//! disk learns of the fence again, since the successor has signed it: see `tenure.rs`.
+//! disk learns of the fence again before it counts, since the successor has signed it: see `tenure.rs`.
 //!
 //! A refusal proves nothing, so a liar's counts only as silence. Those of `f + 1` peers include an honest one, and begin a recovery.
 //! So do fewer, with the successor's signature, but only as a last resort: a recovery needs more peers than a roll call does.
@@ -90,6 +91,7 @@ impl Safety {
     /// There has been a break. No round counts until enough peers have answered questions that are asked after this.
     pub fn begin_roll_call(&mut self) {
         self.takeovers.roll_call = Some(BTreeSet::new());
+        self.tenancy.denials.on_break();
     }
 
     /// Whether it waits for those answers.
@@ -106,8 +108,9 @@ impl Safety {
 
     /// Ends the roll call if it can, and returns whether it did. By rule 3, only a validator that had joined before the break can.
     pub fn try_end_roll_call(&mut self) -> bool {
-        let (has_joined, quorum) = (self.has_joined_durably(), self.network.quorum());
-        let is_over = |answered: &mut BTreeSet<_>| has_joined && answered.len() + 1 >= quorum;
+        let may_end = self.has_joined_durably() && !self.may_be_replaced();
+        let quorum = self.network.quorum();
+        let is_over = |answered: &mut BTreeSet<_>| may_end && answered.len() + 1 >= quorum;
         self.takeovers.roll_call.take_if(is_over).is_some()
     }
 
@@ -135,9 +138,8 @@ impl Safety {
             ..
         } = &self.takeovers;
         let consents = (roll_call.as_ref()).map_or(self.peers_reported(), BTreeSet::len);
-        let proof = self.rival_tenure().zip(self.successors_from());
         let is_replaced = self.fence_to_request().is_none()
-            && proof.is_some_and(|(rival, from)| rival.since >= from.0)
+            && self.tenancy.denials.is_refuted
             && consents + objectors.len() > 2 * self.network.faults();
         if is_replaced {
             self.takeovers.objectors.clear();
@@ -148,7 +150,7 @@ impl Safety {
 
     /// During a roll call, a report with no fence that need not wait. Otherwise validators that all had a break would wait for each other.
     pub fn report_at_once(&self) -> Option<Report> {
-        self.is_calling_roll().then(|| Report {
+        (self.is_calling_roll() && self.has_joined_durably()).then(|| Report {
             position: self.synced_position(),
             held: Vec::new(),
             more: false,

@@ -7,12 +7,12 @@
 //!    is shown a greater one in its name.
 //! 2. It *tells* its peers. Each logs the tenure, and answers with all that it holds. An answer stops counting when its sender is
 //!    found to have begun another tenure, since that may be on an empty disk.
-//! 3. It joins on a fence only with as many answers as it needs reports: `2f + 1` voters, or nearly all in a doubt. If its key
-//!    has ever had an anchor, it joins at all only with answers from `n - f - 1` that do not recover.
+//! 3. It joins on a fence only with as many answers as it needs reports, from `2f + 1` voters. With a fence or an anchor, it
+//!    also needs `n - f - 1` with whole logs. `evidence.rs` says who may stand in for either.
 //! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
 //!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
-//! 5. With an anchor, no older build is among those `n - f - 1`, and no doubter unless nearly all have answered. The enrolment is
-//!    then *established*, which is logged. Later starts on that log may count both, until it recovers or another process signs.
+//! 5. With an anchor, no older build is among those `n - f - 1`. The enrolment is then *established*, which is logged. Later
+//!    starts on that log may count one, until it recovers or another process signs.
 //! 6. An older build does not bar itself. So a peer that holds an enrolment reports only for the fence that it names.
 //! 7. With a fence, or by rule 5, the answers must all have held at one moment: each peer answered before it, and was asked again after.
 //! 8. An enrolment is not established beside a copy that may have joined with no anchor: see `tenure/copies.rs`.
@@ -26,12 +26,15 @@
 //! So every honest one of the `n - f - 1` knows of it whenever its disk is relied on. They share `f + 1` with any later recovery, which
 //! bars a key file from before enrolment. With a fence there are `2f + 1`, who share as many with a roll call (`takeover.rs`).
 //!
-//! An older build keeps nothing, and a doubter's disk may have forgotten a copy: hence rule 5. If only `m` are missing
-//! (`roll.rs`), `f + 1 - m` honest ones answer both the copy and the process, and all would have to forget.
+//! An older build keeps nothing: hence rule 5.
 
 mod copies;
+mod denials;
 
-use crate::{Record, Safety, WallTime, recovery::most_missing};
+use crate::{
+    Record, Safety, WallTime,
+    evidence::{Memory, Speaker, Tally},
+};
 use lantern_protocol::{
     Signed, ValidatorId, Verify,
     wire::{Phase, RequestError, Tenure, Tenures},
@@ -45,16 +48,30 @@ pub struct TenureQuestion {
     moment: u64,
 }
 
-/// A peer's word that it holds our tenure.
-#[derive(Debug)]
+/// A peer's word that it holds our tenure, or no successor's.
+#[derive(Clone, Debug)]
 struct Answer {
-    phase: Phase,
+    speaker: Speaker,
     /// The moments from its first such answer until the last question that it answered.
     held: RangeInclusive<u64>,
     /// Whether it only refused the question, as an older build does.
     is_excused: bool,
     /// See [`Tenures::reported`].
     reported: WallTime,
+}
+
+impl Answer {
+    /// The answer to a question from the moment `asked`. Unless it repeats an `earlier` one, it begins a new `moment`.
+    fn after(earlier: Option<Self>, speaker: Speaker, asked: u64, moment: &mut u64) -> Self {
+        let earlier = earlier.filter(|it| !it.is_excused);
+        *moment += u64::from(earlier.is_none());
+        Self {
+            speaker,
+            held: earlier.map_or(*moment, |it| *it.held.start())..=asked,
+            is_excused: false,
+            reported: WallTime::default(),
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -69,7 +86,9 @@ pub(crate) struct Tenancy {
     is_undated: bool,
     /// The peers that hold ours.
     told: BTreeMap<ValidatorId, Answer>,
-    /// Goes up whenever one is added.
+    /// The peers that show no successor.
+    pub denials: denials::Denials,
+    /// Goes up whenever one is added to either.
     moment: u64,
     /// Like `known`, but the latest with no anchor, which an enrolment must not erase.
     unanchored: BTreeMap<ValidatorId, Signed<Tenure>>,
@@ -89,6 +108,9 @@ impl Tenancy {
     pub fn replay(&mut self, me: ValidatorId, tenures: Vec<Signed<Tenure>>) {
         for signed in tenures {
             self.alone_at.take_if(|_| signed.signer == me);
+            if signed.signer == me {
+                self.supersede(&signed);
+            }
             self.hold(signed);
         }
     }
@@ -193,9 +215,11 @@ impl Safety {
             };
             self.tenancy.signed_for = fence;
             self.tenancy.told.clear();
-            self.log_tenure(self.sign(tenure));
+            let signed = self.sign(tenure);
+            self.tenancy.supersede(&signed);
+            self.log_tenure(signed);
         }
-        self.tenancy.known.get(&self.me).cloned()
+        self.tenure_to_show().cloned()
     }
 
     /// Whether `peer` holds its present tenure, or runs a build that knows of none.
@@ -216,60 +240,59 @@ impl Safety {
                 .into_iter()
                 .any(|test| test(self, &self.usable_answers()) && !self.held_at_once(test));
         let is_early = |peer| told.get(&peer).is_some_and(|it| it.held.end() < moment);
-        let peers = (0..).take(self.network.size());
-        peers
-            .filter(|&peer| self.wants_better_answer(peer) || (asks_again && is_early(peer)))
-            .collect()
+        let may_be_replaced = self.may_be_replaced();
+        let is_wanted = |&peer: &ValidatorId| {
+            self.wants_better_answer(peer)
+                || (asks_again && is_early(peer))
+                || (may_be_replaced && self.wants_denial(peer))
+        };
+        self.network.validators().filter(is_wanted).collect()
     }
 
     fn wants_better_answer(&self, peer: ValidatorId) -> bool {
-        let phase = self.has_told(peer).then(|| self.tenancy.told[&peer].phase);
+        let answer = self.tenancy.told.get(&peer).filter(|_| self.has_told(peer));
+        let memory = answer.map(|it| self.memory_of(it.speaker));
         match self.fence_to_request() {
-            Some(_) if self.has_reported_as_voter(peer) => phase != Some(Phase::Voting),
-            Some(_) => !phase.is_some_and(|phase| self.may_rely_on(phase)),
+            Some(_) => memory != Some(Memory::Voter),
             None => {
                 self.wal.is_anchored()
                     && !self.is_doubting()
-                    && !phase.is_some_and(|phase| self.is_keeper(phase))
+                    && !memory.is_some_and(Memory::is_sure)
             }
         }
     }
 
-    fn may_rely_on(&self, peer: Phase) -> bool {
-        peer == Phase::Voting || (peer == Phase::Doubting && self.is_doubting())
-    }
-
     /// The caller must not [join](Self::try_join) without this.
     pub fn is_tenure_lodged(&self) -> bool {
-        !self.tenancy.is_undated && self.held_at_once(Self::suffice)
+        !self.tenancy.is_undated && !self.may_be_replaced() && self.held_at_once(Self::suffice)
     }
 
     /// Rule 7: whether answers that pass the `test` all held at one moment.
     fn held_at_once(&self, test: fn(&Self, &[&Answer]) -> bool) -> bool {
         let answers = self.usable_answers();
-        let passes_at = |moment| {
-            let held = answers.iter().filter(|it| it.held.contains(moment));
-            test(self, &Vec::from_iter(held.copied()))
-        };
         let asks_once = self.fence_to_request().is_none() && !self.is_enrolling();
         !self.needs_tenure()
             && test(self, &answers)
-            && (asks_once
-                || answers.is_empty()
-                || answers.iter().any(|it| passes_at(it.held.start())))
+            && (asks_once || answers.is_empty() || self.pass_at_one_moment(&answers, test))
+    }
+
+    fn pass_at_one_moment(&self, answers: &[&Answer], test: fn(&Self, &[&Answer]) -> bool) -> bool {
+        answers.iter().map(|it| it.held.start()).any(|moment| {
+            let held = answers.iter().filter(|it| it.held.contains(moment));
+            test(self, &Vec::from_iter(held.copied()))
+        })
+    }
+
+    fn tally(&self, answers: &[&Answer]) -> Tally<'_> {
+        let memories = answers.iter().map(|it| self.memory_of(it.speaker));
+        Tally::new(&self.network, memories)
     }
 
     /// Rule 3.
     fn suffice(&self, answers: &[&Answer]) -> bool {
-        let reliable = answers.iter().filter(|it| self.may_rely_on(it.phase));
-        let voters = answers.iter().filter(|it| it.phase == Phase::Voting);
-        let missing = self.network.size() - 1 - answers.len();
-        let has_heard = voters.count() > 2 * self.network.faults()
-            || (reliable.count() > 2 * self.network.faults()
-                && missing <= most_missing(&self.network));
         let is_kept = self.keep_tenure(answers);
         match self.fence_to_request() {
-            Some(_) => has_heard && (is_kept || self.greatest_tenure().attested == 0),
+            Some(_) => is_kept && self.tally(answers).has_voters(),
             None => is_kept || !self.wal.is_anchored(),
         }
     }
@@ -283,30 +306,20 @@ impl Safety {
         self.wal.is_anchored() && !self.tenancy.is_established
     }
 
-    /// One that recovers or doubts would keep ours, but may have forgotten that another has lost it.
-    fn is_keeper(&self, peer: Phase) -> bool {
-        peer != Phase::Recovering && !(peer == Phase::Doubting && self.is_enrolling())
-    }
-
     fn is_tenure_kept(&self) -> bool {
         self.held_at_once(Self::keep_tenure)
     }
 
     fn keep_tenure(&self, answers: &[&Answer]) -> bool {
-        let answers = (answers.iter())
-            .filter(|it| !(self.is_enrolling() && it.is_excused))
-            .map(|it| it.phase);
-        // Doubters may be waiting for us, as after a reboot of all.
-        let is_nearly_all =
-            answers.clone().count() + 1 + most_missing(&self.network) >= self.network.size();
-        let keepers = answers
-            .filter(|&phase| self.is_keeper(phase) || (phase == Phase::Doubting && is_nearly_all));
-        keepers.count() + 1 >= self.network.quorum()
+        let mut keepers = answers.to_vec();
+        keepers.retain(|it| !(self.is_enrolling() && it.is_excused));
+        self.tally(&keepers).has_quorum()
     }
 
     /// It is about to join.
     pub(crate) fn settle_tenure(&mut self) {
         self.tenancy.left_at = None;
+        self.tenancy.denials.on_joined();
         if self.is_enrolling() && self.is_tenure_kept() {
             self.log_established(true);
         }
@@ -354,31 +367,48 @@ impl Safety {
             }
         }
         let holds_ours = !self.needs_tenure() && ours >= self.tenure_of(self.me);
-        if holds_ours && question.theirs.max(theirs) == self.tenure_of(peer) {
-            let Tenancy { told, moment, .. } = &mut self.tenancy;
-            *moment += u64::from(told.get(&peer).is_none_or(|it| it.is_excused));
-            let earlier = told.get(&peer).filter(|it| !it.is_excused);
-            let answer = Answer {
+        let earlier = self.tenancy.told.remove(&peer);
+        if question.theirs.max(theirs) == self.tenure_of(peer) {
+            let speaker = Speaker {
+                peer,
                 phase: answer.phase,
-                held: earlier.map_or(*moment, |it| *it.held.start())..=question.moment,
-                is_excused: false,
-                reported: WallTime(answer.reported),
+                tenure: theirs,
             };
-            told.insert(peer, answer);
-        } else {
-            self.tenancy.forget_answer(peer);
+            self.take_denial(speaker, question.moment, ours);
+            if holds_ours {
+                let answer = Answer {
+                    reported: WallTime(answer.reported),
+                    ..Answer::after(earlier, speaker, question.moment, &mut self.tenancy.moment)
+                };
+                self.tenancy.told.insert(peer, answer);
+            }
         }
         holds_ours
+    }
+
+    /// Takes what `peer` sent for our roll call during its own. That may not be durable, so it is no word that it keeps ours.
+    pub fn take_tenures_at_once(&mut self, peer: ValidatorId, answer: Tenures) {
+        let question = TenureQuestion {
+            moment: u64::MAX,
+            ..self.tenure_question(peer)
+        };
+        self.take_tenures(peer, question, answer);
+        self.tenancy.forget_answer(peer);
     }
 
     /// `peer` runs a build from before tenures. Outside rule 5 it counts as a liar would, so that payments flow through an upgrade.
     pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
         let answer = Answer {
-            phase: Phase::Voting,
+            speaker: Speaker {
+                peer,
+                phase: Phase::Voting,
+                tenure: None,
+            },
             held: 0..=u64::MAX,
             is_excused: true,
             reported: WallTime::default(),
         };
+        self.tenancy.denials.answers.insert(peer, answer.clone());
         self.tenancy.told.insert(peer, answer);
     }
 }
@@ -390,6 +420,7 @@ impl Safety {
         if signed.signer != self.me && self.tenancy.is_news(&signed) {
             if self.tenancy.outranks(&signed) {
                 self.tenancy.forget_answer(signed.signer);
+                self.tenancy.denials.answers.remove(&signed.signer);
             }
             self.log_tenure(signed);
         }
@@ -422,12 +453,19 @@ impl Safety {
 
     /// Its answer to `asker`, which must wait until the log is durable.
     pub fn tenures(&self, asker: ValidatorId) -> Tenures {
+        let mut held = self.held_tenures();
+        let latest = self.tenancy.known.get(&self.me);
+        let own = held.iter_mut().find(|it| Some(&**it) == latest);
+        if let Some((own, shown)) = own.zip(self.tenure_to_show()) {
+            own.clone_from(shown);
+        }
         Tenures {
-            phase: match self.is_doubting() {
-                true => Phase::Doubting,
-                false => self.phase(),
+            phase: match self.phase() {
+                _ if self.is_doubting() => Phase::Doubting,
+                Phase::Voting if self.is_calling_roll() => Phase::Joining,
+                phase => phase,
             },
-            held: self.held_tenures(),
+            held,
             reported: self.tenancy.reported.get(&asker).map_or(0, |fence| fence.0),
         }
     }
@@ -435,7 +473,8 @@ impl Safety {
     /// Logs them again, before their records are pruned.
     pub(crate) fn relog_tenures(&mut self) {
         if !self.tenancy.known.is_empty() {
-            self.wal.append(Record::Tenures(self.held_tenures()));
+            let tenures = [self.tenancy.denials.superseded.clone(), self.held_tenures()];
+            self.wal.append(Record::Tenures(tenures.concat()));
         }
         self.relog_copies();
         if self.tenancy.is_established {

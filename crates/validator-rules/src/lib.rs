@@ -143,7 +143,10 @@ impl Machine for Validator {
                 self.replica.on_anchored(confirmed);
                 self.net.on_synced(&self.replica);
             }
-            Input::AnchorBreak => self.roll_call.begin(&mut self.replica, &mut self.net),
+            Input::AnchorBreak => {
+                self.telling.on_break();
+                self.roll_call.begin(&mut self.replica, &mut self.net);
+            }
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
             Input::DiskPressure(pressure, reserve) => {
                 self.replica.set_disk_pressure(pressure);
@@ -271,6 +274,9 @@ impl Validator {
             }
             Reply::Rejected(reason) if self.telling.awaits(peer, id) => {
                 self.telling.on_answer(replica, peer, Err(reason))
+            }
+            Reply::Tenures(tenures) if self.roll_call.awaits(id) => {
+                replica.take_tenures_at_once(peer, tenures)
             }
             Reply::Report(report) if self.roll_call.awaits(id) => {
                 self.roll_call.on_report(replica, peer, &report);

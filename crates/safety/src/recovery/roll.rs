@@ -4,7 +4,7 @@
 //! |---|---|
 //! | restarts | the feeds of `n - f - 1` others |
 //! | recovers | fenced reports from `2f + 1` voters |
-//! | doubts its disk | the same, or fenced reports from `2f + 1` voters and doubters if at most `m` others are *missing* |
+//! | doubts its disk | the same, or fenced reports from `2f + 1` voters and doubters if no peer is *missing* |
 //!
 //! A peer that does not vote can only give its *word*: a report in doubt, or the excuse that its store was empty or proved old.
 //! A peer is missing unless it has reported as a voter, or its word held at one moment, which is the same for all (`words.rs`).
@@ -12,21 +12,14 @@
 //! # What a doubt survives
 //!
 //! A certificate has at least `n - 2f` honest voters. Take the first of them to vote again without its lock. None of the others
-//! reported to it as a voter. So each was missing, or had forgotten too and at that moment had not voted since. So nothing is
-//! spent twice with up to `n - 2f - 1 - m` old or lost disks at once, where a disk counts until its validator votes again.
-//! No rule that lets `m` be missing does better: with one more, all who answer are as they would be had nobody paid.
-//!
-//! `m` is `⌊(f - 1) / 2⌋`. With none, one dark validator would stop every reboot of a third of the network. With `f - 1`, two old
-//! disks would spend twice at any size. `crates/model/src/doubt.rs` checks both sides of the bound.
+//! reported to it as a voter. So each had forgotten too, and at that moment had not voted since. So nothing is spent twice with
+//! up to `n - 2f - 1` old or lost disks at once, where a disk counts until its validator votes again. No rule that ends a reboot
+//! of all does better: with one more, all are as they would be had nobody paid. `crates/model/src/doubt.rs` checks both sides.
 
 use super::words::Words;
+use crate::evidence::{Memory, Tally};
 use lantern_protocol::{Network, ValidatorId};
 use std::collections::BTreeSet;
-
-/// `m`.
-pub(crate) fn most_missing(network: &Network) -> usize {
-    network.faults().saturating_sub(1) / 2
-}
 
 /// The peers that have answered for one fence.
 #[derive(Debug, Default)]
@@ -75,23 +68,28 @@ impl Roll {
         self.reported.len()
     }
 
-    pub fn has_voter(&self, peer: ValidatorId) -> bool {
-        self.voters.contains(&peer)
-    }
-
     pub fn clear_restart(&self, network: &Network) -> Option<Clearance> {
         (self.reported.len() + 1 >= network.quorum()).then_some(Clearance::BY_OWN_DISK)
     }
 
     pub fn clear_recovery(&self, network: &Network) -> Option<Clearance> {
-        (self.voters.len() > 2 * network.faults()).then_some(Clearance::BY_PEERS)
+        self.clear_with(network, &[])
     }
 
     pub fn clear_doubt(&self, network: &Network) -> Option<Clearance> {
-        let present = self.voters.len() + self.words.most_at_once(&self.voters);
-        let missing = network.size() - 1 - present;
-        let may_be_missing = most_missing(network);
-        let is_enough = self.reported.len() > 2 * network.faults() && missing <= may_be_missing;
-        (self.clear_recovery(network)).or(is_enough.then_some(Clearance::BY_PEERS))
+        self.clear_with(network, &self.words.most_at_once(&self.voters))
+    }
+
+    /// Counts the voters, and the words of these `others`.
+    fn clear_with(&self, network: &Network, others: &[ValidatorId]) -> Option<Clearance> {
+        let voters = self.voters.iter().map(|_| Memory::Voter);
+        let others = others
+            .iter()
+            .map(|peer| match self.reported.contains(peer) {
+                true => Memory::Doubted,
+                false => Memory::Lost,
+            });
+        let tally = Tally::new(network, voters.chain(others));
+        tally.has_voters().then_some(Clearance::BY_PEERS)
     }
 }

@@ -47,11 +47,6 @@ impl RecoveryState {
         self.incarnation
     }
 
-    /// The fence that began this incarnation, unless that came from a fast clock. The present one may be a peer's.
-    pub fn own_fence(&self) -> WallTime {
-        self.incarnation.min(self.fence)
-    }
-
     /// Whether a recovery is under way.
     pub fn is_recovering(&self) -> bool {
         matches!(self.loss, Loss::Possible | Loss::Certain)

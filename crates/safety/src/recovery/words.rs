@@ -73,12 +73,14 @@ impl Words {
     }
 
     /// The most peers, apart from the `voters`, whose words all held at one moment.
-    pub fn most_at_once(&self, voters: &BTreeSet<ValidatorId>) -> usize {
-        let others = self.words.iter().filter(|(peer, _)| !voters.contains(peer));
-        let spans = Vec::from_iter(others.map(|(_, word)| word.taken..=word.confirmed));
-        let held_at = |moment| spans.iter().filter(|span| span.contains(moment)).count();
-        let counts = spans.iter().map(|span| held_at(span.start()));
-        counts.max().unwrap_or(0)
+    pub fn most_at_once(&self, voters: &BTreeSet<ValidatorId>) -> Vec<ValidatorId> {
+        let others = || self.words.iter().filter(|(peer, _)| !voters.contains(peer));
+        let held_at = |moment: Moment| {
+            let held = others().filter(|(_, word)| (word.taken..=word.confirmed).contains(&moment));
+            Vec::from_iter(held.map(|(&peer, _)| peer))
+        };
+        let sets = others().map(|(_, word)| held_at(word.taken));
+        sets.max_by_key(Vec::len).unwrap_or_default()
     }
 }
 

@@ -9,12 +9,11 @@
 //!
 //! # Why that is safe
 //!
-//! Let both have joined. At one moment `2f + 1` peers held the copy's tenure, and at another `n - f - 1` held the enrolment. One
+//! Let both have joined. At one moment `n - f - 1` peers held the copy's tenure, and at another as many held the enrolment. One
 //! honest peer is among both, and answered again after the later moment. It then showed the earlier tenure, which would have barred
 //! the copy or stopped the enrolment. For an older build, that peer reported before it held the enrolment, and so named the fence.
 //!
-//! That peer keeps the copy's tenure through a lost disk, as `tenure.rs` argues, except among `3f + 3`. There its recovery may share
-//! only liars with the `2f + 1`. `docs/anchors.md` lists the limits.
+//! That peer keeps the copy's tenure through a lost disk, as `tenure.rs` argues. `docs/anchors.md` lists the limits.
 
 use super::{Answer, Tenancy};
 use crate::{Record, Safety, WallTime};

@@ -5,9 +5,9 @@ use super::{
     Action, Cluster, Party,
     host::{Load, Loaded, Task},
 };
-use lantern_protocol::{Digest, Millis, ValidatorId, decode, time::WallTime};
+use lantern_protocol::{Digest, Millis, ValidatorId, time::WallTime};
 use lantern_validator_rules::{
-    Anchoring, Continuity, Disk, Input, LogIndex, Record, RowVersions, Step, Testimony,
+    Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
 };
 
@@ -125,23 +125,8 @@ impl Cluster {
     pub fn vouch_alone(&mut self, validator: Party, ahead: Millis) {
         self.crash(validator);
         let now = WallTime(self.time(validator).wall + ahead);
-        self.clear_copies(validator, now);
-    }
-
-    /// Has a stopped validator's enrolment pass the fences that its store took, as `lantern anchor enrol` does.
-    pub fn clear_own_fences(&mut self, validator: Party) {
-        let disk = self.disk(validator);
-        let records = (disk.first()..disk.end()).filter_map(|index| disk.record(index));
-        let fence = records.rev().find_map(|bytes| match decode(&bytes) {
-            Ok(Record::Recovery(state)) => Some(state.own_fence()),
-            _ => None,
-        });
-        self.clear_copies(validator, fence.unwrap_or_default());
-    }
-
-    fn clear_copies(&mut self, validator: Party, until: WallTime) {
         let disk = &mut self.host_mut(validator).disk;
-        disk.append(&Record::Alone(until));
+        disk.append(&Record::Alone(now));
         disk.sync(disk.end());
     }
 

@@ -17,7 +17,7 @@ enum Stage {
     Anchoring,
     /// A validator cannot vote while it recovers, so for liveness it counts among the `f`. While
     /// those and the liars are more than `f`, nothing could be promised, so the liars behave. One
-    /// that doubts its disk needs one more peer than that, and many that do need nearly all. If too few can
+    /// that doubts its disk needs one more peer than that, and many that do need all. If too few can
     /// answer, their operators vouch for them.
     Truce,
     /// Gateways reach every validator, and no validator reaches another. Payments must go through.
@@ -226,13 +226,14 @@ fn vouch_if_stuck(scene: &mut Scene, is_truce: bool) {
         (scene.plan.faulty.values()).filter(|role| !matches!(role, Role::Liar(_)));
     let unhelpful = recovering + forgetful_faulty.count();
 
-    // Doubters count each other only if nearly everyone answers.
+    // Doubters count each other only if everyone answers.
     let missing = match is_truce {
         true => unhelpful,
         false => recovering + scene.plan.faulty.len(),
     };
-    let voters = scene.cluster.founding.network.size() - missing - doubting.len();
-    let is_deadlocked = voters <= 2 * faults && missing > faults.saturating_sub(1) / 2;
+    let network = &scene.cluster.founding.network;
+    let voters = network.size() - missing - doubting.len();
+    let is_deadlocked = missing > 0 && (voters <= 2 * faults || voters + 1 < network.quorum());
     if unhelpful >= faults || is_deadlocked {
         doubting
             .into_iter()

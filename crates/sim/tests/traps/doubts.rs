@@ -37,14 +37,50 @@ fn bob_pays(cluster: &mut Cluster, voters: Range<ValidatorId>) {
     assert_eq!(cluster.violations(), [""; 0]);
 }
 
-/// Among thirteen, one may be missing.
+/// Bug V1b.
 #[test]
-fn a_reboot_of_all_needs_nobody_beside_m_dark() {
+fn a_reboot_of_thirteen_waits_for_the_last_one() {
     let mut cluster = of_size(13);
     cluster.crash(0);
     (1..13).for_each(|id| reboot(&mut cluster, id));
-    all_join(&mut cluster, 1..13);
+    none_joins(&mut cluster, 1..13);
+    cluster.start(0);
+    all_join(&mut cluster, 0..13);
     bob_pays(&mut cluster, 1..13);
+}
+
+#[test]
+fn an_anchored_reboot_of_all_needs_nobody_beside_f_dark() {
+    for dark in [1, 4] {
+        let founding = Founding::new(13, &[100, 100, 0, 0], Parameters::default());
+        let mut cluster = Cluster::anchored(founding);
+        (0..dark).for_each(|id| cluster.crash(id));
+        (dark..13).for_each(|id| reboot(&mut cluster, id));
+        all_join(&mut cluster, dark..13);
+        bob_pays(&mut cluster, dark..13);
+    }
+}
+
+/// Bug V1b. Of thirteen, four lie. Validator 4 alone still has the lock, and is cut off.
+#[test]
+fn f_old_disks_wait_for_the_one_voter_that_remembers() {
+    let (mut cluster, liars) = (of_size(13), [9, 10, 11, 12]);
+    cluster.run(30_000);
+    let backups = [0, 1, 2, 3].map(|id| cluster.disk(id).clone());
+    pays_in_secret(&mut cluster, &[0, 1, 2, 3, 4], &liars);
+    cluster.heal();
+    cluster.isolate(4);
+    for (id, backup) in (0..).zip(backups) {
+        cluster.roll_back_in_silence(id, backup);
+        reboot(&mut cluster, id);
+    }
+    cluster.run(60_000);
+    let is_spent_twice = spends_again(&mut cluster, &[0, 5, 6, 7, 8], &liars);
+    assert!(!is_spent_twice, "money was spent twice");
+    cluster.heal();
+    all_join(&mut cluster, 0..4);
+    assert!(!spends_again(&mut cluster, &[0, 5, 6, 7, 8], &liars));
+    bob_pays(&mut cluster, 0..9);
 }
 
 /// Operators must vouch until `2f + 1` validators vote. The rest then need nobody.
@@ -246,6 +282,13 @@ fn reports_from_2f_plus_1_voters_restore_a_vote_and_a_read() {
         cluster.start(0);
         none_joins(&mut cluster, 0..1);
         cluster.mend(0, 1);
+        if size == 3 * faults + 3 {
+            // One more must keep its tenure. That one restarts in vain, and so gives no report.
+            none_joins(&mut cluster, 0..1);
+            cluster.crash(2);
+            cluster.start(2);
+            cluster.mend(0, 2);
+        }
         joins(&mut cluster, 0);
 
         let rival = cluster.batch(&[cluster.founding.transfer(ALICE, 0, RIVAL, 100)]);
@@ -253,6 +296,7 @@ fn reports_from_2f_plus_1_voters_restore_a_vote_and_a_read() {
         let mut readers = Vec::from_iter(first_non_voter..size);
         readers.extend(0..size - 3 * faults);
         cluster.heal();
+        joins(&mut cluster, 2);
         let read = cluster.read(SHOP, &readers).unwrap().counters;
         assert!(read.undecided || read.credited == 100, "{read:?}");
     }
@@ -480,7 +524,7 @@ impl Machine for HidesSpell {
 
 /// Validator 0 names a new spell each time, or none, as an older build does. It lacks two peers, so its own doubt lasts.
 #[test]
-fn a_peer_with_no_steady_spell_is_only_one_that_is_missing() {
+fn a_peer_with_no_steady_spell_is_missing_until_it_has_one() {
     let answers: [fn(u64) -> Reply; 2] = [
         |id| Reply::Spell(Spell(id)),
         |_| Reply::Rejected(RequestError::NotKept),
@@ -491,6 +535,8 @@ fn a_peer_with_no_steady_spell_is_only_one_that_is_missing() {
         (0..13).for_each(|id| reboot(&mut cluster, id));
         assert!(cluster.run_until(60_000, |cluster| cluster.is_doubting(0)));
         cluster.wrap(0, |inner| Box::new(HidesSpell(inner, answer)));
+        none_joins(&mut cluster, 1..13);
+        reboot(&mut cluster, 0);
         all_join(&mut cluster, 1..13);
         bob_pays(&mut cluster, 1..13);
     }

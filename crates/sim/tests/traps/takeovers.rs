@@ -15,13 +15,13 @@ use lantern_validator_rules::{Effect, Input, Machine, Restore, Time, Validator, 
 use std::sync::Arc;
 
 /// A process that sleeps, and the row as it left that.
-struct Sleeper {
+pub(super) struct Sleeper {
     row: Row,
     wakes_at: u64,
 }
 
 impl Sleeper {
-    fn new(cluster: &mut Cluster) -> Self {
+    pub fn new(cluster: &mut Cluster) -> Self {
         cluster.isolate(0);
         cluster.run(100);
         cluster.pause(0, 120_000);
@@ -32,7 +32,7 @@ impl Sleeper {
     }
 
     /// Ends the `successor`, and restores the row. The sleeper wakes, and reaches only these `peers`.
-    fn wakes(self, cluster: &mut Cluster, successor: Party, peers: &[ValidatorId]) {
+    pub fn wakes(self, cluster: &mut Cluster, successor: Party, peers: &[ValidatorId]) {
         cluster.crash(successor);
         cluster.set_anchor_row(0, self.row);
         cluster.divert(cluster.client(), 0);
@@ -42,7 +42,7 @@ impl Sleeper {
 }
 
 /// A standby that has recovered. No peer follows it, so none holds a position that it signed.
-fn unseen_standby(cluster: &mut Cluster) -> Party {
+pub(super) fn unseen_standby(cluster: &mut Cluster) -> Party {
     let standby = cluster.add_twin(0);
     cluster.wipe(standby);
     cluster.start(standby);
@@ -53,7 +53,10 @@ fn unseen_standby(cluster: &mut Cluster) -> Party {
 }
 
 /// A standby helps to certify Alice's payment. Something happens `meanwhile`, and then the sleeper wakes beside `peers`.
-fn after_a_takeover(peers: &[ValidatorId], meanwhile: impl FnOnce(&mut Cluster, Party)) -> Cluster {
+pub(super) fn after_a_takeover(
+    peers: &[ValidatorId],
+    meanwhile: impl FnOnce(&mut Cluster, Party),
+) -> Cluster {
     let mut cluster = anchored();
     let sleeper = Sleeper::new(&mut cluster);
     let standby = unseen_standby(&mut cluster);

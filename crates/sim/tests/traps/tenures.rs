@@ -549,7 +549,6 @@ fn enrols_after_a_copy_and_a_peers_fence(cluster: &mut Cluster) {
     cluster.run(1_000);
 
     cluster.crash(0);
-    cluster.clear_own_fences(0);
     cluster.anchor(0);
     waits_for_its_operator(cluster);
 }
@@ -560,9 +559,8 @@ fn a_peers_fence_does_not_clear_a_copy() {
     enrols_after_a_copy_and_a_peers_fence(&mut with_no_anchors(7));
 }
 
-/// The open part of bug Z764.
+/// Bug Z764.
 #[test]
-#[should_panic(expected = "two processes vote")]
 fn an_incarnation_from_a_fast_clock_does_not_clear_a_copy() {
     let mut cluster = with_no_anchors(7);
     cluster.replace_machine(0, 3_600_000);

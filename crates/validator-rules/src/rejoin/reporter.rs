@@ -91,6 +91,9 @@ impl Reporter {
         {
             report.yours = follower.signed_end(asker);
             net.reply_at_once(replica, to, Reply::Report(Box::new(report)));
+            if successors_from.is_some() {
+                net.reply_at_once(replica, to, Reply::Tenures(replica.safety().tenures(asker)));
+            }
             return Ok(());
         }
 

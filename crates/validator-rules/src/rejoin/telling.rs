@@ -36,6 +36,11 @@ struct Exchange {
 }
 
 impl Telling {
+    /// No question from before a break may be answered after it.
+    pub fn on_break(&mut self) {
+        self.peers.clear();
+    }
+
     /// Whether an answer with this `id` is for it.
     pub fn awaits(&self, peer: ValidatorId, id: u64) -> bool {
         let asked = self.peers.get(&peer).and_then(|exchange| exchange.asked);

@@ -43,6 +43,10 @@ impl Replica {
         self.safety.take_tenures(peer, question, answer)
     }
 
+    pub fn take_tenures_at_once(&mut self, peer: ValidatorId, answer: Tenures) {
+        self.safety.take_tenures_at_once(peer, answer);
+    }
+
     pub fn excuse_from_tenures(&mut self, peer: ValidatorId) {
         self.safety.excuse_from_tenures(peer);
     }
