@@ -2,12 +2,12 @@
 //! in that order. Other columns are ignored, unless that could change what is paid.
 
 use super::{
+    ignored::{Ignored, is_like_a_reference},
     numbers::Money,
     records::{Beginning, cell, cells},
 };
 use anyhow::{Result, bail, ensure};
 use csv::ByteRecord;
-use lantern_protocol::Reference;
 use std::borrow::Cow;
 
 const ADDRESS: &[&str] = &[
@@ -21,7 +21,6 @@ const ADDRESS: &[&str] = &[
 /// These may hold people's names, so they count only if no column has a name from [`ADDRESS`].
 const HOLDER: &[&str] = &["recipient", "wallet", "account", "payee", "to"];
 const REFERENCE: &[&str] = &["reference", "ref"];
-const UNIT: &[&str] = &["currency", "asset", "unit", "units"];
 
 /// What a file is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,12 +36,13 @@ pub struct Columns {
     address: usize,
     amount: usize,
     reference: Option<usize>,
-    unit: Option<usize>,
     /// Every cell from this one on must be empty.
     width: usize,
+    /// How many cells the heading has, with its empty ones.
+    heading_cells: usize,
     kind: Kind,
-    /// The names of the others.
-    pub ignored: Vec<String>,
+    /// The others.
+    pub ignored: Vec<Ignored>,
 }
 
 /// What one row has in those columns.
@@ -58,12 +58,32 @@ pub fn begins_table(record: &ByteRecord) -> Option<Beginning> {
         let name = plain(&cell);
         ADDRESS.contains(&&*name) || HOLDER.contains(&&*name)
     };
+    if is_a_label_and_its_value(record) {
+        return None;
+    }
     if cells(record).any(|cell| is_like_an_address(&cell)) {
         return Some(Beginning::Row);
     }
     cells(record)
         .any(names_addresses)
         .then_some(Beginning::Heading)
+}
+
+/// Whether `record` is like `Account:,Operations`, as in a title.
+fn is_a_label_and_its_value(record: &ByteRecord) -> bool {
+    let filled = Vec::from_iter(cells(record).filter(|cell| !cell.is_empty()));
+    matches!(&filled[..], [label, value] if label.ends_with(':')
+        && !mentions_an_address(label)
+        && !value.ends_with(':'))
+}
+
+/// Whether `word` is meant as an address, and is too long to be anything else.
+pub fn is_a_whole_address(word: &str) -> bool {
+    word.len() > 32 && is_like_an_address(word)
+}
+
+pub fn mentions_an_address(text: &str) -> bool {
+    (text.split(|letter: char| !letter.is_ascii_alphanumeric())).any(is_a_whole_address)
 }
 
 /// Whether `text` is meant as an address, mistyped or not.
@@ -76,7 +96,7 @@ pub fn is_like_an_address(text: &str) -> bool {
 }
 
 /// A name without its case, spaces and punctuation. Signs such as `%` and `¢` stay, since they change its meaning.
-fn plain(name: &str) -> String {
+pub fn plain(name: &str) -> String {
     let is_filler = |letter: &char| letter.is_whitespace() || "_-.:*#()[]\"'".contains(*letter);
     name.to_lowercase()
         .chars()
@@ -91,7 +111,7 @@ impl Columns {
             address: 0,
             amount: 1,
             reference,
-            unit: None,
+            heading_cells: 0,
             width: 2 + usize::from(reference.is_some()),
             kind,
             ignored: Vec::new(),
@@ -99,6 +119,7 @@ impl Columns {
     }
 
     pub fn named(names: &[String], kind: Kind, money: Money<'_>) -> Result<Self> {
+        let heading_cells = names.len();
         let names = &names[..names
             .iter()
             .rposition(|name| !name.is_empty())
@@ -145,8 +166,7 @@ impl Columns {
             Kind::Payments => find("reference", REFERENCE)?,
             Kind::Balances => None,
         };
-        let unit = find("currency", UNIT)?;
-        let used = [Some(address), Some(amount), reference, unit];
+        let used = [Some(address), Some(amount), reference];
         let ignored = names
             .iter()
             .enumerate()
@@ -155,59 +175,85 @@ impl Columns {
             address,
             amount,
             reference,
-            unit,
+            heading_cells,
             width: names.len(),
             kind,
-            ignored: ignored.map(|(_, name)| name.clone()).collect(),
+            ignored: ignored
+                .map(|(index, name)| Ignored::new(index, name))
+                .collect(),
         })
     }
 
     /// The cells that are read, once the others are known to be harmless.
-    pub fn pick<'a>(&self, record: &'a ByteRecord, money: Money<'_>) -> Result<Cells<'a>> {
-        let used = [Some(self.address), Some(self.amount), self.reference];
-        for index in (0..record.len()).filter(|&index| !used.contains(&Some(index))) {
-            self.check_unread(index, &cell(record, index), money)?;
+    pub fn pick<'a>(
+        &self,
+        record: &'a ByteRecord,
+        money: Money<'_>,
+        has_commas: bool,
+    ) -> Result<Cells<'a>> {
+        let is_filled = |index: &usize| !cell(record, *index).is_empty();
+        if let Some(index) = (self.width..record.len()).find(is_filled) {
+            let column = match index + 1 {
+                3 => "a third column".into(),
+                column => format!("a column {column}"),
+            };
+            bail!(
+                "there is {column}, which has no heading; name it, or write amounts without commas"
+            );
+        }
+
+        let address = cell(record, self.address);
+        for column in self.ignored.iter().filter(|it| is_filled(&it.index)) {
+            let text = cell(record, column.index);
+            column.check(&text, &address, money)?;
+            // Without its reference, a deposit would reach the exchange and not the customer.
+            ensure!(
+                self.kind == Kind::Balances
+                    || self.reference.is_some()
+                    || !is_like_a_reference(&text),
+                "column {} seems to hold references; name it reference, or delete it",
+                column.index + 1
+            );
+            ensure!(
+                !self.may_hold_the_amount(column, record, money, has_commas),
+                "{:.40} under {:.40} could be the amount, or its second part, if a cell holds the separator outside \
+                 quotes; quote that cell, or else put this column before the address",
+                format!("{text:?}"),
+                format!("{:?}", column.name)
+            );
         }
         Ok(Cells {
-            address: cell(record, self.address),
+            address,
             amount: cell(record, self.amount),
-            reference: self
-                .reference
-                .map(|index| cell(record, index))
-                .unwrap_or_default(),
+            reference: (self.reference.map(|index| cell(record, index))).unwrap_or_default(),
         })
     }
 
-    fn check_unread(&self, index: usize, text: &str, money: Money<'_>) -> Result<()> {
-        if text.is_empty() {
-            return Ok(());
+    /// A separator in a cell, outside quotes, pushes the rest of its row to the right. Could that have put the amount,
+    /// or its end, in `column`? People leave out a row's last cells, so a row of the right width proves little.
+    fn may_hold_the_amount(
+        &self,
+        column: &Ignored,
+        record: &ByteRecord,
+        money: Money<'_>,
+        has_commas: bool,
+    ) -> bool {
+        // An address that is pushed along is missed.
+        if column.index < self.amount || self.amount < self.address {
+            return false;
         }
-        let column = index + 1;
-        ensure!(
-            index < self.width,
-            "there is {}, which has no heading; name it, or write amounts without commas",
-            if column == 3 {
-                "a third column".into()
-            } else {
-                format!("a column {column}")
-            }
-        );
-        ensure!(
-            self.unit != Some(index) || text.eq_ignore_ascii_case(money.asset),
-            "this row is in {text:.20}, which is not the name of this network's money; convert it, or delete that column"
-        );
-        // Without its reference, a deposit would reach the exchange and not the customer.
-        ensure!(
-            self.kind == Kind::Balances
-                || self.reference.is_some()
-                || text.parse::<Reference>().is_err(),
-            "column {column} seems to hold references; name it reference, or delete it"
-        );
-        let mut words = text.split(|letter: char| !letter.is_ascii_alphanumeric());
-        ensure!(
-            !text.contains(['\n', '\r']) || !words.any(is_like_an_address),
-            "a quotation mark in column {column}, on this line or above, is not closed, and hides the rows after it"
-        );
-        Ok(())
+        let is_too_wide = record.len() > self.heading_cells;
+        if column.holds_numbers && record.len() == self.heading_cells {
+            return false;
+        }
+        let text = cell(record, column.index);
+        let is_next = column.index == self.amount + 1;
+        let may_be_pushed = is_too_wide || (is_next && self.address + 1 < self.amount);
+        let may_be_split =
+            has_commas && text.starts_with(|letter: char| letter.is_ascii_digit()) && {
+                let parts = (self.amount..=column.index).map(|index| cell(record, index));
+                money.could_be(&Vec::from_iter(parts).join(","))
+            };
+        may_be_split || (may_be_pushed && money.could_be(&text))
     }
 }

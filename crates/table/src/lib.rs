@@ -4,10 +4,12 @@
 //! be read in two ways is refused. A mistake names its line.
 
 mod columns;
+mod ignored;
 mod numbers;
 mod records;
 #[cfg(test)]
 mod tests;
+mod text;
 
 pub use columns::Kind;
 pub use numbers::Money;
@@ -55,7 +57,7 @@ pub fn read<T: Send>(
         tracing::info!(
             "{}: these columns are ignored: {:?}",
             name(),
-            columns.ignored
+            Vec::from_iter(columns.ignored.iter().map(|column| &column.name))
         );
     }
 
@@ -88,7 +90,7 @@ pub fn read<T: Send>(
 }
 
 fn row(record: &ByteRecord, columns: &Columns, money: Money<'_>, has_commas: bool) -> Result<Row> {
-    let cells = columns.pick(record, money)?;
+    let cells = columns.pick(record, money, has_commas)?;
     let address: Address = match cells.address.parse() {
         Err(_) if !columns::is_like_an_address(&cells.address) => anyhow::bail!(
             "{:.40} is not a Lantern Pay address; delete any totals, notes and repeated headings",

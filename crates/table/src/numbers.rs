@@ -34,15 +34,16 @@ impl<'a> Money<'a> {
     /// The smallest units in `text`, from a file that `has_commas` between its cells or has not.
     pub fn parse(self, text: &str, has_commas: bool) -> Result<u64> {
         ensure!(!text.is_empty(), "the amount is missing");
+        ensure!(
+            !text.contains(char::REPLACEMENT_CHARACTER),
+            "the amount is not in UTF-8; save the file as UTF-8"
+        );
         let number = self.without_asset(text);
         let shown = || format!("{:.40}", format!("{text:?}"));
 
         // Where the network has three decimals, 1.500 is how it writes amounts itself.
         let is_ours = has_commas && self.decimals >= 3 && !number.contains(',');
-        if let Some((before, after)) = number.split_once(MARKS)
-            && is_first_group(before)
-            && is_group(after)
-        {
+        if let Some((before, after)) = thousands_or_decimals(number) {
             ensure!(
                 is_ours,
                 "{} could be thousands or decimals; write {before}{after}, or {before}.{after}0",
@@ -51,6 +52,13 @@ impl<'a> Money<'a> {
         }
         let plain = ungrouped(number);
         parse_amount(plain.as_deref().unwrap_or(number), self.decimals).with_context(shown)
+    }
+
+    /// Whether somebody could have meant `text` as an amount.
+    pub(crate) fn could_be(self, text: &str) -> bool {
+        text.contains(|letter: char| letter.is_ascii_digit())
+            && (thousands_or_decimals(self.without_asset(text)).is_some()
+                || self.parse(text, true).is_ok())
     }
 
     fn without_asset(self, text: &str) -> &str {
@@ -80,6 +88,11 @@ fn ungrouped(number: &str) -> Option<String> {
     let mut groups = whole.split(gap);
     let is_proper = groups.next().is_some_and(is_first_group) && groups.all(is_group);
     is_proper.then(|| format!("{}.{fraction}", whole.replace(gap, "")))
+}
+
+/// The two sides of a number like `1,000`.
+fn thousands_or_decimals(number: &str) -> Option<(&str, &str)> {
+    (number.split_once(MARKS)).filter(|(before, after)| is_first_group(before) && is_group(after))
 }
 
 fn is_group(text: &str) -> bool {

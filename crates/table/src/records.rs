@@ -1,8 +1,8 @@
 //! A file's records, with their lines: which separator it has, and where its table begins.
 
+use crate::{columns::mentions_an_address, text::text_of};
 use anyhow::{Result, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use std::{
     borrow::Cow,
     io::{Cursor, Read},
@@ -23,7 +23,6 @@ pub enum Beginning {
 /// The records from the first row on.
 pub struct Records<'a> {
     reader: Reader<Box<dyn Read + 'a>>,
-    ends_in_cr: bool,
     pub separator: u8,
     /// The line that names the columns, and their names.
     pub heading: Option<(u64, Vec<String>)>,
@@ -35,18 +34,14 @@ impl<'a> Records<'a> {
         file: impl Read + 'a,
         begins: fn(&ByteRecord) -> Option<Beginning>,
     ) -> Result<Self> {
-        let mut text = DecodeReaderBytesBuilder::new()
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(file);
+        let mut text = text_of(file);
         let mut head = Vec::new();
         text.by_ref().take(HEAD).read_to_end(&mut head)?;
         ensure!(!head.trim_ascii().is_empty(), "it has no rows");
-        let ends_in_cr = !head.contains(&b'\n') && head.contains(&b'\r');
 
         let mut record = ByteRecord::new();
         let tried = SEPARATORS.map(|separator| {
-            let mut records = Records::new(&head[..], separator, ends_in_cr);
+            let mut records = Records::new(&head[..], separator);
             for before in 0.. {
                 let line = records.next(&mut record).ok()??;
                 if let Some(beginning) = begins(&record).filter(|_| record.len() > 1) {
@@ -63,7 +58,7 @@ impl<'a> Records<'a> {
             );
         };
 
-        let mut records = Self::new(Cursor::new(head).chain(text), separator, ends_in_cr);
+        let mut records = Self::new(Cursor::new(head).chain(text), separator);
         for _ in 0..before {
             let line = records.next(&mut record)?.unwrap_or_default();
             // With no heading, such a line could be a row whose address was mistyped.
@@ -76,24 +71,26 @@ impl<'a> Records<'a> {
         }
         if beginning == Beginning::Heading {
             let line = records.next(&mut record)?.unwrap_or_default();
+            ensure!(
+                !cells(&record).any(|name| mentions_an_address(&name)),
+                "line {line}: the heading holds an address, so it hides rows; end its line, and close any quotation mark in it"
+            );
             records.heading = Some((line, cells(&record).map(Cow::into_owned).collect()));
         }
         Ok(records)
     }
 
-    fn new(text: impl Read + 'a, separator: u8, ends_in_cr: bool) -> Self {
-        // Lines are counted right only if each record ends in one byte. The CR of a CRLF is trimmed off the last cell.
-        let end = if ends_in_cr { b'\r' } else { b'\n' };
-        let text: Box<dyn Read> = Box::new(text.chain(Cursor::new([end])));
+    fn new(text: impl Read + 'a, separator: u8) -> Self {
+        // Lines are counted right only if the last one ends too.
+        let text: Box<dyn Read> = Box::new(text.chain(&b"\n"[..]));
         let reader = ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
             .delimiter(separator)
-            .terminator(Terminator::Any(end))
+            .terminator(Terminator::Any(b'\n'))
             .from_reader(text);
         Self {
             reader,
-            ends_in_cr,
             separator,
             heading: None,
         }
@@ -102,11 +99,7 @@ impl<'a> Records<'a> {
     /// Reads the next record, and returns the line on which it ends.
     pub fn next(&mut self, record: &mut ByteRecord) -> csv::Result<Option<u64>> {
         let is_read = self.reader.read_byte_record(record)?;
-        let after = self.reader.position();
-        Ok(is_read.then(|| match self.ends_in_cr {
-            true => after.record(),
-            false => after.line() - 1,
-        }))
+        Ok(is_read.then(|| self.reader.position().line() - 1))
     }
 }
 

@@ -1,5 +1,6 @@
 use super::*;
 use lantern_protocol::SecretKey;
+use rand::{prelude::*, rngs::StdRng};
 
 const USD: Money = Money {
     decimals: 2,
@@ -42,6 +43,11 @@ fn a_file_as_spreadsheets_save_it_reads_as_a_clean_one() {
         "address,amount\r\nANN,12.50\r\n\r\nBOB,1234.56\r\n,\r\n,\r\n",
         "address,amount\rANN,12.50\rBOB,1234.56\r",
         "\u{feff}address;amount\nANN;12,50\nBOB;1.234,56\n",
+        "address,amount,name\rANN,12.50,Ann\nBOB,1234.56,Bob\r\n",
+        "Account:,Operations\nFrom:,BOB\naddress,amount\nANN,12.50\nBOB,1234.56\n",
+        "From,To,Amount\nBOB,ANN,12.50\nANN,BOB,1234.56\n",
+        "address,amount,note\nANN,12.50,2027\nBOB,1234.56,rent,\n",
+        "address,name,amount,Customer ID\nANN,Ann,12.50,7\nBOB,Bob,1234.56,250\n",
         "sep=;\nANN;12,5\nBOB;1 234,56\n",
         "Wallet Address\tAMOUNT (USD)\nANN\t12.50\nBOB\t1'234.56\n",
         "address|amount\nANN|12.50 USD\nBOB|usd 1234.56\n",
@@ -108,6 +114,42 @@ fn whatever_could_pay_wrongly_is_refused_with_its_line_and_cause() {
             "address,amount,unit\nANN,1250,cents",
             "this row is in cents",
         ),
+        (
+            "address,amount,note\nANN,1,250.00,",
+            "line 2: \"250.00\" under \"note\" could be",
+        ),
+        ("address,amount,note\nANN,1,250.00", "could be the amount"),
+        ("address,amount,id\nANN,12,50,", "could be the amount"),
+        (
+            "address,name,dept,amount,note\nANN,Lee, Ann,40,12.50,",
+            "could be the amount",
+        ),
+        (
+            "address,amount,\"name\nANN,1,\"Ann\nBOB,2,Bob",
+            "hides rows",
+        ),
+        (
+            "Account,Destination,Amount\nANN,BOB,1",
+            "line 2: column 2 holds another address",
+        ),
+        (
+            "address,amount,Currency code\nANN,1,ISK",
+            "this row is in ISK",
+        ),
+        ("address,amount,in\nANN,1,JPY", "this row is in JPY"),
+        (
+            "address,amount,memo\nANN,1,'HEX",
+            "seems to hold references",
+        ),
+        (
+            "address,amount,memo\nANN,1,=\"HEX\"",
+            "seems to hold references",
+        ),
+        (
+            "address,amount,memo\nANN,1,0xHEX",
+            "seems to hold references",
+        ),
+        ("address;amount\nANN;1\u{fffd}234,56", "UTF-8"),
         ("address,amount,memo\nANN,1,HEX", "seems to hold references"),
         (
             "address,amount,note\nANN,1,\"5 inch\nBOB,2,x\n",
@@ -146,4 +188,71 @@ fn three_decimals_are_read_as_such_only_where_the_network_writes_them_so() {
     assert_eq!(money.parse("1,000,000", true).unwrap(), 1_000_000_000);
     assert!(money.parse("1.500", false).is_err());
     assert!(money.parse("1,500", true).is_err());
+}
+
+/// Three rows, typed without care: in any order of columns, with any line endings, and with quotes and last cells forgotten.
+fn careless_file(random: &mut StdRng) -> String {
+    let separator = *[",", ",", ";", "\t"].choose(random).unwrap();
+    let mut order = Vec::from_iter((0..6).filter(|column| *column < 2 || random.random()));
+    order.shuffle(random);
+    let mut lines = vec![["address", "amount", "name", "team", "note", "remark"]];
+    for (address, amounts) in [
+        ("ANN", ["12.50", "12,50", "12,5", "12,50 USD"]),
+        ("BOB", ["1234.56", "1,234.56", "1.234,56", "1 234,56"]),
+        (
+            "ANN",
+            ["2000000", "2,000,000", "USD 2,000,000.00", "2000000,00"],
+        ),
+    ] {
+        let mut one_of = |texts: &[&'static str]| match random.random() {
+            true => texts[0],
+            false => *texts.choose(random).unwrap(),
+        };
+        lines.push([
+            address,
+            one_of(&amounts),
+            one_of(&["Lee", "Lee, Ann", "Lee; Ann", "Flat 1,2", ""]),
+            one_of(&["north", "40", ""]),
+            one_of(&["", "rent", "5\" pipe"]),
+            "",
+        ]);
+    }
+
+    let mut file = String::new();
+    for line in lines {
+        let has_quotes: bool = random.random();
+        let cells = order.iter().map(|column| match line[*column] {
+            text if has_quotes => format!("\"{}\"", text.replace('"', "\"\"")),
+            text => text.into(),
+        });
+        let line = Vec::from_iter(cells).join(separator);
+        file += match random.random() {
+            true => line.trim_end_matches(separator),
+            false => &line,
+        };
+        file += ["\n", "\r", "\r\n", "\n\n"].choose(random).unwrap();
+    }
+    file
+}
+
+/// Bug F4.
+#[test]
+fn whatever_is_done_to_a_files_form_it_pays_the_same_or_nothing() {
+    let mut meant = clean();
+    meant.push(Row {
+        amount: 200_000_000,
+        ..meant[0]
+    });
+    let mut paid = 0;
+    for seed in 0..10_000 {
+        let file = careless_file(&mut StdRng::seed_from_u64(seed));
+        match payments(&file) {
+            Ok(rows) => {
+                assert_eq!(rows, meant, "{file:?}");
+                paid += 1;
+            }
+            Err(said) => assert!(said.contains("line "), "{file:?}: {said}"),
+        }
+    }
+    assert!(paid > 5_000, "only {paid} files were read");
 }
