@@ -1,5 +1,6 @@
 //! `lantern roster`: how operators switch on a new version of the rules together, and move their validators.
 
+mod fetch;
 mod status;
 mod survey;
 
@@ -47,7 +48,7 @@ pub enum Args {
     Revoke(validator::Args),
     /// Show the open roster, how far the next has got, and who is awaited
     Status(status::Args),
-    /// Save the open rosters in the network folder, and their addresses in its peers.toml
+    /// Save the open rosters in the network folder, and in its peers.toml the addresses of validators that have moved
     Fetch(FolderOptions),
 }
 
@@ -79,7 +80,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         Args::Approve { file, validator } => approve(&file, &validator, output).await,
         Args::Revoke(validator) => revoke(&validator, output),
         Args::Status(args) => status::run(args, output).await,
-        Args::Fetch(folder) => fetch(&folder, output).await,
+        Args::Fetch(folder) => fetch::run(&folder, output).await,
     }
 }
 
@@ -252,21 +253,5 @@ fn revoke(args: &validator::Args, out: Output) -> Result<()> {
         false => "No draft was approved.",
     };
     out.print(&json!({ "revoked": was_approved }), prose);
-    Ok(())
-}
-
-async fn fetch(options: &FolderOptions, out: Output) -> Result<()> {
-    let mut folder = options.load()?;
-    let mut rosters = NetworkFolder::load_rosters(&options.network, &folder.network)?;
-    rosters.learn_all(Survey::take(&folder).await?.rosters.open().to_vec());
-    folder.save_rosters(&options.network, &rosters)?;
-
-    let (roster, protocol) = (rosters.number(), rosters.protocol());
-    let prose = format!(
-        "{} is up to date with roster {roster}, which runs version {protocol} of the rules.",
-        options.network.display()
-    );
-    let value = json!({ "roster": roster, "id": rosters.id(), "protocol": protocol });
-    out.print(&value, prose);
     Ok(())
 }

@@ -22,5 +22,6 @@ pub fn read<C: Code, J: DeserializeOwned>(path: &Path, what: &str) -> Result<Sca
     if text.trim_start().starts_with(C::PREFIX) {
         return C::from_code(&text).map(Scanned::Code).with_context(lacks);
     }
-    (serde_json::from_str(&text).map(Scanned::Json)).with_context(lacks)
+    let value = lantern_net::parse_json(text.as_bytes()).map_err(anyhow::Error::msg);
+    value.map(Scanned::Json).with_context(lacks)
 }

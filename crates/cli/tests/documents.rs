@@ -127,6 +127,13 @@ fn a_validator_moves_as_the_guide_says_and_nobody_else_restarts() {
     });
     run(&net, open);
 
+    // Bug O7: it has not moved yet, so the address that works must stay.
+    let peers = net.path("localnet/network/peers.toml");
+    let before = std::fs::read(&peers).unwrap();
+    let fetched = net.run("roster fetch").ok();
+    assert_eq!(std::fs::read(&peers).unwrap(), before);
+    assert_eq!(fetched["not_moved"], serde_json::json!([3]));
+
     net.kill(Validator(3));
     let path = net.path("localnet/validators/3/validator.toml");
     let mut config: lantern_node::Config = lantern_net::read_toml(&path).unwrap();
@@ -145,4 +152,10 @@ fn a_validator_moves_as_the_guide_says_and_nobody_else_restarts() {
     run(&net, fetch);
     let folder = lantern_net::NetworkFolder::load(&net.path("localnet/network")).unwrap();
     assert_eq!(folder.peers.validators[3], moved.to_string());
+
+    // Bug O5: an older copy of the addresses is put beside the saved rosters.
+    std::fs::write(&peers, before).unwrap();
+    run(&net, fetch);
+    let again = lantern_net::NetworkFolder::load(&net.path("localnet/network")).unwrap();
+    assert_eq!(again.peers, folder.peers);
 }

@@ -4,7 +4,7 @@
 //! need not be: a wrong address fails the handshake. `state/` holds the blobs of the opening balances.
 //! `rosters.json`, if it is there, holds the rosters that had opened when it was fetched. Each proves itself.
 
-use crate::Dialer;
+use crate::{Dialer, parse_json, parse_toml};
 use lantern_protocol::{Genesis, Network, Rosters, SecretKey, ValidatorId, api::RosterList};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -38,9 +38,9 @@ impl FileError {
     }
 }
 
-/// Reads a TOML file that holds no secret: an error quotes the line at fault.
+/// Reads a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    toml::from_str(&read(path)?).map_err(|error| FileError::new(path, error))
+    parse_toml(&read(path)?).map_err(|error| FileError::new(path, error))
 }
 
 /// Writes a TOML file that holds no secret.
@@ -54,7 +54,7 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
 /// Reads a JSON file, unless there is none.
 pub fn read_json_if_there<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
     match fs::read(path) {
-        Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| FileError::new(path, error)),
+        Ok(bytes) => parse_json(&bytes).map_err(|error| FileError::new(path, error)),
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(FileError::new(path, error)),
     }
@@ -158,7 +158,7 @@ impl NetworkFolder {
     pub fn load_genesis(folder: &Path) -> Result<Network, FileError> {
         let path = &folder.join(GENESIS);
         let genesis: Genesis =
-            serde_json::from_str(&read(path)?).map_err(|error| FileError::new(path, error))?;
+            parse_json(read(path)?.as_bytes()).map_err(|error| FileError::new(path, error))?;
         let network = Network::new(genesis).map_err(|error| FileError::new(path, error))?;
         if !network.thaws() {
             network.follow(&Self::load_rosters(folder, &network)?);
@@ -175,18 +175,13 @@ impl NetworkFolder {
         Ok(rosters)
     }
 
-    /// Saves the open `rosters` in `folder`, and puts the addresses of those that are new there in `peers.toml`.
-    pub fn save_rosters(&mut self, folder: &Path, rosters: &Rosters) -> Result<(), FileError> {
-        let saved = Self::load_rosters(folder, &self.network)?;
-        let before = self.peers.clone();
-        for proved in rosters.open().iter().skip(saved.open().len()) {
-            for descriptor in &proved.roster.descriptors {
-                self.peers.validators[usize::from(descriptor.seat)] = descriptor.endpoint.clone();
-            }
-        }
-        if self.peers != before {
-            write_toml(&folder.join(PEERS), &self.peers)?;
-        }
+    /// Replaces the addresses in `folder`.
+    pub fn save_peers(&self, folder: &Path) -> Result<(), FileError> {
+        write_toml(&folder.join(PEERS), &self.peers)
+    }
+
+    /// Saves the open `rosters` in `folder`.
+    pub fn save_rosters(folder: &Path, rosters: &Rosters) -> Result<(), FileError> {
         let rosters = rosters.open().to_vec();
         write_json(&folder.join(ROSTERS), &RosterList { rosters })
     }
@@ -195,7 +190,7 @@ impl NetworkFolder {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
         write_json(&path.join(GENESIS), self.network.genesis())?;
-        write_toml(&path.join(PEERS), &self.peers)
+        self.save_peers(path)
     }
 
     /// Where the folder at `path` keeps the blobs of the genesis state, each named by its hash in hex.

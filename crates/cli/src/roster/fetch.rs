@@ -1,0 +1,72 @@
+//! `lantern roster fetch`: brings a copy of the network folder up to date.
+//!
+//! A roster says where a validator may go, and not whether it has gone. So an address is replaced only by one at which
+//! the validator's key has just answered.
+
+use super::survey::Survey;
+use crate::{options::FolderOptions, output::Output};
+use anyhow::Result;
+use futures_util::future::join_all;
+use lantern_net::NetworkFolder;
+use lantern_protocol::{Rosters, ValidatorId};
+use serde_json::json;
+use std::fmt::Write as _;
+
+pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
+    let path = &options.network;
+    let mut folder = options.load()?;
+    let mut rosters = NetworkFolder::load_rosters(path, &folder.network)?;
+    rosters.learn_all(Survey::take(&folder).await?.rosters.open().to_vec());
+
+    let seats = (0..).take(folder.network.size());
+    let named =
+        Vec::from_iter(seats.filter_map(|seat| Some((seat, rosters.endpoints(seat).next()?))));
+    let found = join_all(named.iter().map(|(seat, _)| find(&folder, &rosters, *seat))).await;
+
+    let before = folder.peers.clone();
+    let mut not_moved = Vec::new();
+    for ((seat, latest), found) in named.into_iter().zip(found) {
+        let endpoint = &mut folder.peers.validators[usize::from(seat)];
+        if let Some(found) = found {
+            *endpoint = found;
+        }
+        if endpoint != latest {
+            not_moved.push(seat);
+        }
+    }
+    if folder.peers != before {
+        folder.save_peers(path)?;
+    }
+    NetworkFolder::save_rosters(path, &rosters)?;
+
+    let (roster, protocol) = (rosters.number(), rosters.protocol());
+    let mut prose = format!(
+        "{} has roster {roster}, which runs version {protocol} of the rules.",
+        path.display()
+    );
+    for seat in &not_moved {
+        let kept = &folder.peers.validators[usize::from(*seat)];
+        write!(
+            prose,
+            "\nValidator {seat} is listed at {kept}, and not at the roster's address. Fetch again once it has moved."
+        )?;
+    }
+    let value = json!({
+        "roster": roster, "id": rosters.id(), "protocol": protocol, "not_moved": not_moved
+    });
+    out.print(&value, prose);
+    Ok(())
+}
+
+/// Where the validator in `seat` answers. The folder's own address comes first, since an operator may have chosen it.
+async fn find(folder: &NetworkFolder, rosters: &Rosters, seat: ValidatorId) -> Option<String> {
+    let listed = folder.peers.validators[usize::from(seat)].as_str();
+    let dialer = folder.dialer(seat, None);
+    for place in std::iter::once(listed).chain(rosters.endpoints(seat).take(2)) {
+        dialer.move_to(place);
+        if dialer.connect().await.is_ok() {
+            return Some(place.into());
+        }
+    }
+    None
+}
