@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from lantern_pay import Merchant, Withdrawal, errors, verify_webhook
+from lantern_pay import Merchant, Payout, Withdrawal, errors, verify_webhook
 
 KEY = b"k" * 24
 SECRET = "whsec_" + base64.b64encode(KEY).decode()
@@ -57,3 +57,38 @@ def test_a_list_is_split_by_rows_and_by_bytes_and_each_row_is_answered(service, 
     with pytest.raises(errors.MerchantError) as refusal:
         Merchant(service.url, "wrong").payout(taken[0].id)
     assert (refusal.value.code, refusal.value.retry) == ("unauthorized", False)
+
+
+def test_a_malformed_row_in_a_later_batch_gets_an_answer_of_its_own(service, faucet):
+    """Bug Y4."""
+    rows = [Withdrawal(faucet.address[: -1 if row == 1005 else None], 1, key=str(row)) for row in range(1010)]
+    answers = service.merchant.withdraw(rows)
+    assert [isinstance(answer, Payout) for answer in answers] == [row != 1005 for row in range(1010)]
+    assert "[1005]" in answers[1005].message
+
+
+def test_a_refusal_half_way_keeps_the_answers_and_says_that_rows_were_taken(service, faucet, monkeypatch):
+    """Bug Y4."""
+    callers = iter([service.merchant.request, Merchant(service.url, "revoked").request])
+    monkeypatch.setattr(service.merchant, "request", lambda *request: next(callers)(*request))
+    with pytest.raises(errors.MerchantError) as refusal:
+        service.merchant.withdraw(Withdrawal(faucet.address, 1, key=str(row)) for row in range(1001))
+    assert (refusal.value.code, refusal.value.retry, len(refusal.value.answers)) == ("unauthorized", True, 1000)
+
+
+@pytest.mark.parametrize("answer", [{}, [], {"ok": True}, [{}], None])
+def test_an_answer_of_the_wrong_shape_is_no_answer(faucet, monkeypatch, answer):
+    """Bug F13."""
+    monkeypatch.setattr(Merchant, "request", lambda *_: answer)
+    with pytest.raises(errors.MerchantError) as error:
+        Merchant("http://127.0.0.1", "key").withdraw([Withdrawal(faucet.address, 1, key="a")])
+    assert (error.value.code, error.value.retry) == ("unanswered", True)
+
+
+def test_an_api_key_may_end_in_a_line_break_and_is_never_shown(service):
+    """Bug Y11."""
+    key = service.secrets["api_key"]
+    assert Merchant(service.url, key + "\r\n").pending() == []
+    with pytest.raises(ValueError, match="API key") as error:
+        Merchant(service.url, f"{key}\nmore")
+    assert key not in str(error.value)

@@ -1,11 +1,18 @@
 """What can go wrong. An unknown outcome is `Pending`, never a failure."""
 
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .merchant import Payout
+
 
 class LanternError(Exception):
     """`code` is a name that never changes.
 
-    If `signed` is false, this wallet holds no signature for the payment. If it is true, one may exist, from this call
-    or an earlier one: never pay that under another id, unless the error is `NotPaid`.
+    If `signed` is false, this folder holds no signature for the payment, though another copy of the wallet may have
+    paid it. If it is true, one may exist, from this call or an earlier one: never pay that under another id, unless
+    the error is `NotPaid`.
     """
 
     def __init__(self, code: str, message: str, signed: bool) -> None:
@@ -51,13 +58,17 @@ class WalletError(LanternError):
 
 
 class MerchantError(Exception):
-    """The merchant service refused a request, or did not answer. If `retry` is true, it may have taken it."""
+    """The merchant service refused a request, or did not answer. If `retry` is true, it may have taken it.
 
-    def __init__(self, code: str, message: str, retry: bool) -> None:
+    `answers` are those of the rows that `withdraw` had got through.
+    """
+
+    def __init__(self, code: str, message: str, retry: bool, answers: "Sequence[Payout | MerchantError]" = ()) -> None:
         super().__init__(code, message, retry)
         self.code = code
         self.message = message
         self.retry = retry
+        self.answers = answers
 
     def __str__(self) -> str:
         return self.message

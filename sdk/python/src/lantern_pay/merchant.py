@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import KW_ONLY, dataclass, field
 from http.client import HTTPException
 from typing import Any, Literal
@@ -14,6 +15,9 @@ from .errors import MerchantError
 # The service's limits on one batch.
 _BATCH_ROWS = 1000
 _BATCH_BYTES = 1 << 20
+
+# One row can have a whole batch refused with these codes.
+_FAULTS_OF_A_ROW = {"malformed", "invalid", "too_large"}
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,28 +50,58 @@ class Merchant:
 
     def __init__(self, url: str, api_key: str, *, timeout: float = 90.0) -> None:
         self._url = url.rstrip("/")
-        self._api_key = api_key
+        self._api_key = api_key.strip()
+        if not (self._api_key.isascii() and self._api_key.isprintable()):
+            raise ValueError("the API key holds a line break, or another character that no key has")
         self._timeout = timeout
 
     def deposit_link(self, customer: str) -> str:
         """The link at which `customer` deposits, which is always the same."""
-        return str(self.request("POST", "deposit-links", {"customer": customer})["payment_link"])
+        with _understanding():
+            return str(self.request("POST", "deposit-links", {"customer": customer})["payment_link"])
 
     def withdraw(self, withdrawals: Iterable[Withdrawal]) -> list[Payout | MerchantError]:
-        """Asks for any number, in batches, and answers each in order. If this raises, some may be taken: repeat it."""
-        return [
-            _payout(answer["payout"]) if "payout" in answer else _error(answer["error"])
-            for batch in _batches(withdrawals)
-            for answer in self.request("POST", "payouts/batch", batch)
-        ]
+        """Asks for any number, in batches, and answers each in order.
+
+        If this raises, the error's `answers` are those of the first rows. If any may be taken, `retry` is true.
+        """
+        answers: list[Payout | MerchantError] = []
+        # A row that cannot even be written must raise before any is sent.
+        batches = list(_batches(withdrawals))
+        try:
+            for batch in batches:
+                self._answer(batch, answers)
+        except MerchantError as error:
+            raise MerchantError(error.code, error.message, error.retry or bool(answers), answers) from error
+        return answers
+
+    def _answer(self, batch: list[object], answers: list[Payout | MerchantError]) -> None:
+        try:
+            rows = self.request("POST", "payouts/batch", batch)
+        except MerchantError as error:
+            if error.code not in _FAULTS_OF_A_ROW:
+                raise
+            # The service took none of them, so halve the batch until the row at fault stands alone.
+            if len(batch) == 1:
+                message = error.message.replace("[0]", f"[{len(answers)}]", 1)
+                answers.append(MerchantError(error.code, message, error.retry))
+            else:
+                self._answer(batch[: len(batch) // 2], answers)
+                self._answer(batch[len(batch) // 2 :], answers)
+            return
+        with _understanding():
+            pairs = zip(batch, rows, strict=True)
+            answers += [_payout(row["payout"]) if "payout" in row else _error(row["error"]) for _, row in pairs]
 
     def payout(self, id: str, *, wait: int = 0) -> Payout:
         """How a payout stands, after waiting up to `wait` seconds, at most 60, for it to end."""
-        return _payout(self.request("GET", f"payouts/{quote(id, safe='')}?wait={wait}"))
+        with _understanding():
+            return _payout(self.request("GET", f"payouts/{quote(id, safe='')}?wait={wait}"))
 
     def pending(self, limit: int = 1000) -> list[Payout]:
         """The newest payouts that are neither confirmed nor cancelled."""
-        return [_payout(each) for each in self.request("GET", f"payouts?pending=true&newest=true&limit={limit}")]
+        with _understanding():
+            return [_payout(each) for each in self.request("GET", f"payouts?pending=true&newest=true&limit={limit}")]
 
     def request(self, method: Literal["GET", "POST"], path: str, body: object = None, *, key: str | None = None) -> Any:
         """Calls any route under `/v1`, with `key` as its idempotency key, and returns its JSON."""
@@ -81,7 +115,7 @@ class Merchant:
                 return json.load(response)
         except HTTPError as refusal:
             raise _refusal(refusal) from None
-        except (OSError, HTTPException, json.JSONDecodeError) as error:
+        except (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
             raise _unanswered(error) from error
 
 
@@ -105,6 +139,15 @@ def _batches(withdrawals: Iterable[Withdrawal]) -> Iterator[list[object]]:
         size += length
     if batch:
         yield batch
+
+
+@contextmanager
+def _understanding() -> Iterator[None]:
+    """An answer of the wrong shape is a proxy's, and says nothing of what the service did."""
+    try:
+        yield
+    except (ValueError, LookupError, TypeError) as error:
+        raise _unanswered(error) from error
 
 
 def _payout(it: Mapping[str, Any]) -> Payout:
