@@ -161,6 +161,8 @@ pub enum Error {
     Unrepeatable,
     #[error("this is not a recovery phrase ({}); check each word, and their order", phrase_fault(.0))]
     Phrase(bip39::Error),
+    #[error("a phrase has no account {0}: they are numbered from 0 to 2147483647")]
+    Account(u32),
     #[error(
         "this is a test key, which anyone may know, and it works only on a test network; make a new one"
     )]
@@ -277,6 +279,7 @@ impl Error {
             | Self::NoGateway
             | Self::FeedSize(_)
             | Self::NoIndexer
+            | Self::Account(_)
             | Self::Phrase(_) => "invalid",
             Self::InsufficientFunds { .. } => "insufficient_funds",
             Self::RecipientUnopened { .. } => "recipient_unopened",

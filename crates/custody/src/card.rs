@@ -120,8 +120,8 @@ impl Identity {
     pub fn generate(name: &str) -> Self {
         Self {
             name: name.into(),
-            seed: Zeroizing::new(rand::random()),
-            inbox_seed: Zeroizing::new(rand::random()),
+            seed: Zeroizing::new(lantern_protocol::entropy::fresh()),
+            inbox_seed: Zeroizing::new(lantern_protocol::entropy::fresh()),
         }
     }
 

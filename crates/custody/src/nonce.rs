@@ -26,7 +26,10 @@ pub(crate) struct Ticket {
 impl Ticket {
     /// A new ticket, which serves only `folder`, and no copy of that.
     pub fn issue(folder: &Path) -> Result<Self, Error> {
-        let path = Path::new(MEMORY).join(format!("lantern-nonce-{:032x}", rand::random::<u128>()));
+        let path = Path::new(MEMORY).join(format!(
+            "lantern-nonce-{:032x}",
+            lantern_protocol::entropy::fresh::<u128>()
+        ));
         let create = || {
             if i128::from(rustix::fs::statfs(MEMORY)?.f_type) != TMPFS_MAGIC {
                 return Err(io::Error::other("it is not a tmpfs"));

@@ -64,7 +64,7 @@ impl Plan {
         threshold: u16,
         holders: Vec<Card>,
     ) -> Result<Self, Error> {
-        let nonce = Nonce(rand::random());
+        let nonce = Nonce(lantern_protocol::entropy::fresh());
         let plan = Self {
             nonce,
             threshold,

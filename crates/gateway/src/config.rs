@@ -75,7 +75,7 @@ impl KnownClient {
 
     /// A new client, and its token.
     pub fn generate(name: String, weight: u32) -> (Self, String) {
-        let token = Digest(rand::random()).to_string();
+        let token = Digest(lantern_protocol::entropy::fresh()).to_string();
         (
             Self {
                 name,

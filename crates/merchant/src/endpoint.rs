@@ -23,7 +23,7 @@ impl Endpoint {
             url,
             secret: format!(
                 "whsec_{}",
-                BASE64_STANDARD.encode(rand::random::<[u8; 32]>())
+                BASE64_STANDARD.encode(lantern_protocol::entropy::fresh::<[u8; 32]>())
             ),
             old_secrets: Vec::new(),
         }

@@ -61,7 +61,10 @@ impl ApiKey {
     }
 
     pub(crate) fn new_secret() -> String {
-        format!("key_{}", hex::encode(rand::random::<[u8; 24]>()))
+        format!(
+            "key_{}",
+            hex::encode(lantern_protocol::entropy::fresh::<[u8; 24]>())
+        )
     }
 
     pub(crate) fn hash(secret: &str) -> Digest {

@@ -22,7 +22,7 @@ pub struct LinkKey(#[serde(with = "hex")] [u8; 32]);
 
 impl LinkKey {
     pub(crate) fn generate() -> Self {
-        Self(rand::random())
+        Self(lantern_protocol::entropy::fresh())
     }
 
     fn key(&self) -> SecretKey {

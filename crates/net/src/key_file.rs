@@ -38,7 +38,7 @@ impl KeyFile {
     /// A new random key, for a test network or a real one.
     pub fn generate(test: bool) -> Self {
         Self {
-            seed: Zeroizing::new(rand::random()),
+            seed: Zeroizing::new(lantern_protocol::entropy::fresh()),
             test,
             anchor: None,
         }
@@ -208,9 +208,9 @@ fn passphrase() -> Result<Option<&'static str>, String> {
     let Some(file) = std::env::var_os(PASSPHRASE_FILE) else {
         return Ok(None);
     };
-    let text = TEXT.get_or_init(|| fs::read_to_string(file).map(Zeroizing::new));
+    let text = TEXT.get_or_init(|| lantern_passphrase::read(file.as_ref()));
     // The variable's value is never quoted: someone may have put the passphrase itself there.
-    match text.as_ref().map(|it| it.trim_end_matches(['\r', '\n'])) {
+    match text.as_ref().map(|it| it.as_str()) {
         Ok("") => Err(format!("the passphrase in {PASSPHRASE_FILE} is empty")),
         Ok(passphrase) => Ok(Some(passphrase)),
         Err(error) => Err(format!(

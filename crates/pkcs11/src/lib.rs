@@ -12,9 +12,13 @@ use cryptoki::{
     types::AuthPin,
 };
 use lantern_client::{OutsideSigner, SignerError};
-use lantern_protocol::Address;
+use lantern_protocol::{Address, Signable, Signature};
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::{Mutex, PoisonError},
+};
 
 /// The DER of 1.3.101.112, which names the curve.
 const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
@@ -31,6 +35,10 @@ pub enum Error {
     KeyExists(String),
     #[error("the key labelled {0:?} is not an Ed25519 key")]
     Curve(String),
+    #[error(
+        "the public and the private key labelled {0:?} are no pair, so nobody could sign for that address"
+    )]
+    NoPair(String),
     #[error("the HSM's PIN is wrong")]
     Pin,
     #[error("cannot use the HSM: {0}")]
@@ -60,7 +68,7 @@ pub struct Place {
 
 impl Place {
     fn log_in(&self, pin: &AuthPin) -> Result<Session, Error> {
-        let module = Pkcs11::new(&self.module)?;
+        let module = load(&self.module)?;
         let started = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
         unless_done(started, RvError::CryptokiAlreadyInitialized)?;
 
@@ -121,6 +129,21 @@ impl Place {
     }
 }
 
+/// A library may run threads of its own, so it stays loaded for as long as the process lives.
+fn load(path: &Path) -> Result<Pkcs11, Error> {
+    static LOADED: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
+    let mut loaded = LOADED.lock().unwrap_or_else(PoisonError::into_inner);
+    if !loaded.contains_key(path) {
+        loaded.insert(path.into(), Pkcs11::new(path)?);
+    }
+    Ok(loaded[path].clone())
+}
+
+fn sign(session: &Session, key: ObjectHandle, bytes: &[u8]) -> Result<Vec<u8>, ModuleError> {
+    let plain = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+    session.sign(&plain, key, bytes)
+}
+
 /// A library is started, and logged in to, once for a whole process.
 fn unless_done(outcome: Result<(), ModuleError>, done: RvError) -> Result<(), ModuleError> {
     match outcome {
@@ -139,7 +162,7 @@ pub struct Hsm {
 }
 
 impl Hsm {
-    /// Logs in, and finds the key.
+    /// Logs in, finds the key, and has it sign once: only a label ties its two halves together.
     pub fn open(place: Place, pin: &str) -> Result<Self, Error> {
         let pin = AuthPin::new(pin.into());
         let session = place.log_in(&pin)?;
@@ -151,8 +174,15 @@ impl Hsm {
                 .and_then(|(head, point)| matches!(head, [] | [4, 32]).then_some(*point)),
             _ => None,
         };
+        let address = Address(point.ok_or_else(|| Error::Curve(place.label.clone()))?);
+
+        let trial = Signable::new("lantern/key-trial", &address.0);
+        let signature = sign(&session, private, &trial.to_bytes())?.try_into();
+        if !signature.is_ok_and(|it| trial.is_signed(&address, &Signature(it))) {
+            return Err(Error::NoPair(place.label));
+        }
         Ok(Self {
-            address: Address(point.ok_or_else(|| Error::Curve(place.label.clone()))?),
+            address,
             place,
             pin: Some(pin),
             open: Some((session, private)),
@@ -175,8 +205,7 @@ impl OutsideSigner for Hsm {
 
     fn sign(&mut self, bytes: &[u8]) -> Result<[u8; 64], SignerError> {
         let (session, key) = self.open.take().map_or_else(|| self.reopen(), Ok)?;
-        let plain = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let signature = session.sign(&plain, key, bytes)?;
+        let signature = sign(&session, key, bytes)?;
         self.open = Some((session, key));
         Ok(signature[..].try_into()?)
     }

@@ -349,5 +349,5 @@ fn verify_conservative(claims: &[(&str, Claim<'_>)]) -> bool {
         let signature = ed25519_zebra::Signature::from_bytes(&claim.signature.0);
         batch.queue((key, signature, &framed(domain.as_bytes(), claim.message)));
     }
-    batch.verify(rand::rng()).is_ok()
+    batch.verify(crate::entropy::generator()).is_ok()
 }

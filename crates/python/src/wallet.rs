@@ -20,7 +20,8 @@ pub fn generate_phrase() -> String {
 #[pyo3(signature = (phrase, account=0))]
 pub fn address_of(py: Python<'_>, phrase: &str, account: u32) -> PyResult<String> {
     let phrase = Phrase::parse(phrase).map_err(failed)?;
-    Ok(py.detach(|| phrase.key(account).address().to_string()))
+    let key = py.detach(|| phrase.key(account)).map_err(failed)?;
+    Ok(key.address().to_string())
 }
 
 #[pyfunction]

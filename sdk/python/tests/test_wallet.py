@@ -224,3 +224,50 @@ def test_a_malformed_repeat_does_not_say_that_nothing_is_signed(wallet, shop):
         wallet.pay_link("oops", id="tea")
     with fails(errors.Invalid, signed=False):
         wallet.pay("oops", 5, id="cake")
+
+
+def test_forked_workers_share_no_phrase_salt_or_nonce(tmp_path):
+    """Bug F6."""
+    program = """
+import os, lantern_pay
+def make(name):
+    lantern_pay.create_wallet(name, lantern_pay.generate_phrase(), passphrase="secret")
+make("first")
+for name in "abc":
+    if not os.fork():
+        make(name)
+        os._exit(0)
+    os.wait()
+make("last")
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True, timeout=300)
+    keys = "".join(file.read_text() for file in tmp_path.glob("*/key.json"))
+    for field in ("address", "salt", "nonce"):
+        assert len(set(re.findall(f'"{field}": ?"(.*?)"', keys))) == 5, field
+
+
+def test_no_two_accounts_of_a_phrase_share_a_key(tmp_path, phrase, client):
+    """Bug F12."""
+    assert address_of(phrase, 2**31 - 1) != address_of(phrase, 0)
+    with fails(errors.Invalid, signed=False):
+        address_of(phrase, 2**31 + 7)
+    with fails(errors.Invalid, signed=False):
+        create_wallet(tmp_path, phrase, passphrase=None, account=2**31 + 7)
+
+    address = create_wallet(tmp_path, phrase, passphrase="secret", account=7)
+    stored = json.loads((tmp_path / "key.json").read_text())
+    (tmp_path / "key.json").write_text(json.dumps(stored | {"account": stored["account"] + 2**31}))
+    assert Wallet(tmp_path, client, passphrase="secret").address == address
+
+
+def test_the_guides_handler_does_not_call_an_order_unpaid_after_a_restore(
+    wallet, tmp_path, phrase, client, shop, capsys
+):
+    """Bug Y7."""
+    guide = (Path(__file__).parents[3] / "docs/python.md").read_text()
+    [example] = [it for it in re.findall(r"```python\n(.*?)```", guide, re.DOTALL) if "order 43" in it]
+    wallet.pay(shop, 500, id="order 43")
+    create_wallet(tmp_path / "restored", phrase, passphrase=None)
+    exec(example, {"alice": Wallet(tmp_path / "restored", client), "shop": shop, "errors": errors})
+    assert "not paid" not in capsys.readouterr().out
+    assert client.balance(shop).amount == 500

@@ -285,6 +285,7 @@ impl Net {
             .phrase("")
             .unwrap()
             .key(0)
+            .unwrap()
     }
 
     pub fn address(&self, wallet: &str) -> Address {

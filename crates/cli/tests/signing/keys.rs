@@ -7,9 +7,9 @@ use crate::{
 };
 use lantern_net::KeyFile;
 use serde_json::{Value, json};
-use std::{fs, io::Write as _, process::Stdio};
+use std::{fs, io::Write as _, os::unix::fs::MetadataExt as _, process::Stdio};
 
-fn examples() -> [&'static str; 3] {
+fn examples() -> [&'static str; 4] {
     let guide = include_str!("../../../../docs/keys.md");
     blocks(guide, "sh\n").try_into().unwrap()
 }
@@ -113,4 +113,102 @@ fn a_validator_votes_with_an_encrypted_key_and_only_with_its_passphrase() {
     let describe = "genesis describe --network-name new --name Acme --endpoint acme.example:7400";
     Outcome::of(&mut with("next", describe)).ok();
     net.run(describe).fails("this key is encrypted");
+}
+
+/// Bug O17.
+#[test]
+fn the_guides_blocks_never_replace_a_passphrase() {
+    let net = Net::prepare(AS_LOCALNET);
+    let [.., encrypt, change] = examples();
+    run(&net, encrypt);
+    run(&net, &encrypt.replace("validators/0", "validators/1"));
+    let about = fs::metadata(net.path("key-passphrase")).unwrap();
+    assert_eq!(about.mode() & 0o077, 0);
+
+    // This opens the first key.
+    run(&net, change);
+    let next = fs::read(net.path("next-passphrase")).unwrap();
+    run(&net, &format!("set +e\n{change}\ntrue"));
+    assert_eq!(fs::read(net.path("next-passphrase")).unwrap(), next);
+}
+
+/// Bug Y9.
+#[test]
+fn a_passphrase_is_its_words_however_its_file_was_saved() {
+    let net = Net::prepare(AS_LOCALNET);
+    let marked = "\u{feff}some words\r\n";
+    let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    fs::write(net.path("marked"), marked).unwrap();
+    fs::write(net.path("wide"), wide).unwrap();
+    fs::write(net.path("plain"), "some words").unwrap();
+    for (old, new) in [
+        ("plain", "marked"),
+        ("plain", "wide"),
+        ("marked", "plain"),
+        ("wide", "plain"),
+    ] {
+        let mut change = net.command(&format!(
+            "validator encrypt-key localnet/validators/0/validator.key --passphrase-file {new}"
+        ));
+        Outcome::of(change.env("LANTERN_KEY_PASSPHRASE_FILE", old)).ok();
+    }
+}
+
+/// Bugs O2 and Y10.
+#[test]
+fn no_command_quotes_a_secret_from_a_file_in_the_wrong_place() {
+    const SECRET: &str = "918273645546372819";
+    let net = Net::prepare(AS_LOCALNET);
+    let settings = fs::read_to_string(net.path("localnet/validators/0/validator.toml")).unwrap();
+    let url = format!("postgres://me:{SECRET}@127.0.0.1/db");
+    let files = [
+        format!("seed = \"{SECRET}\"\ntest = true\n"),
+        format!("{SECRET}\n"),
+        format!("\"{SECRET}\"\n"),
+        format!("a{SECRET}=\n"),
+        format!("{{\"secret\": {{\"test_phrase\": \"{SECRET}\"}}}}"),
+        format!("listen = \"{SECRET}\"\n"),
+        format!("archive = \"{SECRET}\"\n"),
+        format!("api_key = {SECRET}\n"),
+        format!("anchor = {url}\n{settings}"),
+        format!("ancor = \"{url}\"\n{settings}"),
+        format!("anchor = \"none\"\nanchor = \"{url}\"\n{settings}"),
+    ];
+    let configured = [
+        "validator",
+        "init",
+        "recover",
+        "trust",
+        "anchor status",
+        "roster revoke",
+        "gateway",
+        "merchant",
+    ];
+    let others = [
+        "verify",
+        "deliver",
+        "shorten",
+        "finish",
+        "sign",
+        "balances",
+        "payout --dry-run",
+        "roster draft",
+    ];
+    let configured = configured.map(|command| format!("{command} --config"));
+    for file in files {
+        fs::write(net.path("misplaced"), &file).unwrap();
+        for command in configured.iter().map(String::as_str).chain(others) {
+            let done = net
+                .command(&format!("{command} misplaced"))
+                .output()
+                .unwrap();
+            let said = String::from_utf8([done.stdout, done.stderr].concat()).unwrap();
+            assert!(
+                !done.status.success() && said.contains("misplaced") && !said.contains(SECRET),
+                "{command}, on {file:?}: {said}"
+            );
+        }
+    }
+    net.run("validator --config misplaced")
+        .fails("line 2: duplicate key");
 }

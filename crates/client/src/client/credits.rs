@@ -19,7 +19,7 @@ impl Client {
     /// Add up the receipts first. Then call this, [place](Self::place) those that come afterwards, and ask for
     /// [what is lacking](Reckoning::lack).
     pub async fn reckon(&self, account: Address) -> Result<Reckoning, Error> {
-        let nonce = Nonce(rand::random());
+        let nonce = Nonce(lantern_protocol::entropy::fresh());
         let query = Query { nonce, account };
         let (_, proof) = self.prove(query).await?;
         Ok(Reckoning::new(&self.network, &query, &proof).expect("it has just been verified"))
@@ -42,7 +42,7 @@ impl Client {
     async fn place_page(&self, reckoning: &mut Reckoning, slots: &[Slot]) -> bool {
         let query = &reckoning.query(slots);
         let count = self.gateways.len();
-        let first = rand::random_range(0..count);
+        let first = lantern_protocol::entropy::fresh::<u32>() as usize % count;
         let ask = |turn: usize| {
             let gateway = &self.gateways[(first + turn) % count];
             let answer = gateway.post::<Vec<Signed<Credits>>>("/v1/reads/credits", query);

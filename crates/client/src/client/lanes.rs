@@ -56,7 +56,7 @@ impl Client {
             return Ok(None);
         }
         let query = Query {
-            nonce: Nonce::knowing_lanes(rand::random()),
+            nonce: Nonce::knowing_lanes(lantern_protocol::entropy::fresh()),
             account: owner,
         };
         let (read, _) = self.minding_rosters(self.prove(query)).await?;
@@ -241,7 +241,7 @@ pub(crate) fn agreed_row(network: &Network, proof: &LaneProof, lane: u16) -> Opt
 
 pub(crate) fn new_query(lane: Lane) -> LaneQuery {
     LaneQuery {
-        nonce: Nonce(rand::random()),
+        nonce: Nonce(lantern_protocol::entropy::fresh()),
         account: lane.owner,
         lane: lane.number,
     }

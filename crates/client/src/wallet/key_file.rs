@@ -50,7 +50,7 @@ impl KeyFile {
             Some(_) if phrase.is_well_known() => return Err(Error::TestKey),
             Some(passphrase) => Secret::Sealed(Sealed::new(phrase.reveal().as_bytes(), passphrase)),
         };
-        Self::create_with(folder, phrase.key(account).address(), account, secret)
+        Self::create_with(folder, phrase.key(account)?.address(), account, secret)
     }
 
     /// Makes `folder` the wallet for a key that an [outside signer](super::OutsideSigner) keeps. Never replaces a key.
@@ -141,7 +141,9 @@ impl KeyFile {
 
     /// The secret key. Sign transfers only through a [`Wallet`](super::Wallet), which never signs twice for a slot.
     pub fn key(&self, passphrase: &str) -> Result<SecretKey, Error> {
-        let key = self.phrase(passphrase)?.key(self.account);
+        // A stored number may be 2^31 too high, and then stands for the lesser one.
+        let account = self.account % super::phrase::HARDENED;
+        let key = self.phrase(passphrase)?.key(account)?;
         (key.address() == self.address)
             .then_some(key)
             .ok_or(Error::Damaged(NAME.into()))

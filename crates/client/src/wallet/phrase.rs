@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 const PURPOSE: u32 = 44;
 const COIN: u32 = 7368;
-const HARDENED: u32 = 1 << 31;
+pub(super) const HARDENED: u32 = 1 << 31;
 
 /// A recovery phrase. It is wiped when dropped, and shows its words only when asked by name.
 pub struct Phrase(Mnemonic);
@@ -18,7 +18,7 @@ pub struct Phrase(Mnemonic);
 impl Phrase {
     /// A new phrase of 24 words.
     pub fn generate() -> Self {
-        let entropy = Zeroizing::new(rand::random::<[u8; 32]>());
+        let entropy = Zeroizing::new(lantern_protocol::entropy::fresh::<[u8; 32]>());
         Self(Mnemonic::from_entropy(&*entropy).expect("32 bytes make a phrase"))
     }
 
@@ -39,9 +39,13 @@ impl Phrase {
         Zeroizing::new(self.0.to_seed(extension))
     }
 
-    /// The key of the account with this index.
-    pub fn key(&self, account: u32) -> SecretKey {
-        SecretKey::from_seed(&slip10(&*self.seed(""), &[PURPOSE, COIN, account]))
+    /// The key of the account with this number, which is below 2^31. A greater one would share a lesser one's key.
+    pub fn key(&self, account: u32) -> Result<SecretKey, Error> {
+        if account >= HARDENED {
+            return Err(Error::Account(account));
+        }
+        let secret = slip10(&*self.seed(""), &[PURPOSE, COIN, account]);
+        Ok(SecretKey::from_seed(&secret))
     }
 
     /// Whether this is one of the phrases that tutorials use, such as "abandon abandon ... about".

@@ -55,8 +55,8 @@ fn abandon() -> Phrase {
 #[test]
 fn a_phrase_gives_the_address_that_the_typescript_sdk_derives() {
     let address = "lp1uutclrn6h0ny3p75jjkhj3c7xedwggf2v25fg0t66676fu23jnlqvvhaqq";
-    assert_eq!(abandon().key(0).address().to_string(), address);
-    assert_ne!(abandon().key(1).address().to_string(), address);
+    assert_eq!(abandon().key(0).unwrap().address().to_string(), address);
+    assert_ne!(abandon().key(1).unwrap().address().to_string(), address);
     assert!(matches!(
         Phrase::parse(&"abandon ".repeat(12)),
         Err(Error::Phrase(_))

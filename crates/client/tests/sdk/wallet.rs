@@ -27,7 +27,7 @@ impl Scene {
         let phrase = Phrase::generate();
         let folder = tempfile::tempdir().unwrap();
         KeyFile::create(folder.path(), &phrase, 0, None).unwrap();
-        fake.sender = phrase.key(0).address();
+        fake.sender = phrase.key(0).unwrap().address();
         Self {
             fake,
             phrase,
@@ -50,7 +50,7 @@ impl Scene {
 
     /// A transfer that the same key signs somewhere else.
     pub fn elsewhere(&self, sequence: u64, amount: u64) -> SignedTransfer {
-        let own = self.phrase.key(0);
+        let own = self.phrase.key(0).unwrap();
         let recipient = key(9).address();
         let transfer = Transfer {
             sender: own.address(),
@@ -63,7 +63,7 @@ impl Scene {
     }
 
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        transfer.sign(&self.fake.network, &self.phrase.key(0))
+        transfer.sign(&self.fake.network, &self.phrase.key(0).unwrap())
     }
 
     fn assert_never_signed_twice(&self) {

@@ -56,7 +56,7 @@ pub fn verify(claims: &[(&str, Claim<'_>)]) -> bool {
     }
 
     VerifyingKey::verify_batch(
-        &mut rand::rng(),
+        &mut crate::entropy::generator(),
         &items,
         |_, (namespace, public_key, message, signature)| BatchEntry {
             namespace,

@@ -43,7 +43,7 @@ impl Service {
         let mut shared = Config::new(
             "lab".into(),
             "tapped".into(),
-            phrase.key(0).address(),
+            phrase.key(0)?.address(),
             anywhere,
         );
         shared.webhook = Some(Endpoint::new(format!("http://{}", hooks.local_addr()?)));

@@ -1,0 +1,44 @@
+//! Bugs Q3 and Q4, on the token that `scripts/test-hsm` makes.
+
+use cryptoki::{
+    context::Pkcs11,
+    object::{Attribute, ObjectClass},
+    session::UserType,
+    types::AuthPin,
+};
+use lantern_pkcs11::{Error, Hsm, Place};
+
+const MODULE: &str = "/usr/lib/softhsm/libsofthsm2.so";
+const PIN: &str = "123456";
+
+#[test]
+#[ignore = "it needs SoftHSM, so `scripts/test-hsm` runs it"]
+fn halves_in_an_hsm_that_are_no_pair_have_no_address() {
+    let place = |label: &str| Place {
+        module: MODULE.into(),
+        token: "trial".into(),
+        label: label.into(),
+    };
+    place("hot").generate(PIN).unwrap();
+    place("other").generate(PIN).unwrap();
+    assert!(Hsm::open(place("hot"), PIN).is_ok());
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    assert!(maps.contains("libsofthsm2"), "the library was unloaded");
+
+    let module = Pkcs11::new(MODULE).unwrap();
+    let slot = module.get_slots_with_initialized_token().unwrap()[0];
+    let session = module.open_rw_session(slot).unwrap();
+    let pin = AuthPin::new(PIN.into());
+    session.login(UserType::User, Some(&pin)).unwrap();
+    let label = |text: &str| Attribute::Label(text.into());
+    let private = |text| {
+        let wanted = [Attribute::Class(ObjectClass::PRIVATE_KEY), label(text)];
+        session.find_objects(&wanted).unwrap()[0]
+    };
+    session.destroy_object(private("hot")).unwrap();
+    (session.update_attributes(private("other"), &[label("hot")])).unwrap();
+    assert!(matches!(
+        Hsm::open(place("hot"), PIN),
+        Err(Error::NoPair(_))
+    ));
+}
