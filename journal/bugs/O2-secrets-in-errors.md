@@ -20,4 +20,4 @@ An error no longer shows the line.
 
 ## Tests
 
-`no_command_quotes_a_secret_from_a_file_in_the_wrong_place` gives 11 files to 16 commands.
+`no_command_quotes_a_secret_from_a_file_in_the_wrong_place` gives 11 files to 15 commands.

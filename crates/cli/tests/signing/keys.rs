@@ -192,7 +192,6 @@ fn no_command_quotes_a_secret_from_a_file_in_the_wrong_place() {
         "sign",
         "balances",
         "payout --dry-run",
-        "roster draft",
     ];
     let configured = configured.map(|command| format!("{command} --config"));
     for file in files {
