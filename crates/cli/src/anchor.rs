@@ -74,14 +74,18 @@ pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
             );
         }
         Args::Leave { args, lost } => {
-            let anchor = enrolment::leave(&args.load()?, lost).await?;
-            let which =
-                (anchor.as_ref()).map_or("its anchor".into(), |name| format!("the anchor {name}"));
-            let prose = format!(
+            let left = enrolment::leave(&args.load()?, lost).await?;
+            let which = (left.anchor.as_ref())
+                .map_or("its anchor".into(), |name| format!("the anchor {name}"));
+            let mut prose = format!(
                 "The key has left {which}, and the validator will recover at its next start.\n\
                  First set anchor = \"none\", or else name another and run `lantern anchor enrol`."
             );
-            out.print(&json!({ "anchor": anchor }), prose);
+            if !left.peers_know {
+                prose += "\nToo few peers have heard, so only this store can tell them. \
+                          Before you set it aside or go back a release, run this again with the peers up.";
+            }
+            out.print(&left, prose);
         }
     }
     Ok(())

@@ -64,6 +64,15 @@ pub enum Problem {
     )]
     OlderPeers { upgraded: usize, needed: usize },
     #[error(
+        "only {answered} peers answer, of the {needed} that must hear that this key has left, and that its recovery needs; \
+         nothing has changed, so leave once they are up"
+    )]
+    FewPeers { answered: usize, needed: usize },
+    #[error(
+        "peers stopped answering before enough had heard that this key has left; run `lantern anchor leave` again"
+    )]
+    Untold,
+    #[error(
         "the anchor is on this machine, so a snapshot could take it back with the disk; use another machine"
     )]
     SameMachine,

@@ -7,7 +7,8 @@ use crate::{
     Config, Error,
     database::{Database, Problem},
     disk::mend,
-    files::{Files, declare_alone, declare_old, declare_unanchored, record},
+    farewell::Holdings,
+    files::{Files, declare_alone, declare_old, declare_unanchored, now, record},
     home,
 };
 use futures_util::future::join_all;
@@ -218,17 +219,33 @@ fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
     Ok(end)
 }
 
+/// What came of [`leave`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Left {
+    /// The anchor's name, unless the key file is from before enrolment too.
+    pub anchor: Option<String>,
+    /// Whether enough peers know that the key can recover on any store. Otherwise this store's next start tells them.
+    pub peers_know: bool,
+}
+
 /// Frees a stopped validator's key from its anchor. A copy may have run until now, so the next start recovers.
-/// If the anchor `is_lost`, it gets no tombstone. Returns its name, unless the key file is from before enrolment too.
-pub async fn leave(config: &Config, is_lost: bool) -> Result<Option<String>, Error> {
+/// If the anchor `is_lost`, it gets no tombstone, and no peer need answer, since theirs may be lost too.
+pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     let files = Files::load(config)?;
     let store = Store::lock_existing(files.setup.clone())?;
     let mut witness = files.witness(config)?;
-    let name = match is_lost {
+    let network = &files.identity.network;
+    let needed = (2 * network.faults() + 1).min(network.size() - 1);
+    let holdings = Holdings::ask(&files).await;
+    let anchor = match is_lost {
         true => files.enrolled_in.clone(),
         false => {
             files.check_not_enrolled_elsewhere()?;
             let mut database = named(&files)?;
+            let answered = holdings.answered();
+            if answered < needed {
+                return Err(Problem::FewPeers { answered, needed }.into());
+            }
             database.overwrite(Row::Left).await?;
             Some(database.name())
         }
@@ -237,6 +254,10 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Option<String>, Err
     // With no witness, the recovery also waits out its whole quarantine.
     declare_unanchored(config, &store)?;
     witness.keep(Testimony::Nothing);
+    let peers_know = holdings.tell(&files, now()).await.freed() >= needed;
+    if !peers_know && !is_lost {
+        return Err(Problem::Untold.into());
+    }
     KeyFile::set_anchor(&config.key, None)?;
-    Ok(name)
+    Ok(Left { anchor, peers_know })
 }

@@ -119,7 +119,7 @@ pub(crate) fn declare_alone(config: &Config, store: &Store) -> Result<(), Error>
     declare(config, store, &[Record::Alone(now())])
 }
 
-fn now() -> WallTime {
+pub(crate) fn now() -> WallTime {
     WallTime(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 

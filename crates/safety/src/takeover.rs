@@ -22,7 +22,7 @@
 //!
 //! A successor on an exact clone of the disk takes no fence, and so leaves no such trace. It cannot be told from a reboot.
 
-use crate::{Record, Safety, WallTime};
+use crate::{Duration, Record, Safety, WallTime};
 use lantern_protocol::{
     ValidatorId,
     wire::{Report, RequestError},
@@ -73,7 +73,7 @@ impl Safety {
     /// A fence of this time or later, in our name, is a successor's. There is none unless it is to vote on its anchor's word.
     pub(crate) fn successors_from(&self) -> Option<WallTime> {
         let own = self.takeovers.asked.get(&self.me)?;
-        (self.wal.is_anchored() && !self.is_doubting()).then_some(WallTime(own.0 + 1))
+        (self.wal.is_anchored() && !self.is_doubting()).then_some(*own + Duration(1))
     }
 
     /// As the peer that is asked: refuses if `asker` has asked for a fence `from` that time on.

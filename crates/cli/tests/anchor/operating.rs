@@ -239,3 +239,20 @@ async fn a_key_file_from_before_enrolment_runs_an_enrolled_store_only_once_it_ha
     }
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 }
+
+/// Bug O1. To go back a release, an operator sets the store aside.
+#[tokio::test]
+async fn a_key_that_has_left_recovers_without_the_store_that_it_left_on() {
+    let (mut cluster, _postgres) = anchored().await;
+    cluster.kill(&[0, 1]);
+    cluster.refuses(0, "anchor leave", "nothing has changed");
+    cluster.restart(&[0, 1]).await;
+    assert!(!cluster.log(0).contains("recovering"));
+
+    cluster.kill(&[0]);
+    cluster.succeeds(0, "anchor leave", "has left");
+    fs::rename(cluster.path(0, "store"), cluster.path(0, "aside")).unwrap();
+    cluster.name_anchor(0, Some("none"));
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}

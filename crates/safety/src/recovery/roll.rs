@@ -2,9 +2,12 @@
 //!
 //! | A validator that | Votes again with |
 //! |---|---|
-//! | restarts | the feeds of `n - f - 1` others |
+//! | restarts | the feeds of `2f` others, or of `n - f - 1` with an anchor |
 //! | recovers | fenced reports from `2f + 1` voters |
 //! | doubts its disk | the same, or fenced reports from `2f + 1` voters and doubters if no peer is *missing* |
+//!
+//! A restart has forgotten nothing, so it is one of its own `2f + 1`. To need more would make it wait for a peer that recovers,
+//! which waits for it. With an anchor each feed is also a consent (`takeover.rs`), and no process can consent for itself.
 //!
 //! A peer that does not vote can only give its *word*: a report in doubt, or the excuse that its store was empty or proved old.
 //! A peer is missing unless it has reported as a voter, or its word held at one moment, which is the same for all (`words.rs`).
@@ -68,8 +71,12 @@ impl Roll {
         self.reported.len()
     }
 
-    pub fn clear_restart(&self, network: &Network) -> Option<Clearance> {
-        (self.reported.len() + 1 >= network.quorum()).then_some(Clearance::BY_OWN_DISK)
+    pub fn clear_restart(&self, network: &Network, is_anchored: bool) -> Option<Clearance> {
+        let needed = match is_anchored {
+            true => network.quorum() - 1,
+            false => 2 * network.faults(),
+        };
+        (self.reported.len() >= needed).then_some(Clearance::BY_OWN_DISK)
     }
 
     pub fn clear_recovery(&self, network: &Network) -> Option<Clearance> {

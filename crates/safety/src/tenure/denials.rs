@@ -97,7 +97,10 @@ impl Safety {
             Some(first) => Some(first.statement.since),
             None => self.takeovers.asked.get(&self.me).map(|fence| fence.0),
         };
-        !is_own && shown.attested > 0 && Some(shown.since) > joined_with
+        // A farewell names no fence, and may have taken the place of a successor's tenure.
+        let own = (superseded.first().map(|it| it.statement)).or(self.tenure_of(self.me));
+        let has_left = !shown.is_anchored && own.is_some_and(|own| own.is_anchored && shown > own);
+        !is_own && (has_left || (shown.attested > 0 && Some(shown.since) > joined_with))
     }
 
     /// Rule 2: the tenure that peers may see as ours. One that a peer has shown is out already.

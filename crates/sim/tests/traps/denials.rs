@@ -5,6 +5,7 @@ use super::{
     takeovers::{Sleeper, after_a_takeover, unseen_standby},
     *,
 };
+use lantern_protocol::{Signed, wire::Request};
 use lantern_sim::{MemoryDisk, Party};
 use lantern_validator_rules::anchor::Row;
 
@@ -139,4 +140,30 @@ fn roll_calls_and_an_anchored_reboot_beside_a_dark_validator_do_not_wait_for_eac
     reboot(&mut cluster, 0);
     assert!(cluster.run_until(3_000, |it| it.is_voting(0)));
     bob_pays(&mut cluster, HONEST);
+}
+
+/// The standby's operator leaves the anchor, and the database then goes back to before the takeover.
+#[test]
+fn a_farewell_hides_no_successor() {
+    let (mut cluster, disks) = seven(&[0]);
+    let (sleeper, standby) = takeover(&mut cluster, disks);
+    let enrolment = cluster.validator(1).safety().tenure_of(0).unwrap();
+    let farewell = enrolment.farewell(cluster.time(1).wall).unwrap();
+    let signed = Signed::new(
+        &cluster.founding.network,
+        0,
+        &cluster.founding.keys[0],
+        farewell,
+    );
+    cluster.crash(standby);
+    cluster.heal();
+    cluster.isolate(0);
+    cluster.tell(standby, 1..7, Request::Tenure(signed));
+    cluster.run(1_000);
+    cluster.wipe(3);
+    cluster.start(3);
+    joins(&mut cluster, 3);
+    assert_eq!(cluster.validator(3).safety().tenure_of(0), Some(farewell));
+    sleeper.wakes(&mut cluster, standby, &[2, 3, 5, 6]);
+    refuses_the_rival(&mut cluster, 5_000);
 }

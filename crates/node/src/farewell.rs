@@ -1,0 +1,87 @@
+//! Telling peers that a key has left its anchor, while its validator is stopped.
+//!
+//! Peers report to no process that lacks the anchor which they know of. The store holds the operator's word too, but it may be
+//! lost or set aside before the next start, as when the validator goes back a release.
+
+use crate::files::Files;
+use futures_util::future::join_all;
+use lantern_net::Frame;
+use lantern_protocol::{
+    Signed, ValidatorId, Verify as _, decode,
+    time::WallTime,
+    wire::{ASK_TENURES, Reply, ReplyFrame, Request, RequestError, RequestFrame, Tenure},
+};
+use lantern_validator_rules::Identity;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How long a peer has to connect, and to answer once its log is durable.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The wait before a busy peer is asked again.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// The greatest tenure in our name at each peer that has answered.
+pub(crate) struct Holdings(Vec<Tenure>);
+
+impl Holdings {
+    /// Changes nothing.
+    pub async fn ask(files: &Files) -> Self {
+        Self::after(files, &Request::Blob(ASK_TENURES)).await
+    }
+
+    /// Tells every peer that the key left its anchor at that time, if any still holds an enrolment.
+    pub async fn tell(self, files: &Files, left_at: WallTime) -> Self {
+        let Identity {
+            network, me, key, ..
+        } = &files.identity;
+        let enrolment = self.0.iter().filter(|held| held.is_anchored).max();
+        let Some(farewell) = enrolment.and_then(|held| held.farewell(left_at.0)) else {
+            return self;
+        };
+        Self::after(
+            files,
+            &Request::Tenure(Signed::new(network, *me, key, farewell)),
+        )
+        .await
+    }
+
+    pub fn answered(&self) -> usize {
+        self.0.len()
+    }
+
+    /// How many would report to a process with no anchor.
+    pub fn freed(&self) -> usize {
+        self.0.iter().filter(|held| !held.is_anchored).count()
+    }
+
+    async fn after(files: &Files, request: &Request) -> Self {
+        let Identity { network, me, .. } = &files.identity;
+        let peers = network.validators().filter(|peer| peer != me);
+        let answers = join_all(peers.map(|peer| timeout(PATIENCE, held_by(files, peer, request))));
+        Self(answers.await.into_iter().flatten().flatten().collect())
+    }
+}
+
+async fn held_by(files: &Files, peer: ValidatorId, request: &Request) -> Option<Tenure> {
+    let Identity {
+        network, me, key, ..
+    } = &files.identity;
+    let mut connection = files.folder.dialer(peer, Some(key)).connect().await.ok()?;
+    loop {
+        let (id, request) = (0, request.clone());
+        let frame = Frame::new(&RequestFrame { id, request });
+        connection.writer.write(&[frame]).await.ok()?;
+        let answer: ReplyFrame = decode(&connection.reader.next().await.ok()?).ok()?;
+        match answer.reply {
+            Reply::Rejected(RequestError::Busy) => sleep(PAUSE).await,
+            // It runs a build from before anchors.
+            Reply::Rejected(RequestError::NotKept) => return Some(Tenure::default()),
+            Reply::Tenures(tenures) => {
+                let ours = (tenures.held.iter())
+                    .filter(|it| it.signer == *me && it.verify(network).is_ok());
+                return Some(ours.map(|it| it.statement).max().unwrap_or_default());
+            }
+            _ => return None,
+        }
+    }
+}

@@ -1,0 +1,29 @@
+# A10: A restart during a peer's recovery deadlocked both
+
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+
+## How it showed
+
+A model found it, as a tester of `619b9194`. Of five validators one is dark, one recovers, and a third is killed and started. Payments stop until the dark one returns. With anchors, a restart of the third's database is enough.
+
+## The cause
+
+A restart needed the feeds of `n − f − 1` others, and one that recovers gives none. The recovery needs `2f + 1` voters.
+
+## The fix
+
+With no anchor, a restart needs `2f` feeds. It has forgotten nothing, so with itself that makes the `2f + 1` that a recovery needs too. Among `3f + 1` nothing changes.
+To let a restart give a fenced report was turned down: it signs no page of its feed until it joins, so the report could not be tied to one disk.
+
+The cost: among `3f + 2` or `3f + 3`, up to two fewer peers have had the chance to expose a disk that went back with its witness, before it votes. Their later answers still count.
+
+## What is open
+
+With an anchor the wait stays, since another history looks the same to the third. Its standby took over, and told only the dark one, the one that then lost its disk, and a liar. Those four certified a payment, and the row was restored.
+If the third votes, it, the liar, the fifth and the recovered one can certify a rival. That is [A15](A15-a-doubter-denied-a-successor.md) with a lost disk in place of the old one.
+
+A cure needs evidence from elsewhere that nobody took over. One could keep the row's version in the witness, or believe clocks that show too short a silence for a takeover. Neither was tried: the first falls to a snapshot of the database's memory, and the second to a machine whose clocks stop with it.
+
+## Tests
+
+In `traps/circles.rs`: `a_restart_during_a_recovery_beside_f_dark_needs_nobody`, with the planted `a-restart-waits-for-a-recovery`. `a_break_during_a_recovery_beside_f_dark_needs_nobody` is expected to fail.

@@ -1,0 +1,22 @@
+# A6: A standby that never voted, and one emptied row, stop four validators
+
+> 2027-01-09, `619b9194`. Rank 2. **Open.**
+
+## How it showed
+
+A model found it, as a tester of `619b9194`, from seed 855906. A standby tells its peers of itself, and is stopped. The row is restored, so the old process recovers. Another validator's row is emptied, so that one doubts. Every disk is whole.
+
+## The cause
+
+The recovery needs three voters. The doubter needs three reports, and one that recovers gives none. It is not the circle of [A10](A10-a-restart-during-a-recovery.md).
+
+## Why it is open
+
+The cure would be to let the replaced process doubt, or report to doubters. That was weighed, and not built. Nobody can tell that the standby never voted, or that the doubter's disk is whole.
+If both are false, they were a payment's only honest voters, and today's wait becomes a double spend.
+
+`lantern trust` for the doubter ends the wait.
+
+## Tests
+
+In `traps/circles.rs`: `a_replaced_process_and_a_doubter_of_four_need_nobody`, which is expected to fail, and `a_word_about_the_doubters_disk_ends_that_wait`.
