@@ -3,9 +3,9 @@
 mod harness;
 
 use futures_util::future::join_all;
-use harness::{Net, Process, Server, eventually, votes::votes_for};
+use harness::{Net, Process, Server, eventually, links::Links, votes::votes_for};
 use lantern_merchant::Config;
-use lantern_protocol::{Address, Lane, Reference, Transfer};
+use lantern_protocol::{Address, Lane, Reference, Transfer, api::NetworkStatus};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio};
 use tokio::runtime::Runtime;
@@ -18,13 +18,16 @@ const RESERVE: u64 = 10;
 struct Exchange {
     service: Option<Process>,
     net: Net,
+    links: Links,
     runtime: Runtime,
     config: Config,
 }
 
 impl Exchange {
     fn open() -> Self {
-        let net = Net::start("--reserve 0.10");
+        let net = Net::prepare("--reserve 0.10");
+        let links = Links::lay(&net);
+        let net = net.started();
         let listen = harness::reserve_address();
         let table = std::env::var("LANTERN_TEST_TABLE")
             .map_or("none".into(), |server| server + "/postgres");
@@ -36,6 +39,7 @@ impl Exchange {
         let mut exchange = Self {
             service: None,
             net,
+            links,
             runtime: Runtime::new().unwrap(),
             config,
         };
@@ -151,8 +155,18 @@ impl Exchange {
         }
     }
 
-    /// Has each validator in turn lock one of `transfers`, which `wallet` signs.
+    /// Has each validator in turn lock one of `transfers`, which `wallet` signs. None hears of another's meanwhile,
+    /// or a slow one would be asked to finish a rival first.
     fn plant(&self, wallet: &str, transfers: &[Transfer]) {
+        eventually("all vote, and have settled the same", || {
+            let status: NetworkStatus =
+                serde_json::from_value(self.net.run("status --direct").ok()).unwrap();
+            let voters = status.validators.iter().filter(|view| view.voting);
+            let settled =
+                Vec::from_iter(voters.filter_map(|view| Some(view.status.as_ref()?.settled)));
+            settled.len() == transfers.len() && settled.iter().all(|count| *count == settled[0])
+        });
+        let _held = self.links.hold();
         let key = self.net.key(wallet);
         let vote =
             |(id, it): (_, &Transfer)| votes_for(&self.net, id, it.sign(self.net.network(), &key));

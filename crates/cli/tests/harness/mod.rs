@@ -4,6 +4,7 @@
 
 #![allow(dead_code, reason = "each test file uses a part of it")]
 
+pub mod links;
 pub mod reloading;
 pub mod shop;
 pub mod votes;
@@ -186,16 +187,18 @@ impl Net {
 
     /// Founds a network, starts it all, and waits until a quorum answers.
     pub fn start(options: &str) -> Self {
-        let mut net = Self::prepare(options);
-        net.network()
-            .validators()
-            .for_each(|id| net.launch(Server::Validator(id)));
-        (0..net.folder.peers.gateways.len()).for_each(|index| net.launch(Server::Gateway(index)));
-        if !net.folder.peers.indexers.is_empty() {
-            net.launch(Server::Indexer);
+        Self::prepare(options).started()
+    }
+
+    /// Starts every server of a prepared network.
+    pub fn started(mut self) -> Self {
+        (self.network().validators()).for_each(|id| self.launch(Server::Validator(id)));
+        (0..self.folder.peers.gateways.len()).for_each(|index| self.launch(Server::Gateway(index)));
+        if !self.folder.peers.indexers.is_empty() {
+            self.launch(Server::Indexer);
         }
-        net.balance(net.address("alice"));
-        net
+        self.balance(self.address("alice"));
+        self
     }
 
     /// Founds a prepared network again, as it was done before accounts could thaw.

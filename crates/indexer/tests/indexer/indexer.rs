@@ -9,7 +9,7 @@ use lantern_protocol::{
 };
 use serde::de::DeserializeOwned;
 use std::time::{Duration, Instant, SystemTime};
-use tokio::task::JoinHandle;
+use tokio::{sync::Semaphore, task::JoinHandle};
 
 /// Waits for `attempt` to succeed. The limit is only there to turn a hang into a failure.
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
@@ -24,6 +24,20 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
         );
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+}
+
+/// Runs every one of a test's `cases`, each of which starts indexers of its own.
+///
+/// All indexers share two ClickHouse servers, and each asks them something all the time. So the cases of all tests take
+/// turns, or the wait for one would be spent on the others' queries.
+pub async fn in_turns(cases: impl IntoIterator<Item = impl Future<Output = ()>>) {
+    static TURNS: Semaphore = Semaphore::const_new(4);
+    let is_shared = std::env::var_os("LANTERN_TEST_CLICKHOUSE").is_some();
+    let cases = cases.into_iter().map(async |case| {
+        let _turn = TURNS.acquire_many(is_shared.into()).await;
+        case.await
+    });
+    futures_util::future::join_all(cases).await;
 }
 
 pub fn http() -> reqwest::Client {

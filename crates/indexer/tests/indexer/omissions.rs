@@ -1,7 +1,7 @@
 //! No answer leaves out what the database has lost, even before anything else has found the damage.
 
 use crate::{
-    indexer::{Indexer, entry_with, eventually, query, spoil},
+    indexer::{Indexer, entry_with, eventually, in_turns, query, spoil},
     world::{Conduct, ISSUED, World, wallet},
 };
 use futures_util::future::join_all;
@@ -113,7 +113,7 @@ async fn no_answer_leaves_out_what_is_lost_while_it_runs_or_while_it_is_down() {
         assert_never_wrong(&indexer, paid, &format!("{harm:?}")).await;
     };
     for is_down in [false, true] {
-        join_all(HARMS.map(|harm| try_out(harm, is_down))).await;
+        in_turns(HARMS.map(|harm| try_out(harm, is_down))).await;
     }
 }
 
@@ -146,7 +146,7 @@ async fn each_route_notices_a_loss_by_itself() {
         (8, 6),
         (8, 7),
     ];
-    join_all(cases.map(|(route, harm)| try_out(route, HARMS[harm]))).await;
+    in_turns(cases.map(|(route, harm)| try_out(route, HARMS[harm]))).await;
 }
 
 #[tokio::test]
