@@ -34,17 +34,17 @@ pub enum Asker {
     },
     Caller(Ticket),
     /// A transfer that could not be pooled. Its submitter gets the receipt if the slot turns out to
-    /// hold that very transfer, and otherwise this failure.
+    /// hold that very transfer, and this failure if it turns out not to. If nothing turns out, it may have been paid.
     Unpooled(Ticket, Box<SignedTransfer>, Failure),
 }
 
 impl Asker {
     /// Tells it that there is no room to look.
-    fn turn_away(self, context: &mut Context, slot: Slot) {
+    pub fn turn_away(self, context: &mut Context, slot: Slot) {
         match self {
             Self::Pool { .. } => {}
             Self::Caller(ticket) => context.answer(ticket, Err(Code::Overloaded.into())),
-            Self::Unpooled(ticket, _, otherwise) => context.unconfirm(ticket, slot, &otherwise),
+            Self::Unpooled(ticket, ..) => context.unconfirm(ticket, slot, &Code::Pending.into()),
         }
     }
 }
@@ -379,6 +379,9 @@ impl EndedLookup {
                     ..otherwise.clone()
                 },
             ),
+            Err(Code::Unavailable) if otherwise.code == Code::Conflict => {
+                context.unconfirm(ticket, self.slot, &Code::Unavailable.into())
+            }
             Err(_) => context.unconfirm(ticket, self.slot, otherwise),
         }
     }

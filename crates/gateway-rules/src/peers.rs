@@ -27,6 +27,8 @@ struct Peer {
     /// When its link last opened.
     connected: Instant,
     heard: Option<Instant>,
+    /// When it last gave a status or a vote. One whose anchor or disk hangs gives neither, but answers other questions.
+    served: Instant,
     /// The newest request that it has replied to.
     answered: RequestId,
     round_trip: Option<Duration>,
@@ -334,6 +336,9 @@ impl Peers {
             return false;
         };
         peer.heard = Some(now);
+        if matches!(reply, Reply::Vote { .. } | Reply::Status(_)) {
+            peer.served = now;
+        }
         peer.answered = peer.answered.max(id);
 
         match reply {
@@ -491,6 +496,7 @@ impl Peer {
 
     fn is_serving(&self, now: Instant) -> bool {
         self.is_reachable(now)
+            && now < self.served + tuning::SILENT_AFTER
             && self
                 .status
                 .as_ref()

@@ -390,6 +390,9 @@ impl Round {
             return;
         }
         self.next_resend_check = now + tuning::RESEND_CHECK_INTERVAL;
+        if self.quorum_at.is_none() && now >= self.issued + tuning::BUSY_BEFORE_RELAY {
+            self.offer_relay_to_silent(context);
+        }
 
         let is_late = now >= self.issued + (round_trip * 2).min(LONGEST_SPAN);
         let mut lacking = Vec::new();
@@ -419,6 +422,15 @@ impl Round {
             context.ask_again(self.id, lacking.clone(), Request::Vote(self.batch.clone()));
             self.vouching.vouch(context, &self.tally, lacking);
         }
+    }
+
+    /// A validator that has not replied may be holding its votes until it hears from peers that it cannot reach.
+    pub fn offer_relay_to_silent(&self, context: &mut Context) {
+        let silent = (self.awaited.iter())
+            .filter(|it| !it.has_declined && context.peers.is_up(it.validator))
+            .map(|it| it.validator)
+            .collect();
+        relay::offer(context, silent);
     }
 
     /// Whether any run has neither been covered nor gone back to the pool.

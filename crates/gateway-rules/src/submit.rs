@@ -270,13 +270,13 @@ impl Submit {
             }
         };
 
-        let asker = Asker::Unpooled(by.ticket, Box::new(signed), otherwise.clone());
+        let asker = Asker::Unpooled(by.ticket, Box::new(signed), otherwise);
         let charged = context
             .clients
             .charge(context.now, by.owner.client, cost::RECEIPT);
         match charged {
             Ok(()) => self.lookups.call(context, by.owner.client, asker, slot),
-            Err(_) => context.unconfirm(by.ticket, slot, &otherwise),
+            Err(_) => asker.turn_away(context, slot),
         }
     }
 
@@ -499,6 +499,9 @@ impl Submit {
 
             if stalled_for >= Some(tuning::RELAY_AFTER) {
                 relay::offer(context, verdict.behind);
+                if is_sound {
+                    round.offer_relay_to_silent(context);
+                }
             }
         }
     }

@@ -210,7 +210,7 @@ pub mod round {
     use lantern_core::Backoff;
 
     /// If a batch has no quorum after this long, and a validator is still busy or joining, all are offered a relay. One that only
-    /// sheds load is seldom busy for so long.
+    /// sheds load is seldom busy for so long. Each that has not replied is offered one in any case.
     pub const BUSY_BEFORE_RELAY: Duration = Duration(2_000);
 
     /// Votes count for this long. Validators keep a batch a little longer, for its certificate.

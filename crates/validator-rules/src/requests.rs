@@ -29,6 +29,8 @@ impl Validator {
         safety.is_calling_roll()
             && match request {
                 Request::Report { fence, .. } => !fence,
+                // A request that is relayed is judged once it has been opened.
+                Request::OfferToRelay(_) | Request::Relayed(_) => true,
                 _ => false,
             }
     }
@@ -246,6 +248,8 @@ impl Validator {
             // Relaying.
             Request::OfferToRelay(reaches) => net.on_relay_offer(to, reaches, now),
             Request::Relayed(relayed) => match net.open_relayed(replica, to, relayed) {
+                Some(Relayed::Request(_, to, request))
+                    if self.net.is_full_for(to.source) && !self.is_for_roll_calls(&request) => {}
                 Some(Relayed::Request(author, to, request)) => {
                     self.on_request(to, Some(author), request)
                 }

@@ -472,3 +472,33 @@ fn everyone_is_offered_a_relay_while_joining_validators_leave_no_quorum() {
     let mut requests = world.requests();
     assert!(requests.any(|(to, ask)| matches!(ask, Request::OfferToRelay(_)) && to.contains(&3)));
 }
+
+/// Bug A11. It may be holding its votes until it hears from peers that it cannot reach.
+#[test]
+fn a_silent_validator_is_offered_a_relay_once_its_vote_is_needed() {
+    for other in [Role::Honest, Role::Dark, Role::Settler] {
+        let mut world = World::new(4, 20);
+        world.cast(0..1, Role::Dark);
+        world.cast(3..4, other);
+        world.submit(0, 1, many(&world, 1));
+        world.run(7_000);
+        let is_offered = (world.requests())
+            .any(|(to, ask)| matches!(ask, Request::OfferToRelay(_)) && to.contains(&0));
+        assert_eq!(is_offered, other != Role::Honest, "{other:?}");
+    }
+}
+
+/// Bug Z1004. A validator whose anchor is down gives no status and no vote, but still answers lookups.
+#[test]
+fn other_replies_do_not_keep_an_old_status_alive() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::Dark);
+    for _ in 0..10 {
+        let reply = Reply::Rejected(RequestError::NotKept);
+        let answer = ReplyFrame { id: 0, reply }.verified(&world.network);
+        world.input(0, Input::Reply(0, answer.unwrap()));
+        world.run(1_000);
+    }
+    let views = world.gateways[0].validators();
+    assert_eq!([views[0].voting, views[1].voting], [false, true]);
+}

@@ -198,7 +198,7 @@ fn a_new_refusal_does_not_undo_an_earlier_sending() {
     assert_returned(&world, rivals);
 }
 
-/// Bug Z1121.
+/// Bug Z1008.
 #[test]
 fn a_request_too_many_is_not_told_that_validators_never_saw_its_transfer() {
     let mut world = World::new(4, 20);
@@ -213,7 +213,7 @@ fn a_request_too_many_is_not_told_that_validators_never_saw_its_transfer() {
     assert_eq!(answers, [Code::Pending, Code::Overloaded]);
 }
 
-/// Bug E2.
+/// Bug Z1017.
 #[test]
 fn a_transfer_that_went_through_a_sibling_keeps_its_slot_once_passing_has_ended() {
     for hangs_up in [false, true] {
@@ -246,4 +246,25 @@ fn a_transfer_that_is_passed_and_withdrawn_in_one_tick_does_not_stay_at_its_home
     world.submit(0, 1, vec![wanted]);
     world.run(1_000);
     assert!(!was_sent(&world, &gone) && was_sent(&world, &wanted));
+}
+
+/// Bug Z1007.
+#[test]
+fn a_paid_transfer_is_not_called_a_conflict_while_its_receipt_cannot_be_looked_for() {
+    let mut world = World::new(4, 20);
+    let [paid, stale] = [2, 3].map(|to| world.transfer(1, 0, to, 1));
+    world.submit(0, 1, vec![paid]);
+    world.run(1_000);
+    world.confirmed.clear();
+
+    set_links(&mut world, 0..1, 0..4, false);
+    world.submit(0, 2, vec![stale]);
+    world.submit(0, 1, vec![paid]);
+    assert_eq!(await_answer(&mut world), Code::Unavailable);
+
+    set_links(&mut world, 0..1, 0..4, true);
+    world.submit(0, 1, vec![paid]);
+    world.run(2_000);
+    assert_eq!(world.confirmed[0].0, paid.transfer);
+    assert_eq!(world.codes(), [Code::Unavailable, Code::Conflict]);
 }

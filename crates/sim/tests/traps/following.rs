@@ -65,6 +65,30 @@ fn carry(cluster: &mut Cluster, relayed: Signed<RelayedMessage>) {
     }
 }
 
+/// Bug A11.
+#[test]
+fn a_roll_call_ends_through_a_relay_though_its_validator_holds_all_the_votes_that_it_can() {
+    let mut cluster = anchors::anchored();
+    cluster.isolate(2);
+    cluster.set_anchor_down(2, true);
+    cluster.list(cluster.client());
+    let batch = cluster.batch(&[cluster.founding.transfer(BOB, 0, BOB, 1)]);
+    for _ in 0..20_000 {
+        cluster.tell(cluster.client(), [2], Request::Vote(batch.clone()));
+    }
+    cluster.run(15_000);
+    cluster.set_anchor_down(2, false);
+
+    for _ in 0..4 {
+        let offer = cluster.tell(cluster.client(), [2], cluster.offer_to_relay());
+        let end = cluster.now() + 5_000;
+        while let Some((_, Reply::Relayed(relayed))) = cluster.await_reply(offer, end) {
+            carry(&mut cluster, relayed);
+        }
+    }
+    anchors::bob_pays(&mut cluster, HONEST);
+}
+
 #[test]
 fn a_missed_credit_reaches_a_validator_that_can_reach_no_other() {
     let (mut cluster, debit) = a_missed_credit();

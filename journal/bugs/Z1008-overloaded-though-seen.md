@@ -1,10 +1,10 @@
-# Z1121: A gateway said `overloaded` of a transfer that validators had seen
+# Z1008: A gateway said `overloaded` of a transfer that validators had seen
 
 > 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
 ## How it showed
 
-A model that tested `619b9194` read it in the code. A 33rd request for one pooled transfer got 429. So did the retry of one that had been let go, if the pool or the intake was full.
+A model that tested `619b9194` read it in the code, and another showed it. A 33rd request for one pooled transfer got 429. So did the retry of one that had been let go, if the pool or the intake was full.
 
 ## The cause
 
