@@ -7,7 +7,13 @@ use serde_json::json;
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Make the table in the database that the settings name, and check that the server is fit
-    Setup(validator::Args),
+    Setup {
+        #[command(flatten)]
+        args: validator::Args,
+        /// Vouch that this table takes the place of the key's own. If a process with this key still uses another, both will vote
+        #[arg(long)]
+        lost: bool,
+    },
     /// Tie a stopped validator's key to that anchor. `lantern init` does this for a new one
     #[command(alias = "enroll")]
     Enrol {
@@ -31,10 +37,10 @@ pub enum Args {
 
 pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
     match args {
-        Args::Setup(args) => {
-            let anchor = enrolment::set_up(&args.load()?).await?;
+        Args::Setup { args, lost } => {
+            let anchor = enrolment::set_up(&args.load()?, lost).await?;
             let prose = format!(
-                "The anchor {anchor} is ready. Run `lantern init` for a new validator,\n\
+                "The anchor {anchor} is ready. Unless the key is enrolled already, run `lantern init` for a new validator,\n\
                  or stop an existing one and run `lantern anchor enrol`."
             );
             out.print(&json!({ "anchor": anchor }), prose);

@@ -1,7 +1,7 @@
 //! The file that holds a validator's or a gateway's key.
 //!
 //! Only its owner may read it, it is never overwritten, and no error quotes it. A key that was made
-//! for a test says so, and a real network refuses it. A validator's key may name its anchor, in a last line.
+//! for a test says so, and a real network refuses it. A validator's key may name its anchor, in its last lines.
 //! The seed may be sealed, under a passphrase in the file that `LANTERN_KEY_PASSPHRASE_FILE` names.
 
 use crate::FileError;
@@ -11,7 +11,9 @@ use serde::Deserialize;
 use std::{
     fs::{self, File},
     io::{self, Write as _},
-    os::unix::fs::{MetadataExt as _, OpenOptionsExt as _, PermissionsExt as _, fchown},
+    os::unix::fs::{
+        FileExt as _, MetadataExt as _, OpenOptionsExt as _, PermissionsExt as _, fchown,
+    },
     path::Path,
     sync::OnceLock,
 };
@@ -24,6 +26,7 @@ pub struct KeyFile {
     seed: Zeroizing<[u8; 32]>,
     test: bool,
     anchor: Option<String>,
+    anchor_id: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -32,6 +35,21 @@ struct Text {
     seed: Option<Zeroizing<String>>,
     sealed: Option<Sealed>,
     anchor: Option<String>,
+    anchor_id: Option<String>,
+}
+
+/// An anchor's name, and its id.
+type Enrolment<'a> = (&'a str, Option<&'a str>);
+
+/// The name goes last, where an older build looks for it.
+fn anchor_lines(enrolment: Option<Enrolment>) -> String {
+    let (name, id) = enrolment.unzip();
+    let line = |key: &str, value: Option<&str>| {
+        value.map_or(String::new(), |it| {
+            format!("{key} = {}\n", toml::Value::from(it))
+        })
+    };
+    line("anchor_id", id.flatten()) + &line("anchor", name)
 }
 
 impl KeyFile {
@@ -41,6 +59,7 @@ impl KeyFile {
             seed: Zeroizing::new(lantern_protocol::entropy::fresh()),
             test,
             anchor: None,
+            anchor_id: None,
         }
     }
 
@@ -50,6 +69,7 @@ impl KeyFile {
             seed: Zeroizing::new(seed),
             test: true,
             anchor: None,
+            anchor_id: None,
         }
     }
 
@@ -68,26 +88,26 @@ impl KeyFile {
         self.anchor.as_deref()
     }
 
-    /// Durably names an anchor in the file at `path`, or none. Only the last line is touched, so the key is never at risk, and
+    /// The name of that anchor, and the id that its table holds. An older file has no id.
+    pub fn enrolment(&self) -> Option<Enrolment<'_>> {
+        Some((self.anchor()?, self.anchor_id.as_deref()))
+    }
+
+    /// Durably names an anchor in the file at `path`, or none. Only the last lines are touched, so the key is never at risk, and
     /// the folder need not be writable.
-    pub fn set_anchor(path: &Path, anchor: Option<&str>) -> Result<(), FileError> {
+    pub fn set_anchor(path: &Path, anchor: Option<Enrolment>) -> Result<(), FileError> {
         let write = || -> io::Result<()> {
             let text = Zeroizing::new(fs::read_to_string(path)?);
-            let kept = match text.trim_end().rsplit_once('\n') {
-                Some((before, last)) if last.trim_start().starts_with("anchor") => before.len() + 1,
-                _ => text.len(),
-            };
-            let mut file = File::options().append(true).open(path)?;
-            file.set_len(kept as u64)?;
-            if let Some(anchor) = anchor {
-                let gap = if text[..kept].ends_with('\n') {
-                    ""
-                } else {
-                    "\n"
-                };
-                let line = format!("{gap}anchor = {}\n", toml::Value::from(anchor));
-                file.write_all(line.as_bytes())?;
+            let mut kept = text.trim_end();
+            while let Some((before, last)) = kept.rsplit_once('\n')
+                && last.trim_start().starts_with("anchor")
+            {
+                kept = before.trim_end();
             }
+            let lines = format!("\n{}", anchor_lines(anchor));
+            let file = File::options().write(true).open(path)?;
+            file.write_all_at(lines.as_bytes(), kept.len() as u64)?;
+            file.set_len((kept.len() + lines.len()) as u64)?;
             file.sync_all()
         };
         let failed = |error| {
@@ -97,7 +117,7 @@ impl KeyFile {
             )
         };
         write().map_err(failed)?;
-        match Self::load(path)?.anchor() == anchor {
+        match Self::load(path)?.enrolment() == anchor {
             true => Ok(()),
             false => Err(FileError::new(path, "`anchor` must be its last line")),
         }
@@ -145,9 +165,7 @@ impl KeyFile {
             let seed = Zeroizing::new(hex::encode(&self.seed[..]));
             writeln!(file, "seed = \"{}\"", *seed)?;
         }
-        if let Some(anchor) = self.anchor() {
-            writeln!(file, "anchor = {}", toml::Value::from(anchor))?;
-        }
+        file.write_all(anchor_lines(self.enrolment()).as_bytes())?;
         file.sync_all()
     }
 
@@ -179,6 +197,7 @@ impl KeyFile {
             seed,
             test: text.test,
             anchor: text.anchor,
+            anchor_id: text.anchor_id,
         })
     }
 

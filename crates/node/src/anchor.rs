@@ -2,6 +2,9 @@
 //!
 //! The rules are [`Anchoring`] and [`Holder`], which the simulator drives too. This only carries their requests, and repeats
 //! each until it is answered. There is no fallback: meanwhile nothing signed leaves, and [`Trouble`] says why.
+//!
+//! A caller stays with whichever process of a key it has reached. So one that has given way, or has been without its anchor for
+//! long enough to have been replaced, turns its callers away.
 
 use crate::{
     Error,
@@ -29,6 +32,9 @@ use tokio::runtime::{self, Runtime};
 /// How long after a failure a request is sent again.
 const RETRY: Duration = Duration::from_millis(100);
 
+/// How long the anchor may fail before callers are turned away. A standby needs longer to take over and vote.
+const SHUT_AFTER: Duration = Duration::from_secs(10);
+
 /// A connection to the anchor, for a thread that may block.
 pub(crate) struct Line {
     hub: Arc<Hub>,
@@ -36,6 +42,7 @@ pub(crate) struct Line {
     runtime: Runtime,
     /// Its own copy, since the last load's thread may yet get an answer, and must not hide a break from this one.
     continuity: Continuity,
+    failing_since: Option<Instant>,
 }
 
 impl Line {
@@ -48,6 +55,7 @@ impl Line {
             database,
             runtime,
             continuity: *hub.continuity.lock(),
+            failing_since: None,
         })
     }
 
@@ -56,7 +64,8 @@ impl Line {
         let (started, hub) = (Instant::now(), &self.hub);
         let answer = self.runtime.block_on(self.database.ask_with_versions(swap));
         let trouble = (answer.as_ref().err()).map(|why| Trouble::Unanswered(why.to_string()));
-        let before = std::mem::replace(&mut *hub.anchor_trouble.lock(), trouble.clone());
+        self.failing_since = (answer.is_err()).then(|| self.failing_since.unwrap_or(started));
+        let before = self.report(trouble.clone());
         match (&trouble, &before) {
             (Some(trouble), _) if Some(trouble) != before.as_ref() => tracing::error!("{trouble}"),
             (None, Some(Trouble::Unanswered(_))) => tracing::info!("the anchor answers again"),
@@ -67,6 +76,19 @@ impl Line {
             Err(_) => std::thread::sleep(RETRY),
         }
         answer.ok()
+    }
+
+    /// Says what the `trouble` is, and returns what it was. An earlier load's late answer does not undo giving way.
+    fn report(&self, trouble: Option<Trouble>) -> Option<Trouble> {
+        let mut current = self.hub.anchor_trouble.lock();
+        let before = current.clone();
+        if before != Some(Trouble::Twin) {
+            let is_shut = trouble == Some(Trouble::Twin)
+                || (self.failing_since).is_some_and(|since| since.elapsed() >= SHUT_AFTER);
+            (self.hub.is_shut).send_if_modified(|was| std::mem::replace(was, is_shut) != is_shut);
+            *current = trouble;
+        }
+        before
     }
 
     /// Takes hold of the row, for a `log` that `restore` has wholly replayed. If another process has it, this never returns.
@@ -104,7 +126,7 @@ impl Line {
                 }
             }
             if anchoring.standing() != Standing::Whole && !matches!(step, Step::Hold(_)) {
-                *hub.anchor_trouble.lock() = Some(Trouble::Claiming);
+                self.report(Some(Trouble::Claiming));
             }
 
             match step {
@@ -125,7 +147,7 @@ impl Line {
                 // If it exited, whatever restarts it would have it try again, and win when the other next restarts.
                 Step::Yield => {
                     tracing::error!("{}", Trouble::Twin);
-                    *hub.anchor_trouble.lock() = Some(Trouble::Twin);
+                    self.report(Some(Trouble::Twin));
                     loop {
                         std::thread::park();
                     }

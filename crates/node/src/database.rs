@@ -3,24 +3,34 @@
 //! Each request is one message of the simple protocol, and so one transaction and one round trip. It leaves nothing set or
 //! prepared, and asks in that same transaction whether the server is fit. So it is right behind a pooler, and after a failover.
 //! The answer counts only once the commit has been confirmed. Only numbers and hexadecimal digits are put into a statement.
+//!
+//! No URL says for certain which table it leads to: that depends on the role, its schemas and any pooler. So the table has a
+//! random id, in its comment, which outlasts its rows and goes into a dump. Each request first checks that it has [the key's table](Table).
 
 use crate::Config;
+use lantern_net::{FileError, KeyFile};
 use lantern_postgres::Servers;
-use lantern_protocol::{Address, Digest, Network, decode, encode};
+use lantern_protocol::{Digest, Network, decode, encode};
 use lantern_validator_rules::{
     RowVersions,
     anchor::{Head, Row, Swap},
 };
+use parking_lot::Mutex;
 use sqlx::{AssertSqlSafe, PgConnection, Row as _, postgres::PgRow};
-use std::time::Duration;
+use std::{path::Path, sync::Arc, time::Duration};
 
 /// A request that takes longer, with any connecting, is given up and sent again. The server gives it up too, or they would pile up.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A row with no head is a tombstone.
-const CREATE: &str = "CREATE TABLE IF NOT EXISTS lantern_anchors (
+const CREATE: &str = "CREATE TABLE lantern_anchors (
     network text, validator text, head text, swaps bigint NOT NULL DEFAULT 0, PRIMARY KEY (network, validator))";
 
+/// Gives the table's `comment`, and its `id`, which is empty if it has none.
+const LABEL: &str = "SELECT max(description) AS comment, coalesce(left(split_part(max(description), 'lantern-anchor:', 2), 32), '') AS id
+    FROM pg_description WHERE (objoid, classoid, objsubid) = ('lantern_anchors'::regclass, 'pg_class'::regclass, 0)";
+
+const DIVISION_BY_ZERO: &str = "22012";
 const UNDEFINED_TABLE: &str = "42P01";
 const READ_ONLY: &str = "25006";
 
@@ -33,8 +43,8 @@ pub enum Problem {
          Or set anchor = \"none\": an old disk, a snapshot or a second process with this key could then make it vote twice"
     )]
     Unchosen,
-    #[error("`anchor` must be \"none\", or a URL such as postgres://USER@HOST/DATABASE")]
-    Malformed,
+    #[error("`anchor` must be \"none\", or a URL such as postgres://USER@HOST/DATABASE: {0}")]
+    Malformed(sqlx::Error),
     #[error("the settings name no anchor; set `anchor` to the URL of a PostgreSQL database")]
     Unnamed,
     #[error(
@@ -86,8 +96,14 @@ pub enum Problem {
         "the anchor has {0} = off, so a power cut could lose what it has confirmed; set that on"
     )]
     Unsynced(&'static str),
-    #[error("the anchor has no table; run `lantern anchor setup`")]
+    #[error("the anchor has no table, or one with no id; run `lantern anchor setup`")]
     NoTable,
+    #[error(
+        "the table lantern_anchors is missing here, or is not the one that this key was enrolled in; check the URL's role and \
+         its search_path. If that table is gone for good, or this is that table, end every other process with this key, run \
+         `lantern anchor setup --lost`, and start again"
+    )]
+    OtherTable,
     #[error("the row in lantern_anchors is malformed; delete it, and the validator asks its peers")]
     MalformedRow,
     #[error("the anchor did not answer within {} s", TIMEOUT.as_secs())]
@@ -101,10 +117,22 @@ impl From<sqlx::Error> for Problem {
         let code = error.as_database_error().and_then(|error| error.code());
         match code.as_deref() {
             Some(UNDEFINED_TABLE) => Self::NoTable,
+            Some(DIVISION_BY_ZERO) => Self::OtherTable,
             Some(READ_ONLY) => Self::Standby,
             _ => Self::Failed(error),
         }
     }
+}
+
+/// Which table a key may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Table {
+    /// It is not enrolled in an anchor of this name, and so cannot run with it.
+    Any,
+    /// The one with the id in its file.
+    ById,
+    /// Its file has no id. So it is the one that has the key's row, or that this process has seen to have it.
+    ByRow,
 }
 
 /// Where one key's row is, and a connection to there if the last request succeeded.
@@ -113,26 +141,37 @@ pub(crate) struct Database {
     is_test: bool,
     /// The row's primary key, in SQL.
     key: String,
+    table: Table,
+    /// The id in the key file, or else that of the table that last answered.
+    id: Arc<Mutex<Option<String>>>,
     connection: Option<PgConnection>,
 }
 
 impl Database {
     /// The anchor that `config` names, if any. This does not connect.
-    pub fn of(config: &Config, network: &Network, me: Address) -> Result<Option<Self>, Problem> {
+    pub fn of(config: &Config, network: &Network, key: &KeyFile) -> Result<Option<Self>, Problem> {
         let Some(url) = config.anchor_url() else {
             return Ok(None);
         };
-        let mut servers: Servers = url.parse().map_err(|_| Problem::Malformed)?;
+        let mut servers: Servers = url.parse().map_err(Problem::Malformed)?;
 
         // Whoever can answer for the anchor can make the validator vote twice. So TLS is never left to chance.
         let is_test = network.genesis().test;
         if !is_test {
-            servers = servers.with_verified_tls();
+            servers = servers.with_verified_tls().map_err(Problem::Malformed)?;
         }
+        let (table, id) = match key.enrolment().filter(|(name, _)| *name == servers.name()) {
+            None => (Table::Any, None),
+            Some((_, None)) => (Table::ByRow, None),
+            Some((_, id)) => (Table::ById, id.map(Into::into)),
+        };
+        let me = key.key().address();
         Ok(Some(Self {
             servers: servers.called_by("lantern-validator"),
             is_test,
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
+            table,
+            id: Arc::new(Mutex::new(id)),
             connection: None,
         }))
     }
@@ -142,6 +181,7 @@ impl Database {
         Self {
             servers: self.servers.clone(),
             key: self.key.clone(),
+            id: self.id.clone(),
             connection: None,
             ..*self
         }
@@ -152,12 +192,40 @@ impl Database {
         self.servers.name()
     }
 
-    /// Makes the table, unless it is there.
-    pub async fn set_up(&mut self) -> Result<Row, Problem> {
-        // Of two that made it at once, one would fail.
-        (self.run(&format!("SELECT pg_advisory_xact_lock(7400); {CREATE};")))
-            .await
-            .map(|(row, _)| row)
+    /// Fails unless the table that last answered has an id, which a new enrolment needs.
+    pub fn check_has_id(&self) -> Result<(), Problem> {
+        let has_id = self.id.lock().as_ref().is_some_and(|id| !id.is_empty());
+        has_id.then_some(()).ok_or(Problem::NoTable)
+    }
+
+    /// Names the table that last answered, in the key file at `path`.
+    pub fn enrol(&self, path: &Path) -> Result<(), FileError> {
+        KeyFile::set_anchor(path, Some((&self.name(), self.id.lock().as_deref())))
+    }
+
+    /// Makes the table and its id, unless they are there. An enrolled key takes another table only if its own `is_lost`.
+    /// Returns whether the key is enrolled, and its file now lacks the id.
+    pub async fn set_up(&mut self, is_lost: bool) -> Result<bool, Problem> {
+        let (is_enrolled, known) = (self.table != Table::Any, self.id.lock().clone());
+        if is_lost {
+            self.table = Table::Any;
+        }
+        // A table that replaces a lost one gets its id, so that every copy of every key file that names it stays good.
+        let id = known.as_ref().and_then(|id| hex::decode(id).ok());
+        let id = hex::encode(id.unwrap_or_else(|| rand::random::<[u8; 16]>().into()));
+        // Of two that made it at once, one would fail. `IF NOT EXISTS` looks in only one schema, and could hide a table in the next.
+        let making = format!(
+            "SELECT pg_advisory_xact_lock(7400);
+             DO $$ DECLARE label record; BEGIN
+                 IF to_regclass('lantern_anchors') IS NULL THEN {CREATE}; END IF;
+                 SELECT * INTO label FROM ({LABEL}) AS it;
+                 IF label.id = '' THEN
+                     EXECUTE format('COMMENT ON TABLE lantern_anchors IS %L', concat_ws(' ', label.comment, 'lantern-anchor:{id}'));
+                 END IF;
+             END $$;"
+        );
+        self.run(&making).await?;
+        Ok(is_enrolled && *self.id.lock() != known)
     }
 
     /// Carries out `swap` as [`Swap::apply`] says, if there is one. Returns the row.
@@ -202,11 +270,33 @@ impl Database {
         self.run(&change).await.map(drop)
     }
 
+    /// A statement that ends its transaction, unless the table is the key's. Plain SQL has no other way to raise an error.
+    fn guard(&self) -> String {
+        let id =
+            (self.id.lock().as_ref()).map_or("NULL".into(), |id| format!("'{}'", hex::encode(id)));
+        let by_row = match self.table {
+            Table::Any => return String::new(),
+            Table::ById => String::new(),
+            Table::ByRow => format!(
+                "OR EXISTS (SELECT FROM lantern_anchors WHERE (network, validator) = ({}))",
+                self.key
+            ),
+        };
+        format!(
+            "SELECT 1 / count(*) FROM ({LABEL}) AS it WHERE encode(id::bytea, 'hex') = {id} {by_row};"
+        )
+    }
+
     /// Commits `change`, and returns the row as that left it.
     async fn run(&mut self, change: &str) -> Result<(Row, RowVersions), Problem> {
+        let (guard, table) = (self.guard(), self.table);
+        let id = match table {
+            Table::ById => "NULL::text".into(),
+            _ => format!("(SELECT id FROM ({LABEL}) AS it)"),
+        };
         let statements = format!(
-            "SET LOCAL statement_timeout = {}; {change}
-             SELECT head, swaps, pg_is_in_recovery() AS is_standby,
+            "SET LOCAL statement_timeout = {}; {guard} {change}
+             SELECT head, swaps, {id} AS id, pg_is_in_recovery() AS is_standby,
                  lantern_anchors.xmin::text AS writer, nullif(current_setting('lantern.replaced', true), '') AS replaced,
                  extract(epoch FROM pg_postmaster_start_time())::text AS started,
                  current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
@@ -224,11 +314,17 @@ impl Database {
             let query = sqlx::raw_sql(AssertSqlSafe(statements));
             let answers = query.fetch_all(&mut connection).await?;
             let answer = answers.last().ok_or(sqlx::Error::RowNotFound)?;
+            if let Some(id) = answer.try_get("id")? {
+                *self.id.lock() = Some(id);
+            }
             let answer = (read(answer)?, versions(answer)?);
             self.connection = Some(connection);
             Ok(answer)
         };
-        (tokio::time::timeout(TIMEOUT, exchange).await).map_err(|_| Problem::Silent)?
+        match (tokio::time::timeout(TIMEOUT, exchange).await).map_err(|_| Problem::Silent)? {
+            Err(Problem::NoTable) if table != Table::Any => Err(Problem::OtherTable),
+            outcome => outcome,
+        }
     }
 
     async fn connect(&self) -> Result<PgConnection, Problem> {

@@ -66,9 +66,12 @@ fn named(files: &Files) -> Result<Database, Problem> {
 }
 
 /// Makes the anchor's table, and checks that its server is fit. Returns the anchor's name.
-pub async fn set_up(config: &Config) -> Result<String, Error> {
+/// An enrolled key takes another table only on its operator's word that its own `is_lost`.
+pub async fn set_up(config: &Config, is_lost: bool) -> Result<String, Error> {
     let mut database = named(&Files::load(config)?)?;
-    database.set_up().await?;
+    if database.set_up(is_lost).await? {
+        database.enrol(&config.key)?;
+    }
     Ok(database.name())
 }
 
@@ -102,6 +105,7 @@ pub(crate) async fn may_found(config: &Config, files: &Files) -> Result<Option<D
     if database.ask(None).await? != Row::Empty && !is_test {
         return Err(Problem::HasRun.into());
     }
+    database.check_has_id()?;
     Ok(Some(database))
 }
 
@@ -132,6 +136,7 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
         };
     }
 
+    database.check_has_id()?;
     check_peers_are_upgraded(&files).await?;
     let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
@@ -142,7 +147,7 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     if end.is_some_and(|end| row.head().is_some() || witness.testimony().exposes(end)) {
         declare_old(config, &store)?;
     }
-    KeyFile::set_anchor(&config.key, Some(&name))?;
+    database.enrol(&config.key)?;
 
     if row.head().is_none() && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
         witness.keep(Testimony::Word(found(config, &store, &mut database).await?));

@@ -58,8 +58,9 @@ impl Files {
                 as u32,
         };
 
-        let anchor = Database::of(config, &network, key.address())?;
-        let enrolled_in = KeyFile::load(&config.key)?.anchor().map(Into::into);
+        let key_file = KeyFile::load(&config.key)?;
+        let anchor = Database::of(config, &network, &key_file)?;
+        let enrolled_in = key_file.anchor().map(Into::into);
         let identity = Identity {
             network,
             me,

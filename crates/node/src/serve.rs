@@ -57,11 +57,13 @@ pub(crate) async fn serve(
     let _registered = hub.callers.register(connected.clone());
     let (stalls, is_stalled) = watch::channel(false);
     let inbound = Inbound::new(connected.lane, Origin::Caller(connected.clone()));
+    let mut is_shut = hub.is_shut.subscribe();
     tokio::select! {
         ended = receive(hub, connection.reader, &connected, &inbound, place, is_stalled) => ended,
         never = watch_put_off(hub, &inbound), if connected.lane.class == Class::Gateway => Ok(never),
         ended = send(connection.writer, &connected, &stalls, check_version) => ended,
         () = start_lookups(&connected, lookups) => Err(Error::Closed),
+        _ = is_shut.wait_for(|is_shut| *is_shut) => Err(Error::Closed),
     }
 }
 

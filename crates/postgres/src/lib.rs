@@ -5,6 +5,7 @@
 
 mod primary;
 mod servers;
+mod settings;
 
 pub use primary::Primary;
 pub use servers::Servers;

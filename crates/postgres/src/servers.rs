@@ -1,11 +1,8 @@
 //! A URL such as `postgres://USER@HOST:PORT,HOST:PORT/DATABASE`. It may hold a password, so no error shows it.
 
-use crate::{Primary, primary, unusable};
+use crate::{Primary, primary, settings::Settings, unusable};
 use futures_util::future::join_all;
-use sqlx::{
-    ConnectOptions as _, Error,
-    postgres::{PgConnectOptions, PgSslMode},
-};
+use sqlx::{ConnectOptions as _, Error, postgres::PgConnectOptions};
 use std::str::FromStr;
 use url::Url;
 
@@ -19,6 +16,7 @@ struct Host {
     url: Url,
     /// What the operator wrote.
     given: PgConnectOptions,
+    settings: Settings,
 }
 
 impl FromStr for Servers {
@@ -28,7 +26,12 @@ impl FromStr for Servers {
         let Some(("postgres" | "postgresql", rest)) = url.split_once("://") else {
             return Err(unusable("the URL must begin with postgres://"));
         };
-        let (authority, tail) = rest.split_at(rest.find(['/', '?', '#']).unwrap_or(rest.len()));
+        if rest.contains('#') {
+            return Err(unusable(
+                "a `#` would hide the rest of the URL; write it as %23",
+            ));
+        }
+        let (authority, tail) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
         let (user, hosts) = authority.split_at(authority.rfind('@').map_or(0, |at| at + 1));
         if hosts.contains(',') && hosts.split(',').any(str::is_empty) {
             return Err(unusable("the URL lists an empty host"));
@@ -41,41 +44,37 @@ impl FromStr for Servers {
 impl Host {
     fn parse(url: &str) -> Result<Self, Error> {
         let mut url = Url::parse(url).map_err(|error| Error::Configuration(error.into()))?;
-        let settings = Vec::from_iter(url.query_pairs().into_owned());
-        url.set_query(None);
-        for (name, value) in &settings {
-            match (name.as_str(), value.as_str()) {
-                ("target_session_attrs", "read-write" | "primary" | "any") => {}
-                ("target_session_attrs", _) => {
-                    return Err(unusable("`target_session_attrs` must allow the primary"));
-                }
-                _ => _ = url.query_pairs_mut().append_pair(name, value),
-            }
-        }
-
+        let environment = |name: &str| std::env::var(name).ok().filter(|it| !it.is_empty());
+        let mut settings = Settings::parse(url.query().unwrap_or_default(), &environment)?;
+        url.set_query(Some(&settings.query(false)?));
         let given = PgConnectOptions::from_url(&url)?;
-        let has_root = settings.iter().any(|(name, _)| name == "sslrootcert");
-        if has_root && matches!(given.get_ssl_mode(), PgSslMode::Require) {
-            url.query_pairs_mut().append_pair("sslmode", "verify-ca");
+
+        // sqlx would not know the database when it looks in the password file.
+        if given.get_database().is_none() {
+            settings.name_database(given.get_username());
+            url.set_query(Some(&settings.query(false)?));
         }
-        Ok(Self { url, given })
+        Ok(Self {
+            url,
+            given,
+            settings,
+        })
     }
 
     async fn is_this_machine(&self) -> std::io::Result<bool> {
-        let (host, port) = (self.given.get_host(), self.given.get_port());
+        let host = self.settings.address().unwrap_or(self.given.get_host());
+        let port = self.given.get_port();
         Ok(self.given.get_socket().is_some() || lantern_net::is_this_machine(host, port).await?)
     }
 }
 
 impl Servers {
     /// Verifies each server's certificate and name, unless the URL makes a firm choice of its own.
-    pub fn with_verified_tls(mut self) -> Self {
-        for Host { url, given } in &mut self.0 {
-            if matches!(given.get_ssl_mode(), PgSslMode::Prefer | PgSslMode::Allow) {
-                url.query_pairs_mut().append_pair("sslmode", "verify-full");
-            }
+    pub fn with_verified_tls(mut self) -> Result<Self, Error> {
+        for Host { url, settings, .. } in &mut self.0 {
+            url.set_query(Some(&settings.query(true)?));
         }
-        self
+        Ok(self)
     }
 
     /// Gives connections this `application_name`.
@@ -125,6 +124,7 @@ impl Servers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use sqlx::postgres::PgSslMode;
 
     #[test]
     fn several_hosts_share_the_user_the_database_and_the_settings() {
@@ -139,7 +139,12 @@ mod tests {
 
     #[test]
     fn a_bad_url_is_refused_without_showing_its_password() {
-        for rest in ["a,/d", "a:x,b/d", "a/d?target_session_attrs=standby"] {
+        for rest in [
+            "a,/d",
+            "a/d?password=#&sslmode=require",
+            "a:x,b/d",
+            "a/d?target_session_attrs=standby",
+        ] {
             let parsed = format!("postgres://u:hidden@{rest}").parse::<Servers>();
             assert!(!parsed.err().unwrap().to_string().contains("hidden"));
         }
@@ -149,7 +154,8 @@ mod tests {
     fn a_certificate_is_checked_unless_the_url_says_otherwise() {
         let mode = |query| {
             let servers: Servers = format!("postgres://log.example/d{query}").parse().unwrap();
-            let options = PgConnectOptions::from_url(&servers.with_verified_tls().0[0].url);
+            let options =
+                PgConnectOptions::from_url(&servers.with_verified_tls().unwrap().0[0].url);
             options.unwrap().get_ssl_mode()
         };
         assert!(matches!(mode(""), PgSslMode::VerifyFull));

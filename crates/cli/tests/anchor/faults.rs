@@ -183,6 +183,45 @@ async fn a_displaced_process_does_not_take_the_row_back_from_its_copy() {
     assert_eq!(cluster.metric(TWIN, "displaced_total").await, 0.0);
 }
 
+/// Waits until validator 0 takes no new caller, and validator 1 has lost its link to it.
+async fn turns_callers_away(cluster: &Cluster) {
+    let is_shut = async || {
+        let has_lost_it = cluster.metric(1, "links").await == 2.0;
+        (has_lost_it && cluster.connect(0).await.is_none()).then_some(())
+    };
+    eventually("its turning callers away", is_shut).await;
+}
+
+/// Bug A13.
+#[tokio::test]
+async fn a_process_that_has_given_way_turns_its_callers_away() {
+    let (mut cluster, _postgres) = anchored().await;
+    cluster.signal(0, Signal::STOP);
+    let _ports = cluster.copy_to_twin();
+    cluster.restart(&[TWIN]).await;
+    cluster.signal(0, Signal::CONT);
+    cluster.logs(0, "will never vote").await;
+    turns_callers_away(&cluster).await;
+
+    cluster.signal(0, Signal::TERM);
+    let exit = eventually("an exit", async || cluster.exit(0)).await;
+    assert!(exit.success());
+}
+
+/// Bug A13. It cannot learn that a standby has taken over.
+#[tokio::test]
+async fn a_process_turns_its_callers_away_while_it_is_long_without_its_anchor() {
+    let (cluster, postgres) = anchored().await;
+    let key = Digest(key_file(0).key().address().0);
+    postgres.sql(&format!(
+        "ALTER TABLE lantern_anchors ADD CONSTRAINT bar CHECK (validator <> '{key}') NOT VALID"
+    ));
+    turns_callers_away(&cluster).await;
+
+    postgres.sql("ALTER TABLE lantern_anchors DROP CONSTRAINT bar");
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
+
 #[tokio::test]
 async fn no_vote_leaves_while_the_anchor_is_dead_and_voting_resumes_with_it() {
     let (mut cluster, mut postgres) = anchored().await;

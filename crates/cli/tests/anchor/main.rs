@@ -13,6 +13,7 @@ mod harness;
 mod operating;
 mod postgres;
 mod switchover;
+mod tables;
 
 use cluster::{ALL, Cluster, eventually};
 use lantern_protocol::ValidatorId;

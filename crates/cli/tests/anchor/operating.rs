@@ -8,7 +8,7 @@ use crate::{
 };
 use lantern_net::{KeyFile, NetworkFolder};
 use lantern_protocol::{Network, Parameters};
-use std::fs;
+use std::{fs, path::Path, process::Command};
 
 #[tokio::test]
 async fn validators_anchor_behind_a_pooler_that_shares_connections() {
@@ -82,6 +82,61 @@ async fn an_anchors_certificate_is_verified() {
     cluster.refuses(0, "anchor status", "certificate");
 }
 
+/// Bug Q6. A client that trusts the authority of this name goes on to find the signature bad.
+#[tokio::test]
+async fn no_public_authority_is_trusted_beside_a_named_root() {
+    let (cluster, mut postgres) = (Cluster::new().await, Postgres::new());
+    let request = "[req]\ndistinguished_name=name\nstring_mask=nombstr\nprompt=no\n[name]\n";
+    let public = "C=US\nO=Internet Security Research Group\nCN=ISRG Root X1";
+    for (file, name) in [("server", public), ("ours", "CN=ours")] {
+        fs::write(postgres.path("request"), format!("{request}{name}\n")).unwrap();
+        postgres.run(&format!(
+            "openssl req -x509 -config request -newkey rsa:2048 -nodes -addext subjectAltName=IP:127.0.0.1 \
+             -keyout data/{file}.key -out data/{file}.crt"
+        ));
+    }
+    postgres.start("-c ssl=on");
+    let trust = |file| {
+        let root = postgres.path(format!("data/{file}.crt"));
+        let url = format!(
+            "{}?sslmode=verify-ca&sslrootcert={}",
+            postgres.url(),
+            root.display()
+        );
+        cluster.name_anchor(0, Some(&url));
+    };
+    trust("server");
+    cluster.succeeds(0, "anchor setup", "is ready");
+    trust("ours");
+    cluster.refuses(0, "anchor setup", "UnknownIssuer");
+
+    // With no root named, the system's are trusted.
+    cluster.name_anchor(0, Some(&(postgres.url() + "?sslmode=verify-full")));
+    cluster.refuses(0, "anchor setup", "certificate");
+    set_up_with(&cluster, "SSL_CERT_FILE", &postgres.path("data/server.crt"));
+}
+
+/// Runs `lantern anchor setup` with a variable set, and returns its log.
+fn set_up_with(cluster: &Cluster, variable: &str, file: &Path) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
+    command.args(["anchor", "setup", "--config"]);
+    command.arg(cluster.path(0, "validator.toml"));
+    let output = command.env(variable, file).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Bug Q6.
+#[tokio::test]
+async fn a_malformed_line_of_the_password_file_is_not_logged() {
+    let (cluster, postgres) = (Cluster::new().await, Postgres::new());
+    cluster.name_anchor(0, Some(&postgres.url()));
+    let passwords = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&passwords, "*:*:*:hidden\n").unwrap();
+    let log = set_up_with(&cluster, "PGPASSFILE", passwords.path());
+    assert!(!log.contains("hidden"), "{log}");
+}
+
 #[tokio::test]
 async fn on_a_real_network_init_needs_an_anchor_elsewhere_or_the_word_none() {
     let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
@@ -109,6 +164,7 @@ async fn on_a_real_network_init_needs_an_anchor_elsewhere_or_the_word_none() {
     for url in [
         postgres.url(),
         postgres.url().replace("127.0.0.1", "localhost"),
+        postgres.url().replace("127.0.0.1", "db.invalid") + "?hostaddr=127.0.0.1",
         socket,
     ] {
         cluster.name_anchor(0, Some(&url));

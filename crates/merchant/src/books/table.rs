@@ -172,7 +172,7 @@ impl Table {
         }
         if is_real {
             // Whoever can answer for the table can add a payout, so TLS is never left to chance.
-            servers = servers.with_verified_tls();
+            servers = servers.with_verified_tls().map_err(Error::Table)?;
         }
         let pool = Pool::among(servers, READERS + 2)
             .await
