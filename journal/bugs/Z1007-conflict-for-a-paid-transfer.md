@@ -12,7 +12,7 @@ The gateway looks for the slot's receipt before it says `conflict`. A lookup tha
 
 ## The fix
 
-The first now gives `unavailable`, and the second `pending`.
+Both now give `pending`. `unavailable` was tried first, and the random test of siblings refused it: a gateway that pays through its sibling is not unavailable.
 
 ## What it cost
 

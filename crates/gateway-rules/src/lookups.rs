@@ -379,9 +379,7 @@ impl EndedLookup {
                     ..otherwise.clone()
                 },
             ),
-            Err(Code::Unavailable) if otherwise.code == Code::Conflict => {
-                context.unconfirm(ticket, self.slot, &Code::Unavailable.into())
-            }
+            Err(Code::Unavailable) => context.unconfirm(ticket, self.slot, &Code::Pending.into()),
             Err(_) => context.unconfirm(ticket, self.slot, otherwise),
         }
     }

@@ -18,7 +18,11 @@ use super::{
     relay,
     round::{FailedRun, Round},
     siblings::{SiblingId, SiblingMessage, Siblings},
-    tuning::{TICK, cost, round::are_few, submit as tuning},
+    tuning::{
+        TICK, cost,
+        round::{BUSY_BEFORE_RELAY, are_few},
+        submit as tuning,
+    },
 };
 use lantern_protocol::{
     Bundle, Equivocation, Inclusion, InclusionBuilder, Receipt, SignedBatch, SignedTransfer, Slot,
@@ -499,9 +503,9 @@ impl Submit {
 
             if stalled_for >= Some(tuning::RELAY_AFTER) {
                 relay::offer(context, verdict.behind);
-                if is_sound {
-                    round.offer_relay_to_silent(context);
-                }
+            }
+            if is_sound && stalled_for >= Some(BUSY_BEFORE_RELAY) {
+                round.offer_relay_to_silent(context);
             }
         }
     }

@@ -8,7 +8,7 @@ use lantern_gateway_rules::{Effect, Input};
 use lantern_protocol::{
     Verify,
     api::Code,
-    wire::{RelayedMessage, Reply, ReplyFrame, Request},
+    wire::{RelayedMessage, Reply, ReplyFrame, Request, RequestError},
 };
 
 fn many(world: &World, count: u64) -> Vec<lantern_protocol::SignedTransfer> {
@@ -494,6 +494,8 @@ fn other_replies_do_not_keep_an_old_status_alive() {
     let mut world = World::new(4, 20);
     world.cast(0..1, Role::Dark);
     for _ in 0..10 {
+        let clock = crate::world::EPOCH + world.now;
+        world.validators.iter_mut().for_each(|it| it.clock = clock);
         let reply = Reply::Rejected(RequestError::NotKept);
         let answer = ReplyFrame { id: 0, reply }.verified(&world.network);
         world.input(0, Input::Reply(0, answer.unwrap()));

@@ -260,11 +260,11 @@ fn a_paid_transfer_is_not_called_a_conflict_while_its_receipt_cannot_be_looked_f
     set_links(&mut world, 0..1, 0..4, false);
     world.submit(0, 2, vec![stale]);
     world.submit(0, 1, vec![paid]);
-    assert_eq!(await_answer(&mut world), Code::Unavailable);
+    assert_eq!(await_answer(&mut world), Code::Pending);
 
     set_links(&mut world, 0..1, 0..4, true);
     world.submit(0, 1, vec![paid]);
     world.run(2_000);
     assert_eq!(world.confirmed[0].0, paid.transfer);
-    assert_eq!(world.codes(), [Code::Unavailable, Code::Conflict]);
+    assert_eq!(world.codes(), [Code::Pending, Code::Conflict]);
 }

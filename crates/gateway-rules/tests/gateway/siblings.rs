@@ -384,6 +384,7 @@ fn a_siblings_refusal_is_not_applied_to_a_rival() {
     world.submit(0, 3, vec![first]);
     world.input(0, Input::Sibling(0, refusal));
     assert_eq!(world.codes()[1..], [Code::Pending]);
+    set_links(&mut world, 0..1, 0..4, true);
     world.run(15_000);
     assert_eq!(world.codes()[1..], [Code::Pending, Code::Conflict]);
 }
