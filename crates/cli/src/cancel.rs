@@ -11,6 +11,8 @@ use serde_json::json;
 
 const NO_SUCH_ID: &str = "this wallet has no payment with that id";
 
+const UNSURE: &str = "what this folder signed moved no money, but another copy of the wallet may have made the same payment";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The payment's sequence [default: that of the only pending payment]
@@ -26,15 +28,22 @@ pub struct Args {
 
 pub async fn run(args: Args, out: Output) -> Result<()> {
     let wallet = args.wallet.open(args.client.connect()?)?;
-    let sequence = args.sequence(&wallet).await?;
+    let sequence = match (&args.id, args.sequence) {
+        (None, None) => Some(only_pending(&wallet).await?),
+        (_, sequence) => sequence,
+    };
     let wallet = args.wallet.unlock(wallet)?;
     let network = wallet.client().network();
 
-    let outcome = match &args.id {
-        Some(id) => wallet.cancel_named(id).await?.context(NO_SUCH_ID)?,
-        None => wallet.cancel(sequence).await?,
+    let outcome = match sequence {
+        Some(sequence) => wallet.cancel(sequence).await.map(Some),
+        None => wallet.cancel_named(&args.id.unwrap_or_default()).await,
     };
-    match outcome {
+    let outcome = match outcome {
+        Err(error) if error.code() == "unsure" => return Err(error).context(UNSURE),
+        outcome => outcome?,
+    };
+    match outcome.context(NO_SUCH_ID)? {
         Cancellation::Cancelled(receipt) => {
             let text = format!(
                 "Cancelled: it was not paid, and never will be. This transfer took its slot:\n{}",
@@ -51,21 +60,12 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     }
 }
 
-impl Args {
-    async fn sequence(&self, wallet: &Wallet) -> Result<u64> {
-        if let Some(sequence) = self.sequence {
-            return Ok(sequence);
+async fn only_pending(wallet: &Wallet) -> Result<u64> {
+    match &wallet.pending(2).await?[..] {
+        [] => bail!("this wallet has no payment to send; see `lantern history`"),
+        [only] => Ok(only.signed.transfer.sequence),
+        _ => {
+            bail!("several payments are pending; name one by its sequence, from `lantern history`")
         }
-        let sent = match &self.id {
-            Some(id) => (wallet.find(id).await?).context(NO_SUCH_ID)?,
-            None => match &wallet.pending(2).await?[..] {
-                [] => bail!("this wallet has no payment to send; see `lantern history`"),
-                [only] => only.clone(),
-                _ => bail!(
-                    "several payments are pending; name one by its sequence, from `lantern history`"
-                ),
-            },
-        };
-        Ok(sent.signed.transfer.sequence)
     }
 }

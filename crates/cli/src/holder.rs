@@ -5,7 +5,7 @@ use crate::{
         FolderOptions, WalletOptions, choose_passphrase, create_json, read_json, write_json,
     },
     output::Output,
-    sign::{confirm, describe},
+    sign::{confirm, describe, save_signed},
 };
 use anyhow::{Result, ensure};
 use lantern_client::Draft;
@@ -216,7 +216,7 @@ impl Turn {
                 format!("Take {path} back to {}.", names.join(", then ")),
             ),
             Signing::Done(signed) => {
-                write_json(out, &signed)?;
+                save_signed(out, &signed)?;
                 (
                     json!(signed),
                     format!(

@@ -7,12 +7,13 @@
 use crate::{
     options::{ClientOptions, RepeatOptions, WalletOptions, uncounted},
     output::{Incomplete, Output},
+    pay::warn_of_others,
     prose,
     stake::{StakeOptions, agrees, can_ask},
     table::{self, Kind, Money},
 };
-use anyhow::{Result, bail, ensure};
-use lantern_client::{Error, Fate, Payment, Sent, Wallet};
+use anyhow::{Result, ensure};
+use lantern_client::{Error, Fate, Payment, Sent, Wallet, payout_key};
 use lantern_protocol::{Invalid, Network};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -49,18 +50,20 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let Some(id) = args.id.as_ref().filter(|_| !args.dry_run) else {
         return rehearse(&wallet, &payments, out).await;
     };
-    check_id(&wallet, id).await?;
+    wallet.check_payout_id(id).await?;
     for (payment, row) in payments.iter_mut().zip(1..) {
-        let key = Some(key(id, row));
+        let key = Some(payout_key(id, row));
         *payment = Payment { key, ..*payment }.stamped(wallet.address());
     }
 
+    warn_of_others(&wallet, &payments).await?;
     let wallet = wallet.since(began, payments.len());
     let review = args.repeat.review(wallet.in_order(), &payments).await;
     let (wallet, review) =
         review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 
     if review.unsigned > 0 {
+        wallet.check_payout(id, &payments).await?;
         let summary = summary(&network, &payments, review.unsigned);
         if args.yes || !can_ask(out) {
             tracing::info!("{summary}");
@@ -99,21 +102,6 @@ fn read(file: &Path, wallet: &Wallet, out: Output) -> Result<Vec<Payment>> {
             key: None,
         })
     })
-}
-
-fn key(id: &str, row: u64) -> String {
-    format!("payout/{id}/{row}")
-}
-
-/// Refuses a new id that is an old one in another case, which is more likely a slip than a new payout.
-async fn check_id(wallet: &Wallet, id: &str) -> Result<()> {
-    let Some(used) = wallet.key_in_another_case(&key(id, 1)).await? else {
-        return Ok(());
-    };
-    let used = &used["payout/".len()..][..id.len()];
-    bail!(
-        "this wallet has a payout {used:?}. Give that id to resume it, or quite another to pay again; nothing was signed"
-    )
 }
 
 fn total(payments: &[Payment]) -> u128 {
@@ -179,8 +167,9 @@ fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Resu
     let beaten: Vec<_> = rows(Fate::Beaten).collect();
     ensure!(
         beaten.is_empty(),
-        "rows {beaten:?} were not paid, because another wallet with this key took their slots. If that wallet \
-         has this payout too, let it finish, and run this again. Otherwise pay only those rows, under a new --id"
+        "rows {beaten:?} were not paid, because they were cancelled, or another wallet with this key took their \
+         slots. If that wallet has this payout too, let it finish, and run this again. Otherwise pay only those \
+         rows, under a new --id"
     );
 
     let total: u128 = sent

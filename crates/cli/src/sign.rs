@@ -1,15 +1,15 @@
 //! `lantern sign`: signs a draft, on a machine that has only the wallet and the genesis.
 
 use crate::{
-    options::{FolderOptions, WalletOptions, read_json, write_json},
-    output::Output,
+    options::{FolderOptions, WalletOptions, check_writable, read_json, write_json},
+    output::{Incomplete, Output},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Draft, Error, OfflineWallet, format_money, short::Code as _};
-use lantern_protocol::{Network, Transfer};
+use lantern_protocol::{Network, SignedTransfer, Transfer};
 use std::{
     io::{IsTerminal as _, stdin},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 #[derive(clap::Args)]
@@ -34,6 +34,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     draft.check(&network)?;
     let description = describe(&network, &draft.transfer);
     let mut wallet = OfflineWallet::open(&args.wallet.folder(), network)?;
+    check_writable::<SignedTransfer>(&args.out).context("nothing was signed")?;
 
     // The machine that made the draft may have been broken into, and only a person can tell.
     if !args.yes {
@@ -57,7 +58,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
         signed => signed?,
     };
-    write_json(&args.out, &signed)?;
+    save_signed(&args.out, &signed)?;
 
     let prose = format!(
         "{description}\nSigned. Take {path} to a machine with a network, and run `lantern finish {path}` there.\n\
@@ -66,6 +67,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     );
     out.print(&signed, prose);
     Ok(())
+}
+
+/// Saves a transfer. It is signed whether or not this works, so a failure must not look as if it were not.
+pub fn save_signed(path: &Path, signed: &SignedTransfer) -> Result<()> {
+    write_json(path, signed).map_err(|error| {
+        let code = signed.to_code();
+        Incomplete(format!("it is SIGNED, but {error:#}. Run this again with another --out, or use its code: {code}")).into()
+    })
 }
 
 /// Shows what is about to be signed, and fails unless a person agrees.

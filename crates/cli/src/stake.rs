@@ -57,6 +57,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
             args.yes || uncounted(&mut began, || agrees(&terms))?,
             "nothing was paid"
         );
+        crate::pay::warn_of_others(&wallet, &[]).await?;
         stake = args
             .wallet
             .unlock_since(wallet.clone(), &mut began, 1)?

@@ -2,7 +2,8 @@
 
 mod harness;
 
-use harness::Net;
+use harness::{Net, Outcome};
+use lantern_client::{Payment, Wallet};
 use std::fs;
 
 #[test]
@@ -28,4 +29,96 @@ fn a_spreadsheets_file_is_paid_once_and_only_when_it_is_meant() {
         .fails("nothing was signed");
     assert_eq!(net.run("payout wages.csv --id a").ok()["signed_before"], 2);
     assert_eq!(net.balance(bob), before + 325);
+}
+
+/// Pays Bob these amounts from `folder`, as the payout `id`.
+fn pay_out(net: &Net, folder: &str, id: &str, amounts: &[u32]) -> Outcome {
+    let rows = amounts
+        .iter()
+        .map(|it| format!("{},{it}\n", net.address("bob")));
+    fs::write(net.path("rows.csv"), rows.collect::<String>()).unwrap();
+    Outcome::of(
+        net.command(&format!("payout rows.csv --wallet {folder}"))
+            .args(["--id", id]),
+    )
+}
+
+const FOLDERS: [&str; 2] = ["localnet/wallets/alice", "restored"];
+
+/// Bug F18.
+#[tokio::test]
+async fn rows_that_move_into_a_cancelled_rows_place_are_not_paid_again() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    let wallet = Wallet::open(&net.path(FOLDERS[0]), net.client()).unwrap();
+    let rows = [1, 2].map(|row| {
+        let key = Some(format!("payout/wages/{row}"));
+        Payment {
+            recipient: bob,
+            amount: 100 * row,
+            key,
+            ..Payment::default()
+        }
+        .stamped(wallet.address())
+    });
+    wallet.in_order().sign(&rows).await.unwrap();
+    net.run("cancel 0").ok();
+    net.run("finish").ok();
+
+    net.restore_alice();
+    for folder in FOLDERS {
+        for edited in [&[2][..], &[2, 1], &[2, 5, 1]] {
+            let refused = pay_out(&net, folder, "wages", edited).fails("nothing was signed");
+            assert_eq!(refused["code"], "key_reused");
+        }
+    }
+    pay_out(&net, FOLDERS[0], "wages", &[4, 2, 8]).ok();
+    assert_eq!(net.balance(bob), 101_400);
+}
+
+/// Bugs F20 and Y6.
+#[test]
+fn an_id_that_is_retyped_pays_nobody_again_even_after_a_restore() {
+    let net = Net::start("--indexer");
+    let long = "The Contractors Of The Northern Office";
+    pay_out(&net, FOLDERS[0], "Lohn März", &[1, 2]).ok();
+    pay_out(&net, FOLDERS[0], long, &[4]).ok();
+    net.restore_alice();
+    for folder in FOLDERS {
+        for id in [
+            "lohn märz",
+            "LOHN MÄRZ",
+            "Lohn Ma\u{308}rz",
+            "Lohn März\r",
+            " Lohn  März",
+            "lohnmärz",
+            "April ",
+            "",
+        ] {
+            pay_out(&net, folder, id, &[2, 1]).fails("nothing was signed");
+        }
+        pay_out(&net, folder, &long.to_lowercase(), &[4]).fails("was signed");
+    }
+    pay_out(&net, FOLDERS[1], "Lohn April", &[1, 2]).ok();
+    assert_eq!(
+        pay_out(&net, FOLDERS[1], long, &[4]).ok()["signed_before"],
+        1
+    );
+    assert_eq!(net.balance(net.address("bob")), 101_000);
+}
+
+/// Bug Z1180.
+#[test]
+fn a_single_payments_id_that_is_retyped_needs_its_payers_word() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    net.run(&format!("pay {bob} 1 --id Rent")).ok();
+    net.restore_alice();
+    for folder in FOLDERS {
+        let refused = net.run(&format!("pay {bob} 1 --id rent --wallet {folder}"));
+        assert_eq!(refused.fails("Rent")["code"], "unsure");
+    }
+    net.run(&format!("pay {bob} 1 --id rent --not-paid-before"))
+        .ok();
+    assert_eq!(net.balance(bob), 100_200);
 }

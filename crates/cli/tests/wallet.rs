@@ -101,6 +101,20 @@ fn a_link_is_paid_once_and_the_shop_sees_it() {
     });
 }
 
+/// Bug F21.
+#[test]
+fn a_draft_is_not_signed_if_the_result_has_nowhere_to_go() {
+    let net = Net::start("");
+    let [alice, bob] = ["alice", "bob"].map(|name| net.address(name));
+    net.run(&format!("draft {bob} 7 --from {alice}")).ok();
+    for out in ["no-such-stick/signed.json", "draft.json"] {
+        net.run(&format!("sign draft.json --yes --out {out}"))
+            .fails("nothing was signed");
+    }
+    net.run(&format!("pay {bob} 7 --id bill")).ok();
+    assert_eq!(net.balance(bob), 100_700);
+}
+
 #[test]
 fn a_client_can_do_without_any_gateway() {
     let mut net = Net::start("");

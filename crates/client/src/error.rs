@@ -1,5 +1,6 @@
 //! What can go wrong. An unknown outcome is *pending*, never failed.
 
+use crate::LinkError;
 use lantern_protocol::{
     Address, Equivocation, Invalid, Receipt, SignedTransfer, Transfer, api::Code,
 };
@@ -89,8 +90,8 @@ pub enum Error {
     )]
     UnknownTransfers(u64),
     #[error(
-        "{count} of these payments match transfers that were signed before a restore or in another copy, with \
-         sequences from {first} to {last}. Nothing new was signed"
+        "{count} of these payments match transfers that were signed for a link, before a restore or in another \
+         copy, with sequences from {first} to {last}. Nothing new was signed"
     )]
     LooksPaid { count: usize, first: u64, last: u64 },
     #[error(
@@ -104,10 +105,33 @@ pub enum Error {
     )]
     MayBeHeld(u64),
     #[error(
-        "{0} has timed out, and may still go through; nothing was signed. Send it with `lantern finish`, or call \
-         it off with `lantern cancel`"
+        "{0} has timed out or was left for a till to send, and may still go through; nothing was signed. Send it \
+         with `lantern finish`, or call it off with `lantern cancel`"
     )]
     Unasked(String),
+    #[error(
+        "{0} is still pending, though its link has expired or its invoice is closed; nothing was signed. Call it \
+         off with `lantern cancel`"
+    )]
+    Unwanted(String),
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error("the id {0:?} {1}; nothing was signed")]
+    BadKey(String, &'static str),
+    #[error(
+        "this account has a payout {0:?}. Give that id to resume it, or quite another to pay again; nothing was signed"
+    )]
+    PayoutRetyped(String),
+    #[error(
+        "the same recipient was paid the same amount under {}. Nothing new was signed",
+        .0.as_ref().map_or("an id that may be this one, spelt otherwise".into(), |id| format!("the id {id:?}"))
+    )]
+    MayBeRetyped(Option<String>),
+    #[error(
+        "row {0} of this payout was signed before, and the file now ends before it, so a row that has moved could \
+         be paid twice; nothing was signed. Put each row back in its place, or pay only the unpaid ones under a new id"
+    )]
+    RowsMoved(usize),
     #[error("this wallet holds no payment with sequence {0}")]
     NotSigned(u64),
     #[error("this network cannot open lanes; nothing was signed")]
@@ -262,17 +286,21 @@ impl Error {
             Self::Pending(_) => "pending",
             Self::Contested(_) | Self::Stuck(..) => "contested",
             Self::Void(_) => "void",
-            Self::Unasked(_) => "unasked",
+            Self::Unasked(_) | Self::Unwanted(_) => "unasked",
+            Self::Link(LinkError::ShopUnreachable(..)) => "unanswered",
+            Self::Link(_) => "bad_link",
             Self::ReceiptExpired => "receipt_expired",
             Self::Beaten(_) => "beaten",
             Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
             Self::UnknownTransfers(_)
             | Self::MayBeHeld(_)
+            | Self::MayBeRetyped(_)
             | Self::LooksPaid { .. }
             | Self::Ambiguous { .. } => "unsure",
             Self::SlotTaken(_) => "slot_taken",
             Self::Invalid(_)
             | Self::BadDraft(_)
+            | Self::BadKey(..)
             | Self::Url(_)
             | Self::Token(..)
             | Self::NoLanes
@@ -286,7 +314,7 @@ impl Error {
             Self::Unspendable(_) => "unspendable",
             Self::NoReceipt(_) | Self::NotSigned(_) => "not_found",
             Self::DepthCostsMore { .. } => "depth_costs_more",
-            Self::KeyReused(_) => "key_reused",
+            Self::KeyReused(_) | Self::PayoutRetyped(_) | Self::RowsMoved(_) => "key_reused",
             Self::Passphrase | Self::Locked => "passphrase",
             Self::KeyOutside | Self::Signer(_) | Self::Unrepeatable => "signer",
             Self::TestKey => "test_key",

@@ -23,6 +23,6 @@ pub use link::{LinkError, PaymentLink, ShopClaim, ShopKeys};
 pub use stake::Stake;
 pub use wallet::{
     Cancellation, Draft, Fate, KeyFile, Listed, OfflineWallet, OutsideSigner, Payment, Phrase,
-    Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, slip10,
+    Pruned, Received, Review, Sent, SignerError, Thaw, Wallet, payout_key, slip10,
 };
 pub use webhook::{WebhookError, WebhookKey};

@@ -58,6 +58,12 @@ pub enum LinkError {
     LessDue(String),
     #[error("the link claims to be from {0}, which could not be asked ({1})")]
     ShopUnreachable(String, String),
+    #[error("this link has expired, and nothing was paid; ask the shop for a new one")]
+    Expired,
+    #[error(
+        "the link's reference is all zeros, which names no order; the shop must choose another"
+    )]
+    ZeroReference,
     #[error(transparent)]
     Address(#[from] ParseError),
     #[error(transparent)]
@@ -111,10 +117,15 @@ impl PaymentLink {
         shop.iter()
             .try_for_each(|claim| claim.check_form(network))?;
 
+        let reference = parameter(&parameters, "reference")?;
+        if reference == Some(Reference::default()) {
+            return Err(LinkError::ZeroReference);
+        }
+
         Ok(Self {
             recipient: address.parse()?,
             amount: amount.transpose()?,
-            reference: parameter(&parameters, "reference")?,
+            reference,
             label: parameters.get("label").cloned(),
             expires: parameter(&parameters, "expires")?,
             shop,
@@ -156,8 +167,7 @@ impl PaymentLink {
     /// A link's reference names one order, which nobody means to pay twice. The rest of an order that
     /// was paid in part has another amount. A link with no amount, such as a deposit link, is paid many times.
     pub fn order_key(&self) -> Option<String> {
-        let (reference, amount) = (self.reference?, self.amount?);
-        Some(format!("link/{}/{reference}/{amount}", self.recipient))
+        lantern_wallet_rules::order_key((self.recipient, self.amount?, self.reference?))
     }
 
     /// Whether the offer has ended, by this machine's clock.

@@ -71,7 +71,9 @@ impl Network {
             expires,
             shop: None,
         };
-        Ok(link.to_uri(&self.inner))
+        let link = link.to_uri(&self.inner);
+        self.parse_link(&link)?;
+        Ok(link)
     }
 
     fn parse_link(&self, link: &str) -> PyResult<PaymentLink> {

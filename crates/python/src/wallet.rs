@@ -9,7 +9,8 @@ use crate::{
 use lantern_client::{self as client, Error, Fate, KeyFile, Payment, PaymentLink, Phrase, Thaw};
 use lantern_protocol::MAX_RUN;
 use pyo3::prelude::*;
-use std::path::PathBuf;
+use std::{path::PathBuf, slice};
+use tokio::time::Instant;
 
 #[pyfunction]
 pub fn generate_phrase() -> String {
@@ -122,7 +123,13 @@ impl Wallet {
             }),
         };
         let payment = self.parsed(py, &ids, payment)?;
+        let wallet = self.0.for_link(&link).since(Instant::now(), 1);
 
+        // A refusal says that nothing was paid, and another copy's payment may be what closed the invoice.
+        if link.shop.is_some() || link.has_expired() {
+            let payments = slice::from_ref(&payment);
+            self.paying(py, payments, wallet.review(payments))?;
+        }
         if !self
             .holds_any(py, &ids)?
             .map_err(|it| failed_after(it, true))?
@@ -134,8 +141,7 @@ impl Wallet {
                     false,
                 ));
             }
-            let signer =
-                wait(py, link.check_payable(network, payment.amount))?.map_err(bad_link)?;
+            let signer = wait(py, wallet.ask_shop(&link, payment.amount))?.map_err(bad_link)?;
             if let Some(shop) = shop.filter(|shop| signer != Some(shop.trim_end_matches('/'))) {
                 return Err(raise(
                     "bad_link",
@@ -144,7 +150,7 @@ impl Wallet {
                 ));
             }
         }
-        Self(self.0.for_link(&link)).pay_one(py, payment)
+        Self(wallet).pay_one(py, payment)
     }
 
     #[pyo3(signature = (payments, *, in_order=false))]

@@ -1,8 +1,8 @@
 //! Calling a payment off.
 //!
 //! A signature cannot be taken back, so a wallet fills the slot with a payment to itself. That is a rival on purpose, and
-//! whoever holds the first may still win. So it is signed late, and only if nobody shows the first. Only its receipt
-//! means "cancelled".
+//! whoever holds the first may still win. So it is signed late, with its owner's consent, and only if nobody shows the
+//! first. Only its receipt means "cancelled".
 
 use crate::{REFUND, Row, Rules};
 use lantern_protocol::{Reference, Transfer};
@@ -29,15 +29,32 @@ pub struct Till {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Sending {
-    /// Yes.
+    /// Yes, by the call that asked for it.
     Send,
     /// Only if the user asks again. The user may call it off instead.
     Ask,
-    /// Never again. Call it off.
+    /// Never again. It can only be called off.
     CallOff,
 }
 
 impl Till {
+    /// The terms of a payment that its owner has asked to call off.
+    pub const CANCELLED: Self = Self {
+        unasked_until: 0,
+        expires: Some(0),
+    };
+
+    /// The terms of one that its shop no longer wants.
+    pub const CLOSED: Self = Self {
+        unasked_until: 0,
+        expires: Some(1),
+    };
+
+    /// Whether its owner has consented to a rival.
+    pub fn is_cancelled(&self) -> bool {
+        self.expires == Self::CANCELLED.expires
+    }
+
     /// Whether it may be sent `now`.
     pub fn sending(&self, now: u64) -> Sending {
         match self.expires {
@@ -56,6 +73,8 @@ pub enum CallOff {
     Settled,
     /// It is too late: the network holds it. Let it finish, and tell the user.
     Finish,
+    /// Sign nothing until its owner consents. A gateway that is given both could split the votes.
+    Ask,
     /// Wait [a while](crate::PATIENCE), and look again. Gateways release what they queued when their links return.
     Wait,
     /// Sign this, add it to what is known, and send it.
@@ -64,17 +83,19 @@ pub enum CallOff {
 
 impl Rules {
     /// What to do about `transfer`, once every earlier slot of `row` has settled. `is_shown` if a gateway or a validator
-    /// has shown it, or another transfer that the row can pay in its slot.
+    /// has shown it, or another transfer that the row can pay in its slot. `consents` if its owner has cancelled it.
     pub fn call_off(
         &self,
         transfer: &Transfer,
         row: &Row,
         is_shown: bool,
         has_waited: bool,
+        consents: bool,
     ) -> CallOff {
         match (row.next > transfer.sequence, is_shown, has_waited) {
             (true, ..) => CallOff::Settled,
             (_, true, _) => CallOff::Finish,
+            _ if !consents => CallOff::Ask,
             (.., false) => CallOff::Wait,
             (.., true) => CallOff::Fill(Transfer {
                 recipient: self.owner,

@@ -1,4 +1,4 @@
-//! What a wallet does when its key has signed twice, and how it calls a payment off.
+//! Whether a wallet has made a payment already, what it does when its key has signed twice, and how it calls a payment off.
 //!
 //! These are pure functions of a [`Row`], which a quorum read gives, and of what is [`Known`] to bear the account's
 //! signature. A gateway can forge neither, so none of its lies makes a wallet hold more. A driver stores what it is told
@@ -14,6 +14,7 @@ mod gateways;
 mod health;
 mod ids;
 mod known;
+mod paid;
 mod route;
 mod row;
 mod thaw;
@@ -24,6 +25,7 @@ pub use gateways::gateway_rank;
 pub use health::COPY_AFTER;
 pub use health::{Condition, DETOUR, Health, Outlook, PULSE_INTERVAL, until_next_pulse};
 pub use known::Known;
+pub use paid::{Asked, Contents, Earlier, Likeness, order_key, order_of, stamp};
 pub use route::{Choices, Move, Route, Setback};
 pub use row::{Row, slots_used};
 pub use thaw::{Step, Wish};

@@ -221,23 +221,76 @@ fn tills() -> Vec<Value> {
     cases.map(case).into()
 }
 
-fn call_offs() -> Vec<Value> {
+fn call_offs(consents: bool) -> Vec<Value> {
     let transfer = pay(3, 30);
     let case = |(next, is_shown, has_waited, step)| {
         let row = row(next, 100, 1000);
         assert_eq!(
-            rules().call_off(&transfer, &row, is_shown, has_waited),
+            rules().call_off(&transfer, &row, is_shown, has_waited, consents),
             step
         );
         json!({ "transfer": transfer, "row": row, "is_shown": is_shown, "has_waited": has_waited, "step": step })
     };
+    let or_ask = |step| if consents { step } else { CallOff::Ask };
     let cases = [
         (4, true, true, CallOff::Settled),
         (3, true, true, CallOff::Finish),
-        (3, false, false, CallOff::Wait),
-        (3, false, true, CallOff::Fill(to_self(3, 1, CALL_OFF))),
+        (3, false, false, or_ask(CallOff::Wait)),
+        (
+            3,
+            false,
+            true,
+            or_ask(CallOff::Fill(to_self(3, 1, CALL_OFF))),
+        ),
     ];
     cases.map(case).into()
+}
+
+#[rustfmt::skip]
+fn likenesses() -> Vec<Value> {
+    use Likeness::*;
+    let case = |name: &str, asked: Asked<'_>, earlier: Earlier, likeness: Likeness| {
+        assert_eq!(asked.likeness(&earlier), likeness, "{name}");
+        json!({ "name": name, "asked": asked, "earlier": earlier, "likeness": likeness })
+    };
+    let plain = pay(3, 7);
+    let billed = Transfer { reference: Reference([0xab; 16]), ..plain };
+    let stamped = Transfer { reference: stamp(address(1), "rent"), ..plain };
+    let link = order_key((billed.recipient, 7, billed.reference));
+    let link = link.as_deref();
+    let ask = |transfer, key| Asked { transfer, key, is_rest: false };
+    let (order, bill, rent) = (ask(billed, link), ask(billed, Some("bill")), ask(stamped, Some("rent")));
+    let own = |transfer, key: Option<&str>| Earlier { transfer, key: key.map(Into::into), is_own: true, is_dead: false };
+    let theirs = |transfer, key| Earlier { is_own: false, ..own(transfer, key) };
+    let dead = |earlier| Earlier { is_dead: true, ..earlier };
+    vec![
+        case("an order that was paid as a link", order, own(billed, link), Same),
+        case("an order that was paid under an id", order, own(billed, Some("bill")), Same),
+        case("an order that was paid with no key, or signed offline", order, own(billed, None), Same),
+        case("an order that another device paid", order, theirs(billed, None), Same),
+        case("an order whose transfer is dead", order, dead(own(billed, link)), Other),
+        case("another amount of an order", order, own(Transfer { amount: 8, ..billed }, None), Other),
+        case("another shop's order", order, own(Transfer { recipient: address(3), ..billed }, None), Other),
+        case("an order is no payment without its reference", order, theirs(plain, None), Other),
+        case("an id", bill, own(billed, Some("bill")), Same),
+        case("an id with another amount", bill, own(Transfer { amount: 8, ..billed }, Some("bill")), Reused),
+        case("another id", bill, own(billed, Some("other")), Other),
+        case("an id is not this wallet's payment with no key", bill, own(billed, None), Other),
+        case("an id may be another device's payment", bill, theirs(billed, None), Alike),
+        case("even one that a link was taken for", bill, theirs(billed, link), Alike),
+        case("but not one that has another id", bill, theirs(billed, Some("other")), Other),
+        case("an id may be a link that this wallet paid", bill, own(billed, link), Alike),
+        case("unless it is the rest of that order", Asked { is_rest: true, ..bill }, own(billed, link), Other),
+        case("a stamp", rent, theirs(stamped, None), Same),
+        case("a stamp on another amount", rent, theirs(Transfer { amount: 8, ..stamped }, None), Reused),
+        case("a stamp on a dead transfer", rent, dead(theirs(stamped, None)), Other),
+        case("another id's stamp", ask(plain, Some("bill")), theirs(stamped, None), Other),
+        case("an id that was signed with no stamp", rent, own(plain, Some("rent")), Same),
+        case("another device may not stamp", rent, theirs(plain, None), Alike),
+        case("with no key, each is new", ask(billed, None), own(billed, None), Other),
+        case("with no key, it may be a link that this wallet paid", ask(billed, None), own(billed, link), Alike),
+        case("with no key, it may be what another device has paid since it was signed", ask(plain, None), theirs(plain, None), Alike),
+    ]
 }
 
 fn gateway_orders() -> Vec<Value> {
@@ -271,7 +324,9 @@ fn the_rules_give_each_recorded_answer() {
         ("agreements", agreements()),
         ("slots_used", used_slots()),
         ("tills", tills()),
-        ("call_offs", call_offs()),
+        ("call_offs", call_offs(true)),
+        ("unconsented_call_offs", call_offs(false)),
+        ("likeness", likenesses()),
         ("gateway_orders", gateway_orders()),
     ];
     let section = |(name, cases): (&str, Vec<Value>)| {

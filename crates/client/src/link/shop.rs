@@ -146,7 +146,7 @@ impl PaymentLink {
     }
 
     /// As [`Self::check_shop`], and refuses to pay `amount` to an invoice that the shop says is no longer owed that much.
-    /// Ask this just before a new payment, and never for a repeat.
+    /// A wallet that is [for this link](crate::Wallet::for_link) asks this by itself.
     pub async fn check_payable(
         &self,
         network: &Network,

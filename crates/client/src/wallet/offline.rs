@@ -9,6 +9,7 @@ mod thaw;
 use super::{
     KeyFile,
     outbox::{Outbox, Tally},
+    paid::paid_as_link,
     sign::afford,
 };
 use crate::{Client, Error, Payment, client::new_query};
@@ -16,6 +17,7 @@ use lantern_protocol::{
     Address, Counters, LaneProof, LaneQuery, Network, Nonce, Query, ReadProof, SignedTransfer,
     Transfer,
 };
+use lantern_wallet_rules::{Asked, Till};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -228,11 +230,35 @@ impl OfflineWallet {
                 Some(sent) => return Err(Error::SlotTaken(Box::new(sent.signed))),
                 None => {}
             }
+            if paid_as_link(
+                &books,
+                Asked {
+                    transfer,
+                    key: None,
+                    is_rest: false,
+                },
+            )?
+            .is_some()
+            {
+                return Err(Error::BadDraft(
+                    "this wallet has already paid that order by its link",
+                ));
+            }
             let ours = books.tally()?.unwrap_or_default();
             let tally = draft.tally_after(&self.network, &counters, ours)?;
             if let Some(row) = row {
                 books.insert(None, &row)?;
                 books.set_tally(tally)?;
+                // Whoever is given it sends it. No later payment from this folder does.
+                if draft.thaw.is_none() {
+                    books.set_till(
+                        transfer.sequence,
+                        Till {
+                            unasked_until: 0,
+                            expires: None,
+                        },
+                    )?;
+                }
             }
             Ok(())
         })

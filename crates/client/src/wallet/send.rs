@@ -12,19 +12,19 @@
 use super::{
     Fate, Payment, SHORT, Sent, Wallet,
     outbox::{Run, Transaction, bundle},
+    paid::Unnamed,
     pending::{held, unfinished},
-    review::Contents,
     sync::Synced,
-    till::may_send,
+    till::LOOK_AGAIN,
 };
 use crate::{Error, Hint};
 use futures_util::future::{join_all, maybe_done};
 use lantern_protocol::{
-    MAX_RUN, Receipt, Reference, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
+    MAX_RUN, Receipt, SignedTransfer, Slot, Transfer, Verified, Verify as _, api::Code,
 };
-use lantern_wallet_rules::{Till, Wish};
+use lantern_wallet_rules::{Asked, Contents, Likeness, Sending, Till, Wish};
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     future,
     pin::pin,
     slice,
@@ -44,10 +44,10 @@ impl Wallet {
         if new == 0 && self.fate(sequence).await? == Some(Fate::Pending) {
             wallet.check_lane().await?;
         }
-        wallet.ask_again(Some(sequence)).await?;
-        let outcome = wallet.confirm(signed[0].transfer).await;
+        let asking = wallet.asking_for([sequence].into()).await?;
+        let outcome = asking.confirm(signed[0].transfer).await;
         if outcome.is_err() {
-            self.stop_asking(sequence).await?;
+            asking.stop_asking().await?;
         }
         let (Err(Error::Beaten(_)), Some(key)) = (&outcome, &payment.key) else {
             return outcome;
@@ -206,8 +206,12 @@ impl Wallet {
             let (signed, count) = self.vet_and_sign(run, vet).await?;
             *new += count;
             let sequences = signed.iter().map(|signed| signed.transfer.sequence);
-            self.send_through(sequences.clone().max().unwrap_or(0))
-                .await?;
+            let asking = self.asking_for(sequences.clone().collect()).await?;
+            let sent = asking
+                .send_through(sequences.clone().max().unwrap_or(0))
+                .await;
+            asking.stop_asking().await?;
+            sent?;
             slots.extend(sequences);
             progress(slots.len());
         }
@@ -248,11 +252,15 @@ impl Wallet {
         let earlier = self.transact(|books| Ok(books.last_unproved(0..i64::MAX as u64)?));
         let earlier = earlier.await?;
         let wallet = self.timed(pending.len());
-        wallet.ask_again(None).await?;
-        let finished = wallet.finish_pending().await;
-        for sequence in self.transact(|books| Ok(books.pending_tills()?)).await? {
-            self.stop_asking(sequence).await?;
-        }
+        let tills = self.transact(|books| Ok(books.pending_tills()?)).await?;
+        // Each of these has terms of its own.
+        let asking = Self {
+            till: None,
+            ..wallet.clone()
+        };
+        let asking = asking.asking_for(tills.into_iter().collect()).await?;
+        let finished = asking.finish_pending().await;
+        asking.stop_asking().await?;
         if let (Ok(_), Some(last)) = (&finished, earlier) {
             // A receipt that nobody showed to an earlier call may only have been late.
             let again = wallet.fetch_unproved(0..last + 1);
@@ -296,7 +304,7 @@ impl Wallet {
                 return Ok(count);
             };
 
-            let _turn = turn.map_err(|_| held("an earlier payment is still pending".into()))?;
+            let turn = turn.map_err(|_| held("an earlier payment is still pending".into()))?;
             let mut pending = Vec::new();
             if is_stale && first < self.opened_at {
                 pending = self.overtaken(first).await?;
@@ -308,6 +316,11 @@ impl Wallet {
             }
             if pending.is_empty() {
                 // Another process has finished them.
+                continue;
+            }
+            if till.is_some_and(|till| self.sending(first, till).is_none()) {
+                drop(turn);
+                sleep(LOOK_AGAIN).await;
                 continue;
             }
             let began = self.client.began();
@@ -377,7 +390,8 @@ impl Wallet {
         });
         let (next_till, till, row) = tills.await?;
         // Whatever may not be sent needs no check that sending it would be safe.
-        if let Some(row) = row.filter(|_| till.is_some_and(|till| !may_send(till))) {
+        let may_send = till.is_none_or(|till| self.sending(first, till) == Some(Sending::Send));
+        if let Some(row) = row.filter(|_| !may_send) {
             return Ok((vec![row.signed], till));
         }
         let mut pending = self.sendable(first).await?;
@@ -386,11 +400,10 @@ impl Wallet {
         Ok((pending, till))
     }
 
-    /// The pending rows whose slots are settled, if they would otherwise go one at a time. They can move no more money,
-    /// and sending them shows what took the slots.
+    /// The pending rows whose slots are settled, if there are several. They can move no more money, and sending them
+    /// shows what took the slots before any later row leaves.
     async fn overtaken(&self, first: u64) -> Result<Vec<SignedTransfer>, Error> {
-        let second = self.transact(move |books| Ok(books.next_named(first + 1)?));
-        if second.await?.is_none() {
+        if self.pending(2).await?.len() < 2 {
             return Ok(Vec::new());
         }
         let settled = self.next_in_lane_of(first).await.map_err(unfinished)?;
@@ -415,9 +428,7 @@ impl Wallet {
             return Ok(Vec::new());
         }
 
-        let taken = self.taken_before(first, &pending).await?;
-        let mut doubts = pending.iter().map(|sent| taken.doubt(sent)).enumerate();
-        match doubts.find_map(|(index, doubt)| Some((index, doubt?))) {
+        match self.first_doubt(first, &pending).await? {
             // Once its own slot is settled, sending it can pay nobody again.
             Some((0, doubt)) => {
                 let settled = self.next_in_lane_of(first).await.unwrap_or(0);
@@ -434,28 +445,40 @@ impl Wallet {
         Ok(pending.into_iter().map(|sent| sent.signed).collect())
     }
 
-    /// What took the slots before `end` that were undecided when `pending` was signed.
-    async fn taken_before(&self, end: u64, pending: &[Sent]) -> Result<Taken, Error> {
+    /// The first of `pending` that may have been paid in a slot before `end` that was undecided when it was signed, and why.
+    async fn first_doubt(
+        &self,
+        end: u64,
+        pending: &[Sent],
+    ) -> Result<Option<(usize, String)>, Error> {
         let (undecided, unchecked) = self.transact(|books| Ok(books.doubts()?)).await?;
-        if undecided >= end || pending.iter().all(|sent| sent.key.is_none()) {
-            return Ok(Taken::default());
+        if undecided >= end {
+            return Ok(None);
         }
 
         let unproved = move |books: Transaction<'_>| Ok(books.last_unproved(unchecked..end)?);
-        if self.transact(unproved).await?.is_some() {
+        if pending.iter().any(|sent| sent.key.is_some()) && self.transact(unproved).await?.is_some()
+        {
             self.fetch_unknown(unchecked..end).await?;
         }
+        let pending = pending.to_vec();
         self.transact(move |books| {
-            let transfers = books.unnamed(undecided..end)?;
-            Ok(Taken {
-                references: transfers.iter().map(|it| it.reference).collect(),
-                contents: (transfers.iter())
-                    .map(|it| (contents(it), it.sequence))
-                    .collect(),
+            let taken = Taken {
+                transfers: Unnamed::new(books.unnamed(undecided..end)?, &(0..=u64::MAX)),
                 vouched: unchecked,
                 restart: restart(&books, end)?,
-                unproved: unproved(books)?,
-            })
+                unproved: books.last_unproved(unchecked..end)?,
+            };
+            for (index, sent) in pending.iter().enumerate() {
+                let sequence = sent.signed.transfer.sequence;
+                // What another copy has signed is on its way already.
+                if let Some(doubt) = taken.doubt(sent)
+                    && (sent.key.is_some() || books.own(sequence..sequence + 1)? > 0)
+                {
+                    return Ok(Some((index, doubt)));
+                }
+            }
+            Ok(None)
         })
         .await
     }
@@ -575,11 +598,8 @@ enum Look {
 }
 
 /// The transfers from elsewhere that took slots after pending rows were reviewed.
-#[derive(Default)]
 struct Taken {
-    references: HashSet<Reference>,
-    /// Their sequences.
-    contents: HashMap<Contents, u64>,
+    transfers: Unnamed,
     /// The slot of the row that the user has checked. That word is for no other row.
     vouched: u64,
     /// A slot in which another copy began this run anew, so that its rows here lie before their homes.
@@ -591,16 +611,14 @@ struct Taken {
 impl Taken {
     /// Why sending `sent` could pay it twice, if it could.
     fn doubt(&self, sent: &Sent) -> Option<String> {
-        sent.key.as_ref()?;
-        let Transfer {
-            recipient,
-            amount,
-            reference,
-            sequence,
-            ..
-        } = sent.signed.transfer;
-        let stamp = stamp_of(sent);
-        if stamp.is_some_and(|stamp| self.references.contains(&stamp)) {
+        let (transfer, key) = (sent.signed.transfer, sent.key.as_deref());
+        let sequence = transfer.sequence;
+        let closest = self.transfers.closest(Asked {
+            transfer,
+            key,
+            is_rest: false,
+        });
+        if let Some((_, Likeness::Same | Likeness::Reused)) = closest {
             return Some(format!(
                 "another copy of this key has made the payment that this folder signed with sequence {sequence}, so \
                  sending that would pay it twice. Use the other copy, or a restored one: this folder works again \
@@ -608,7 +626,7 @@ impl Taken {
             ));
         }
 
-        if let Some(restart) = self.restart {
+        if let Some(restart) = key.and(self.restart) {
             return Some(format!(
                 "another copy of this key has begun this list with sequence {restart}, and may have sent the payment \
                  that this folder signed with sequence {sequence}. Finish the list from the other copy, or a restored \
@@ -616,13 +634,10 @@ impl Taken {
             ));
         }
 
-        // A program that does not stamp would have sent a stamped payment with no reference.
-        let reference = stamp.map_or(reference, |_| Reference::default());
-        let alike = self.contents.get(&(recipient, amount, reference));
-        let alike = alike.filter(|_| sequence != self.vouched).map(|alike| {
+        let alike = closest.filter(|_| sequence != self.vouched).map(|(alike, _)| {
             format!("the transfer with sequence {alike} was signed in another copy of this key, and looks the same")
         });
-        let unproved = self.unproved.map(|last| {
+        let unproved = key.and(self.unproved).map(|last| {
             format!(
                 "nobody shows the receipts of some earlier slots, up to sequence {last}, which could have paid any \
                  payment that is pending here"
@@ -664,15 +679,4 @@ fn is_at_home(books: &Transaction<'_>, run: &Run) -> Result<bool, Error> {
 
 fn contents(transfer: &Transfer) -> Contents {
     (transfer.recipient, transfer.amount, transfer.reference)
-}
-
-/// The row's reference, if that is the [stamp](Payment::stamped) of its key.
-fn stamp_of(sent: &Sent) -> Option<Reference> {
-    let transfer = sent.signed.transfer;
-    let payment = Payment {
-        key: Some(sent.key.clone()?),
-        ..Payment::default()
-    };
-    let stamp = payment.stamped(transfer.sender).reference;
-    (stamp == transfer.reference).then_some(stamp)
 }

@@ -4,9 +4,11 @@
 //! only grows, and the second is exact, so the check holds however many payments race.
 
 use super::{
-    Fate, Payment, Sent, Wallet,
+    Fate, Payment, Wallet,
     outbox::{Tally, Transaction},
+    paid::{Asker, lookup, paid_as_link, unsigned},
     pending::held,
+    slips::check_first_row,
     sync::Synced,
 };
 use crate::{Error, Hint, format_money};
@@ -30,7 +32,7 @@ impl Wallet {
 
     /// Signs `payments` once `vet` has found them unpaid. Also says how many were new.
     ///
-    /// A review passes over a row that is pending or held. If any process makes one void meanwhile, it is made again, since
+    /// A review passes over a row that is pending or held. If any process finds one void or beaten meanwhile, it is made again, since
     /// the transfer that did so may be that very payment.
     pub(super) async fn vet_and_sign<F: Future<Output = Result<Option<Synced>, Error>>>(
         &self,
@@ -38,9 +40,9 @@ impl Wallet {
         vet: impl Fn() -> F,
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         loop {
-            let voids = self.transact(|books| Ok(books.voids()?)).await?;
+            let dead = self.transact(|books| Ok(books.dead()?)).await?;
             let synced = vet().await?;
-            let is_stale = move |books: &Transaction<'_>| Ok(books.voids()? != voids);
+            let is_stale = move |books: &Transaction<'_>| Ok(books.dead()? != dead);
             let (signed, new) = self
                 .sign_unless(payments.len(), payments, synced, is_stale)
                 .await?;
@@ -80,37 +82,19 @@ impl Wallet {
             .await?;
 
         let checked = synced.as_ref().map(|synced| synced.settled);
-        // A repeat needs neither the network nor the key.
-        let credited = if new.is_empty() {
-            0
-        } else {
-            let syncing = async {
-                match synced.or(self.recent().await?) {
-                    Some(synced) => Ok(synced),
-                    None => self.sync_before_signing().await,
-                }
-            };
-            // Many recipients take long to read, and the account's own read must be fresh.
-            if new.len() > READS_AT_ONCE {
-                self.check(&new).await?;
-                syncing.await?.credited
-            } else {
-                tokio::try_join!(biased; self.check(&new), syncing)?
-                    .1
-                    .credited
-            }
-        };
+        let credited = self.prepare_to_sign(&new, synced).await?;
 
         let network = self.client.network().clone();
-        let sender = self.address();
+        let (asker, word_ends) = (self.asker(), self.word_ends());
         let key = self.key.clone();
-        let (is_in_order, till) = (self.is_in_order, self.new_till());
+        let (is_in_order, till, ends) = (self.is_in_order, self.till.clone(), self.call_ends());
         self.transact(move |books| {
             if is_stale(&books)? {
                 return Ok((Vec::new(), 0));
             }
             // Decided again under the lock, since another task or process may have signed some by now.
             let new = unsigned(&books, &payments)?;
+            check_new(&books, asker, &new, word_ends)?;
             let needed = new.iter().map(|payment| u128::from(payment.amount)).sum();
             let mut tally = books.tally()?.unwrap_or_default();
             check_slots(&books, tally.next..tally.next + new.len() as u64)?;
@@ -135,10 +119,10 @@ impl Wallet {
 
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
-                let signed = key.to_store(&network, payment.transfer(sender, tally.next));
+                let signed = key.to_store(&network, payment.transfer(asker.sender, tally.next));
                 books.insert(payment.key.as_deref(), &signed)?;
-                till.map(|till| books.set_till(tally.next, till))
-                    .transpose()?;
+                (till.iter())
+                    .try_for_each(|till| till.store(&books, &network, tally.next, ends))?;
                 tally = Tally {
                     next: tally.next + 1,
                     debited: tally.debited + u128::from(payment.amount),
@@ -155,6 +139,41 @@ impl Wallet {
             Ok((signed, (tally.next - first) as usize))
         })
         .await
+    }
+
+    /// Makes the checks of `new` payments that need the network, and returns what the account has been credited.
+    async fn prepare_to_sign(
+        &self,
+        new: &[Payment],
+        synced: Option<Synced>,
+    ) -> Result<u128, Error> {
+        // A repeat needs neither the network nor the key.
+        let Some(first) = new.first() else {
+            return Ok(0);
+        };
+        let syncing = async {
+            match synced.or(self.recent().await?) {
+                Some(synced) => Ok(synced),
+                None => self.sync_before_signing().await,
+            }
+        };
+        // Many recipients take long to read, and the account's own read must be fresh.
+        let synced = if new.len() > READS_AT_ONCE {
+            self.check(new).await?;
+            syncing.await?
+        } else {
+            tokio::try_join!(biased; self.check(new), syncing)?.1
+        };
+        self.check_wanted(first.amount).await?;
+        Ok(synced.credited)
+    }
+
+    /// The first slot that the caller's word does not cover.
+    fn word_ends(&self) -> u64 {
+        match self.not_paid_before {
+            true => self.word_ends.unwrap_or(u64::MAX),
+            false => 0,
+        }
     }
 
     /// Signs a purchase of depth that was priced after `synced`, and says whether it did. It does not if another task
@@ -268,40 +287,25 @@ fn place(books: &Transaction<'_>, run: &[Payment], next: u64) -> Result<u64, Err
     Ok(end)
 }
 
-pub(super) fn unsigned(
+/// Fails if this folder may have made one of `new` under another key, as another process may have since any review.
+fn check_new(
     books: &Transaction<'_>,
-    payments: &[Payment],
-) -> Result<Vec<Payment>, Error> {
-    let mut new = Vec::new();
-    for payment in payments {
-        if lookup(books, payment)?.is_none() {
-            new.push(payment.clone());
+    asker: Asker,
+    new: &[Payment],
+    word_ends: u64,
+) -> Result<(), Error> {
+    for payment in new {
+        (payment.key.iter()).try_for_each(|key| check_first_row(books, key))?;
+        let link = paid_as_link(books, asker.about(payment))?.map(|it| it.transfer.sequence);
+        if let Some(first) = link.filter(|sequence| *sequence >= word_ends) {
+            return Err(Error::LooksPaid {
+                count: 1,
+                first,
+                last: first,
+            });
         }
     }
-    Ok(new)
-}
-
-/// The transfer that was signed for this payment's key, if one was.
-pub(super) fn lookup(books: &Transaction<'_>, payment: &Payment) -> Result<Option<Sent>, Error> {
-    let Some(key) = &payment.key else {
-        return Ok(None);
-    };
-    let Some(sent) = books.by_key(key)? else {
-        return Ok(None);
-    };
-    let transfer = sent.signed.transfer;
-
-    // One program may stamp a payment that another, sharing this folder, signed with no reference.
-    let signed = Payment {
-        recipient: transfer.recipient,
-        amount: transfer.amount,
-        reference: transfer.reference,
-        key: Some(key.clone()),
-    };
-    if signed.stamped(transfer.sender) != payment.clone().stamped(transfer.sender) {
-        return Err(Error::KeyReused(key.clone()));
-    }
-    Ok(Some(sent))
+    Ok(())
 }
 
 /// What the account can still sign away.

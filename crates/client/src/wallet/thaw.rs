@@ -143,7 +143,7 @@ impl Wallet {
     }
 
     /// Reads every row, and records what that shows.
-    async fn survey(&self) -> Result<Rows, Error> {
+    pub(super) async fn survey(&self) -> Result<Rows, Error> {
         let earlier = self.transact(|books| Ok(books.rows()?)).await?;
         let rows = self.client.rows(self.address(), &earlier).await?;
         self.lane.fetch_max(rows.top.lane(), Relaxed);

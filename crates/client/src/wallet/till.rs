@@ -1,114 +1,188 @@
-//! Payments at a till, and calling a payment off.
+//! Payments at a till.
 //!
-//! A customer whose payment times out pays cash, and leaves. So that payment is sent only during a call that asks for it,
-//! and never after its link has expired. Its slot must still be filled before the account can go on.
+//! A customer whose payment times out, or who interrupts it, pays cash and leaves. So that payment is sent only by a call
+//! that asks for it, while its link lasts and its shop still wants it. The leave is in that call's memory, and dies with
+//! it. The outbox says only how long other calls should wait.
 
 use super::{
-    Fate, Payment, Sent, Wallet,
+    Wallet,
+    outbox::Transaction,
     pending::{held, unfinished},
 };
-use crate::{Error, PaymentLink, format_money};
-use lantern_protocol::{Receipt, SignedTransfer, Transfer, Verified};
-use lantern_wallet_rules::{CallOff, PATIENCE, Sending, Till, Wish, calls_off};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use tokio::time::sleep;
+use crate::{Error, LinkError, PaymentLink, format_money};
+use lantern_protocol::{MAX_RUN, Network, SignedTransfer, Transfer};
+use lantern_wallet_rules::{PATIENCE, Sending, Till};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use tokio::time::{Instant, sleep, timeout};
 
-/// What came of [calling a payment off](Wallet::cancel).
-#[derive(Clone, Debug)]
-pub enum Cancellation {
-    /// It was not paid, and never will be. This is the receipt of the transfer that took its slot.
-    Cancelled(Receipt),
-    /// It was too late. This is its receipt.
-    Paid(Verified<Receipt>),
+/// How often a call looks whether another has finished its payment.
+pub(super) const LOOK_AGAIN: Duration = Duration::from_millis(20);
+
+/// What a wallet knows of the till that it is at.
+#[derive(Clone, Default)]
+pub(super) struct AtTill {
+    expires: Option<u64>,
+    link: Option<Arc<PaymentLink>>,
+    /// When the shop last said that it wants the payment.
+    wanted_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl AtTill {
+    /// Stores these terms for the payment in the slot `sequence`, which a call asks for until `ends`.
+    pub fn store(
+        &self,
+        books: &Transaction<'_>,
+        network: &Network,
+        sequence: u64,
+        ends: u64,
+    ) -> Result<(), Error> {
+        let earlier = books.till(sequence)?;
+        // No link may pass for the owner's consent.
+        let expires = self.expires.and(self.expires.max(Till::CLOSED.expires));
+        let till = Till {
+            unasked_until: earlier.map_or(0, |it| it.unasked_until).max(ends),
+            expires: earlier.and_then(|it| it.expires).or(expires),
+        };
+        if earlier != Some(till) {
+            books.set_till(sequence, till)?;
+        }
+        if let Some(link) = self.link.as_ref().filter(|link| link.shop.is_some()) {
+            books.add_link(sequence, &link.to_uri(network))?;
+        }
+        Ok(())
+    }
+
+    pub fn set_wanted_at(&self, time: Option<Instant>) {
+        *self.wanted_at.lock().expect("no holder panics") = time;
+    }
+
+    /// Whether the shop has only just said that it wants the payment.
+    fn is_wanted(&self) -> bool {
+        (self.wanted_at.lock().expect("no holder panics"))
+            .is_some_and(|time| time.elapsed() < PATIENCE)
+    }
 }
 
 impl Wallet {
     /// This wallet, for a payment that a shop is waiting for, whose link `expires` then, in seconds since the Unix epoch.
     ///
-    /// If the call times out, no later payment sends this one. Each fails with [`Error::Unasked`] until you repeat it,
-    /// [finish](Self::finish) it or [cancel](Self::cancel) it. Once the link has expired, the wallet cancels it by itself.
+    /// No other payment sends this one. If the call times out, each fails with [`Error::Unasked`] until you repeat it,
+    /// [finish](Self::finish) it or [cancel](Self::cancel) it. Once the link has expired, it can only be cancelled.
     pub fn at_till(&self, expires: Option<u64>) -> Self {
         Self {
-            till: Some(expires),
+            till: Some(AtTill {
+                expires,
+                ..AtTill::default()
+            }),
             ..self.clone()
         }
     }
 
-    /// This wallet, for paying `link`: [at a till](Self::at_till), if that expires or is for one order.
+    /// This wallet, for paying `link`: [at a till](Self::at_till), if that expires or is for one order. A shop that signed
+    /// it is then [asked](Self::ask_shop) before the payment is signed, and whenever it is to be sent.
     pub fn for_link(&self, link: &PaymentLink) -> Self {
+        let mut wallet = self.clone();
         if link.expires.is_some() || link.order_key().is_some() {
-            return self.at_till(link.expires);
+            wallet.till = Some(AtTill {
+                expires: link.expires,
+                link: Some(link.clone().into()),
+                ..AtTill::default()
+            });
         }
-        self.clone()
+        wallet
     }
 
-    /// Calls off the payment with this `sequence`, after finishing any that are pending before it. This folder never sends
-    /// it again, even if this fails, unless the network shows that it holds it. Once it is cancelled, its key is free.
-    pub async fn cancel(&self, sequence: u64) -> Result<Cancellation, Error> {
-        let sent = self.transact(move |books| Ok(books.by_sequence(sequence)?));
-        (self.cancel_sent(sent.await?.ok_or(Error::NotSigned(sequence))?)).await
-    }
-
-    /// As [`Self::cancel`], for the payment with this `key`, if there is one. Another copy may have made it.
-    pub async fn cancel_named(&self, key: &str) -> Result<Option<Cancellation>, Error> {
-        match self.find(key).await? {
-            Some(sent) => self.cancel_sent(sent).await.map(Some),
-            None => Ok(None),
+    /// This wallet, for calls that ask no shop whether it still wants a payment.
+    pub fn unchecked(&self) -> Self {
+        Self {
+            asks_shops: false,
+            ..self.clone()
         }
     }
 
-    async fn cancel_sent(&self, sent: Sent) -> Result<Cancellation, Error> {
-        let (wallet, transfer) = (self.timed(1), sent.signed.transfer);
-        let till = Till {
-            unasked_until: 0,
-            expires: Some(0),
+    /// As [`PaymentLink::check_payable`], within this wallet's time. If it is [for that link](Self::for_link), a payment
+    /// that follows at once does not ask again.
+    pub async fn ask_shop<'a>(
+        &self,
+        link: &'a PaymentLink,
+        amount: u64,
+    ) -> Result<Option<&'a str>, LinkError> {
+        let Some(claim) = link.shop.as_ref().filter(|_| self.asks_shops) else {
+            return Ok(None);
         };
-        self.transact(move |books| Ok(books.set_till(transfer.sequence, till)?))
-            .await?;
-        wallet.check_lane().await?;
-        let winner = match wallet.confirm(transfer).await {
-            Err(Error::Beaten(winner)) => *winner,
-            outcome => return outcome.map(Cancellation::Paid),
-        };
-        let Some(key) = sent.key.filter(|_| !calls_off(winner.transfer())) else {
-            return Ok(Cancellation::Cancelled(winner));
-        };
+        // Some time must be left to see whether it is paid already.
+        let wait = self.client.time_left() * 2 / 3;
+        let asked = timeout(wait, link.check_payable(self.client.network(), amount)).await;
+        let late =
+            |_| LinkError::ShopUnreachable(claim.origin.clone(), "no answer came in time".into());
+        let shop = asked.map_err(late)??;
+        if let Some(till) = (self.till.as_ref()).filter(|till| till.link.as_deref() == Some(link)) {
+            till.set_wanted_at(Some(Instant::now()));
+        }
+        Ok(shop)
+    }
 
-        // The folder that took its slot may have paid it in another.
-        let payment = Payment {
-            recipient: transfer.recipient,
-            amount: transfer.amount,
-            reference: transfer.reference,
-            key: Some(key.clone()),
+    /// Fails unless the shop of this wallet's link, if it has one, wants a new payment of `amount`.
+    pub(super) async fn check_wanted(&self, amount: u64) -> Result<(), Error> {
+        let till = self.till.as_ref();
+        let Some((till, link)) = till.zip(till.and_then(|till| till.link.as_ref())) else {
+            return Ok(());
         };
-        wallet.vet_from(transfer.sequence, &[payment], 0).await?;
-        match self.find(&key).await? {
-            Some(sent) if sent.fate != Fate::Beaten => {
-                (wallet.confirm(sent.signed.transfer).await).map(Cancellation::Paid)
-            }
-            _ => Ok(Cancellation::Cancelled(winner)),
+        if !till.is_wanted() {
+            self.ask_shop(link, amount).await?;
+        }
+        match link.has_expired() {
+            true => Err(LinkError::Expired.into()),
+            false => Ok(()),
         }
     }
 
-    /// The terms for a payment that is signed now, if this wallet is [at a till](Self::at_till).
-    pub(super) fn new_till(&self) -> Option<Till> {
-        self.till.map(|expires| Till {
-            unasked_until: self.call_ends(),
-            expires,
+    /// This wallet, for a call that asks for the payments in these slots. Call [`Self::stop_asking`] when that ends.
+    pub(super) async fn asking_for(&self, mut slots: BTreeSet<u64>) -> Result<Self, Error> {
+        let (till, ends) = (self.till.clone(), self.call_ends());
+        let network = self.client.network().clone();
+        let asked = self.transact(move |books| {
+            let mut tills = BTreeSet::from_iter(books.pending_tills()?);
+            // A link may ask for a transfer that was signed with no terms.
+            let others = till.as_ref().map(|_| books.pending(MAX_RUN)).transpose()?;
+            tills.extend(
+                others
+                    .iter()
+                    .flatten()
+                    .map(|it| it.signed.transfer.sequence),
+            );
+            slots.retain(|slot| tills.contains(slot));
+            let till = till.unwrap_or_default();
+            (slots.iter()).try_for_each(|&slot| till.store(&books, &network, slot, ends))?;
+            Ok(slots)
+        });
+        Ok(Self {
+            asked: asked.await?.into(),
+            ..self.clone()
         })
     }
 
-    /// Lets this call send the pending payments at tills, or `only` one of them.
-    pub(super) async fn ask_again(&self, only: Option<u64>) -> Result<(), Error> {
-        let ends = self.call_ends();
+    /// Tells other calls not to wait for what this one has left pending.
+    pub(super) async fn stop_asking(&self) -> Result<(), Error> {
+        self.till.iter().for_each(|till| till.set_wanted_at(None));
+        let asked = self.asked.clone();
+        if asked.is_empty() {
+            return Ok(());
+        }
         self.transact(move |books| {
             for sequence in books.pending_tills()? {
-                let till = books
-                    .till(sequence)?
-                    .filter(|till| till.unasked_until < ends);
-                if let Some(mut till) = till.filter(|_| only.is_none_or(|it| it == sequence)) {
-                    till.unasked_until = ends;
-                    books.set_till(sequence, till)?;
+                if let Some(till) = books.till(sequence)?.filter(|_| asked.contains(&sequence)) {
+                    books.set_till(
+                        sequence,
+                        Till {
+                            unasked_until: 0,
+                            ..till
+                        },
+                    )?;
                 }
             }
             Ok(())
@@ -116,102 +190,95 @@ impl Wallet {
         .await
     }
 
-    /// Ends the leave that a call had to send the payment with this `sequence`, since its caller is about to see it fail.
-    pub(super) async fn stop_asking(&self, sequence: u64) -> Result<(), Error> {
-        self.transact(move |books| {
-            if let Some(mut till) = books.till(sequence)? {
-                till.unasked_until = 0;
-                books.set_till(sequence, till)?;
-            }
-            Ok(())
-        })
-        .await
+    /// What may be done now with the payment in the slot `sequence`, unless another call is sending it.
+    pub(super) fn sending(&self, sequence: u64, till: Till) -> Option<Sending> {
+        match till.sending(now()) {
+            Sending::CallOff => Some(Sending::CallOff),
+            _ if self.asked.contains(&sequence) => Some(Sending::Send),
+            Sending::Send if self.client.time_left() > LOOK_AGAIN => None,
+            _ => Some(Sending::Ask),
+        }
     }
 
     /// Fails if a new payment would wait behind one that needs the user's word. Every slot before `settled` is settled.
-    pub(super) async fn check_tills(&self, settled: u64) -> Result<(), Error> {
-        let unasked = self.transact(move |books| {
-            for sequence in books.pending_tills()? {
-                let sending = books.till(sequence)?.map(|till| till.sending(now()));
-                if sequence >= settled && sending == Some(Sending::Ask) {
-                    return Ok(books.by_sequence(sequence)?);
+    /// It waits for those that other calls are sending, since such a call may have been killed, and says whether it did.
+    pub(super) async fn check_tills(&self, settled: u64) -> Result<bool, Error> {
+        let slots = self.transact(|books| Ok(books.pending_tills()?)).await?;
+        let (wallet, mut has_waited) = (self.timed(1), false);
+        for sequence in slots.into_iter().filter(|slot| *slot >= settled) {
+            while let Some((transfer, till)) =
+                (self.transact(move |books| Ok(books.pending_till(sequence)?))).await?
+            {
+                match wallet.sending(sequence, till) {
+                    None => sleep(LOOK_AGAIN).await,
+                    Some(Sending::Ask) => return Err(Error::Unasked(self.describe(&transfer))),
+                    Some(Sending::CallOff) if !till.is_cancelled() => {
+                        return Err(Error::Unwanted(self.describe(&transfer)));
+                    }
+                    Some(_) => break,
                 }
+                has_waited = true;
             }
-            Ok(None)
-        });
-        match unasked.await? {
-            Some(sent) => Err(Error::Unasked(self.describe(&sent.signed.transfer))),
-            None => Ok(()),
         }
+        Ok(has_waited)
     }
 
-    /// Sends the oldest pending payment, which has these terms, or calls it off.
+    /// Sends the oldest pending payment, which has these terms, if it may.
     pub(super) async fn send_till(&self, signed: SignedTransfer, till: Till) -> Result<(), Error> {
         let transfer = signed.transfer;
-        match till.sending(now()) {
-            Sending::Send => {
-                let expires = till.expires.map(Duration::from_secs);
-                let left = expires.map_or(Duration::MAX, |it| it.saturating_sub(since_epoch()));
-                let mut wallet = self.clone();
-                if left < self.client.time_left() {
-                    wallet.client = self.client.within(left);
+        let why = match self.sending(transfer.sequence, till) {
+            Some(Sending::CallOff) => return self.call_off(transfer).await.map_err(unfinished),
+            Some(Sending::Send) => match self.ask_shop_again(transfer).await {
+                Ok(()) => return self.send_until(signed, till.expires).await,
+                // This very payment may have closed it, which the rules for a call-off find.
+                Err(Error::Link(LinkError::InvoiceClosed(_) | LinkError::LessDue(_))) => {
+                    return self
+                        .transact(move |books| Ok(books.close_till(transfer.sequence)?))
+                        .await;
                 }
-                wallet.send(&[signed]).await
-            }
-            Sending::CallOff => self.call_off(transfer).await.map_err(unfinished),
-            Sending::Ask => match self.client.is_settled(transfer.slot()).await {
-                Ok(true) => self.close_slot(transfer.sequence).await,
-                _ => Err(held(format!(
-                    "{} has timed out, and must first be finished or cancelled",
-                    self.describe(&transfer)
-                ))),
+                Err(Error::Link(error)) => format!("was not sent: {error}"),
+                Err(error) => return Err(error),
             },
+            _ => "has timed out, and must first be finished or cancelled".into(),
+        };
+        match self.client.is_settled(transfer.slot()).await {
+            Ok(true) => self.close_slot(transfer.sequence).await,
+            _ => Err(held(format!("{} {why}", self.describe(&transfer)))),
         }
     }
 
-    /// Follows the rules until `transfer` is no longer pending.
-    async fn call_off(&self, transfer: Transfer) -> Result<(), Error> {
-        let (wallet, rules) = (self.timed(1), self.client.rules(self.address()));
-        let mut has_waited = false;
-        while self.fate(transfer.sequence).await? == Some(Fate::Pending) {
-            wallet.look().await?;
-            let top = wallet.clear_way(Wish::default()).await?;
-            let signer = self.signer();
-            let step = self.transact(move |books| {
-                let fate = books.by_sequence(transfer.sequence)?.map(|sent| sent.fate);
-                if fate != Some(Fate::Pending) {
-                    return Ok(None);
-                }
-                // A filler would also be the rival of what another device has in this slot.
-                let known = books.all_known()?;
-                let mut claims = rules.claims(&top, &known).concat().into_iter();
-                let shown = claims.find(|it| it.sequence == transfer.sequence);
-                match rules.call_off(&transfer, &top, shown.is_some(), has_waited) {
-                    CallOff::Fill(filler) if !signer.sign(&books, filler)? => {
-                        Err(held("it needs its passphrase to call a payment off".into()))
-                    }
-                    step => Ok(Some((step, shown.unwrap_or(transfer)))),
-                }
-            });
-            match step.await? {
-                None => {}
-                Some((CallOff::Settled, _)) => wallet.close_slot(transfer.sequence).await?,
-                Some((CallOff::Wait, _)) => sleep(PATIENCE.min(wallet.client.time_left())).await,
-                Some((CallOff::Finish, shown)) => _ = wallet.press(shown, PATIENCE).await?,
-                Some((CallOff::Fill(filler), _)) => _ = wallet.press(filler, PATIENCE).await?,
-            }
-            has_waited = true;
+    async fn ask_shop_again(&self, transfer: Transfer) -> Result<(), Error> {
+        if !self.till.as_ref().is_some_and(AtTill::is_wanted)
+            && let Some(link) = self
+                .transact(move |books| Ok(books.link(transfer.sequence)?))
+                .await?
+        {
+            let link = PaymentLink::parse(&link, self.client.network())?;
+            self.ask_shop(&link, transfer.amount).await?;
         }
         Ok(())
     }
 
+    async fn send_until(&self, signed: SignedTransfer, expires: Option<u64>) -> Result<(), Error> {
+        let expires = expires.map(Duration::from_secs);
+        let left = expires.map_or(Duration::MAX, |it| it.saturating_sub(since_epoch()));
+        if left.is_zero() {
+            return Ok(());
+        }
+        let mut wallet = self.clone();
+        if left < self.client.time_left() {
+            wallet.client = self.client.within(left);
+        }
+        wallet.send(&[signed]).await
+    }
+
     /// When this call's time ends, in whole seconds since the Unix epoch.
-    fn call_ends(&self) -> u64 {
+    pub(super) fn call_ends(&self) -> u64 {
         let ends = since_epoch().saturating_add(self.client.time_left());
         ends.as_secs().min(i64::MAX as u64 - 1) + 1
     }
 
-    fn describe(&self, transfer: &Transfer) -> String {
+    pub(super) fn describe(&self, transfer: &Transfer) -> String {
         format!(
             "the payment of {} to {}, with sequence {},",
             format_money(transfer.amount, self.client.network()),
@@ -219,10 +286,6 @@ impl Wallet {
             transfer.sequence
         )
     }
-}
-
-pub(super) fn may_send(till: Till) -> bool {
-    till.sending(now()) == Sending::Send
 }
 
 fn since_epoch() -> Duration {

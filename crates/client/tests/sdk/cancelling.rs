@@ -52,14 +52,30 @@ async fn a_payment_that_timed_out_at_a_till_is_sent_again_only_when_asked() {
     }
 }
 
+/// Bug F35.
 #[tokio::test]
-async fn a_payment_whose_link_has_expired_is_called_off_and_never_sent() {
+async fn a_payment_whose_link_has_expired_is_never_sent_and_gets_a_rival_only_with_consent() {
     let expires = now() + 3;
     let scene = timed_out(Some(expires)).await;
     while now() < expires {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     let wallet = scene.open(&[Honest]).await;
+    assert_eq!(
+        wallet.pay(payment(200, "rent")).await.unwrap_err().code(),
+        "unasked"
+    );
+    assert_eq!(
+        wallet.pay(payment(100, "tea")).await.unwrap_err().code(),
+        "pending"
+    );
+    assert_eq!(wallet.finish().await.unwrap_err().code(), "pending");
+    assert!(amounts_seen(&scene).is_empty());
+
+    assert!(matches!(
+        wallet.cancel(0).await,
+        Ok(Cancellation::Cancelled(_))
+    ));
     let receipt = wallet.pay(payment(200, "rent")).await.unwrap();
     assert_eq!(receipt.transfer().sequence, 1);
     assert_eq!(amounts_seen(&scene), [1, 200]);
@@ -93,4 +109,72 @@ async fn a_payment_that_a_validator_has_locked_is_finished_and_gets_no_rival() {
     scene.fake.ledger().locks = vec![signed];
     assert!(matches!(wallet.cancel(0).await, Ok(Cancellation::Paid(_))));
     assert_eq!(amounts_seen(&scene), [100]);
+}
+
+/// Bug F23.
+#[tokio::test]
+async fn a_payment_that_was_interrupted_at_a_till_is_not_sent_by_the_next() {
+    let scene = Scene::new();
+    let open = async |manner, seconds| {
+        let client = scene
+            .fake
+            .client(&[manner])
+            .await
+            .with_timeout(Duration::from_secs(seconds));
+        lantern_client::Wallet::open(scene.folder.path(), client).unwrap()
+    };
+    let first = open(Refuses(Code::Overloaded), 600).await.at_till(None);
+    let is_sent = async {
+        while scene.fake.ledger().seen.is_empty() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        outcome = first.pay(payment(100, "tea")) => panic!("{outcome:?}"),
+        () = is_sent => {}
+    }
+
+    let next = open(Honest, 2).await;
+    let refusal = loop {
+        match next.pay(payment(200, "rent")).await.unwrap_err() {
+            Error::Unanswered(_) => {}
+            refusal => break refusal,
+        }
+    };
+    assert_eq!(refusal.code(), "unasked");
+    assert!(scene.fake.ledger().settled.is_empty());
+    assert_eq!(open(Honest, 120).await.finish().await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn payments_at_several_tills_at_once_all_go_through() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await.at_till(None);
+    let paying = (20..26).map(|amount| wallet.pay(payment(amount, &amount.to_string())));
+    futures_util::future::try_join_all(paying).await.unwrap();
+    assert_eq!(scene.fake.ledger().settled.len(), 6);
+}
+
+/// Bug F31.
+#[tokio::test]
+async fn cancelling_makes_no_other_payment() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let rows = [payment(100, "a"), payment(200, "b"), payment(300, "c")];
+    wallet.sign(&rows).await.unwrap();
+    let waits = wallet.cancel(1).await.unwrap_err();
+    assert!(waits.code() == "pending" && waits.to_string().contains("sequence 0"));
+    assert!(amounts_seen(&scene).is_empty());
+
+    assert!(matches!(
+        wallet.cancel(0).await,
+        Ok(Cancellation::Cancelled(_))
+    ));
+    assert_eq!(amounts_seen(&scene), [1]);
+    wallet.finish().await.unwrap();
+    assert_eq!(amounts_seen(&scene), [1, 300]);
+    assert!(matches!(
+        wallet.cancel_named("b").await,
+        Ok(Some(Cancellation::Cancelled(_)))
+    ));
 }

@@ -16,7 +16,7 @@ fn order() -> Payment {
 }
 
 /// How many settled transfers are for `amount`.
-fn times_paid(scene: &Scene, amount: u64) -> usize {
+pub fn times_paid(scene: &Scene, amount: u64) -> usize {
     let ledger = scene.fake.ledger();
     let paid = ledger.settled.values();
     paid.filter(|paid| paid.amount == amount).count()
@@ -72,7 +72,7 @@ fn wages(scene: &Scene, count: u64) -> Vec<Payment> {
     (0..count).map(row).collect()
 }
 
-async fn with_indexer(scene: &Scene, wallet: &Wallet) -> Wallet {
+pub async fn with_indexer(scene: &Scene, wallet: &Wallet) -> Wallet {
     let indexers = [scene.fake.indexer().await];
     let client = wallet.client().clone().with_indexers(&indexers);
     Wallet::open(wallet.folder(), client.unwrap()).unwrap()

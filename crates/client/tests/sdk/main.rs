@@ -11,6 +11,7 @@ mod keys;
 mod left_behind;
 mod links;
 mod old_folders;
+mod once;
 mod pulses;
 mod rosters;
 mod signers;

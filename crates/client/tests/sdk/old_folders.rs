@@ -2,21 +2,27 @@
 
 use crate::{
     fake::{Fake, Manner::Honest},
+    once::{bill, order},
     wallet::payment,
 };
 use lantern_client::{Cancellation, Fate, Wallet};
 use std::{fs, path::Path};
+
+fn copy_of(old: &str) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join(old);
+    for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+    }
+    folder
+}
 
 /// The command of `8cf3c353` wrote this outbox, of version 6, against the fake gateway. It paid 1.00 with the id `paid`,
 /// and left 2.00 pending with the id `pending`.
 #[tokio::test]
 async fn an_outbox_of_version_6_keeps_its_receipts_and_can_finish_or_cancel() {
     for cancels in [false, true] {
-        let folder = tempfile::tempdir().unwrap();
-        let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/outbox-6");
-        for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
-        }
+        let folder = copy_of("tests/outbox-6");
         let fake = Fake::new();
         let wallet = Wallet::open(folder.path(), fake.client(&[Honest]).await).unwrap();
         let named = |amount, key| payment(amount, key).stamped(wallet.address());
@@ -39,4 +45,33 @@ async fn an_outbox_of_version_6_keeps_its_receipts_and_can_finish_or_cancel() {
         let amounts: Vec<_> = fake.ledger().settled.values().map(|it| it.amount).collect();
         assert_eq!(amounts, [100, if cancels { 1 } else { 200 }, 300]);
     }
+}
+
+/// The SDK of `619b9194` wrote this outbox, of version 7. It took another copy's 0.10 for a link, and paid a link of 0.20
+/// and the id `rent`. It left pending both rows of the payout `Wages`, and a link of 0.60.
+#[tokio::test]
+async fn an_outbox_of_version_7_pays_each_id_link_and_row_once() {
+    let (folder, fake) = (copy_of("tests/outbox-7"), Fake::new());
+    let wallet = Wallet::open(folder.path(), fake.client(&[Honest]).await).unwrap();
+    let named = |amount, key| payment(amount, key).stamped(wallet.address());
+    for paid in [order(10), order(20), named(30, "rent")] {
+        let paid = *wallet.pay(paid).await.unwrap().transfer();
+        fake.ledger().settled.insert(paid.slot(), paid);
+    }
+    assert!(fake.ledger().seen.is_empty());
+
+    let rows = [named(40, "payout/Wages/1"), named(50, "payout/Wages/2")];
+    wallet.in_order().pay_all(&rows, drop).await.unwrap();
+    assert_eq!(
+        wallet.pay(named(70, "new")).await.unwrap_err().code(),
+        "unasked"
+    );
+    wallet.pay(order(60)).await.unwrap();
+    assert_eq!(
+        wallet.pay(bill(10, Some("bill"))).await.unwrap_err().code(),
+        "unsure"
+    );
+    wallet.pay(named(70, "new")).await.unwrap();
+    let amounts: Vec<_> = fake.ledger().settled.values().map(|it| it.amount).collect();
+    assert_eq!(amounts, [10, 20, 30, 40, 50, 60, 70]);
 }

@@ -22,9 +22,6 @@ pub const LANES: &str = "
     CREATE TABLE IF NOT EXISTS tills (sequence INTEGER PRIMARY KEY, unasked_until INTEGER NOT NULL, expires INTEGER);
     CREATE INDEX IF NOT EXISTS held ON sent (sequence) WHERE fate = 'held';";
 
-/// Not every outbox of version 7 has this.
-pub const VOIDS: &str = "CREATE INDEX IF NOT EXISTS voids ON sent (sequence) WHERE fate = 'void';";
-
 impl Transaction<'_> {
     /// Adds a transfer, whose signature has been checked, to what is known.
     pub fn learn(&self, signed: &SignedTransfer) -> Result<()> {
@@ -69,10 +66,11 @@ impl Transaction<'_> {
         Ok(rows.optional()?.unwrap_or_default())
     }
 
-    /// How many rows are void. Each has freed its key.
-    pub fn voids(&self) -> Result<u64> {
+    /// How many rows are void or beaten. Each may have left a payment free to be signed.
+    pub fn dead(&self) -> Result<u64> {
+        let count = "SELECT (SELECT count(*) FROM sent WHERE fate = 'void') + count(*) FROM sent WHERE fate = 'beaten'";
         self.0
-            .prepare_cached("SELECT count(*) FROM sent WHERE fate = 'void'")?
+            .prepare_cached(count)?
             .query_row([], |row| row.get(0))
     }
 
@@ -177,6 +175,46 @@ impl Transaction<'_> {
                           AND EXISTS (SELECT 1 FROM tills WHERE tills.sequence = sent.sequence) ORDER BY sequence";
         let mut select = self.0.prepare_cached(select)?;
         select.query_map([], |row| row.get(0))?.collect()
+    }
+
+    /// The payment in this slot and its terms, if it is pending at a till.
+    pub fn pending_till(&self, sequence: u64) -> Result<Option<(Transfer, Till)>> {
+        let pending = self.select("WHERE sequence = ? AND fate = 'pending'", sequence)?;
+        Ok((pending.first().map(|sent| sent.signed.transfer)).zip(self.till(sequence)?))
+    }
+
+    /// The first pending payment in these slots that its owner has not cancelled.
+    pub fn first_wanted(&self, mut sequences: Range<u64>) -> Result<Option<Sent>> {
+        let clause = "WHERE fate = 'pending' AND sequence >= ? ORDER BY sequence LIMIT 1";
+        while let Some(sent) = self.select(clause, sequences.start)?.pop()
+            && sequences.contains(&sent.signed.transfer.sequence)
+        {
+            let sequence = sent.signed.transfer.sequence;
+            if !self.till(sequence)?.is_some_and(|till| till.is_cancelled()) {
+                return Ok(Some(sent));
+            }
+            sequences.start = sequence + 1;
+        }
+        Ok(None)
+    }
+
+    /// The signed link that the payment in this slot is for.
+    pub fn link(&self, sequence: u64) -> Result<Option<String>> {
+        let select = "SELECT link FROM links WHERE sequence = ?";
+        (self.0.query_row(select, [sequence], |row| row.get(0))).optional()
+    }
+
+    pub fn add_link(&self, sequence: u64, link: &str) -> Result<()> {
+        let insert = "INSERT OR IGNORE INTO links VALUES (?, ?)";
+        self.0.execute(insert, params![sequence, link]).map(drop)
+    }
+
+    /// Notes that the shop no longer wants the payment in this slot.
+    pub fn close_till(&self, sequence: u64) -> Result<()> {
+        match self.till(sequence)? {
+            Some(till) if till.is_cancelled() => Ok(()),
+            _ => self.set_till(sequence, Till::CLOSED),
+        }
     }
 
     pub fn set_till(&self, sequence: u64, till: Till) -> Result<()> {

@@ -1,0 +1,127 @@
+//! Slips that would give an old payment a new key: an id that is retyped, and a payout's row that has moved.
+//!
+//! A payout's keys are its id and each row's number. If every row that was signed is still in its place, the file holds all
+//! that was paid, and nobody is paid more than it says. A review checks the places that the file has. This checks the rest.
+
+use super::{
+    Payment, Wallet,
+    outbox::Transaction,
+    paid::{lookup, unsigned},
+    spelling::{Search, folded, is_blank, search},
+};
+use crate::Error;
+use lantern_protocol::Reference;
+use lantern_wallet_rules::stamp;
+use std::collections::HashSet;
+
+const PAYOUT: &str = "payout/";
+
+/// The [key](Payment::key) of a payout's `row`, counted from 1.
+pub fn payout_key(id: &str, row: usize) -> String {
+    format!("{PAYOUT}{id}/{row}")
+}
+
+impl Wallet {
+    /// Refuses a new payout's `id` if this folder has one that differs only in case or white space.
+    pub async fn check_payout_id(&self, id: &str) -> Result<(), Error> {
+        let first = payout_key(id, 1);
+        self.transact(move |books| check_first_row(&books, &first))
+            .await
+    }
+
+    /// Refuses `rows`, which have the [keys](payout_key) of `id`, if the account has paid one under another row's number or
+    /// another spelling. Call it after a [review](Self::review), which fetches what other folders have signed.
+    pub async fn check_payout(&self, id: &str, rows: &[Payment]) -> Result<(), Error> {
+        let (id, rows) = (id.to_owned(), rows.to_vec());
+        let (sender, has_word) = (self.address(), self.not_paid_before);
+        self.transact(move |books| {
+            let new = unsigned(&books, &rows)?;
+            let last = books.last_numbered(&format!("{PAYOUT}{id}/"))?;
+            if let Some(last) = last.filter(|last| *last > rows.len() && !new.is_empty()) {
+                return Err(Error::RowsMoved(last));
+            }
+            let is_new = new.len() == rows.len();
+            if is_new && (id.is_empty() || id.trim_matches(is_blank) != id) {
+                return Err(Error::BadKey(id, "is empty, or has white space at an end"));
+            }
+            let Some((index, references)) = paid_elsewhere(&books, &new)? else {
+                return Ok(());
+            };
+
+            let is_paid = |id: &str, row| references.contains(&stamp(sender, &payout_key(id, row)));
+            let mut beyond = (rows.len() + 1..).take(books.count()?);
+            if let Some(row) = beyond.find(|row| is_paid(&id, *row)) {
+                return Err(Error::RowsMoved(row));
+            }
+            // The first row may have been called off, and even deleted.
+            let likely = HashSet::from([1, index + 1, index + 2]);
+            let is_used = |id: &str| likely.iter().any(|row| is_paid(id, *row));
+            match is_new.then(|| search(&id, is_used)) {
+                Some(Search::Found(used)) => Err(Error::PayoutRetyped(used)),
+                Some(Search::TooMany) if !has_word => Err(Error::MayBeRetyped(None)),
+                _ => Ok(()),
+            }
+        })
+        .await
+    }
+
+    /// For a key that a person typed: needs the caller's word if the same was paid under another spelling of it. Call it
+    /// after a [review](Self::review).
+    pub async fn check_spelling(&self, payment: &Payment) -> Result<(), Error> {
+        let Some(key) = payment.key.clone().filter(|_| !self.not_paid_before) else {
+            return Ok(());
+        };
+        let (payment, sender) = (payment.clone(), self.address());
+        self.transact(move |books| {
+            if lookup(&books, &payment)?.is_some() {
+                return Ok(());
+            }
+            let (keys, wanted) = (
+                books.keys_paying(payment.recipient, payment.amount)?,
+                folded(&key),
+            );
+            if let Some(used) = keys.into_iter().find(|used| folded(used) == wanted) {
+                return Err(Error::MayBeRetyped(Some(used)));
+            }
+            let Some((_, references)) = paid_elsewhere(&books, &[payment])? else {
+                return Ok(());
+            };
+            match search(&key, |key| references.contains(&stamp(sender, key))) {
+                Search::Found(used) => Err(Error::MayBeRetyped(Some(used))),
+                Search::Absent | Search::TooMany => Ok(()),
+            }
+        })
+        .await
+    }
+}
+
+/// Fails if `key` would begin a payout that this folder has under another spelling.
+pub(super) fn check_first_row(books: &Transaction<'_>, key: &str) -> Result<(), Error> {
+    let Some(id) = key
+        .strip_prefix(PAYOUT)
+        .and_then(|it| it.strip_suffix("/1"))
+    else {
+        return Ok(());
+    };
+    let stems = books.key_stems(PAYOUT)?;
+    let mut ids = (stems.iter()).filter_map(|stem| stem.strip_prefix(PAYOUT)?.strip_suffix('/'));
+    match ids.clone().find(|used| folded(used) == folded(id)) {
+        Some(used) if !ids.any(|used| used == id) => Err(Error::PayoutRetyped(used.into())),
+        _ => Ok(()),
+    }
+}
+
+/// The first of `payments` whose recipient and amount a transfer with no id has, and the references of all with no id.
+fn paid_elsewhere(
+    books: &Transaction<'_>,
+    payments: &[Payment],
+) -> Result<Option<(usize, HashSet<Reference>)>, Error> {
+    let unnamed = books.unnamed(0..i64::MAX as u64)?;
+    let live = unnamed
+        .iter()
+        .filter(|it| !it.is_dead && it.transfer.reference != Reference::default());
+    let live = live.map(|it| it.transfer);
+    let paid: HashSet<_> = live.clone().map(|it| (it.recipient, it.amount)).collect();
+    let index = (payments.iter()).position(|it| paid.contains(&(it.recipient, it.amount)));
+    Ok(index.map(|index| (index, live.map(|it| it.reference).collect())))
+}

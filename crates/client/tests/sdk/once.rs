@@ -1,0 +1,252 @@
+//! However a payment was made, every other path knows it.
+
+use crate::{
+    copies::{times_paid, with_indexer},
+    fake::{Manner::*, key},
+    wallet::{Scene, payment},
+};
+use lantern_client::{Cancellation, Error, OfflineWallet, Payment, PaymentLink, Thaw, Wallet};
+use lantern_protocol::{Reference, SignedTransfer, api::Code};
+
+/// The link for an order of `amount`.
+fn link(amount: u64) -> PaymentLink {
+    PaymentLink {
+        recipient: key(8).address(),
+        amount: Some(amount),
+        reference: Some(Reference([7; 16])),
+        ..PaymentLink::default()
+    }
+}
+
+/// That order's payment, under `key`.
+pub fn bill(amount: u64, key: Option<&str>) -> Payment {
+    Payment {
+        reference: Reference([7; 16]),
+        key: key.map(Into::into),
+        ..payment(amount, "")
+    }
+}
+
+pub fn order(amount: u64) -> Payment {
+    bill(amount, link(amount).order_key().as_deref())
+}
+
+async fn sign_offline(scene: &Scene, wallet: &Wallet) -> Result<SignedTransfer, Error> {
+    let draft = wallet
+        .client()
+        .draft(wallet.address(), &bill(100, None))
+        .await?;
+    OfflineWallet::open(wallet.folder(), scene.fake.network.clone())?.sign(&draft, "")
+}
+
+/// Bug F19.
+#[tokio::test]
+async fn an_order_that_was_paid_by_its_reference_is_not_paid_by_its_link() {
+    for id in [None, Some("bill")] {
+        let scene = Scene::new();
+        let wallet = scene.open(&[Honest]).await;
+        let paid = wallet.pay(bill(100, id)).await.unwrap();
+        assert_eq!(*wallet.pay(order(100)).await.unwrap(), *paid);
+        wallet.pay(order(50)).await.unwrap();
+        assert_eq!([100, 50].map(|it| times_paid(&scene, it)), [1, 1]);
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_was_paid_is_paid_again_only_on_purpose() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    wallet.pay(order(100)).await.unwrap();
+    for id in [None, Some("bill")] {
+        assert_eq!(
+            wallet.pay(bill(100, id)).await.unwrap_err().code(),
+            "unsure"
+        );
+    }
+    assert!(matches!(
+        sign_offline(&scene, &wallet).await,
+        Err(Error::BadDraft(_))
+    ));
+    assert_eq!(times_paid(&scene, 100), 1);
+
+    wallet
+        .for_link(&link(100))
+        .pay(bill(100, Some("the rest")))
+        .await
+        .unwrap();
+    wallet.not_paid_before().pay(bill(100, None)).await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 3);
+}
+
+/// Bug F3.
+#[tokio::test]
+async fn what_was_signed_for_a_till_is_sent_only_when_asked_for_and_pays_its_link() {
+    let scene = Scene::new();
+    let signed = sign_offline(&scene, &scene.open(&[Honest]).await)
+        .await
+        .unwrap();
+    let wallet = scene.open(&[Honest]).await;
+    assert_eq!(
+        wallet.pay(payment(20, "tea")).await.unwrap_err().code(),
+        "unasked"
+    );
+    assert!(scene.fake.ledger().seen.is_empty());
+
+    assert_eq!(
+        *wallet.pay(order(100)).await.unwrap().transfer(),
+        signed.transfer
+    );
+    wallet.pay(payment(20, "tea")).await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 1);
+}
+
+/// Bug F5.
+#[tokio::test]
+async fn checking_a_link_after_a_restore_does_not_hide_its_transfer_from_its_id() {
+    let scene = Scene::new();
+    let paid = scene
+        .restore()
+        .await
+        .0
+        .pay(bill(100, Some("bill")))
+        .await
+        .unwrap();
+    let restored = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    let review = restored.review(&[order(100)]).await.unwrap();
+    restored.take_as_paid(&[order(100)], &review).await.unwrap();
+    assert_eq!(*restored.pay(order(100)).await.unwrap(), *paid);
+    assert_eq!(
+        restored
+            .pay(bill(100, Some("bill")))
+            .await
+            .unwrap_err()
+            .code(),
+        "unsure"
+    );
+}
+
+/// Bug F1.
+#[tokio::test]
+async fn an_id_is_not_called_cancelled_if_the_copy_that_filled_its_slot_has_paid_it() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let rent = payment(100, "rent").stamped(wallet.address());
+    wallet.sign(std::slice::from_ref(&rent)).await.unwrap();
+    let (other, _folder) = scene.restore().await;
+    other.sign(&[payment(20, "tea")]).await.unwrap();
+    assert!(matches!(
+        other.cancel(0).await,
+        Ok(Cancellation::Cancelled(_))
+    ));
+    let paid = other.pay(rent).await.unwrap();
+
+    assert_eq!(
+        wallet.cancel_named("rent").await.unwrap_err().code(),
+        "unsure"
+    );
+    let outcome = with_indexer(&scene, &wallet)
+        .await
+        .cancel_named("rent")
+        .await;
+    assert!(matches!(outcome, Ok(Some(Cancellation::Paid(it))) if *it == *paid));
+}
+
+/// Bug F1.
+#[tokio::test]
+async fn an_id_is_not_called_cancelled_if_it_was_paid_in_an_earlier_slot() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let rent = payment(100, "rent").stamped(wallet.address());
+    wallet
+        .sign(&[payment(20, "tea"), rent.clone()])
+        .await
+        .unwrap();
+    let paid = scene.restore().await.0.pay(rent).await.unwrap();
+    assert!(matches!(wallet.cancel(1).await, Ok(Cancellation::Paid(it)) if *it == *paid));
+    assert_eq!(times_paid(&scene, 100), 1);
+}
+
+/// Bug F25.
+#[tokio::test]
+async fn an_id_whose_transfer_from_elsewhere_became_void_can_be_paid() {
+    let scene = Scene::thawing();
+    let rent = payment(100, "rent").stamped(scene.fake.sender);
+    let kept = scene
+        .restore()
+        .await
+        .0
+        .sign(std::slice::from_ref(&rent))
+        .await
+        .unwrap();
+    scene.fake.ledger().shown_unlocked = kept;
+    scene
+        .open(&[Refuses(Code::Invalid)])
+        .await
+        .finish()
+        .await
+        .unwrap_err();
+    scene.fake.ledger().shown_unlocked.clear();
+    let asked = Thaw {
+        after_lost_device: true,
+        ..Thaw::default()
+    };
+    scene.restore().await.0.thaw(asked).await.unwrap();
+
+    scene.open(&[Honest]).await.pay(rent).await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 1);
+}
+
+/// Bug F26.
+#[tokio::test]
+async fn a_queued_payment_with_no_key_is_held_back_if_another_copy_has_made_its_like() {
+    let scene = Scene::new();
+    let old = scene.open(&[Honest]).await;
+    old.sign(&[bill(20, None), bill(100, None)]).await.unwrap();
+    scene.restore().await.0.pay(bill(100, None)).await.unwrap();
+    let old = scene.open(&[Honest]).await;
+    assert_eq!(old.finish().await.unwrap_err().code(), "pending");
+    assert_eq!(times_paid(&scene, 100), 1);
+    old.not_paid_before().finish().await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 2);
+}
+
+/// What is left of bug F26. A holder keeps its slots in this same outbox.
+#[tokio::test]
+#[should_panic(expected = "it signed a rival")]
+async fn an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival() {
+    let scene = Scene::new();
+    let (backup, _folder) = scene.restore().await;
+    scene
+        .open(&[Honest])
+        .await
+        .sign(&[bill(20, None)])
+        .await
+        .unwrap();
+    assert!(
+        sign_offline(&scene, &backup).await.is_err(),
+        "it signed a rival"
+    );
+}
+
+/// Bug F12.
+#[tokio::test]
+async fn an_empty_id_and_a_reference_of_zeros_name_nothing() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    for id in ["", " "] {
+        assert_eq!(
+            wallet.pay(payment(20, id)).await.unwrap_err().code(),
+            "invalid"
+        );
+    }
+    for order in [0, 1] {
+        let link = format!(
+            "lantern:{}?amount=1&reference={order:032x}",
+            key(8).address()
+        );
+        assert_eq!(
+            PaymentLink::parse(&link, &scene.fake.network).is_ok(),
+            order > 0
+        );
+    }
+}

@@ -1,0 +1,15 @@
+# F26: an old folder paid again, and a restored holder signed a rival
+
+> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+
+**Found by** a model, as a tester of `619b9194`.
+
+**How it showed.** An old folder sent a queued payment with no id, which a restored one had made. Also, a holder whose folder was put back from a backup signed a second transfer for a slot.
+
+**Cause.** A row with no key raised no doubt. A holder's slots are only in its folder.
+
+**Fix.** Queued rows go through the [one rule](../decisions/one-rule-for-already-paid.md) whether or not they have a key. **The second part is open.** A folder with no network that is put back is the same, byte for byte, as one that never signed, and a transfer that nobody has sent is in no draft's proof.
+
+**Cost.** Two devices that queue the same payment on purpose need `finish --not-paid-before`.
+
+**Test.** `a_queued_payment_with_no_key_is_held_back_if_another_copy_has_made_its_like`, in `crates/client/tests/sdk/once.rs`. Beside it, `an_offline_folder_that_is_put_back_from_a_backup_signs_no_rival` is expected to fail.
