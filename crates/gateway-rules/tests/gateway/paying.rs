@@ -492,8 +492,11 @@ fn a_silent_validator_is_offered_a_relay_once_its_vote_is_needed() {
 #[test]
 fn other_replies_do_not_keep_an_old_status_alive() {
     let mut world = World::new(4, 20);
-    world.cast(0..1, Role::Dark);
-    for _ in 0..10 {
+    for second in 0..10 {
+        if second == 3 {
+            assert!(world.gateways[0].validators()[0].voting);
+            world.cast(0..1, Role::Dark);
+        }
         let clock = crate::world::EPOCH + world.now;
         world.validators.iter_mut().for_each(|it| it.clock = clock);
         let reply = Reply::Rejected(RequestError::NotKept);
