@@ -1,18 +1,23 @@
 //! `lantern merchant`: the service that a shop or an exchange runs to take payments, and to make them.
 
+mod past;
+
 use crate::{
+    history::opening_balance,
     options::{FolderOptions, cannot_write, unlock, with_tokens},
     output::Output,
 };
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Client, KeyFile, Wallet};
-use lantern_merchant::{ApiKey, Config, Endpoint, Enrolment, Merchant, Scope};
+use lantern_merchant::{ApiKey, Config, Credited, Endpoint, Enrolment, Merchant, Scope};
 use lantern_net::{Hangups, NetworkFolder, Peers};
-use lantern_protocol::{Address, LaneCounters, Network};
+use lantern_protocol::{Address, Network};
+use past::may_have_paid_out;
+use rustix::process::geteuid;
 use serde_json::json;
 use std::{
     fs::File,
-    io::Write as _,
+    io::{ErrorKind, Write as _},
     net::SocketAddr,
     os::unix::fs::{MetadataExt as _, OpenOptionsExt as _, fchown},
     path::{Path, PathBuf, absolute},
@@ -87,9 +92,12 @@ struct Init {
     /// Where to listen
     #[arg(long, default_value = "127.0.0.1:7370")]
     listen: SocketAddr,
-    /// All that the account was ever credited, in the smallest unit [default: ask a quorum]
+    /// What the account was credited before its first service, in the smallest unit [default: ask a quorum]
     #[arg(long, value_name = "UNITS")]
     opening_balance: Option<u128>,
+    /// No service has ever run on this account, so skip its past. If one has, its withdrawals can be paid again
+    #[arg(long, conflicts_with = "opening_balance")]
+    first_service: bool,
     /// How long to keep asking a quorum
     #[arg(
         long,
@@ -191,6 +199,19 @@ async fn enrol(
     let mut settings: DocumentMut = std::fs::read_to_string(path)?.parse()?;
     let is_new = table.is_some() && table != config.send_log_table;
     config.send_log_table = table.or(config.send_log_table);
+
+    // The move cannot be undone, so whatever would then keep the service from starting is refused now.
+    let home = config.wallet.as_ref().or(config.send_logs.as_ref());
+    if let Some(home) = home.filter(|it| it.metadata().is_ok_and(|it| it.uid() != 0)) {
+        ensure!(
+            !geteuid().is_root(),
+            "run this as the service's user, who owns {}. Nothing was changed",
+            home.display()
+        );
+    }
+    if is_new {
+        replace_settings(path, &settings.to_string()).with_context(|| cannot_write(path))?;
+    }
     let enrolment = Merchant::enrol(&config, client.network(), config.wallet.as_deref()).await?;
 
     if let Some(table) = config.send_log_table.filter(|_| is_new) {
@@ -212,7 +233,8 @@ async fn enrol(
     Ok(())
 }
 
-/// After a power cut the file is the old one or the new. Its owner and its mode stay.
+/// The file's owner and its mode stay. After a power cut it is the old one or the new, unless its folder is another
+/// user's, as the package's is: it can then only be written in place.
 fn replace_settings(path: &Path, text: &str) -> std::io::Result<()> {
     let path = path.canonicalize()?;
     let (old, draft) = (path.metadata()?, path.with_extension("new"));
@@ -222,7 +244,16 @@ fn replace_settings(path: &Path, text: &str) -> std::io::Result<()> {
         .create(true)
         .truncate(true)
         .mode(old.mode())
-        .open(&draft)?;
+        .open(&draft);
+    let file = match file {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            let mut file = File::options().write(true).open(&path)?;
+            file.write_all(text.as_bytes())?;
+            file.set_len(text.len() as u64)?;
+            return file.sync_all();
+        }
+        file => file?,
+    };
     fchown(&file, Some(old.uid()), Some(old.gid()))?;
     write_durably(file, &draft, text)?;
     std::fs::rename(draft, &path)?;
@@ -259,21 +290,44 @@ impl NewKey {
 }
 
 impl Init {
-    /// What the account did before the books were opened. The service would otherwise search for it.
-    async fn opening(&self, account: Address) -> Result<LaneCounters> {
-        let NetworkFolder { network, peers } = self.folder.load()?;
+    /// Sets what the books take as known of the account's past. They take nothing that a service may have answered for.
+    async fn set_opening(&self, config: &mut Config, path: &Path) -> Result<()> {
         if let Some(credited) = self.opening_balance {
-            return Ok(LaneCounters {
-                credited,
-                ..LaneCounters::default()
-            });
+            config.opening_balance = credited;
+            return Ok(());
         }
-        let patience = Duration::from_secs(self.timeout.into());
-        let client = Client::new(network, &peers.gateways)?.with_timeout(patience);
-        let balance = client.read_lane(account.lane(0)).await.context(
+        let NetworkFolder { network, peers } = self.folder.load()?;
+        let has_log = Merchant::has_send_log(&config.clone().kept_at(path), &network).await?;
+        ensure!(
+            !(has_log && self.first_service),
+            "a service has left a send log for this account, so leave out --first-service"
+        );
+
+        let (account, patience) = (config.account, Duration::from_secs(self.timeout.into()));
+        let client = Client::new(network, &peers.gateways)?.with_indexers(&peers.indexers)?;
+        let client = client.with_timeout(patience);
+        // A payment that the read misses was issued at most this long before it, unless someone held it back.
+        let opened_at = (SystemTime::now() - Duration::from_secs(60)).duration_since(UNIX_EPOCH)?;
+        let read = client.read_lane(account.lane(0)).await.context(
             "cannot learn what the account was credited so far; give --opening-balance, which is 0 for a new wallet",
         )?;
-        Ok(balance.counters)
+        let past = read.counters;
+
+        if self.first_service {
+            config.opened_at = (past.credited > 0).then_some(opened_at.as_millis() as u64);
+        } else if has_log || may_have_paid_out(&client, account, past.next).await? {
+            let at_genesis = opening_balance(&config.network, client.network(), account);
+            config.opening_balance = at_genesis.unwrap_or(0).into();
+            eprintln!(
+                "A service seems to have run on this account, so new books will learn all that it ever received and sent.\n\
+                 See \"A lost machine\" in docs/exchanges.md."
+            );
+            return Ok(());
+        }
+        config.opening_balance = past.credited;
+        config.opening_sequence = past.next;
+        config.opening_spent = past.paid;
+        Ok(())
     }
 
     async fn write(self, path: &Path, out: Output) -> Result<()> {
@@ -293,29 +347,27 @@ impl Init {
             "a service that holds a key needs --send-log-table: the postgres:// URL of a server on another machine, or \
              `none`. With `none`, a snapshot of this machine can send a payout that was cancelled, and a reboot halts signing"
         );
-        // A payment that the read misses was issued at most this long before it, unless someone held it back.
-        let opened_at = (SystemTime::now() - Duration::from_secs(60)).duration_since(UNIX_EPOCH)?;
-        let opening = self.opening(account).await?;
 
         let mut config = Config::new(
-            self.name,
-            absolute(self.folder.network)?,
+            self.name.clone(),
+            absolute(&self.folder.network)?,
             account,
             self.listen,
         );
-        config.opening_balance = opening.credited;
-        config.opening_sequence = opening.next;
-        config.opening_spent = opening.paid;
-        config.opened_at = (opening.credited > 0).then_some(opened_at.as_millis() as u64);
-        config.wallet = self.wallet.map(absolute).transpose()?;
-        config.webhook = self.webhook.map(Endpoint::new);
+        config.wallet = self.wallet.as_ref().map(absolute).transpose()?;
+        config.webhook = self.webhook.clone().map(Endpoint::new);
         config.webhook.iter().try_for_each(Endpoint::check)?;
-        config.database = self.database.unwrap_or(config.database);
+        config.database = self.database.clone().unwrap_or(config.database);
         if config.wallet.is_none() && config.is_postgres() {
             config.send_logs = Some("send-logs".into());
         }
 
-        config.send_log_table = self.send_log_table;
+        config.send_log_table = self.send_log_table.clone();
+        self.set_opening(&mut config, path).await?;
+        config.opening_at_init = Some(Credited(config.opening_balance));
+        // A figure that is given by hand could hide payments of the invoices in a log.
+        let goes_on =
+            self.opening_balance.is_none() && Merchant::rows_in_table(&config, &network).await? > 0;
 
         let text = toml::to_string(&config)?;
         let file = File::options()
@@ -325,7 +377,7 @@ impl Init {
             .open(path);
         file.and_then(|file| write_durably(file, path, &text))
             .with_context(|| cannot_write(path))?;
-        if let Err(error) = Merchant::begin_send_log(&config, &network).await {
+        if !goes_on && let Err(error) = Merchant::begin_send_log(&config, &network).await {
             std::fs::remove_file(path)?;
             return Err(error.into());
         }

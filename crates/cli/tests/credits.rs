@@ -220,7 +220,7 @@ async fn a_busy_shop_expires_an_unpaid_invoice_and_holds_one_whose_payment_is_hi
     let net = Net::start("");
     let (bob, listen) = (net.address("bob"), reserve_address());
     net.run(&format!(
-        "merchant init --name Shop --account {bob} --listen {listen}"
+        "merchant init --name Shop --account {bob} --listen {listen} --first-service"
     ))
     .ok();
     let mut config = Config::load(&net.path("merchant.toml")).unwrap();

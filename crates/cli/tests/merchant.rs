@@ -1,8 +1,12 @@
 //! `lantern merchant`, as a real process.
 
 mod harness;
+#[path = "merchant/losses.rs"]
+mod losses;
 #[path = "merchant/operating.rs"]
 mod operating;
+#[path = "merchant/package.rs"]
+mod package;
 
 use harness::{Net, PATIENCE, Process, eventually};
 use lantern_merchant::Config;

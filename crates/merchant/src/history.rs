@@ -71,7 +71,7 @@ async fn follow_one(merchant: &Merchant, indexer: &Indexer, is_first: bool) -> R
         let stored = books.find::<HistoryCursor>(&[&indexer.url]).await?.pop();
         let search = Search {
             direction: Some(Direction::In),
-            since: config.opened_at,
+            since: books.opened_at(),
             order: Order::Oldest,
             cursor: stored.map(|stored| stored.cursor),
             limit: Some(PAGE),

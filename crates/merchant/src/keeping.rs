@@ -117,4 +117,22 @@ impl Merchant {
             Enrolment::BegunAnew
         })
     }
+
+    /// Whether a service has left a send log where `config` would keep one.
+    pub async fn has_send_log(config: &Config, network: &Network) -> Result<bool, Error> {
+        let (logs, _) = home(config, network, config.wallet.as_deref())?;
+        // The first row is that of `begin_send_log`.
+        Ok(Self::rows_in_table(config, network).await? > 1 || logs.exists())
+    }
+
+    /// How many rows this account's log has had in the table that `config` names, which is created if need be.
+    pub async fn rows_in_table(config: &Config, network: &Network) -> Result<u64, Error> {
+        config.check(network)?;
+        let Some(url) = config.table_url() else {
+            return Ok(0);
+        };
+        let table = Table::open(url, config, network).await?;
+        table.create().await?;
+        Ok(table.inspect(&Default::default()).await?.0.position)
+    }
 }

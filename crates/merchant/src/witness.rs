@@ -22,6 +22,8 @@ use std::{
 
 /// The container image makes this folder.
 const OWN_FOLDER: &str = "/run/lantern";
+/// The package's unit has this one, and a command in a shell is not told so.
+const UNIT_FOLDER: &str = "/run/lantern-merchant";
 const SHARED_FOLDER: &str = "/dev/shm";
 
 /// The kernel draws this at each boot.
@@ -77,6 +79,9 @@ impl Witnesses {
     pub fn of(logs: &Path, config: &Config) -> Self {
         let user = geteuid().as_raw();
         let usual = || {
+            if fs::metadata(UNIT_FOLDER).is_ok_and(|folder| folder.uid() == user) {
+                return UNIT_FOLDER.into();
+            }
             // In a container that is run as root, it is still the only place that outlasts a restart.
             let is_ours =
                 fs::metadata(OWN_FOLDER).is_ok_and(|folder| folder.uid() == user || user == 0);

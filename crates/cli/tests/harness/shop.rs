@@ -22,6 +22,11 @@ impl Shop {
         let init = "merchant init --name Shop --wallet localnet/wallets/bob";
         net.run(&format!("{init} --listen {} {options}", reserve_address()))
             .ok();
+        Self::serve(net)
+    }
+
+    /// Starts one with the settings that are there.
+    pub fn serve(net: &Net) -> Self {
         let log = net.path("merchant.log");
         let shop = Self {
             config: Config::load(&net.path("merchant.toml")).unwrap(),

@@ -26,7 +26,7 @@ impl Table {
         let (end, _) = self.inspect(&Head::default()).await?;
         if end.position > 0 {
             return Err(Error::TableUnfit(
-                "it has this account's log already, so use that service's settings",
+                "it has this account's log already, so use that service's settings, or leave out --opening-balance",
             ));
         }
         let first = Entry {

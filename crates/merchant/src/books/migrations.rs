@@ -67,6 +67,27 @@ pub async fn migrate(db: &mut AnyConnection) -> Result<(), Error> {
     Ok(())
 }
 
+/// Fails unless there are books, and no step is due.
+pub async fn check_current(db: &mut AnyConnection) -> Result<(), Error> {
+    match version(db).await? {
+        0 => Err(no_books()),
+        VERSION => Ok(()),
+        found if found < VERSION => Err(Error::Setup(format!(
+            "These books have the older version {found}, and only the service migrates them. Nothing was changed. \
+             Use the program that wrote them, or upgrade the service first."
+        ))),
+        found => Err(refusal(found)),
+    }
+}
+
+pub fn no_books() -> Error {
+    Error::Setup(
+        "There are no books yet in the `database`. Nothing was changed. Mount or restore them, or if there are none, \
+         start the service once."
+            .into(),
+    )
+}
+
 /// The database's version, or zero if it is empty.
 async fn version(db: &mut AnyConnection) -> Result<u64, Error> {
     let has_totals = if sql::is_sqlite(db) {

@@ -388,7 +388,12 @@ impl<'a> Write<'a> {
         let found = sql::find::<LastEntry>(&mut self.db, "id", &[log.instance()]).await?;
         for LastEntry { start, line, .. } in found {
             if log.end() < start + line.len() as u64 {
+                // A log that lacked only this entry has not gone back.
+                let lacked_no_more = start <= log.first_end;
                 log.append(start, line).await?;
+                if lacked_no_more {
+                    log.first_end = log.end();
+                }
             }
         }
         Ok(())

@@ -67,7 +67,7 @@ impl Shop {
         assert_eq!(treasury["state"], state);
     }
 
-    async fn state_once_learnt(&self) -> Value {
+    pub async fn state_once_learnt(&self) -> Value {
         let state = async || Some(self.get("/v1/treasury").await["state"].clone());
         eventually(async || state().await.filter(|state| state != "learning")).await
     }

@@ -509,6 +509,29 @@ async fn books_that_are_made_anew_beside_an_old_send_log_pay_nothing_again() {
     shop.assert_balanced().await;
 }
 
+/// Z1032.
+#[tokio::test]
+async fn a_power_cut_before_an_entry_spoils_no_earlier_backup() {
+    let mut shop = Shop::open().await;
+    shop.invoice(900).await;
+    let backup = shop.back_up().await;
+    let path = format!("/v1/invoices/{}", shop.invoice(900).await);
+    shop.stop().await;
+    shop.tear_last_entry();
+    shop.lose_witnesses();
+    shop.start().await;
+    if shop.state_once_learnt().await == "halted" {
+        assert!(!shop.is_on_postgres(), "its database ran on");
+        shop.act("/v1/treasury", "resume").await;
+    }
+    shop.treasury_once("signing").await;
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(shop.state_once_learnt().await, "signing");
+    shop.once(&path, "status", "open").await;
+}
+
 #[tokio::test]
 async fn a_service_without_the_key_keeps_its_invoices_through_a_restore() {
     let mut shop = Shop::keyless().await;

@@ -1,0 +1,38 @@
+//! **Books keep the opening that they were made with,** whatever settings they later meet.
+//!
+//! `lantern merchant init` puts all that the account was ever credited in the opening balance. Over older books that
+//! would pass for a search that was given up, and hide every payment that they lack.
+
+use super::lane_notes::{note, store};
+use crate::{Config, Error, records::Totals};
+use sqlx::AnyConnection;
+
+/// `config` as it applies to these books: their own opening, and whatever the operator has added to it since `init`.
+pub(super) async fn fit(
+    db: &mut AnyConnection,
+    config: &Config,
+    totals: &Totals,
+) -> Result<Config, Error> {
+    let mut config = config.clone();
+    let Some(at_init) = config.opening_at_init.map(|it| it.0) else {
+        return Ok(config);
+    };
+
+    let name = format!("opening for {at_init}");
+    let noted: Option<u128> = note(db, &name).await?;
+    let own = match noted {
+        Some(own) => own,
+        None if totals.writes == 0 => at_init,
+        None => totals.opening_balance,
+    };
+    if noted.is_none() {
+        store(db, &name, &own).await?;
+    }
+
+    config.opening_balance = match config.opening_balance.checked_sub(at_init) {
+        Some(given_up) => own.saturating_add(given_up),
+        None => own.min(config.opening_balance),
+    };
+    config.opened_at = config.opened_at.filter(|_| own == at_init);
+    Ok(config)
+}
