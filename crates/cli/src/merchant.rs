@@ -177,7 +177,8 @@ fn client(config: &mut Config, network: &Arc<Network>, peers: Peers) -> Result<C
 }
 
 async fn halt(config: Config, client: Client, out: Output) -> Result<()> {
-    Merchant::halt_books(&config, &client, "`lantern merchant halt` was run.").await?;
+    let (wallet, reason) = (config.wallet.as_deref(), "`lantern merchant halt` was run.");
+    Merchant::halt_books(&config, client.network(), wallet, reason).await?;
     let prose = "Halted. Nothing will be signed until POST /v1/treasury/resume.";
     out.print(&json!({ "halted": true }), prose);
     Ok(())

@@ -154,6 +154,46 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await checkout.getByText("Your money is being refunded").waitFor();
   await checkout.close();
 
+  // Of two tabs that offer one refund, only the first sends it.
+  const overpaid = await api("invoices", { amount: "1000" });
+  lantern("pay", lantern("address", "--wallet", "till").address, "15.00", "--reference", overpaid.id, ...alice);
+  await api(`invoices/${overpaid.id}?wait=60`);
+  const other = await page.context().newPage();
+  async function isRefused(name) {
+    await other.getByRole("button", { name }).click();
+    await other.waitForURL(/dashboard\/(act|payouts)/);
+    assert.match(await other.locator("main").innerText(), /has changed after the page was drawn/);
+  }
+  for (const tab of [page, other]) {
+    await tab.goto(`${url}/dashboard/invoices/${overpaid.id}`);
+    await tab.locator("summary", { hasText: "Refund" }).click();
+    assert.equal(await tab.getByLabel("Amount").inputValue(), "5.00");
+  }
+  await press("Send refund");
+  await page.waitForURL(/payouts/);
+  await isRefused("Send refund");
+  assert.equal((await api(`invoices/${overpaid.id}`)).refunding, "500");
+
+  // A tab that was opened during one halt does not end the next.
+  await other.goto(`${url}/dashboard/`);
+  await other.locator("summary", { hasText: "Resume payouts" }).click();
+  await open("Overview");
+  await unfold("Resume payouts");
+  await press("Resume now");
+  await unfold("Halt payouts");
+  await press("Halt now");
+  await page.getByText("The treasury is not signing.").waitFor();
+  await isRefused("Resume now");
+  assert.equal((await api("treasury")).state, "halted");
+  await other.close();
+
+  // A refund out of the price takes nothing from whoever pays afterwards.
+  lantern("pay", lantern("address", "--wallet", "till").address, "12.50", "--reference", sale.id, "--wallet", "localnet/wallets/bob");
+  while ((await api(`invoices/${sale.id}`)).received !== "2500") await sleep(100);
+  const [, second] = await api(`payments?invoice=${sale.id}`);
+  await page.goto(`${url}/dashboard/payments/${second.id}`);
+  assert.equal(await page.getByLabel("Amount").inputValue(), "12.50");
+
   await press("Log out");
   await page.goto(`${url}/dashboard/invoices`);
   await page.getByLabel("API key").waitFor();

@@ -67,6 +67,9 @@ pub enum Error {
     /// A refund is not possible.
     #[error("{0}")]
     NotRefundable(String),
+    /// What a form was drawn from has changed.
+    #[error("Nothing was done, since this has changed after the page was drawn. Open it again.")]
+    Outdated,
     /// A payout can no longer be taken back.
     #[error("{0}")]
     NotCancellable(&'static str),
@@ -130,6 +133,7 @@ impl Error {
                 "wrong_method",
                 "Use a method that the `Allow` header names.",
             ),
+            Self::Outdated => (409, "outdated", "Look at it again."),
             Self::NotCancellable(_) => (409, "not_cancellable", "Look it up, and wait for it."),
             Self::MayBePaid(_) => (
                 409,

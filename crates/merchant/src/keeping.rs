@@ -4,11 +4,12 @@ use crate::{
     Config, Error, Merchant,
     answers::patiently,
     books::{Books, Keeping, NOTES, Table},
+    halt_marks::HaltMark,
     records::Instance,
     send_log::SendLog,
     witness::Witnesses,
 };
-use lantern_protocol::Network;
+use lantern_protocol::{Network, Reference};
 use std::path::{Path, PathBuf};
 
 /// The folder of this machine's logs, and this instance's name there.
@@ -68,6 +69,30 @@ pub enum Enrolment {
 }
 
 impl Merchant {
+    /// As [`Self::halt`], whether or not a service runs. It needs no key, and no restore of the books undoes it.
+    pub async fn halt_books(
+        config: &Config,
+        network: &Network,
+        wallet: Option<&Path>,
+        reason: &str,
+    ) -> Result<(), Error> {
+        config.check(network)?;
+        let (keeping, mark) = match config.table_url() {
+            Some(url) => (
+                Keeping::Table(Table::open(url, config, network).await?, None),
+                None,
+            ),
+            None => (
+                Keeping::Nowhere,
+                Some(HaltMark::new(&home(config, network, wallet)?.0)),
+            ),
+        };
+        let books = Books::open(config, network, keeping, Reference(rand::random())).await?;
+        // A disk that refuses the mark must not keep the books from halting.
+        let marked = mark.iter().try_for_each(HaltMark::leave);
+        books.halt(reason, mark.as_ref()).await.and(marked)
+    }
+
     /// Creates the table that `config` names, and begins a new service's log in it.
     pub async fn begin_send_log(config: &Config, network: &Network) -> Result<(), Error> {
         config.check(network)?;

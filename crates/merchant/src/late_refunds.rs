@@ -5,7 +5,8 @@
 
 use crate::{
     Error, Exception, Invoice, Merchant, Status,
-    books::Filter,
+    books::{Filter, RefundOrder},
+    owed::refund_basis,
     records::{Event, Payment, Webhook},
 };
 use lantern_protocol::Millis;
@@ -49,52 +50,58 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     }
 }
 
-/// What the shop holds of `invoice`'s late money. Every refund so far is taken to have returned late money first.
-fn still_held(invoice: &Invoice) -> u128 {
-    // It was paid in time, so only a person can choose between the goods and a refund.
-    if invoice.status == Status::Open || invoice.exception == Some(Exception::Overlooked) {
-        return 0;
-    }
-    let late = (invoice.received_late).saturating_sub(invoice.refunded + invoice.refunding);
-    late.min(invoice.surplus())
-}
-
 /// Leaves alone what was recorded before `since`, which may have been settled in some other way.
 async fn refund(merchant: &Merchant, id: &str, since: Millis) -> Result<(), Error> {
-    let invoice = merchant.invoice(id).await?;
-    let mut held = still_held(&invoice);
     let mut filter = Filter {
         invoice: Some(id.into()),
         newest: true,
         ..Filter::default()
     };
-    while held > 0 {
+    let invoice = merchant.invoice(id).await?;
+    if invoice.received_late == 0 {
+        return Ok(());
+    }
+    let is_due = |it: &&Payment| {
+        let is_dust = it.amount < merchant.books.dust_below();
+        it.created_at >= since
+            && invoice.is_after_closing(it.made_at)
+            && it.refundable() > 0
+            && !is_dust
+    };
+    loop {
         let payments: Vec<Payment> = merchant.list(&filter).await?;
-        let Some(last) = payments.last() else { break };
+        let Some(last) = payments.last() else {
+            return Ok(());
+        };
         filter.after = Some(last.number.to_string());
-
-        for payment in payments
-            .iter()
-            .filter(|it| it.created_at >= since && invoice.is_after_closing(it.made_at))
-        {
-            let amount = held.min(payment.refundable().into()) as u64;
-            if amount == 0 || payment.amount < merchant.books.dust_below() {
-                continue;
-            }
-            let warning = merchant.warning_about(payment.sender).await;
-            let key = format!("{REQUESTER}/{}", payment.id);
-            match merchant
-                .books
-                .open_refund(&key, &payment.id, Some(amount), REQUESTER, warning)
-                .await
-            {
-                // A person has refunded it meanwhile, or has cancelled this refund.
-                Ok(_) | Err(Error::KeyReused | Error::NotRefundable(_)) => {
-                    held -= u128::from(amount)
-                }
-                Err(error) => return Err(error),
-            }
+        for payment in payments.iter().filter(is_due) {
+            send_back(merchant, id, &payment.id).await?;
         }
     }
-    Ok(())
+}
+
+/// It fails if a person's refund or a second receipt comes meanwhile, and the next attempt allows for that.
+async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<(), Error> {
+    // In this order, since only the invoice's sums show that a payment has been dated again.
+    let invoice = merchant.invoice(invoice).await?;
+    let payment: Payment = merchant.look_up(payment).await?;
+    // It was paid in time, so only a person can choose between the goods and a refund.
+    let is_overlooked = invoice.exception == Some(Exception::Overlooked);
+    if invoice.status == Status::Open || is_overlooked || !invoice.is_after_closing(payment.made_at)
+    {
+        return Ok(());
+    }
+    let amount = (merchant.surplus(&invoice).await?).min(payment.refundable().into()) as u64;
+    let order = RefundOrder {
+        key: &format!("{REQUESTER}/{}", payment.id),
+        payment: &payment.id,
+        amount: Some(amount),
+        basis: Some(&refund_basis(&payment, Some(&invoice))),
+    };
+    let warning = merchant.warning_about(payment.sender).await;
+    match merchant.books.open_refund(order, REQUESTER, warning).await {
+        // A person has refunded it, or has cancelled this refund.
+        Ok(_) | Err(Error::KeyReused | Error::NotRefundable(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }

@@ -19,6 +19,7 @@ mod dates;
 mod endpoint;
 mod error;
 mod feed;
+mod halt_marks;
 mod handed_in;
 mod history;
 mod http;
@@ -29,6 +30,7 @@ mod late_refunds;
 mod latest;
 mod links;
 mod orders;
+mod owed;
 mod payout;
 mod private_file;
 mod proof;
@@ -204,19 +206,7 @@ impl Merchant {
 
     /// Stops all signing, on every instance, until an operator resumes.
     pub async fn halt(&self, reason: &str) -> Result<(), Error> {
-        self.books.halt(reason).await
-    }
-
-    /// As [`Self::halt`], whether or not a service runs. It needs no key, and touches no file of a send log.
-    pub async fn halt_books(config: &Config, client: &Client, reason: &str) -> Result<(), Error> {
-        config.check(client.network())?;
-        let network = client.network();
-        let keeping = match config.table_url() {
-            Some(url) => Keeping::Table(books::Table::open(url, config, network).await?, None),
-            None => Keeping::Nowhere,
-        };
-        let books = Books::open(config, network, keeping, Reference(rand::random())).await?;
-        books.halt(reason).await
+        self.books.halt(reason, None).await
     }
 
     fn wallet(&self) -> Result<&Wallet, Error> {

@@ -3,7 +3,7 @@
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms, Vouched,
     answers::patiently,
-    books::{Order, PAGE},
+    books::{Order, PAGE, RefundOrder, Resuming},
     caller::Caller,
     records::Payment,
 };
@@ -59,23 +59,21 @@ impl Merchant {
         Ok(join_all(self.vet(requests).await?.into_iter().map(place)).await)
     }
 
-    /// Asks for `amount` of a payment to be returned, or all that is left of it.
+    /// Asks for some of a payment to be returned, or all that is left of it.
     pub(crate) async fn open_refund(
         &self,
         caller: &Caller,
-        key: &str,
-        payment: &str,
-        amount: Option<u64>,
+        order: RefundOrder<'_>,
     ) -> Result<Payout, Error> {
         caller.needs(&[Scope::Refunds])?;
         self.wallet()?;
-        let payment: Payment = self.look_up(payment).await?;
+        let payment: Payment = self.look_up(order.payment).await?;
         let warning = self.warning_about(payment.sender).await;
-        patiently(|| {
-            self.books
-                .open_refund(key, &payment.id, amount, caller.name(), warning)
-        })
-        .await
+        let order = RefundOrder {
+            payment: &payment.id,
+            ..order
+        };
+        patiently(|| self.books.open_refund(order, caller.name(), warning)).await
     }
 
     pub(crate) async fn approve_payout(&self, caller: &Caller, id: &str) -> Result<Payout, Error> {
@@ -121,6 +119,23 @@ impl Merchant {
         caller.needs(&[Scope::Operate])?;
         self.halt(&format!("It was halted with the key {}.", caller.name()))
             .await
+    }
+
+    /// Ends the halt, unless it is another than `basis` names. After a loss, it first signs the opening of a new lane.
+    pub(crate) async fn resume_for(
+        &self,
+        caller: &Caller,
+        basis: Option<&str>,
+    ) -> Result<(), Error> {
+        caller.needs(&[Scope::Operate])?;
+        let Resuming::MustClose(lane) = self.books.resume(basis).await? else {
+            return Ok(());
+        };
+        self.open_lane(lane).await?;
+        match self.books.resume(basis).await? {
+            Resuming::Done => Ok(()),
+            Resuming::MustClose(_) => Err(Error::CatchingUp),
+        }
     }
 
     /// Takes back a payout that has not been signed.

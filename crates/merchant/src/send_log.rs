@@ -9,21 +9,32 @@
 //! that files which are older than every backup can be deleted.
 //!
 //! A snapshot of the disk takes the log back too. Its witness (`witness.rs`) shows that, and its tail (`tail.rs`) may
-//! bring back what was lost.
+//! bring back what was lost. Hashes show damage (`send_log/chain.rs`).
+
+mod chain;
+mod files;
+
+pub use chain::Cursor;
 
 use crate::{
     Error, Invoice, Payout,
+    halt_marks::HaltMark,
     records::{DepositLink, Instance, PayoutBundle, Totals, Treasury},
     tail::Echo,
     witness::{Verdict, Witness, Witnesses},
 };
-use lantern_protocol::{Millis, SignedTransfer, Transfer, decode, encode};
+use chain::Stretch;
+use files::{
+    STRETCH, draft, entries_file, holds, open_entries, read_if_there, remove, replace, stretches,
+    write_at,
+};
+use lantern_protocol::{Digest, Millis, SignedTransfer, Transfer, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fs::{self, File},
-    io::{self, ErrorKind, Write as _},
+    io,
     os::unix::{
         ffi::OsStringExt as _,
         fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _},
@@ -56,12 +67,8 @@ const IN_FULL: &[u8] = b"in full";
 const NOTES: &str = "knows-";
 /// The position below which entries may be missing, since the log once went back and the books did not.
 const GAP: &str = "gap-below";
-const ENTRIES: &str = "entries-";
 /// Where payouts that were cancelled went, before there were entries.
 const OLD_CANCELLATIONS: &str = "cancelled.jsonl";
-
-/// How many positions a file is for. One is copied back at a time, so this bounds the memory and the transactions.
-const STRETCH: u64 = 4 << 20;
 
 /// What one write, or a stretch of them, did to the books. Each record is as it was afterwards.
 #[derive(Default, Serialize, Deserialize)]
@@ -188,10 +195,10 @@ impl Entry {
             && self.payout_bundles.is_empty())
     }
 
-    /// The line break comes first, so that a line which a crash cut short cannot spoil the next.
+    /// It is sealed when it is appended.
     pub fn to_line(&self) -> String {
         let json = serde_json::to_string(self).expect("an entry is plain JSON");
-        format!("\n{json}\n")
+        chain::line_for(&json)
     }
 
     pub fn followed_by(mut self, next: Self) -> Self {
@@ -219,6 +226,8 @@ pub struct SendLog {
     run: Vec<SignedTransfer>,
     /// The position after the last entry.
     end: u64,
+    /// The hash of the last line, if this is the instance's own log.
+    last: chain::Hash,
     /// The last entry and its position, until it is on the disk.
     unwritten: Option<(u64, String)>,
     /// How many bytes the disk refused, if the last run could not be written.
@@ -251,7 +260,7 @@ impl SendLog {
         let open = || {
             if !folder.join(ID).exists() {
                 fs::create_dir_all(&folder)?;
-                replace(&folder, RUN, &encode(&Vec::<SignedTransfer>::new()))?;
+                replace(&folder, RUN, &run_file(&[]))?;
                 replace(&folder, STRANGER, &[])?;
                 let id = hex::encode(rand::random::<[u8; 4]>());
                 replace(&folder, ID, id.as_bytes())?;
@@ -266,6 +275,10 @@ impl SendLog {
                 // Its positions may be used again.
                 Verdict::Unknown => log.witnesses.tail(&log.instance).clear(),
             }
+            log.last = chain::resume(&folder)?;
+            if fs::read(folder.join(RUN))? == encode(&log.run) {
+                replace(&folder, RUN, &run_file(&log.run))?;
+            }
             Ok(log)
         };
         open().map_err(|error| Error::SendLog(folder.clone(), error))
@@ -277,26 +290,22 @@ impl SendLog {
         let was_witnessed = folder.join(WITNESSED).exists();
         let before = witnesses.testimony(&instance);
 
-        let run = decode(&fs::read(folder.join(RUN))?);
-        let run = run.map_err(|invalid| io::Error::new(ErrorKind::InvalidData, invalid))?;
+        let run = read_run(&fs::read(folder.join(RUN))?);
+        let has_lost_run = run.is_none();
 
         let identity = identity(folder)?;
         let mut end = 0;
-        for file in fs::read_dir(folder)? {
-            let file = file?;
-            let name = file.file_name();
-            let stretch = name.to_str().and_then(|name| name.strip_prefix(ENTRIES));
-            if let Some(stretch) = stretch.and_then(|stretch| stretch.parse::<u64>().ok()) {
-                end = end.max(stretch * STRETCH + file.metadata()?.len());
-            }
+        for start in stretches(folder)? {
+            end = end.max(start + fs::metadata(entries_file(folder, start))?.len());
         }
         let after = witnesses.testimony(&instance);
         let has_returned = folder.join(RETURNED).exists() || witnesses.has_returned(&instance);
         let mut log = Self {
             instance,
             folder: folder.into(),
-            run,
+            run: run.unwrap_or_default(),
             end,
+            last: chain::BEGINNING,
             unwritten: None,
             refused: None,
             is_copy: read_if_there(&folder.join(ORIGINAL))?.is_some_and(|noted| noted != identity),
@@ -313,7 +322,7 @@ impl SendLog {
             instances: Vec::new(),
         };
         log.verdict = Verdict::of(before, log.mark(), after);
-        if folder.join(MENDED).try_exists()? {
+        if has_lost_run || folder.join(MENDED).try_exists()? {
             log.verdict = Verdict::Old;
         }
         Ok(log)
@@ -358,7 +367,7 @@ impl SendLog {
 
         let run: Option<Vec<SignedTransfer>> = last_run.and_then(|run| decode(&run).ok());
         if let Some(run) = run.filter(|run| self.is_news(run)) {
-            replace(folder, RUN, &encode(&run))?;
+            replace(folder, RUN, &run_file(&run))?;
             self.run = run;
         }
 
@@ -398,7 +407,17 @@ impl SendLog {
 
     /// The logs that lie beside this one, under other names.
     pub async fn neighbours(&self) -> Result<Vec<Self>, Error> {
-        self.others_in(self.folder.parent().unwrap_or(&self.folder).into())
+        let parent = self.folder.parent().unwrap_or(&self.folder);
+        let logs = self.others_in(parent.into()).await?;
+        for log in &logs {
+            log.on_disk(chain::resume).await?;
+        }
+        Ok(logs)
+    }
+
+    /// The halts that a command has left beside this log.
+    pub async fn halt_marks(&self) -> Result<Vec<HaltMark>, Error> {
+        self.on_disk(|folder| HaltMark::all_in(folder.parent().unwrap_or(folder)))
             .await
     }
 
@@ -630,10 +649,10 @@ impl SendLog {
             return Ok(());
         }
         self.flush().await?;
-        let bytes = encode(&run.to_vec());
+        let bytes = run_file(run);
         self.refused = Some(bytes.len());
         let mark = self.end + run.last().map_or(0, |last| last.transfer.sequence + 1);
-        let echo = Echo::Run(hex::encode(&bytes));
+        let echo = Echo::Run(hex::encode(encode(&run.to_vec())));
         self.witnessed(mark, echo, move |folder| replace(folder, RUN, &bytes))
             .await?;
         self.refused = None;
@@ -645,8 +664,16 @@ impl SendLog {
     /// write. If it fails or is dropped, [`Self::flush`] finishes it.
     pub async fn append(&mut self, position: u64, line: String) -> Result<(), Error> {
         self.end = position + line.len() as u64;
+        if let Some((sealed, last)) = chain::seal(&line, position, self.last) {
+            (self.unwritten, self.last) = (Some((position, sealed)), last);
+            return self.flush().await;
+        }
+
+        // The books have kept it from before there were seals.
         self.unwritten = Some((position, line));
-        self.flush().await
+        self.flush().await?;
+        self.last = self.on_disk(chain::resume).await?;
+        Ok(())
     }
 
     /// Fails for as long as the disk refuses what it last refused.
@@ -667,23 +694,30 @@ impl SendLog {
         Ok(())
     }
 
-    /// The entries from `position` to the end of its file, as one, unless that file is gone. Also says where the
-    /// next entry is.
-    pub async fn read(&self, position: u64) -> Result<(Option<Entry>, u64), Error> {
-        let stretch = position / STRETCH;
-        let next = (stretch + 1) * STRETCH;
-        self.on_disk(move |folder| {
-            let Some(bytes) = read_if_there(&entries_file(folder, position))? else {
-                return Ok((None, next));
+    /// The whole entries from `cursor` to the end of its file, as one. Also says whether any is gone, or damaged.
+    pub async fn read(&self, cursor: &mut Cursor) -> Result<(Entry, bool), Error> {
+        let (mut next, end) = (*cursor, self.end);
+        let read = move |folder: &Path| {
+            let mut entries = Entry::default();
+            let Some(stretch) = Stretch::load(folder, next.position)? else {
+                next.skip_file();
+                return Ok(((entries, true), next));
             };
-            let rest = bytes.get((position % STRETCH) as usize..);
-            let entries =
-                lines(rest.unwrap_or_default()).fold(Entry::default(), Entry::followed_by);
-            // The last line may reach into later stretches.
-            let end = stretch * STRETCH + bytes.len() as u64;
-            Ok((Some(entries), next.max(end)))
-        })
-        .await
+            let (lines, mut lacks_some) = stretch.read(&mut next, end);
+            for line in lines {
+                match serde_json::from_slice(line) {
+                    Ok(entry) => entries = entries.followed_by(entry),
+                    Err(_) => lacks_some = true,
+                }
+            }
+            if lacks_some {
+                tracing::error!("the send log in {} is damaged", folder.display());
+            }
+            Ok(((entries, lacks_some), next))
+        };
+        let found;
+        (found, *cursor) = self.on_disk(read).await?;
+        Ok(found)
     }
 
     /// The payouts that an earlier version cancelled.
@@ -732,64 +766,22 @@ fn identity(folder: &Path) -> io::Result<Vec<u8>> {
     Ok(identity.to_string().into())
 }
 
+/// `run`, and then its hash.
+fn run_file(run: &[SignedTransfer]) -> Vec<u8> {
+    let bytes = encode(&run.to_vec());
+    [&bytes[..], &Digest::of(&[&bytes]).0].concat()
+}
+
+/// The run in a file of `bytes`, unless that is damaged. One from before there were hashes has none.
+fn read_run(bytes: &[u8]) -> Option<Vec<SignedTransfer>> {
+    match bytes.split_last_chunk() {
+        Some((run, hash)) if Digest::of(&[run]).0 == *hash => decode(run).ok(),
+        _ => decode(bytes).ok(),
+    }
+}
+
 /// The lines of `bytes` that are whole.
 fn lines<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
     let lines = bytes.split(|&byte| byte == b'\n');
     lines.filter_map(|line| serde_json::from_slice(line).ok())
-}
-
-fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => bytes.map(Some),
-    }
-}
-
-fn entries_file(folder: &Path, position: u64) -> PathBuf {
-    folder.join(format!("{ENTRIES}{:010}", position / STRETCH))
-}
-
-fn open_entries(folder: &Path, position: u64) -> io::Result<File> {
-    let mut options = File::options();
-    options.write(true).create(true).mode(0o600);
-    let file = options.open(entries_file(folder, position))?;
-    if file.metadata()?.len() == 0 {
-        File::open(folder)?.sync_all()?;
-    }
-    Ok(file)
-}
-
-/// Whether the log has `line` at `position`.
-fn holds(folder: &Path, position: u64, line: &str) -> bool {
-    let mut found = vec![0; line.len()];
-    let file = File::open(entries_file(folder, position));
-    let read = file.and_then(|file| file.read_exact_at(&mut found, position % STRETCH));
-    read.is_ok() && found == line.as_bytes()
-}
-
-fn write_at(folder: &Path, position: u64, line: &[u8]) -> io::Result<()> {
-    let file = open_entries(folder, position)?;
-    file.write_all_at(line, position % STRETCH)?;
-    file.sync_data()
-}
-
-fn draft(folder: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
-    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_data()?;
-    Ok(draft)
-}
-
-/// After a crash or a power cut, the file holds either its old bytes or all of `bytes`.
-fn replace(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    draft(folder, bytes)?.persist(folder.join(name))?;
-    File::open(folder)?.sync_all()
-}
-
-/// The file stays gone after a power cut.
-fn remove(folder: &Path, name: &str) -> io::Result<()> {
-    match fs::remove_file(folder.join(name)) {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-        _ => File::open(folder)?.sync_all(),
-    }
 }

@@ -1,6 +1,8 @@
 //! Short receipts, from real validators to a command and a merchant service that have no network.
 
-use crate::harness::{Net, Process, Server, eventually, reserve_address, votes::votes_on};
+use crate::harness::{
+    Net, Process, Server, eventually, reserve_address, shop::Shop, votes::votes_on,
+};
 use crate::{problem, url};
 use lantern_client::short::{Code as _, ShortKeys};
 use lantern_net::Frame;
@@ -202,4 +204,45 @@ async fn a_merchant_service_with_no_network_takes_a_short_receipt_only_for_its_o
         assert_eq!(answer["code"], "bad_receipt");
         assert!(answer.to_string().contains(reason), "{answer}");
     }
+}
+
+/// Otherwise a later receipt of the same transfer could make the sale late, after the goods have gone.
+#[test]
+fn a_sale_that_a_till_has_taken_is_paid_at_once_and_gets_its_full_receipt_later() {
+    let net = Net::start("--gateways 1");
+    eventually("all keys are saved", || {
+        net.run("short-keys").ok()["validators"] == 4
+    });
+    let shop = Shop::start(&net, "");
+    let id = shop.invoice()["id"].as_str().unwrap().to_owned();
+    let peers = shop.config.network.join("peers.toml");
+    let connected = fs::read_to_string(&peers).unwrap();
+    let mut cut_off: toml::Table = connected.parse().unwrap();
+    cut_off["gateways"] = vec![format!("http://{}", reserve_address())].into();
+    cut_off.remove("indexers");
+    fs::write(&peers, cut_off.to_string()).unwrap();
+    shop.reload();
+    fs::write(&peers, connected).unwrap();
+
+    let receipt = net
+        .run(&format!(
+            "pay {} 0.05 --reference {id}",
+            shop.config.account
+        ))
+        .ok();
+    fs::write(net.path("receipt.json"), receipt.to_string()).unwrap();
+    let code = json!({"code": shorten(&net, "receipt.json")}).to_string();
+    let scan = format!("POST /v1/invoices/{id}/short-receipt");
+    assert_eq!(shop.call(&shop.config.api_key, &scan, &code).0, 200);
+    let get = |path: String| serde_json::from_str::<Value>(&shop.get(&path).1).unwrap();
+    assert_eq!(get(format!("/v1/invoices/{id}"))["status"], "paid");
+
+    shop.reload();
+    let payments = get(format!("/v1/payments?invoice={id}"));
+    let full = format!(
+        "/v1/payments/{}/receipt",
+        payments[0]["id"].as_str().unwrap()
+    );
+    eventually("it has the full receipt", || shop.get(&full).0 == 200);
+    assert_eq!(get(format!("/v1/invoices/{id}"))["received"], "5");
 }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Error,
-    send_log::{Beginning, Entry, SendLog, Switch},
+    send_log::{Beginning, Cursor, Entry, SendLog, Switch},
 };
 use sqlx::AnyConnection;
 
@@ -48,29 +48,34 @@ impl Table {
         } else {
             0
         };
-        let mut stretch = Some(Entry {
+        let mut stretch = Entry {
             payouts: log.old_cancellations().await?,
             ..Entry::default()
-        });
-        let mut position = 0;
+        };
+        let mut cursor = Cursor::at(0);
         loop {
-            if let Some(stretch) = stretch {
-                // The books have the last word on halts, which the beginning carries.
-                let entry = Entry {
-                    signed: [&stretch.signed, log.run()].concat(),
-                    switch: None,
-                    is_loss: false,
-                    instances: None,
-                    ..stretch
-                };
-                *head = self.append_in(db, head, &entry).await?;
-            } else {
-                whole_from = whole_from.max(position);
-            }
-            if position >= log.end() {
-                return Ok(whole_from);
-            }
-            (stretch, position) = log.read(position).await?;
+            // The books have the last word on halts, which the beginning carries.
+            let entry = Entry {
+                signed: [&stretch.signed, log.run()].concat(),
+                switch: None,
+                is_loss: false,
+                instances: None,
+                ..stretch
+            };
+            *head = self.append_in(db, head, &entry).await?;
+            // Files that have been deleted need no row.
+            stretch = loop {
+                if cursor.position >= log.end() {
+                    return Ok(whole_from);
+                }
+                let (next, lacks_some) = log.read(&mut cursor).await?;
+                if lacks_some {
+                    whole_from = whole_from.max(cursor.position.min(log.end()));
+                }
+                if !next.is_empty() {
+                    break next;
+                }
+            };
         }
     }
 }

@@ -34,6 +34,9 @@ pub struct Loss {
     /// Whether signing has been halted ever since. The treasury's reason cannot tell, since a later one replaces it.
     #[serde(default)]
     is_halted: bool,
+    /// Whether the opening of a lane has been signed since.
+    #[serde(default)]
+    has_opening: bool,
 }
 
 impl Loss {
@@ -108,6 +111,7 @@ impl Write<'_> {
             noticed_at,
             is_certain: is_certain || was_certain,
             is_reconciled: false,
+            has_opening: !is_new && earlier.as_ref().is_some_and(|loss| loss.has_opening),
             is_halted: is_new || earlier.is_some_and(|loss| loss.is_halted),
         };
         loss.store(&mut self.db).await
@@ -128,6 +132,21 @@ impl Write<'_> {
     pub(super) async fn is_halted_for_loss(&mut self) -> Result<bool, Error> {
         let loss = Loss::read(&mut self.db).await?;
         Ok(loss.is_some_and(|loss| loss.is_halted))
+    }
+
+    /// Whether that is so, and no opening has been signed since the loss.
+    pub(super) async fn may_have_lost_signature(&mut self) -> Result<bool, Error> {
+        let loss = Loss::read(&mut self.db).await?;
+        Ok(loss.is_some_and(|loss| loss.is_halted && !loss.has_opening))
+    }
+
+    /// Notes that an opening has been signed. Nothing is paid until it, or a higher one, has settled.
+    pub(super) async fn note_opening(&mut self) -> Result<(), Error> {
+        let Some(mut loss) = Loss::read(&mut self.db).await? else {
+            return Ok(());
+        };
+        loss.has_opening = true;
+        loss.store(&mut self.db).await
     }
 
     /// Notes that the operator has resumed.

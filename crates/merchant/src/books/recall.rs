@@ -16,7 +16,8 @@ use super::{
     deposits::revision_row,
     doubts::{AWAITED, COPIED, DOUBTS, LACKING, MENDED, OLD_DISK, REBOOTED, awaited_under},
     following::Place,
-    payouts::{PayoutWrite, Refunded},
+    payouts::PayoutWrite,
+    refunds::Refunded,
     slots::outbox_row,
     sql,
     witnessing::Witnessed,
@@ -24,7 +25,7 @@ use super::{
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus,
     records::{DepositLink, Instance, LastEntry, OutboxRow, Totals},
-    send_log::{Entry, LoggedLink, SendLog, Switch},
+    send_log::{Cursor, Entry, LoggedLink, SendLog, Switch},
     witness::Verdict,
 };
 use lantern_protocol::{Reference, SignedTransfer};
@@ -265,6 +266,7 @@ impl Books {
         if let Some(reason) = reason.or(halt.as_deref()).or(mended) {
             write.halt(reason);
         }
+        write.heed_marks().await?;
         // Its cause is about to be wiped out, so only the log can bring this halt through another restore.
         write.inner.is_logged = doubt.or(mended).is_some();
         write.note_check_in(&logs).await?;
@@ -286,16 +288,13 @@ impl Books {
     }
 
     /// Copies the entries of `log` from `position` on.
-    async fn copy_back(&self, log: &SendLog, mut position: u64) -> Result<Copied, Error> {
+    async fn copy_back(&self, log: &SendLog, position: u64) -> Result<Copied, Error> {
         let (mut halt, mut has_loss) = (None, false);
         let mut lacks_entries = log.has_gap_after(position).await?;
-        while position < log.end() {
-            let (stretch, next) = log.read(position).await?;
-            position = next;
-            let Some(mut stretch) = stretch else {
-                lacks_entries = true;
-                continue;
-            };
+        let mut cursor = Cursor::at(position);
+        while cursor.position < log.end() {
+            let (mut stretch, lacks_some) = log.read(&mut cursor).await?;
+            lacks_entries |= lacks_some;
             has_loss = stretch.leaves_loss(has_loss);
             match stretch.switch.take() {
                 Some(Switch::Halted(reason)) => halt = Some(reason),

@@ -30,7 +30,7 @@ pub fn refund_id(key: &str, slot: Slot) -> Reference {
 }
 
 /// The sequence number of its recipient's payment that `transfer` returns, if it is a refund.
-fn returned_sequence(transfer: &Transfer) -> Option<u64> {
+pub(super) fn returned_sequence(transfer: &Transfer) -> Option<u64> {
     let mut id = Some(transfer.reference).filter(|&id| Payout::is_id(id))?;
     mask(&mut id, transfer.recipient);
     let mut sequence = [0; 8];

@@ -54,6 +54,9 @@ impl Books {
         write.treasury.remembered_below = write.treasury.remembered_below.max(slot + 1);
         write.put_in_outbox(&[signed]).await?;
         write.log_outbox().await?;
+        if signed.transfer.is_opening() {
+            write.inner.note_opening().await?;
+        }
         write.commit().await?;
         Ok(true)
     }

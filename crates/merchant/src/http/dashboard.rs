@@ -1,14 +1,19 @@
 //! The dashboard. Its pages are drawn here, whole, and work without scripts.
 //!
 //! One logs in with an API key, and can then do just what that key can do through the API: every action goes
-//! through `orders.rs`. A form carries its own idempotency key, so sending it twice refunds once.
+//! through `orders.rs`. A form carries its own idempotency key, so sending it twice refunds once. It also carries its
+//! *basis*, which says what it was drawn from, and it is refused if that has changed.
 
 mod pages;
 mod session;
 mod view;
 
 use super::{Options, Service, statement};
-use crate::{Error, Merchant, Scope, books::Filter, error::Problem};
+use crate::{
+    Error, Merchant, Payout,
+    books::{Filter, RefundOrder},
+    error::Problem,
+};
 use axum::{
     Form, Router,
     extract::{Path, State, rejection::FormRejection},
@@ -144,6 +149,8 @@ struct Submitted {
     id: String,
     key: String,
     #[serde(default)]
+    basis: String,
+    #[serde(default)]
     amount: String,
 }
 
@@ -169,6 +176,13 @@ async fn perform(
     Session { caller, .. }: &Session,
     form: Submitted,
 ) -> Result<String, Error> {
+    if matches!(form.verb, Verb::Approve | Verb::MarkPaid | Verb::PayAnyway) {
+        let payout: Payout = merchant.look_up(&form.id).await?;
+        let twin = merchant.books.twin_of(&payout).await?;
+        if form.basis != pages::payout_basis(&payout, twin.as_ref()) {
+            return Err(Error::Outdated);
+        }
+    }
     let payout = match form.verb {
         Verb::Refund => {
             let amount = parse_amount(
@@ -177,9 +191,13 @@ async fn perform(
             );
             let amount = amount
                 .map_err(|error| Error::Invalid(format!("Nothing was refunded: {error}.")))?;
-            merchant
-                .open_refund(caller, &form.key, &form.id, Some(amount))
-                .await?
+            let order = RefundOrder {
+                key: &form.key,
+                payment: &form.id,
+                amount: Some(amount),
+                basis: Some(&form.basis),
+            };
+            merchant.open_refund(caller, order).await?
         }
         Verb::Approve => merchant.approve_payout(caller, &form.id).await?,
         Verb::MarkPaid => merchant.resolve_payout(caller, &form.id, true).await?,
@@ -197,8 +215,8 @@ async fn perform(
         }
         Verb::Halt => return merchant.halt_for(caller).await.map(|()| String::new()),
         Verb::Resume => {
-            caller.needs(&[Scope::Operate])?;
-            return merchant.books.resume().await.map(|()| String::new());
+            merchant.resume_for(caller, Some(&form.basis)).await?;
+            return Ok(String::new());
         }
     };
     Ok(format!("payouts/{}", payout.id))

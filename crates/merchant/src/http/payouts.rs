@@ -5,7 +5,7 @@
 use super::{Answer, Body, Key, Options, Service, api::Patience, idempotency_key};
 use crate::{
     Error, Merchant, Payout, PayoutKind, Scope,
-    books::{DAY_MS, Filter, Held, TreasuryState, lane_of},
+    books::{DAY_MS, Filter, Held, RefundOrder, TreasuryState, lane_of},
     now,
     orders::scope_of,
     records::{Amount, Instance, Metadata},
@@ -287,11 +287,13 @@ pub async fn open_refund(
 ) -> Answer<Payout> {
     let Json(RefundRequest { payment, amount }) = request?;
     let IdempotencyKey { key } = IdempotencyKey::of(&headers)?;
-    let amount = amount.map(|amount| amount.0);
-    merchant
-        .open_refund(&caller, &key, &payment, amount)
-        .await
-        .map(Json)
+    let order = RefundOrder {
+        key: &key,
+        payment: &payment,
+        amount: amount.map(|amount| amount.0),
+        basis: None,
+    };
+    merchant.open_refund(&caller, order).await.map(Json)
 }
 
 /// List and search refunds
@@ -444,14 +446,14 @@ pub async fn halt(State(merchant): Service, caller: Key) -> Answer<TreasuryView>
 
 /// Resume signing
 ///
-/// First do what docs/exchanges.md says under "When it halts". Scope: `operate`.
+/// First do what docs/exchanges.md says under "When it halts". If a send log may have been lost, this also opens a new
+/// lane, which costs a reserve. Scope: `operate`.
 #[utoipa::path(
     post, path = "/treasury/resume", tag = "Treasury",
     responses((status = 200, description = "How it now stands", body = TreasuryView)),
 )]
 pub async fn resume(State(merchant): Service, caller: Key) -> Answer<TreasuryView> {
-    caller.needs(&[Scope::Operate])?;
-    merchant.books.resume().await?;
+    merchant.resume_for(&caller, None).await?;
     TreasuryView::of(&merchant).await.map(Json)
 }
 

@@ -1,7 +1,7 @@
 //! Short receipts, which a till scans from a payer's phone. These routes need no connection to the network.
 
 use super::{Answer, Body, Key, Service};
-use crate::{Error, Invoice, Merchant, Scope, Status};
+use crate::{Error, Invoice, Merchant, Scope, Status, records::Payment};
 use axum::{
     Json,
     extract::{Path, State},
@@ -9,7 +9,7 @@ use axum::{
 use lantern_client::short::{
     Code as _, KeyList, Refusal, Settled, ShortKeys, ShortReceipt, Shortened,
 };
-use lantern_protocol::{Address, Network, Transfer};
+use lantern_protocol::{Address, Millis, Network, Transfer};
 use serde::Serialize;
 use std::sync::Arc;
 use utoipa::ToSchema;
@@ -44,8 +44,8 @@ pub async fn short_keys(
 
 /// Check a short receipt
 ///
-/// It must pay this invoice whole, and in time. The books record the payment once a feed brings its full receipt, so the
-/// invoice may stay open until then. Scope: `invoices`.
+/// It must pay this invoice whole, and in time. The books then record the payment, and the invoice is paid. Its full
+/// receipt follows when a feed brings it. Scope: `invoices`.
 #[utoipa::path(
     post, path = "/invoices/{id}/short-receipt", tag = "Invoices", params(("id" = String, Path)),
     request_body = Shortened,
@@ -69,27 +69,41 @@ pub async fn check_short_receipt(
             Refusal::UnknownKey(_) => "was tampered with, or needs a key that is not saved",
         })
     })?;
-    match objection(&invoice, merchant.config.account, &settled) {
+    let Settled {
+        transfer, issued, ..
+    } = settled;
+    if let Some(reason) = mismatch(&invoice, merchant.config.account, &transfer) {
+        return Err(Error::BadReceipt(reason));
+    }
+
+    // The books decide, so that nothing which they learn later can contradict the till.
+    merchant.books.record_short(transfer, issued).await?;
+    let payment: Payment = merchant.look_up(&Payment::id_of(transfer.slot())).await?;
+    let invoice = merchant.invoice(&id).await?;
+    match objection(&invoice, payment.made_at.min(issued)) {
         Some(reason) => Err(Error::BadReceipt(reason)),
-        None => Ok(Json(settled.transfer)),
+        None => Ok(Json(transfer)),
     }
 }
 
-/// Why nothing should be handed over for `invoice` on the strength of `settled`.
-fn objection(invoice: &Invoice, account: Address, settled: &Settled) -> Option<&'static str> {
-    let transfer = &settled.transfer;
-    let paid = invoice.received.max(transfer.amount.into());
+/// Why `transfer` could never pay `invoice`.
+fn mismatch(invoice: &Invoice, account: Address, transfer: &Transfer) -> Option<&'static str> {
     if transfer.recipient != account {
         Some("is for a payment to someone else")
     } else if transfer.reference != invoice.id {
         Some("is for another sale")
     } else if transfer.amount < invoice.amount {
         Some("is for less than the price")
-    } else if invoice.status == Status::Expired
-        || (invoice.status == Status::Open && invoice.is_after_closing(settled.issued))
-    {
+    } else {
+        None
+    }
+}
+
+/// Why nothing should be handed over for `invoice`, on the strength of its payment that was `made_at`.
+fn objection(invoice: &Invoice, made_at: Millis) -> Option<&'static str> {
+    if invoice.status != Status::Paid || invoice.is_after_closing(made_at) {
         Some("is for an invoice that has expired, or was cancelled")
-    } else if paid < invoice.refunded + invoice.refunding + u128::from(invoice.amount) {
+    } else if invoice.received < invoice.refunded + invoice.refunding + u128::from(invoice.amount) {
         Some("is for a payment that has been refunded")
     } else {
         None

@@ -3,7 +3,10 @@
 use crate::shop::{Shop, eventually};
 use serde_json::json;
 use sqlx::{AssertSqlSafe, Connection as _, Executor as _, PgConnection};
-use std::future::pending;
+use std::{
+    future::pending,
+    time::{Duration, Instant},
+};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _, copy},
     net::{TcpListener, TcpStream},
@@ -69,7 +72,7 @@ async fn the_service_goes_on_after_its_database_vanished_in_a_write() {
         assert_eq!(sell().await["code"], "unavailable");
         eventually(async || (sell().await["status"] == "open").then_some(())).await;
     };
-    let limit = std::time::Duration::from_secs(300);
+    let limit = Duration::from_secs(300);
     tokio::time::timeout(limit, sales)
         .await
         .expect("it never wrote again");
@@ -129,7 +132,7 @@ async fn the_service_writes_again_after_a_switchover() {
     ))
     .await;
     // Time for a heartbeat to connect. A slow machine can only hide the bug.
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     run(format!(
         "ALTER DATABASE {name} RESET default_transaction_read_only"
     ))
@@ -137,4 +140,33 @@ async fn the_service_writes_again_after_a_switchover() {
 
     let sell = async || shop.post("/v1/invoices", "k", json!({"amount": "5"})).await;
     eventually(async || (sell().await["status"] == "open").then_some(())).await;
+}
+
+/// It stands for another instance, whose one write takes many statements and outlasts two waits for the lock.
+#[tokio::test]
+async fn a_busy_writer_is_left_alone_and_a_stalled_one_is_undone() {
+    let shop = Shop::funded(1_000).await;
+    if !shop.is_on_postgres() {
+        return;
+    }
+    let begin = "BEGIN; SET LOCAL application_name = 'lantern merchant writer'; UPDATE totals SET events = events";
+    let mut db = 'attempt: loop {
+        let mut db = PgConnection::connect(&shop.config.database).await.unwrap();
+        let mut last = Instant::now();
+        db.execute(begin).await.unwrap();
+        let end = Instant::now() + Duration::from_secs(8);
+        while last < end {
+            let sent = Instant::now();
+            if db.execute("SELECT 1").await.is_err() {
+                // A slow machine may have stalled this test itself.
+                assert!(last.elapsed().as_secs() >= 3, "a busy writer was undone");
+                continue 'attempt;
+            }
+            last = sent;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        break db;
+    };
+    shop.paid("a", 100).await;
+    assert!(db.execute("COMMIT").await.is_err());
 }

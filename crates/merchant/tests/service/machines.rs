@@ -939,9 +939,14 @@ async fn another_reason_to_halt_hides_no_loss() {
         shop.roll_back(snapshot).await;
         shop.lose_witnesses();
         shop.start().await;
-        Merchant::halt_books(&shop.config, &shop.client, "By hand.")
-            .await
-            .unwrap();
+        Merchant::halt_books(
+            &shop.config,
+            shop.client.network(),
+            Some(&shop.wallet),
+            "By hand.",
+        )
+        .await
+        .unwrap();
         shop.treasury_once("halted").await;
         assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
         assert_eq!(shop.get(&payout).await["code"], "catching_up");
@@ -1175,9 +1180,14 @@ async fn cancelled_across_a_commit(signs: &'static [&str]) -> Option<(Value, Vec
     shop.revert().await;
 
     // The halt keeps the second from signing first.
-    Merchant::halt_books(&shop.config, &shop.client, "By hand.")
-        .await
-        .unwrap();
+    Merchant::halt_books(
+        &shop.config,
+        shop.client.network(),
+        Some(&shop.wallet),
+        "By hand.",
+    )
+    .await
+    .unwrap();
     shop.start_apart("b").await;
     shop.treasury_once("halted").await;
     let answer = shop.act(&path, "cancel").await;

@@ -148,7 +148,7 @@ async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
         .to_owned();
     let refund = |token: &str| {
         Some(format!(
-            "token={token}&verb=Refund&id={payment}&key=once&amount=2.50"
+            "token={token}&verb=Refund&id={payment}&key=once&basis=1000-0-0-0&amount=2.50"
         ))
     };
 

@@ -1,6 +1,7 @@
 //! Books and a send log that a release wrote open whole.
 //!
-//! `tests/books-5` is from `lantern merchant` at `8cf3c353`, on a test network. `answers.json` has its lists as it gave them.
+//! `tests/books-5` is from `lantern merchant` at `8cf3c353`, and `tests/books-6` at `619b9194`, on test networks.
+//! `answers.json` has the lists as each gave them.
 
 use crate::shop::eventually;
 use lantern_client::{Client, Wallet};
@@ -11,14 +12,17 @@ use std::{fs, path::Path};
 use tokio::net::TcpListener;
 
 /// Checks each field of each record, and each receipt. No gateway answers, so nothing is learned from the network.
-async fn assert_opens_whole(with_database: bool) {
-    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/books-5");
+async fn assert_opens_whole(version: u8, with_database: bool) {
+    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/books-{version}"));
     let text = |name| fs::read_to_string(released.join(name)).unwrap();
     let network = Network::new(serde_json::from_str(&text("genesis.json")).unwrap()).unwrap();
     let client = Client::new(network.clone(), &["http://127.0.0.1:1"]).unwrap();
 
     let folder = tempfile::tempdir().unwrap();
-    let log = folder.path().join(format!("send-logs-{}/a", network.id()));
+    let instance = if version == 5 { "a" } else { "shop0" };
+    let log = folder
+        .path()
+        .join(format!("send-logs-{}/{instance}", network.id()));
     fs::create_dir_all(&log).unwrap();
     for name in ["id", "last-run", "entries-0000000000"] {
         fs::copy(released.join("send-log").join(name), log.join(name)).unwrap();
@@ -34,7 +38,7 @@ async fn assert_opens_whole(with_database: bool) {
     let wallet = Wallet::open(folder.path(), client.clone()).unwrap();
     let config = Config {
         database: folder.path().join("merchant.db").display().to_string(),
-        instance: Some("a".into()),
+        instance: Some(instance.into()),
         witnesses: Some(folder.path().into()),
         ..Config::new(
             "Shop".into(),
@@ -63,6 +67,7 @@ async fn assert_opens_whole(with_database: bool) {
         .await
     };
 
+    assert_eq!(get("treasury").await["halted"], Value::Null);
     let answers: Value = serde_json::from_str(&text("answers.json")).unwrap();
     for (list, records) in answers.as_object().unwrap() {
         for old in records.as_array().unwrap() {
@@ -92,10 +97,20 @@ async fn assert_opens_whole(with_database: bool) {
 
 #[tokio::test]
 async fn the_books_of_version_5_open_whole() {
-    assert_opens_whole(true).await;
+    assert_opens_whole(5, true).await;
 }
 
 #[tokio::test]
 async fn a_send_log_of_version_5_brings_everything_back_to_empty_books() {
-    assert_opens_whole(false).await;
+    assert_opens_whole(5, false).await;
+}
+
+#[tokio::test]
+async fn the_books_of_version_6_open_whole() {
+    assert_opens_whole(6, true).await;
+}
+
+#[tokio::test]
+async fn a_send_log_with_no_hashes_brings_everything_back_to_empty_books() {
+    assert_opens_whole(6, false).await;
 }

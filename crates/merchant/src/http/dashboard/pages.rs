@@ -14,6 +14,7 @@ use crate::{
     http::{health::troubles, payouts::TreasuryView},
     now,
     orders::scope_of,
+    owed::refund_basis,
     records::{DepositLink, Metadata, Payment},
 };
 use lantern_client::format_amount;
@@ -65,6 +66,8 @@ impl Facts {
 
 pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Error> {
     let books = &merchant.books;
+    // First, so that it names no later halt than the page shows.
+    let basis = books.halt_basis().await?;
     let treasury = TreasuryView::of(merchant).await?;
     let account = merchant.config.account.to_string();
     let own: Vec<Payment> = books.select("WHERE sender = $1", &[account.into()]).await?;
@@ -132,7 +135,10 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
     let switch = if treasury.halted.is_some() {
         let warning =
             "First cancel every pending payout that was paid or cancelled before a restore.";
-        Action::new(Verb::Resume, "", "Resume payouts", warning)
+        Action {
+            basis,
+            ..Action::new(Verb::Resume, "", "Resume payouts", warning)
+        }
     } else {
         Action::new(
             Verb::Halt,
@@ -375,18 +381,26 @@ fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]
     }
 }
 
+/// What is left to return of `invoice`, if it was overpaid.
+async fn excess(merchant: &Merchant, invoice: Option<&Invoice>) -> Result<Option<u128>, Error> {
+    match invoice.filter(|invoice| invoice.exception == Some(Exception::Excess)) {
+        Some(overpaid) => merchant.surplus(overpaid).await.map(Some),
+        None => Ok(None),
+    }
+}
+
 /// The form that refunds `payment`, if anything is left of it, and `caller` may. Where its `invoice` was overpaid, it
-/// starts with no more than the excess, so that the price is never given away unless someone types it.
+/// starts with no more than the `excess`, so that the price is never given away unless someone types it.
 fn refund_form(
     merchant: &Merchant,
     caller: &Caller,
     payment: &Payment,
     invoice: Option<&Invoice>,
+    excess: Option<u128>,
     label: &str,
 ) -> Option<Action> {
     let left = payment.refundable();
-    let overpaid = invoice.filter(|invoice| invoice.exception == Some(Exception::Excess));
-    let offered = overpaid.map_or(left.into(), |invoice| invoice.surplus().min(left.into()));
+    let offered = excess.unwrap_or(u128::MAX).min(left.into());
     let decimals = merchant.client.network().genesis().decimals;
     let explanation = format!(
         "Up to {} can go back to {}. It cannot be undone.",
@@ -399,6 +413,7 @@ fn refund_form(
         } else {
             String::new()
         }),
+        basis: refund_basis(payment, invoice),
         ..Action::new(Verb::Refund, &payment.id, label, explanation)
     };
     (left > 0 && caller.has(Scope::Refunds) && merchant.wallet.is_some()).then_some(form)
@@ -415,6 +430,7 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
 
     let mut actions = Vec::new();
     if invoice.status != Status::Open {
+        let excess = excess(merchant, Some(&invoice)).await?;
         for payment in &payments {
             let label = match payments.len() {
                 1 => "Refund".into(),
@@ -428,6 +444,7 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
                 caller,
                 payment,
                 Some(&invoice),
+                excess,
                 &label,
             ));
         }
@@ -488,6 +505,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         .find::<Invoice>(payment.invoice.as_slice())
         .await?
         .pop();
+    let excess = excess(merchant, invoice.as_ref()).await?;
     let link = merchant
         .books
         .find::<DepositLink>(&[payment.reference])
@@ -521,13 +539,35 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         section: Some("payments"),
         eyebrow: "Payment",
         title: merchant.money(payment.amount.into()),
-        actions: refund_form(merchant, caller, &payment, invoice.as_ref(), "Refund")
-            .into_iter()
-            .collect(),
+        actions: refund_form(
+            merchant,
+            caller,
+            &payment,
+            invoice.as_ref(),
+            excess,
+            "Refund",
+        )
+        .into_iter()
+        .collect(),
         facts: facts.0,
         tables: refunds.into_iter().collect(),
         ..Page::default()
     })
+}
+
+/// Names the question that `payout` puts to a second key. An answer to one must not settle the next.
+pub fn payout_basis(payout: &Payout, twin: Option<&Payout>) -> String {
+    let marks = [
+        payout.written_off_at,
+        payout.resolved_below,
+        payout.approved_at,
+    ];
+    let [written_off, resolved, approved] = marks.map(Option::unwrap_or_default);
+    let twin = twin.map(|twin| twin.id).unwrap_or_default();
+    format!(
+        "{:?}-{written_off}-{resolved}-{approved}-{twin}",
+        payout.status
+    )
 }
 
 /// What `caller` can do about `payout`. `twin` is a discovered payout that may have paid it.
@@ -584,7 +624,10 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
     let amount = merchant.money(payout.amount.into());
 
     let twin = merchant.books.twin_of(&payout).await?;
-    let actions = payout_actions(caller, &payout, twin.as_ref(), &amount);
+    let mut actions = payout_actions(caller, &payout, twin.as_ref(), &amount);
+    for action in &mut actions {
+        action.basis = payout_basis(&payout, twin.as_ref());
+    }
 
     let facts = Facts::default()
         .with("To", Cell::code(payout.recipient))

@@ -83,6 +83,8 @@ pub struct Action {
     pub amount: Option<String>,
     /// The form's idempotency key.
     pub key: String,
+    /// What the form was drawn from, if it could do harm once that has changed.
+    pub basis: String,
 }
 
 impl Action {
@@ -102,6 +104,7 @@ impl Action {
                 Verb::Resume => "Resume now",
             },
             amount: None,
+            basis: String::new(),
             key: format!("dashboard-{:032x}", rand::random::<u128>()),
         }
     }

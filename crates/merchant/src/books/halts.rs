@@ -1,0 +1,95 @@
+//! Halting and resuming.
+//!
+//! A send log that has been lost may have held a signature, which a gateway can still use. **So after a loss, signing
+//! resumes only behind the opening of a new lane,** which leaves that transfer nothing to spend.
+
+use super::{
+    Books,
+    lane_notes::{lane_of, note, store},
+    payouts::PayoutWrite,
+    sql,
+};
+use crate::{Error, halt_marks::HaltMark, records::Treasury};
+use lantern_protocol::Digest;
+use sqlx::AnyConnection;
+
+/// The name under which the books count how often signing has been resumed, among the cursors.
+const RESUMES: &str = "resumes";
+
+const MARKED: &str = "`lantern merchant halt` was run.";
+
+/// What came of an attempt to resume.
+pub enum Resuming {
+    Done,
+    /// An opening that closes this lane must be signed first.
+    MustClose(u16),
+}
+
+async fn halt_basis(db: &mut AnyConnection) -> Result<String, Error> {
+    let resumes: u64 = note(db, RESUMES).await?;
+    let reason = sql::only::<Treasury>(db).await?.halted.unwrap_or_default();
+    Ok(Digest::of(&[&resumes.to_le_bytes(), reason.as_bytes()]).to_string())
+}
+
+impl Books {
+    /// Stops all signing, on every instance, until [`Self::resume`]. The books note any `mark` that stands for this halt.
+    pub async fn halt(&self, reason: &str, mark: Option<&HaltMark>) -> Result<(), Error> {
+        let mut write = self.write_payouts().await?;
+        write.halt(reason);
+        if let Some(mark) = mark {
+            store(&mut write.inner.db, &mark.name(), &true).await?;
+        }
+        write.commit_anyway().await
+    }
+
+    /// Tells the present halt, and its reason, from any other.
+    pub async fn halt_basis(&self) -> Result<String, Error> {
+        halt_basis(&mut *self.readers.acquire().await?).await
+    }
+
+    /// Ends the halt, unless it is another than `basis` names.
+    pub async fn resume(&self, basis: Option<&str>) -> Result<Resuming, Error> {
+        let mut write = self.write_payouts().await?;
+        // Whatever is learned next may be a new reason to halt, which the operator has not seen.
+        write.needs_every_transfer()?;
+        if let Some(basis) = basis
+            && basis != halt_basis(&mut write.inner.db).await?
+        {
+            return Err(Error::Outdated);
+        }
+        if self.network.thaws()
+            && write.inner.may_have_lost_signature().await?
+            && !write.standing().await?.is_keyless()
+        {
+            return Ok(Resuming::MustClose(lane_of(write.treasury.next_sequence)));
+        }
+
+        let resumes: u64 = note(&mut write.inner.db, RESUMES).await?;
+        store(&mut write.inner.db, RESUMES, &(resumes + 1)).await?;
+        write.treasury.halted = None;
+        self.doubt_slot();
+        write.inner.end_halt_for_loss().await?;
+        write.commit_anyway().await?;
+        self.new_payouts.notify_one();
+        Ok(Resuming::Done)
+    }
+}
+
+impl PayoutWrite<'_> {
+    /// Halts if this machine has a mark that the books have not noted. Gives all of its marks.
+    pub(super) async fn heed_marks(&mut self) -> Result<Vec<HaltMark>, Error> {
+        let Some(log) = &self.inner.turn.log else {
+            return Ok(Vec::new());
+        };
+        let marks = log.halt_marks().await?;
+        for mark in &marks {
+            if !note::<bool>(&mut self.inner.db, &mark.name()).await? {
+                store(&mut self.inner.db, &mark.name(), &true).await?;
+                if self.treasury.halted.is_none() {
+                    self.halt(MARKED);
+                }
+            }
+        }
+        Ok(marks)
+    }
+}

@@ -1,0 +1,180 @@
+//! Asking for refunds, and keeping their sums on payments and invoices.
+
+use super::{
+    Books, Write,
+    payouts::Change,
+    returns::{refund_id, returned_sequence},
+    sql,
+};
+use crate::{
+    Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
+    owed::refund_basis,
+    records::{Amount, Payment},
+};
+use lantern_client::format_amount;
+use std::collections::HashMap;
+
+/// A request to return some of a payment.
+#[derive(Clone, Copy)]
+pub struct RefundOrder<'a> {
+    /// Its idempotency key.
+    pub key: &'a str,
+    pub payment: &'a str,
+    /// With none, it is for all that is left.
+    pub amount: Option<u64>,
+    /// The [`refund_basis`] from which the amount was worked out, if it was. The refund is refused if that has changed.
+    pub basis: Option<&'a str>,
+}
+
+impl Books {
+    /// Promises to return `amount` of `payment`, or all that is left of it. A payment's refunds go to its
+    /// sender, and never sum to more than it.
+    pub async fn open_refund(
+        &self,
+        RefundOrder {
+            key,
+            payment,
+            amount,
+            basis,
+        }: RefundOrder<'_>,
+        requested_by: &str,
+        warning: Option<&str>,
+    ) -> Result<Payout, Error> {
+        let slot = Payment::slot_of(payment).ok_or(Error::NotFound("payment"))?;
+        let key_hash = Payout::id_of(PayoutKind::Refund, key);
+        // Refunds from earlier versions of the books have the last two.
+        let ids = [
+            refund_id(key, slot),
+            key_hash,
+            Payout::unprefixed_id_of(PayoutKind::Refund, key),
+        ];
+        let mut write = self.write_payouts().await?;
+        write.needs_every_transfer()?;
+        let db = &mut write.inner.db;
+        let found = sql::find::<Payment>(db, "id", &[payment]).await?.pop();
+        let payment = found.ok_or(Error::NotFound("payment"))?;
+        let invoices = sql::find::<Invoice>(db, "id", payment.invoice.as_slice()).await?;
+        let by_key = sql::find::<Payout>(db, "key_hash", &[key_hash]).await?;
+        let known = write.by_id(&ids).await?.into_values().chain(by_key).next();
+        let id = known.as_ref().map_or(ids[0], |known| known.id);
+        if let Some(known) = &known
+            && (self.loss().await?).is_some_and(|loss| loss.may_have_revived(known))
+        {
+            return Err(Error::CatchingUp);
+        }
+
+        let has_changed = |basis| basis != refund_basis(&payment, invoices.first());
+        if known.is_none() && basis.is_some_and(has_changed) {
+            return Err(Error::Outdated);
+        }
+
+        // A request that is repeated means by "all that is left" what was left the first time.
+        let left = match &known {
+            Some(known) => known.refundable.map_or(known.amount, |left| left.0),
+            None => {
+                let forgotten = write.inner.forgotten_refunds(&payment).await?;
+                payment.refundable().saturating_sub(forgotten)
+            }
+        };
+        let amount = amount.unwrap_or(left);
+        if known.is_none() && !(1..=left).contains(&amount) {
+            let [amount, left] = [amount, left].map(|units| format_amount(units, self.decimals));
+            return Err(Error::NotRefundable(format!(
+                "{amount} was asked for, and {left} is left to refund."
+            )));
+        }
+
+        // Otherwise money that had gone back would still count towards the price.
+        if known.is_none()
+            && invoices
+                .iter()
+                .any(|invoice| invoice.status == Status::Open)
+        {
+            return Err(Error::NotRefundable(
+                "Its invoice is still open. Cancel that first.".into(),
+            ));
+        }
+
+        let request = Payout {
+            customer: payment.customer,
+            payment: Some(payment.id),
+            invoice: payment.invoice,
+            key_hash: Some(key_hash),
+            refundable: Some(Amount(left)),
+            requested_by: Some(requested_by.into()),
+            ..Payout::new(id, PayoutKind::Refund, payment.sender, amount, 0)
+        };
+        let held = warning.map(|warning| request.held_in(PayoutStatus::AwaitingApproval, warning));
+        let request = held.unwrap_or(request);
+        let refund = write.open(&request, known.as_ref())?;
+        write.commit().await?;
+        Ok(refund)
+    }
+}
+
+impl Write<'_> {
+    /// The sum of the refunds of `payment` whose requests a restore has lost. Their references still name it.
+    async fn forgotten_refunds(&mut self, payment: &Payment) -> Result<u64, Error> {
+        let column = "kind = 'discovered' AND recipient";
+        let found = sql::find::<Payout>(&mut self.db, column, &[payment.sender]).await?;
+        let sent = found
+            .iter()
+            .filter_map(|it| Some(it.transfer(self.totals.id, it.sequence?)));
+        let refunds = sent.filter(|it| returned_sequence(it) == Some(payment.slot().sequence));
+        Ok(refunds.map(|it| it.amount).fold(0, u64::saturating_add))
+    }
+}
+
+/// What one refund adds to its payment's and its invoice's sums.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Refunded {
+    pub pending: u64,
+    pub confirmed: u64,
+}
+
+impl Refunded {
+    pub fn by(payout: Option<&Payout>) -> Self {
+        match payout.filter(|payout| payout.payment.is_some()) {
+            Some(refund) if refund.is_pending() => Self {
+                pending: refund.amount,
+                confirmed: 0,
+            },
+            Some(refund) if refund.status == PayoutStatus::Confirmed => Self {
+                pending: 0,
+                confirmed: refund.amount,
+            },
+            _ => Self::default(),
+        }
+    }
+}
+
+/// Brings `refunding` and `refunded` up to date, on the payments and invoices that `changes` concern. It takes three
+/// statements, however many there are.
+pub(super) async fn count_refunds(write: &mut Write<'_>, changes: &[Change]) -> Result<(), Error> {
+    let sums = |change: &Change| [change.stored.as_ref(), Some(&change.latest)].map(Refunded::by);
+    let moved = changes.iter().map(|change| (&change.latest, sums(change)));
+    let moved: Vec<_> = moved.filter(|(_, [old, new])| old != new).collect();
+
+    let ids: Vec<_> = moved.iter().flat_map(|(it, _)| &it.payment).collect();
+    let found = sql::find::<Payment>(&mut write.db, "id", &ids).await?;
+    let mut payments: HashMap<_, _> = found.into_iter().map(|it| (it.id.clone(), it)).collect();
+    let ids: Vec<_> = moved.iter().flat_map(|(it, _)| &it.invoice).collect();
+    let found = sql::find::<Invoice>(&mut write.db, "id", &ids).await?;
+    let mut invoices: HashMap<_, _> = found.into_iter().map(|it| (it.id, it)).collect();
+
+    for (refund, [old, new]) in moved {
+        if let Some(payment) = refund.payment.as_ref().and_then(|id| payments.get_mut(id)) {
+            payment.refunding = payment.refunding - old.pending + new.pending;
+            // A discovered refund can be claimed for a payment that was refunded again after the restore.
+            payment.refunded = (payment.refunded.saturating_add(new.confirmed)).min(payment.amount);
+        }
+        if let Some(invoice) = refund.invoice.and_then(|id| invoices.get_mut(&id)) {
+            invoice.refunding =
+                invoice.refunding - u128::from(old.pending) + u128::from(new.pending);
+            invoice.refunded += u128::from(new.confirmed);
+        }
+    }
+    sql::put(&mut write.db, &Vec::from_iter(payments.into_values())).await?;
+    write.invoices.extend(invoices.into_values());
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! A send log that is damaged or lost is not believed, and a halt is never lost.
+
+use crate::{
+    gateway::Committee,
+    shop::{Shop, eventually},
+};
+use lantern_merchant::Merchant;
+use serde_json::json;
+use std::{fs, sync::Arc};
+
+impl Shop {
+    /// The treasury's state, once it has caught up.
+    async fn settled_state(&self) -> String {
+        let state = async || Some(self.get("/v1/treasury").await["state"].as_str()?.to_owned());
+        eventually(async || state().await.filter(|it| it == "halted" || it == "signing")).await
+    }
+}
+
+/// Restores books from before a payout of 100.00, whose log has had `damage` done where it last has `text`.
+async fn restored_after(is_last: bool, text: &str, damage: fn(&mut [u8])) -> Shop {
+    let mut shop = Shop::funded(1_000).await;
+    let backup = shop.back_up().await;
+    let path = shop.withdraw("w", 10_000).await;
+    shop.once(&path, "status", "awaiting_funds").await;
+    if text == "cancelled" {
+        shop.insist(&format!("{path}/cancel"), "k", json!({})).await;
+    }
+    if !is_last {
+        shop.invoice(900).await;
+    }
+    shop.go_back_to(backup).await;
+
+    let file = shop.send_log("a").join("entries-0000000000");
+    let entries = fs::read_to_string(&file).unwrap();
+    let place = entries.rfind(&format!("\"{text}\"")).unwrap() + 1;
+    let mut bytes = entries.into_bytes();
+    damage(&mut bytes[place..]);
+    fs::write(file, bytes).unwrap();
+    shop.start().await;
+    shop
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_not_believed() {
+    for is_last in [false, true] {
+        let shop = restored_after(is_last, "10000", |bytes| bytes[0] ^= 8).await;
+        assert_eq!(shop.settled_state().await, "halted");
+        assert_eq!(shop.get("/v1/payouts").await[0]["amount"], "10000");
+    }
+}
+
+#[tokio::test]
+async fn a_cancellation_that_cannot_be_read_halts_signing() {
+    for is_last in [false, true] {
+        let shop = restored_after(is_last, "cancelled", |bytes| bytes[..64].fill(0)).await;
+        assert_eq!(shop.settled_state().await, "halted");
+    }
+    let shop = restored_after(false, "cancelled", |_| {}).await;
+    assert_eq!(shop.settled_state().await, "signing");
+    assert_eq!(shop.get("/v1/payouts").await[0]["status"], "cancelled");
+}
+
+#[tokio::test]
+async fn a_damaged_last_run_halts_signing() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.paid("w", 100).await;
+    shop.stop().await;
+    let file = shop.send_log("a").join("last-run");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[50] ^= 1;
+    fs::write(file, bytes).unwrap();
+    shop.start().await;
+    assert_eq!(shop.settled_state().await, "halted");
+}
+
+#[tokio::test]
+async fn a_halt_by_command_survives_a_restore_and_ends_when_it_is_resumed() {
+    let mut shop = Shop::funded(1_000).await;
+    let backups = [shop.back_up().await, shop.back_up().await];
+    shop.stop().await;
+    let network = shop.client.network();
+    Merchant::halt_books(&shop.config, network, Some(&shop.wallet), "By hand.")
+        .await
+        .unwrap();
+    for backup in backups {
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        assert_eq!(shop.settled_state().await, "halted");
+    }
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.restart().await;
+    assert_eq!(shop.settled_state().await, "signing");
+}
+
+/// The books and the log go back. Nothing shows whether a gateway has kept a transfer that was signed meanwhile.
+async fn assert_resuming_is_safe(committee: Arc<Committee>) {
+    let mut shop = Shop::funded_on(committee, 10_000).await;
+    let backup = shop.back_up().await;
+    shop.go_back_to(backup).await;
+    shop.lose_outbox();
+
+    shop.start().await;
+    shop.retire_the_absent().await;
+    shop.treasury_once("halted").await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.withdraw("later", 200).await;
+    let signed = || {
+        shop.committee
+            .seen
+            .borrow()
+            .iter()
+            .copied()
+            .min_by_key(|it| it.sequence)
+    };
+    let first = eventually(async || signed()).await;
+    assert!(
+        first.is_opening(),
+        "it signed in the lane of a forgotten transfer"
+    );
+    shop.paid("later", 200).await;
+    assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
+}
+
+#[tokio::test]
+async fn resuming_after_a_loss_opens_a_lane() {
+    assert_resuming_is_safe(Committee::thawing()).await;
+}
+
+/// U1 is open there.
+#[tokio::test]
+#[should_panic(expected = "it signed in the lane of a forgotten transfer")]
+async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
+    assert_resuming_is_safe(Committee::new("test")).await;
+}

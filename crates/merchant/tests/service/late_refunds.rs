@@ -1,0 +1,61 @@
+//! `refund_late` returns all of the late money, and nothing twice.
+
+use crate::{
+    gateway::now,
+    shop::{Shop, eventually},
+};
+use serde_json::{Value, json};
+
+/// An invoice whose deadline has passed, and that was paid `amount` in time.
+async fn closed(shop: &Shop, amount: u64) -> String {
+    let id = shop.invoice(1).await;
+    let in_time = shop.created_at(&id).await;
+    shop.show(&shop.committee.certify(shop.transfer(&id, amount), in_time));
+    shop.invoice_once(&id, "received", &amount.to_string())
+        .await;
+    shop.invoice_once(&id, "status", "expired").await;
+    eventually(async || (now() > in_time + 1000).then_some(())).await;
+    id
+}
+
+async fn refund(shop: &Shop, key: &str, payment: &Value) -> Value {
+    shop.insist("/v1/refunds", key, json!({"payment": payment}))
+        .await
+}
+
+#[tokio::test]
+async fn an_earlier_refund_takes_nothing_from_late_money() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.refund_late = true;
+    shop.restart().await;
+    let id = closed(&shop, 400).await;
+    refund(&shop, "by hand", &shop.payment_of(&id).await).await;
+    shop.invoice_once(&id, "refunded", "400").await;
+    shop.pay(&id, 600);
+    eventually(async || (shop.sent().len() == 2).then_some(())).await;
+    assert_eq!(shop.sent(), [400, 600]);
+}
+
+#[tokio::test]
+async fn a_refund_that_the_books_and_the_log_have_lost_is_not_made_again() {
+    let mut shop = Shop::funded(1_000).await;
+    let id = closed(&shop, 400).await;
+    let payment = shop.payment_of(&id).await;
+    let backup = shop.back_up().await;
+    refund(&shop, "by hand", &payment).await;
+    shop.invoice_once(&id, "refunded", "400").await;
+
+    shop.go_back_to(backup).await;
+    shop.lose_outbox();
+    shop.start().await;
+    shop.retire_the_absent().await;
+    shop.treasury_once("halted").await;
+    assert_eq!(
+        refund(&shop, "another key", &payment).await["code"],
+        "not_refundable"
+    );
+    assert_eq!(
+        refund(&shop, "by hand", &payment).await["status"],
+        "confirmed"
+    );
+}

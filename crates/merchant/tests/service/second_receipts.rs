@@ -1,0 +1,60 @@
+//! A transfer that was certified twice: once before its invoice's deadline, and once after.
+
+use crate::{gateway::now, shop::Shop};
+use lantern_protocol::Receipt;
+use serde_json::json;
+
+/// An invoice that has recorded the later receipt of its payment, and the earlier receipt.
+async fn paid_in_time_and_dated_late(shop: &Shop) -> (String, Receipt) {
+    let id = shop.invoice(1).await;
+    let (transfer, opened) = (shop.transfer(&id, 1000), shop.created_at(&id).await);
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    let [early, late] = [opened, now()].map(|issued| shop.committee.certify(transfer, issued));
+    shop.insist("/v1/receipts", "k", json!(late)).await;
+    shop.invoice_once(&id, "received_late", "1000").await;
+    (id, early)
+}
+
+#[tokio::test]
+async fn a_receipt_that_is_in_time_pays_an_open_invoice_though_a_late_one_came_first() {
+    let mut shop = Shop::open().await;
+    let backup = shop.back_up().await;
+    // Nothing expires while no gateway answers.
+    let network = shop.committee.network.clone();
+    shop.client = lantern_client::Client::new(network, &["http://127.0.0.1:1"]).unwrap();
+    shop.restart().await;
+    let (id, early) = paid_in_time_and_dated_late(&shop).await;
+    let payment = shop.insist("/v1/receipts", "k", json!(early)).await;
+    assert_eq!(payment["made_at"], early.certificate.header.issued);
+
+    let paid = shop.invoice_once(&id, "status", "paid").await;
+    assert_eq!([&paid["received"], &paid["received_late"]], ["1000", "0"]);
+    assert_eq!(shop.events().await, ["invoice.late", "invoice.paid"]);
+
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    let restored = shop.invoice_once(&id, "received", "1000").await;
+    assert_eq!(
+        [&restored["status"], &restored["received_late"]],
+        ["paid", "0"]
+    );
+}
+
+#[tokio::test]
+async fn it_marks_an_expired_invoice_as_overlooked_unless_the_money_has_gone_back() {
+    let shop = match Shop::with_a_table().await {
+        Some(shop) => shop,
+        None => Shop::funded(1_000).await,
+    };
+    for (is_refunded, exception) in [(false, "overlooked"), (true, "late")] {
+        let (id, early) = paid_in_time_and_dated_late(&shop).await;
+        shop.invoice_once(&id, "status", "expired").await;
+        if is_refunded {
+            let refund = json!({"payment": shop.payment_of(&id).await});
+            shop.insist("/v1/refunds", &id, refund).await;
+        }
+        shop.insist("/v1/receipts", "k", json!(early)).await;
+        let invoice = shop.invoice_once(&id, "received", "1000").await;
+        assert_eq!(invoice["exception"], exception);
+    }
+}

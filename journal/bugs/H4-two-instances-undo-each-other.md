@@ -1,0 +1,21 @@
+# H4: Two instances undo each other's writes for ever
+
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
+
+A model found it, as a tester of `619b9194`. With 3,000 refunds in one run and the database 1 ms away, no refund was ever confirmed, and no later payout was signed.
+
+## The cause
+
+Confirming took three round trips for each refund. A writer counted as stalled once its transaction was 3 s old, however busy it was.
+
+## The fix
+
+A writer is stalled only if it has begun or ended no statement for 3 s. Refunds' sums take three statements for the whole run, which has at most 4,096 payouts.
+
+## What it cost
+
+An instance that is paused late in a long write holds the other up for one more wait of 3 s.
+
+## Test
+
+`a_busy_writer_is_left_alone_and_a_stalled_one_is_undone`, in [`database.rs`](../../crates/merchant/tests/service/database.rs).
