@@ -84,9 +84,7 @@ pub fn holders_files() -> Vec<Vec<u8>> {
 
 /// A parcel from a vault. If each of its entries is well formed, they must make the same parcel.
 pub fn parcel(bytes: &[u8]) {
-    let Some(parcel) = Parcel::from_bytes(bytes.to_vec()) else {
-        return;
-    };
+    let parcel = Parcel::from_bytes(bytes.to_vec());
     let mut again = Parcel::default();
     for entry in parcel.entries().flatten() {
         use_entry(&entry);

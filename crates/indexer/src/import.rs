@@ -16,7 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::time::sleep;
 
@@ -25,6 +25,9 @@ const PAUSE: Duration = Duration::from_secs(2);
 
 /// Parcels may still come for an hour this long after it has ended.
 const OPEN_FOR: Millis = 3_600_000;
+
+/// A damaged parcel may be put right. It is read again after an eighth of the time since it was found, or this if that is less.
+const LONGEST_WAIT: Duration = Duration::from_secs(3_600);
 
 /// How many parcels are fetched and verified at once.
 const PARCELS_AT_ONCE: usize = 4;
@@ -37,6 +40,15 @@ pub struct Import {
     read: BTreeMap<Hour, BTreeSet<ParcelName>>,
     /// The hours that are over, and of which every parcel has been read.
     finished: BTreeSet<Hour>,
+    /// When each damaged parcel was found so, and when it is to be read again.
+    damaged: BTreeMap<ParcelName, (Instant, Instant)>,
+}
+
+/// What came of reading a parcel.
+enum Reading {
+    Done,
+    Damaged,
+    Failed,
 }
 
 impl Import {
@@ -47,6 +59,7 @@ impl Import {
             vault,
             read: BTreeMap::new(),
             finished: BTreeSet::new(),
+            damaged: BTreeMap::new(),
         }
     }
 
@@ -72,11 +85,11 @@ impl Import {
         let likely = earlier.split_off(earlier.partition_point(|hour| *hour < since));
 
         for hour in likely {
-            self.read_hour(hour).await?;
+            self.read_hour(hour).await;
         }
         // The parcel that is wanted may be yet to come, so this goes only one hour further back in each try.
         for hour in earlier.into_iter().rev() {
-            if self.read_hour(hour).await? > 0 {
+            if self.read_hour(hour).await > 0 {
                 break;
             }
         }
@@ -84,41 +97,60 @@ impl Import {
     }
 
     /// Takes in the parcels of `hour` that are unread, while there are holes. Returns how many it has read.
-    async fn read_hour(&mut self, hour: Hour) -> Result<usize, VaultError> {
+    async fn read_hour(&mut self, hour: Hour) -> usize {
         let (intake, vault) = (&self.intake, &self.vault);
         if intake.missing() == 0 {
-            return Ok(0);
+            return 0;
         }
         let is_over = hour < Hour::of(position::now().saturating_sub(OPEN_FOR));
-        let mut unread = vault.parcels(&hour).await?;
+        let mut unread = match vault.parcels(&hour).await {
+            Ok(names) => names,
+            Err(error) => {
+                tracing::warn!("cannot list an hour of a vault: {error}");
+                return 0;
+            }
+        };
         let read = self.read.entry(hour.clone()).or_default();
         unread.retain(|name| !read.contains(name));
 
         let wanted = unread.len();
+        let now = Instant::now();
+        unread.retain(|name| self.damaged.get(name).is_none_or(|(_, due)| *due <= now));
         let taken = stream::iter(unread)
             .take_while(|_| std::future::ready(intake.missing() > 0))
-            .map(|name| async move { take_in(intake, vault, &name).await.then_some(name) })
+            .map(|name| async move { (take_in(intake, vault, &name).await, name) })
             .buffered(PARCELS_AT_ONCE);
         let before = read.len();
-        read.extend(taken.collect::<Vec<_>>().await.into_iter().flatten());
+        for (reading, name) in taken.collect::<Vec<_>>().await {
+            let found = self.damaged.remove(&name).map_or(now, |(found, _)| found);
+            let due = now + LONGEST_WAIT.min((now - found) / 8);
+            match reading {
+                Reading::Done => _ = read.insert(name),
+                Reading::Damaged => _ = self.damaged.insert(name, (found, due)),
+                Reading::Failed => {}
+            }
+        }
 
         let count = read.len() - before;
         if is_over && count == wanted {
             self.read.remove(&hour);
             self.finished.insert(hour);
         }
-        Ok(count)
+        count
     }
 }
 
-/// Takes in each entry of a parcel that verifies. Returns false if the parcel must be asked for again.
-async fn take_in(intake: &Arc<Intake>, vault: &Vault, name: &ParcelName) -> bool {
+/// Takes in each entry of a parcel that verifies.
+async fn take_in(intake: &Arc<Intake>, vault: &Vault, name: &ParcelName) -> Reading {
     intake.room().await;
     let parcel: Parcel = match vault.get(name).await {
         Ok(parcel) => parcel,
         Err(error) => {
             tracing::warn!("cannot read a parcel: {error}");
-            return matches!(error, VaultError::NotAParcel(_));
+            return match error {
+                VaultError::NotAParcel(_) => Reading::Damaged,
+                _ => Reading::Failed,
+            };
         }
     };
 
@@ -128,6 +160,7 @@ async fn take_in(intake: &Arc<Intake>, vault: &Vault, name: &ParcelName) -> bool
     let sound = (intake.add_sound(entries.into_iter().flatten().collect())).await;
     if sound < count {
         tracing::warn!(parcel = %name, entries = count - sound, "a vault holds entries that do not verify");
+        return Reading::Damaged;
     }
-    true
+    Reading::Done
 }

@@ -10,6 +10,7 @@
 //! Nothing is ever changed or deleted. No name is used twice, so any number of validators may share a vault.
 
 mod address;
+mod listing;
 mod parcel;
 mod transport;
 
@@ -19,9 +20,12 @@ pub use parcel::Parcel;
 use address::Place;
 use jiff::Timestamp;
 use lantern_protocol::{Digest, Millis, ValidatorId};
+use listing::Listing;
 use object_store::{
-    ListResult, ObjectStore, ObjectStoreExt as _, RetryConfig, aws::AmazonS3Builder,
-    local::LocalFileSystem, path::Path,
+    ObjectStore, ObjectStoreExt as _, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
+    local::LocalFileSystem,
+    path::Path,
 };
 use std::{env, path::PathBuf, sync::Arc};
 use transport::Transport;
@@ -40,7 +44,11 @@ pub enum VaultError {
     Malformed,
     #[error("set both {KEY_ID} and {SECRET}, for the vault")]
     NoKeys,
-    #[error("{0} is not a parcel that this version can read")]
+    #[error("{0} holds a character that no key has")]
+    OddKey(&'static str),
+    #[error("cannot list {}: {}", .0.display(), .1)]
+    Unlisted(PathBuf, std::io::Error),
+    #[error("{0} is too large to be a parcel")]
     NotAParcel(String),
     #[error(transparent)]
     Http(#[from] reqwest::Error),
@@ -111,6 +119,8 @@ impl Vault {
                     .with_bucket_name(bucket)
                     .with_region(region)
                     .with_retry(retry)
+                    // A bucket with Object Lock takes nothing without one.
+                    .with_checksum_algorithm(Checksum::SHA256)
                     .with_http_connector(Transport::new(endpoint)?);
                 (Backend::Bucket(Arc::new(builder.build()?)), prefix.clone())
             }
@@ -145,7 +155,7 @@ impl Vault {
 
     /// The hours that have parcels, oldest first.
     pub async fn hours(&self) -> Result<Vec<Hour>, VaultError> {
-        let folders = self.list(&self.root).await?.common_prefixes;
+        let folders = self.list(&self.root).await?.folders;
         let names = folders.iter().filter_map(Path::filename);
         let mut hours = Vec::from_iter(names.map(|name| Hour(name.into())));
         hours.sort_unstable();
@@ -154,25 +164,25 @@ impl Vault {
 
     /// The parcels of `hour`, oldest first.
     pub async fn parcels(&self, hour: &Hour) -> Result<Vec<ParcelName>, VaultError> {
-        let listed = self.list(&self.root.clone().join(&*hour.0)).await?;
-        let mut names =
-            Vec::from_iter(listed.objects.into_iter().map(|it| ParcelName(it.location)));
+        let mut names = self.list(&self.root.clone().join(&*hour.0)).await?.objects;
         names.sort_unstable();
-        Ok(names)
+        Ok(names.into_iter().map(ParcelName).collect())
     }
 
-    async fn list(&self, folder: &Path) -> Result<ListResult, VaultError> {
-        Ok(self.store()?.list_with_delimiter(Some(folder)).await?)
+    async fn list(&self, folder: &Path) -> Result<Listing, VaultError> {
+        match &self.backend {
+            Backend::Folder(vault) => Listing::of_folder(vault.clone(), folder.clone()).await,
+            Backend::Bucket(bucket) => Ok(bucket.list_with_delimiter(Some(folder)).await?.into()),
+        }
     }
 
     /// Fetches a parcel. Nothing in it has been verified.
     pub async fn get(&self, ParcelName(name): &ParcelName) -> Result<Parcel, VaultError> {
-        let not_a_parcel = || VaultError::NotAParcel(name.to_string());
         let object = self.store()?.get(name).await?;
         if object.meta.size > Parcel::MAX_BYTES as u64 {
-            return Err(not_a_parcel());
+            return Err(VaultError::NotAParcel(name.to_string()));
         }
-        Parcel::from_bytes(object.bytes().await?.into()).ok_or_else(not_a_parcel)
+        Ok(Parcel::from_bytes(object.bytes().await?.into()))
     }
 }
 
@@ -184,7 +194,8 @@ impl std::fmt::Display for ParcelName {
 
 /// The library is always given keys, if only empty ones. With none, it would ask the cloud's metadata service for some.
 fn with_keys(builder: AmazonS3Builder, access: Access) -> Result<AmazonS3Builder, VaultError> {
-    let [id, secret] = [KEY_ID, SECRET].map(|name| env::var(name).unwrap_or_default());
+    let read = |name| key_in(name, &env::var(name).unwrap_or_default());
+    let (id, secret) = (read(KEY_ID)?, read(SECRET)?);
     let is_public = id.is_empty() && secret.is_empty() && access == Access::Read;
     if !is_public && (id.is_empty() || secret.is_empty()) {
         return Err(VaultError::NoKeys);
@@ -194,3 +205,14 @@ fn with_keys(builder: AmazonS3Builder, access: Access) -> Result<AmazonS3Builder
         .with_secret_access_key(secret)
         .with_skip_signature(is_public))
 }
+
+/// The key in the variable `name`. One that came from a file may end in a line break.
+fn key_in(name: &'static str, value: &str) -> Result<String, VaultError> {
+    match value.trim() {
+        key if key.contains(char::is_control) => Err(VaultError::OddKey(name)),
+        key => Ok(key.to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests;

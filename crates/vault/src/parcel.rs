@@ -5,7 +5,7 @@
 //! ```
 //!
 //! An entry is written as the log's `Learnt` record, whose layout is frozen. It refers to nothing outside itself, so damage
-//! to one entry's bytes spares the others.
+//! to one entry's bytes spares the others. A length may be damaged too, so the reader then searches for the next entry.
 
 use lantern_protocol::{Entry, Invalid, decode, encode};
 use lantern_safety::Record;
@@ -15,6 +15,13 @@ const HEADER: &[u8] = b"lantern parcel 1\n";
 
 /// A third of a second of the full load. A bucket charges for each object, and a writer holds one in memory.
 const FULL_BYTES: usize = 8 << 20;
+
+/// How many bytes may be decoded in vain, for one parcel. A forged one could otherwise take hours.
+const SEARCH_BYTES: usize = 64 * FULL_BYTES;
+
+/// The first byte of a `Learnt` record, and how many kinds of entry the second can name.
+const LEARNT: u8 = 2;
+const KINDS: u8 = 3;
 
 /// Consecutive entries of one validator's log.
 pub struct Parcel(Vec<u8>);
@@ -48,20 +55,16 @@ impl Parcel {
 
     /// Its entries, which are not verified, with an error in place of what is malformed.
     pub fn entries(&self) -> impl Iterator<Item = Result<Entry, Invalid>> {
-        let mut rest = &self.0[HEADER.len()..];
-        std::iter::from_fn(move || {
-            if rest.is_empty() {
-                return None;
-            }
-            let Some((bytes, after)) = split_entry(std::mem::take(&mut rest)) else {
-                return Some(Err(Invalid::Size));
-            };
-            rest = after;
-            Some(decode(bytes).and_then(|record| match record {
-                Record::Learnt(entry) => Ok(Arc::unwrap_or_clone(entry)),
-                _ => Err(Invalid::Encoding),
-            }))
-        })
+        let body = self.0.strip_prefix(HEADER);
+        let mut reader = Reader {
+            rest: body.unwrap_or(&self.0),
+            patience: SEARCH_BYTES,
+            is_lost: body.is_none(),
+        };
+        let header = body.is_none().then_some(Err(Invalid::Version));
+        header
+            .into_iter()
+            .chain(std::iter::from_fn(move || reader.next()))
     }
 
     /// As a vault stores it.
@@ -69,28 +72,95 @@ impl Parcel {
         self.0
     }
 
-    /// Nothing, unless `bytes` begin as a parcel does.
-    pub fn from_bytes(bytes: Vec<u8>) -> Option<Self> {
-        bytes.starts_with(HEADER).then_some(Self(bytes))
+    /// Takes any `bytes`, since damage may have struck the first line too.
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self(bytes)
     }
 }
 
+struct Reader<'a> {
+    rest: &'a [u8],
+    /// What is left of [`SEARCH_BYTES`].
+    patience: usize,
+    /// Whether it is within damage that it has reported.
+    is_lost: bool,
+}
+
+impl Reader<'_> {
+    fn next(&mut self) -> Option<Result<Entry, Invalid>> {
+        while !self.rest.is_empty() {
+            if let Some(entry) = self.take_entry() {
+                self.is_lost = false;
+                return Some(Ok(entry));
+            }
+            self.rest = &self.rest[1..];
+            if !std::mem::replace(&mut self.is_lost, true) {
+                return Some(Err(Invalid::Encoding));
+            }
+        }
+        None
+    }
+
+    fn take_entry(&mut self) -> Option<Entry> {
+        let (bytes, after) = split_entry(self.rest)?;
+        // Transfers can look like the start of an entry, but hardly like one that leads to another. Those keep half.
+        let leads_on = after.is_empty() || split_entry(after).is_some();
+        if self.patience < bytes.len() + if leads_on { 0 } else { SEARCH_BYTES / 2 } {
+            return None;
+        }
+        let Ok(Record::Learnt(entry)) = decode(bytes) else {
+            self.patience -= bytes.len();
+            return None;
+        };
+        self.rest = after;
+        Some(Arc::unwrap_or_clone(entry))
+    }
+}
+
+/// What may be an entry at the start of `bytes`, and what follows it.
 fn split_entry(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
-    rest.split_at_checked(u32::from_le_bytes(*length) as usize)
+    (rest.split_at_checked(u32::from_le_bytes(*length) as usize))
+        .filter(|(entry, _)| matches!(entry, [LEARNT, 0..KINDS, ..]))
+}
+
+#[cfg(test)]
+fn sample(issued: u64) -> Entry {
+    use lantern_protocol::{Address, Batch, Certificate, Digest, Transfer};
+    let transfer = Transfer::opening(Address([1; 32]).lane(1), 5);
+    let batch = Batch::new(issued, vec![transfer], Digest::default()).unwrap();
+    let certificate = Certificate {
+        header: batch.header(),
+        votes: Vec::new(),
+    };
+    Entry::Batch(Arc::new(batch), certificate)
+}
+
+/// H11.
+#[test]
+fn a_bad_sector_anywhere_costs_only_the_entries_that_it_touches() {
+    let (mut parcel, mut places) = (Parcel::default(), Vec::new());
+    for entry in (0..12).map(sample) {
+        let start = parcel.0.len();
+        parcel.push(entry.clone());
+        places.push((start..parcel.0.len(), entry));
+    }
+    for (start, fill) in (0..parcel.0.len() - 512).zip([0, 0xff, 2].into_iter().cycle()) {
+        let mut bytes = parcel.0.clone();
+        bytes[start..start + 512].fill(fill);
+        let read = Vec::from_iter(Parcel::from_bytes(bytes).entries());
+        assert!(read.iter().any(Result::is_err));
+        for (place, entry) in &places {
+            let is_touched = place.start < start + 512 && start < place.end;
+            assert!(is_touched || read.contains(&Ok(entry.clone())), "{start}");
+        }
+    }
 }
 
 /// The store's golden files hold the record's own bytes.
 #[test]
 fn a_parcel_of_version_one_is_still_written_and_read() {
-    use lantern_protocol::{Address, Batch, Certificate, Digest, Transfer};
-    let transfer = Transfer::opening(Address([1; 32]).lane(1), 5);
-    let batch = Batch::new(7, vec![transfer], Digest::default()).unwrap();
-    let certificate = Certificate {
-        header: batch.header(),
-        votes: Vec::new(),
-    };
-    let entry = Entry::Batch(Arc::new(batch), certificate);
+    let entry = sample(7);
     let record = encode(&Record::Learnt(Arc::new(entry.clone())));
     let length = (record.len() as u32).to_le_bytes();
     let bytes = [&b"lantern parcel 1\n"[..], &length, &record].concat();
@@ -98,6 +168,6 @@ fn a_parcel_of_version_one_is_still_written_and_read() {
     let mut parcel = Parcel::default();
     parcel.push(entry.clone());
     assert_eq!(parcel.into_bytes(), bytes);
-    let read = Parcel::from_bytes(bytes).unwrap();
+    let read = Parcel::from_bytes(bytes);
     assert_eq!(Vec::from_iter(read.entries()), [Ok(entry)]);
 }

@@ -1,6 +1,7 @@
 //! Carries a bucket's requests. The library's own transport would switch on HTTP/2 for every client in the binary, and follow
 //! redirects to other hosts.
 
+use crate::listing::without_odd_names;
 use http_body_util::{BodyExt as _, Limited};
 use object_store::{
     ClientOptions,
@@ -42,11 +43,19 @@ impl HttpConnector for Transport {
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let request = Request::try_from(request.map(Body::wrap)).map_err(|it| failed(&it))?;
+        let is_listing = request
+            .url()
+            .query_pairs()
+            .any(|(name, _)| name == "list-type");
         let response = self.0.execute(request).await.map_err(|it| failed(&it))?;
-        Ok(http::Response::from(response).map(|body| {
-            let body = Limited::new(body, crate::Parcel::MAX_BYTES);
-            HttpResponseBody::new(body.map_err(|it| failed(&*it)))
-        }))
+
+        let (head, body) = http::Response::from(response).into_parts();
+        let body = Limited::new(body, crate::Parcel::MAX_BYTES);
+        let mut body = HttpResponseBody::new(body.map_err(|it| failed(&*it)));
+        if is_listing {
+            body = without_odd_names(&String::from_utf8_lossy(&body.bytes().await?)).into();
+        }
+        Ok(HttpResponse::from_parts(head, body))
     }
 }
 

@@ -26,6 +26,18 @@ fn folder(world: &World) -> PathBuf {
     world.root.path().join("vault")
 }
 
+fn only_parcel(world: &World) -> PathBuf {
+    let only = |folder| {
+        fs::read_dir(folder)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path()
+    };
+    only(only(only(folder(world))))
+}
+
 fn with_the_vault(world: &World, database: Database) -> Indexer {
     Indexer::with(world, database, |config| {
         config.vaults = vec![VaultAddress::folder(folder(world))]
@@ -87,15 +99,7 @@ async fn a_vault_that_is_forged_or_damaged_adds_nothing_false_and_hides_nothing_
     put(&world, &missed, 0, now()).await;
 
     // The parcel loses the end of its last entry, and gets neighbours that are no parcels.
-    let only = |folder| {
-        fs::read_dir(folder)
-            .unwrap()
-            .next()
-            .unwrap()
-            .unwrap()
-            .path()
-    };
-    let parcel = only(only(only(folder(&world))));
+    let parcel = only_parcel(&world);
     let bytes = fs::read(&parcel).unwrap();
     fs::write(&parcel, &bytes[..bytes.len() - 1]).unwrap();
     fs::write(parcel.with_file_name("0-notes.txt"), "notes").unwrap();
@@ -105,6 +109,26 @@ async fn a_vault_that_is_forged_or_damaged_adds_nothing_false_and_hides_nothing_
     let indexer = with_the_vault(&world, database);
     assert_lacks(&indexer, 26).await;
     put(&world, &[sound, missed[4].clone()], 1, now()).await;
+    assert_lacks(&indexer, 0).await;
+    indexer.assert_exact(&world).await;
+}
+
+/// H11 and Q5.
+#[tokio::test]
+async fn a_parcel_among_odd_names_is_read_past_its_damage_and_again_once_it_is_put_right() {
+    let world = World::new().await;
+    let (database, missed) = away(&world).await;
+    put(&world, &missed, 0, now()).await;
+    let parcel = only_parcel(&world);
+    for beside in parcel.ancestors().take(2) {
+        fs::write(beside.with_file_name("Icon\r"), "").unwrap();
+    }
+    let sound = fs::read(&parcel).unwrap();
+    fs::write(&parcel, [&[0; 512], &sound[512..]].concat()).unwrap();
+
+    let indexer = with_the_vault(&world, database);
+    assert_lacks(&indexer, 13).await;
+    fs::write(&parcel, sound).unwrap();
     assert_lacks(&indexer, 0).await;
     indexer.assert_exact(&world).await;
 }

@@ -1,0 +1,83 @@
+//! Listing a vault, beside names that are none of ours.
+//!
+//! The library fails a whole listing on one name that it cannot parse, and anyone who shares a vault can leave one. So a folder
+//! is listed without it, and a bucket's answer is rid of such names before the library sees it.
+
+use crate::VaultError;
+use object_store::{
+    ListResult,
+    path::{Path, PathPart},
+};
+use std::{fs, io, path::PathBuf};
+
+/// What is directly in one folder of a vault.
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub folders: Vec<Path>,
+    pub objects: Vec<Path>,
+}
+
+impl From<ListResult> for Listing {
+    fn from(listed: ListResult) -> Self {
+        Self {
+            folders: listed.common_prefixes,
+            objects: listed.objects.into_iter().map(|it| it.location).collect(),
+        }
+    }
+}
+
+impl Listing {
+    /// Lists `folder`, in the `vault` on a file system.
+    pub async fn of_folder(vault: PathBuf, folder: Path) -> Result<Self, VaultError> {
+        let place = vault.join(folder.as_ref());
+        let list = move || match Self::read(&place, &folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && vault.is_dir() => {
+                Ok(Self::default())
+            }
+            listing => listing.map_err(|error| VaultError::Unlisted(place, error)),
+        };
+        let listed = tokio::task::spawn_blocking(list).await;
+        listed.map_err(|source| object_store::Error::JoinError { source })?
+    }
+
+    fn read(place: &std::path::Path, folder: &Path) -> io::Result<Self> {
+        let mut listing = Self::default();
+        for entry in fs::read_dir(place)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            // The library marks a file that it is still writing with `#`.
+            let name = name.to_str().filter(|name| !name.contains('#'));
+            if let Some(Ok(name)) = name.map(PathPart::parse) {
+                match entry.path().is_dir() {
+                    true => listing.folders.push(folder.clone().join(name)),
+                    false => listing.objects.push(folder.clone().join(name)),
+                }
+            }
+        }
+        Ok(listing)
+    }
+}
+
+/// A bucket's listing, less each object and folder whose name is not plain.
+pub(crate) fn without_odd_names(xml: &str) -> String {
+    without(&without(xml, "Contents", "Key"), "CommonPrefixes", "Prefix")
+}
+
+/// `xml`, less each `element` whose `field` is an odd name. XML escapes any `<` in a name, so none can pass for a tag.
+fn without(xml: &str, element: &str, field: &str) -> String {
+    let (open, close, field) = (
+        format!("<{element}>"),
+        format!("</{element}>"),
+        format!("<{field}>"),
+    );
+    let before_odd = |piece: &str| {
+        let (before, within) = piece.split_once(&open)?;
+        let (name, _) = within.split_once(&field)?.1.split_once('<')?;
+        let is_plain = |path: Path| path.filename().is_some_and(|last| !last.contains('&'));
+        (!Path::parse(name).is_ok_and(is_plain)).then_some(before.len())
+    };
+    let pieces = xml.split_inclusive(&close);
+    pieces
+        .map(|piece| &piece[..before_odd(piece).unwrap_or(piece.len())])
+        .collect()
+}
