@@ -1,6 +1,6 @@
 # K3: If every indexer is down while validators prune, receipts are lost
 
-> 2027-01-02, `15d4b1c`. **Fixed, given a vault.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
 ## How it showed
 
@@ -10,7 +10,19 @@ In outside testing both indexers were dead for 16 s, on a network with small dis
 
 Validators prune to their budget, whatever anyone has read.
 
-## The fix
+## What the vault left
+
+In `619b9194` there was no vault by default, and one that was away for too long was pruned past. A model that went through the known bugs judged that neither was impossible to mend.
+
+A validator of a real network now starts only if it names a vault, is an archive, or says `vault = "none"`. One with a vault prunes nothing that it has not copied. What it keeps for the vault counts as needed, so the disk budget's own rules stop its votes. That replaced the rule by which a late vault got a little more room.
+A certificate's record refers to an earlier batch. So the log goes only up to the last checkpoint that the copier has passed, and the bookmark holds that place too. Otherwise a restart would count the whole log as needed.
+
+It costs availability. At 150,000 transfers/s the log grows by 24 MB/s. A budget of 17 GiB has 12.5 GB for it before votes stop, beside two states of 40 million accounts. Up to 2.4 GB is needed already, so the vault may be away for 7 minutes, or 55 with 96 GiB. That is arithmetic, and was not measured.
+A validator that is out of room may install a checkpoint, and reports the receipts that it skips. So a network still needs several vaults.
+
+The tests are `a_validator_whose_vault_stays_away_stops_voting_and_loses_no_receipt` and `on_a_real_network_the_settings_must_say_what_becomes_of_receipts`.
+
+## The first fix
 
 Validators now [copy receipts to a vault](../decisions/the-vault.md) before they prune them, and indexers import from there. The argument below holds only for storage
 that is bounded, and so for a network that has no vault, or none that works. The rest of this page is from before that.

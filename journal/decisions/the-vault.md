@@ -1,6 +1,6 @@
 # A vault for receipts
 
-> 2027-01-08, `6ea092c0`. **Holds.**
+> 2027-01-08, `6ea092c0`. **Holds,** but a validator now [prunes only what is copied](../bugs/K3-every-indexer-is-down.md#what-the-vault-left).
 
 If every indexer was down while validators pruned, [receipts were lost](../bugs/K3-every-indexer-is-down.md). We had argued that no fix was possible. That
 was true only of the validators' own disks: an object store has no bound, and fails apart from the indexers.

@@ -35,7 +35,7 @@ pub struct Config {
     pub disk_budget_mib: NonZeroU32,
     /// Whether to keep the whole log for ever. The budget is then ignored.
     pub archive: bool,
-    /// Where to copy every receipt before the log is pruned.
+    /// Where to copy every receipt before the log is pruned, or `none`. On a real network, only an archive may name neither.
     pub vault: Option<VaultAddress>,
     /// What checks signatures.
     pub signatures: Backend,
@@ -91,7 +91,9 @@ impl Config {
         for named in always.into_iter().chain(&mut config.witness) {
             *named = path.with_file_name("").join(&*named);
         }
-        config.vault = (config.vault).map(|vault| vault.within(&path.with_file_name("")));
+        if let Some(vault) = config.vault() {
+            config.vault = Some(vault.clone().within(&path.with_file_name("")));
+        }
 
         #[derive(Deserialize)]
         struct Named {
@@ -106,6 +108,11 @@ impl Config {
     /// The anchor's URL, if there is an anchor.
     pub(crate) fn anchor_url(&self) -> Option<&str> {
         self.anchor.as_deref().filter(|url| *url != "none")
+    }
+
+    /// The vault, if there is one.
+    pub(crate) fn vault(&self) -> Option<&VaultAddress> {
+        self.vault.as_ref().filter(|it| it.to_string() != "none")
     }
 
     pub(crate) fn threads(&self) -> Threads {

@@ -9,7 +9,7 @@ use crate::{
     pruning::Told,
 };
 use lantern_protocol::wire::MAX_FRAME;
-use lantern_validator_rules::{DiskBudget, DiskDemand, DiskPressure, DiskUsage, Input};
+use lantern_validator_rules::{DiskBudget, DiskDemand, DiskPressure, DiskUsage, Input, Snapshot};
 use std::{
     sync::{
         Arc,
@@ -38,6 +38,7 @@ struct Watch {
     rule: DiskBudget,
     pressure: DiskPressure,
     warned_at: Option<Instant>,
+    warned_of_vault_at: Option<Instant>,
 }
 
 impl Watch {
@@ -62,8 +63,7 @@ impl Watch {
         }
 
         let is_near = usage.needed() > budget / 5 * 4;
-        if is_near && self.warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
-            self.warned_at = Some(Instant::now());
+        if is_near && is_due(&mut self.warned_at) {
             tracing::warn!(
                 needed_mib,
                 budget_mib,
@@ -71,23 +71,48 @@ impl Watch {
             );
         }
     }
+
+    /// Tells the operator once the log that is `kept` only for the vault takes an eighth of the budget.
+    fn report_vault(&mut self, kept: u64, budget: u64) {
+        if kept > budget / 8 && is_due(&mut self.warned_of_vault_at) {
+            tracing::error!(
+                kept_mib = kept >> 20,
+                budget_mib = budget >> 20,
+                "the log cannot be pruned until the vault has it, and votes stop at the disk budget; mend the vault"
+            );
+        }
+    }
+}
+
+/// Whether a warning that was `last` given then is to be given now.
+fn is_due(last: &mut Option<Instant>) -> bool {
+    let is_due = last.is_none_or(|at| at.elapsed() > WARN_EVERY);
+    if is_due {
+        *last = Some(Instant::now());
+    }
+    is_due
 }
 
 impl Pruner {
-    pub fn start(storage: Arc<Storage>, keep_from: u64) -> Self {
+    pub fn start(storage: Arc<Storage>, snapshot: Option<&Snapshot>) -> Self {
         let (stop, stopped) = mpsc::channel();
         let told = Arc::new(Told {
             ceiling: u64::MAX.into(),
             ..Told::default()
         });
-        told.progress.keep_from.store(keep_from, Relaxed);
-        let copier = Copier::start(storage.clone(), told.progress.clone());
+        snapshot.inspect(|it| told.progress.permit(it.keep_from, it.covered));
+        let copier = Copier::start(
+            storage.clone(),
+            told.progress.clone(),
+            snapshot.and_then(Snapshot::jump),
+        );
         let heard = told.clone();
         let thread = spawn("pruner", move || {
             let mut watch = Watch {
                 rule: DiskBudget::new(storage.hub.network.parameters()),
                 pressure: DiskPressure::Normal,
                 warned_at: None,
+                warned_of_vault_at: None,
             };
             let period = storage
                 .hub
@@ -132,9 +157,9 @@ impl Pruner {
         self.told.wanted.fetch_max(bytes, Relaxed);
     }
 
-    /// Lets the records before `keep_from` go, when their room is wanted.
-    pub fn permit(&self, keep_from: u64) {
-        self.told.progress.keep_from.store(keep_from, Relaxed);
+    /// Lets the records that `snapshot` does not need go, once they are copied and their room is wanted.
+    pub fn permit(&self, snapshot: Option<&Snapshot>) {
+        snapshot.inspect(|it| self.told.progress.permit(it.keep_from, it.covered));
     }
 
     /// Says whether the others are too few to make a checkpoint without this validator.
@@ -167,7 +192,7 @@ pub(crate) fn would_first_prune(
         accounts,
         ..DiskUsage::default()
     };
-    let room = |budget, available| DiskBudget::pruned_size(budget, available, false);
+    let room = DiskBudget::pruned_size;
     let is_over = |budget| {
         // A new store has nothing to prune, however little room there is.
         let has_old_records = keep_from > 0 || log_bytes > room(budget, u64::MAX);
@@ -177,7 +202,7 @@ pub(crate) fn would_first_prune(
 }
 
 fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
-    let keep_from = told.progress.keep_from.load(Relaxed);
+    let keep_from = told.progress.keep_from();
     // This is read first, so that what comes meanwhile may be counted twice, and is never missed.
     let appended = told.appended.load(Acquire);
     let Storage {
@@ -222,6 +247,11 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     }
     (hub.is_short_of_room).store(pressure >= DiskPressure::High, Relaxed);
     told.ceiling.store(appended + verdict.room, Relaxed);
+    let for_rules = log.bytes_from(told.progress.permitted());
+    watch.report_vault(
+        usage.needed_log.saturating_sub(for_rules),
+        budget.min(usage.available),
+    );
     watch.report(pressure, &usage, budget);
 }
 
@@ -250,7 +280,7 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
             log.sync().unwrap();
         }
         let told = Arc::new(Told::default());
-        told.progress.keep_from.store(log.end(), Relaxed);
+        told.progress.permit(log.end(), log.end());
         let identity = Identity {
             network: hub.network.clone(),
             me: 0,

@@ -40,11 +40,11 @@ impl Told {
         }
     }
 
-    /// Prunes until the log and what is `reserved` fit in the `budget`, or the rules need all the rest.
+    /// Prunes until the log and what is `reserved` fit in the `budget`, or the rules or the vault need all the rest.
     pub fn prune(&self, storage: &Storage, reserved: u64, budget: u64, available: u64) {
         let _alone = self.pruning.lock();
-        let (log, keep_from) = (&storage.log, self.progress.keep_from.load(Relaxed));
-        let room = DiskBudget::pruned_size(budget, available, self.progress.is_behind());
+        let (log, keep_from) = (&storage.log, self.progress.keep_from());
+        let room = DiskBudget::pruned_size(budget, available);
         while reserved + log.bytes_from(0) > room
             && let Some(start) = log.next_start().filter(|start| *start <= keep_from)
         {

@@ -28,7 +28,7 @@ pub struct DiskUsage {
     pub locks: u64,
     /// The records that wait for a sync, and will be written at once.
     pub unsynced: u64,
-    /// The log from the snapshot's `keep_from` on.
+    /// The log from the snapshot's `keep_from` on, and whatever a vault still needs.
     pub needed_log: u64,
     /// All that the file system could give the store, with what it has.
     pub available: u64,
@@ -105,11 +105,9 @@ impl DiskBudget {
         }
     }
 
-    /// What a store is pruned to. The margins are for what is written between two looks. A vault that is a little behind
-    /// may use half of them. One that is further behind loses its turn.
-    pub fn pruned_size(budget: u64, available: u64, is_vault_behind: bool) -> u64 {
-        let size = (budget - budget / 8).min(available.saturating_sub(SPARE_BYTES));
-        size + u64::from(is_vault_behind) * (size / 14).min(SPARE_BYTES / 2)
+    /// What a store is pruned to. The margins are for what is written between two looks.
+    pub fn pruned_size(budget: u64, available: u64) -> u64 {
+        (budget - budget / 8).min(available.saturating_sub(SPARE_BYTES))
     }
 
     /// Judges one look at the disk, taken at `now` by the steady clock.

@@ -96,6 +96,11 @@ impl Snapshot {
         }
     }
 
+    /// The record that stands for the last checkpoint that was fetched, whose receipts the log never held.
+    pub fn jump(&self) -> Option<u64> {
+        (self.installed.transfers > 0).then_some(self.installed.index.0)
+    }
+
     /// The state of `snapshot`, or of the genesis if there is none.
     pub(super) fn state_of(snapshot: Option<&Self>, network: &Network) -> State {
         snapshot.map_or(network.genesis().state, |snapshot| {

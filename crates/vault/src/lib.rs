@@ -44,6 +44,8 @@ pub enum VaultError {
     Malformed,
     #[error("set both {KEY_ID} and {SECRET}, for the vault")]
     NoKeys,
+    #[error("{} has had parcels, and is not there; mount its volume, or if that is lost, make the folder", .0.display())]
+    Unmounted(PathBuf),
     #[error("{0} holds a character that no key has")]
     OddKey(&'static str),
     #[error("cannot list {}: {}", .0.display(), .1)]
@@ -130,13 +132,28 @@ impl Vault {
     }
 
     /// A folder is looked for each time, and never made: if it is missing, its volume may not be mounted.
-    fn store(&self) -> Result<Arc<dyn ObjectStore>, VaultError> {
-        Ok(match &self.backend {
+    async fn store(&self) -> Result<Arc<dyn ObjectStore>, VaultError> {
+        Ok(match self.backend.clone() {
             Backend::Folder(folder) => {
-                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
+                let found = blocking(|| LocalFileSystem::new_with_prefix(folder)).await?;
+                Arc::new(found?.with_fsync(true))
             }
-            Backend::Bucket(bucket) => bucket.clone(),
+            Backend::Bucket(bucket) => bucket,
         })
+    }
+
+    /// For one who has put parcels here before. A volume that is not mounted leaves a folder, but not the network's within it.
+    pub async fn check_is_mounted(&self) -> Result<(), VaultError> {
+        let Backend::Folder(folder) = &self.backend else {
+            return Ok(());
+        };
+        let root = folder.join(self.root.as_ref());
+        blocking(|| {
+            root.is_dir()
+                .then_some(())
+                .ok_or(VaultError::Unmounted(root))
+        })
+        .await?
     }
 
     /// Durably stores a parcel that `validator` has made `now`, of its log from the record `first`.
@@ -149,7 +166,10 @@ impl Vault {
     ) -> Result<(), VaultError> {
         let folder = self.root.clone().join(Hour::of(now).0);
         let name = folder.join(format!("{now}-{validator}-{first}"));
-        self.store()?.put(&name, parcel.into_bytes().into()).await?;
+        self.store()
+            .await?
+            .put(&name, parcel.into_bytes().into())
+            .await?;
         Ok(())
     }
 
@@ -178,7 +198,7 @@ impl Vault {
 
     /// Fetches a parcel. Nothing in it has been verified.
     pub async fn get(&self, ParcelName(name): &ParcelName) -> Result<Parcel, VaultError> {
-        let object = self.store()?.get(name).await?;
+        let object = self.store().await?.get(name).await?;
         if object.meta.size > Parcel::MAX_BYTES as u64 {
             return Err(VaultError::NotAParcel(name.to_string()));
         }
@@ -190,6 +210,14 @@ impl std::fmt::Display for ParcelName {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.0.fmt(out)
     }
+}
+
+/// Runs `work` on another thread, since a file system may hang.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, VaultError> {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    Ok(outcome.map_err(|source| object_store::Error::JoinError { source })?)
 }
 
 /// The library is always given keys, if only empty ones. With none, it would ask the cloud's metadata service for some.

@@ -3,7 +3,7 @@
 //! The library fails a whole listing on one name that it cannot parse, and anyone who shares a vault can leave one. So a folder
 //! is listed without it, and a bucket's answer is rid of such names before the library sees it.
 
-use crate::VaultError;
+use crate::{VaultError, blocking};
 use object_store::{
     ListResult,
     path::{Path, PathPart},
@@ -36,8 +36,7 @@ impl Listing {
             }
             listing => listing.map_err(|error| VaultError::Unlisted(place, error)),
         };
-        let listed = tokio::task::spawn_blocking(list).await;
-        listed.map_err(|source| object_store::Error::JoinError { source })?
+        blocking(list).await?
     }
 
     fn read(place: &std::path::Path, folder: &Path) -> io::Result<Self> {

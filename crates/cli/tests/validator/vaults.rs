@@ -1,7 +1,7 @@
 //! Real validators that copy their logs to a vault, and an indexer that starts only after they have pruned.
 
 use crate::{
-    cluster::{Cluster, eventually},
+    cluster::{ALL, Cluster, eventually},
     indexing::{RUNS, assert_filled_from, pay_runs},
 };
 use lantern_indexer::VaultAddress;
@@ -53,17 +53,72 @@ async fn receipts_outlast_pruning_in_a_vault_that_was_briefly_away_while_its_val
     assert_filled_from(&cluster, 0, vec![VaultAddress::folder(folder)]).await;
 }
 
+/// K3. Its budget is lowered only once it holds every receipt, so that it skips none.
 #[tokio::test]
-async fn a_vault_that_stays_away_stops_no_payment_and_what_it_misses_is_reported() {
-    let (cluster, folder) = with_a_vault().await;
+async fn a_validator_whose_vault_stays_away_stops_voting_and_loses_no_receipt() {
+    let (mut cluster, folder) = with_a_vault().await;
+    let set_budget = |cluster: &Cluster, mib| {
+        let mut config = cluster.config(3);
+        config.disk_budget_mib = NonZeroU32::new(mib).unwrap();
+        config.save(&cluster.path(3, "validator.toml")).unwrap();
+    };
+    set_budget(&cluster, 16);
+    cluster.restart(&[3]).await;
     pay_runs(&cluster, 0..RUNS).await;
-    logged(&cluster, "lack some receipts").await;
-    assert!(cluster.metric(3, "vault_missed_records_total").await > 0.0);
-    assert_eq!(cluster.metric(3, "vault_failing").await, 1.0);
+
+    cluster.kill(&[3]);
+    set_budget(&cluster, 2);
+    cluster.start(3, "");
+    logged(&cluster, "votes stop at the disk budget").await;
+    logged(&cluster, "no more votes").await;
+    assert_eq!(cluster.get(3, "/ready").await, None);
     assert!(!folder.exists());
 
     fs::create_dir(&folder).unwrap();
+    let first = cluster.path(3, "store/log/00000000000000000000.log");
+    eventually("pruning", async || (!first.exists()).then_some(())).await;
+    eventually("voting", async || cluster.get(3, "/ready").await).await;
+    assert_filled_from(&cluster, 0, vec![VaultAddress::folder(folder)]).await;
+}
+
+/// Z1045.
+#[tokio::test]
+async fn nothing_is_written_under_the_mount_point_of_a_vault_that_is_not_mounted() {
+    let (mut cluster, folder) = with_a_vault().await;
+    fs::create_dir(&folder).unwrap();
+    pay_runs(&cluster, 0..2).await;
+    let marker = cluster.path(3, "store/copied-to");
+    eventually("a parcel", async || fs::read(&marker).ok()?.pop()).await;
+
+    cluster.kill(&[3]);
+    let volume = cluster.path(3, "volume");
+    fs::rename(&folder, &volume).unwrap();
+    fs::create_dir(&folder).unwrap();
+    cluster.restart(&[3]).await;
+    pay_runs(&cluster, 2..4).await;
+    logged(&cluster, "mount its volume").await;
+    assert_eq!(cluster.metric(3, "vault_failing").await, 1.0);
+
+    // This fails unless the mount point is empty.
+    fs::rename(&volume, &folder).unwrap();
     logged(&cluster, "the vault works again").await;
-    caught_up(&cluster).await;
-    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
+/// O22 and O11. No segment closes after its return, and no checkpoint comes.
+#[tokio::test]
+async fn receipts_that_a_checkpoint_skips_are_reported_at_once() {
+    let mut cluster = Cluster::with(200_000, |config| {
+        config.vault = Some(VaultAddress::folder("vault"))
+    })
+    .await;
+    ALL.iter()
+        .for_each(|&id| fs::create_dir(cluster.path(id, "vault")).unwrap());
+    cluster.kill(&[3]);
+    let (_, paid) = cluster.pay_until_checkpoint(&[0, 1, 2], 0).await;
+    cluster.pay_until_checkpoint(&[0, 1, 2], paid).await;
+    cluster.restart(&ALL).await;
+    logged(&cluster, "lack some receipts").await;
+    assert!(cluster.metric(3, "vault_missed_records_total").await > 0.0);
+    assert!(cluster.metric(3, "vault_missed_time_seconds").await > 0.0);
+    assert_eq!(cluster.metric(0, "vault_missed_time_seconds").await, 0.0);
 }

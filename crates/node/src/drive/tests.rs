@@ -34,7 +34,7 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
     };
     let mut restore = Restore::new(identity, None);
     let (witness, _) = restore.consult(Testimony::Nothing, false);
-    let pruner = Pruner::start(storage.clone(), 0);
+    let pruner = Pruner::start(storage.clone(), None);
     Driver {
         hub,
         links,

@@ -67,17 +67,22 @@ impl LogReader {
         self.layout.read().open
     }
 
-    /// The index that was last saved with [`Self::set_bookmark`], unless that is lost.
-    pub fn bookmark(&self) -> Result<Option<u64>, Error> {
-        match file::read_checked(&self.folder.join(BOOKMARK)) {
-            Err(Error::Damaged { .. }) => Ok(None),
-            bytes => Ok(bytes?.try_into().ok().map(u64::from_le_bytes)),
-        }
+    /// What was last saved with [`Self::set_bookmark`], unless that is lost.
+    pub fn bookmark(&self) -> Result<Option<Range<u64>>, Error> {
+        let bytes = match file::read_checked(&self.folder.join(BOOKMARK)) {
+            Err(Error::Damaged { .. }) => return Ok(None),
+            bytes => bytes?,
+        };
+        // An earlier build saved only the place.
+        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        Ok(words.next().map(|place| words.next().unwrap_or(0)..place))
     }
 
-    /// Saves a reader's place. It is kept in the log's folder, so that it is set aside or restored with the log.
-    pub fn set_bookmark(&self, index: u64) -> Result<(), Error> {
-        file::replace(&self.folder.join(BOOKMARK), &index.to_le_bytes())
+    /// Saves the records before a reader's place that it still `needs`. This is kept in the log's folder, so that it is
+    /// set aside or restored with the log.
+    pub fn set_bookmark(&self, needs: Range<u64>) -> Result<(), Error> {
+        let words = [needs.end, needs.start].map(u64::to_le_bytes);
+        file::replace(&self.folder.join(BOOKMARK), words.as_flattened())
     }
 
     /// How much disk the log would take, once pruned to `index`.
