@@ -29,6 +29,12 @@ pub enum Error {
         "this store is not in the middle of a recovery, so there is no loss to accept; start the validator first, and see whether it stays `recovering`"
     )]
     NotRecovering,
+    #[error(
+        "the store at {} began empty and has never voted, so it recovers as it is; if you have restored a store, this \
+         is not it: mount its volume, and run this again",
+        .0.display()
+    )]
+    BeganEmpty(PathBuf),
     #[error("{1}, at record {0}; check the disk before starting again")]
     Unusable(u64, lantern_store::Error),
     #[error(

@@ -12,7 +12,7 @@ use crate::{
     writer,
 };
 use lantern_protocol::ValidatorId;
-use lantern_store::Store;
+use lantern_store::{LogReader, Store};
 use lantern_validator_rules::Record;
 use serde::Serialize;
 use std::sync::Arc;
@@ -52,9 +52,15 @@ pub fn recover(config: &Config) -> Result<Recovered, Error> {
     let store = Arc::new(Store::lock_existing(files.setup.clone())?);
     let mut salvage = Salvage::new(config, &store);
 
-    // This comes first, so that it holds even if the load is interrupted. A cut says it again.
-    salvage.open()?;
+    let (snapshot, log) = salvage.open()?;
+    let began_empty = snapshot.is_none() && has_never_voted(log.reader());
+    drop(log);
+
+    // This comes first, so that it holds whatever follows. A cut says it again.
     record(&store, &Record::Suspect)?;
+    if began_empty && salvage.repairs.is_empty() && store.set_aside()?.is_empty() {
+        return Err(Error::BeganEmpty(config.store.clone()));
+    }
     let holding = match load(config, &files, &store, &mut salvage) {
         Err(Error::BlobLost) => None,
         loaded => Some(Holding::of(&loaded?)),
@@ -63,6 +69,15 @@ pub fn recover(config: &Config) -> Result<Recovered, Error> {
         validator: files.identity.me,
         repairs: salvage.repairs,
         holding,
+    })
+}
+
+/// Whether a log is still in the recovery that it began with. A start makes such a store if its volume is not mounted.
+fn has_never_voted(log: &LogReader) -> bool {
+    log.held().all(|index| match read(log, index) {
+        None | Some(Record::Founded) => false,
+        Some(Record::Recovery(state)) => state.is_recovering(),
+        Some(_) => true,
     })
 }
 

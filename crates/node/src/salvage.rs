@@ -7,7 +7,7 @@
 use crate::{Config, Error, archive, disk::mend};
 use lantern_protocol::{ProvedRoster, decode, encode};
 use lantern_store::{Error as StoreError, Log, LogReader, Store};
-use lantern_validator_rules::{Record, Snapshot, UNKNOWN_RECEIPTS};
+use lantern_validator_rules::{Record, Snapshot, Testimony, UNKNOWN_RECEIPTS};
 use serde::Serialize;
 use std::{fmt, ops::RangeInclusive, path::PathBuf};
 
@@ -40,6 +40,8 @@ impl fmt::Display for Repair {
 pub(crate) struct Salvage<'a> {
     config: &'a Config,
     store: &'a Store,
+    /// What the witness says of the log.
+    pub testimony: Testimony,
     pub repairs: Vec<Repair>,
 }
 
@@ -48,6 +50,7 @@ impl<'a> Salvage<'a> {
         Self {
             config,
             store,
+            testimony: Testimony::Nothing,
             repairs: Vec::new(),
         }
     }
@@ -109,6 +112,12 @@ impl<'a> Salvage<'a> {
     }
 
     fn log_from(&self, covered: u64) -> Result<Log, StoreError> {
+        // No vote rests on a record beyond what the witness saw synced, which is all that the watermark is for.
+        if let Testimony::Seen { synced, .. } = self.testimony
+            && self.store.mend_watermark(synced.index)?
+        {
+            tracing::error!("the log's `watermark` was damaged, and is restored; check the disk");
+        }
         let problem = "its log ends before its checkpoint";
         Some(self.store.open_log()?)
             .filter(|log| log.end() >= covered)

@@ -8,7 +8,7 @@ use lantern_protocol::Digest;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
-    fs, io,
+    fs,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -54,11 +54,9 @@ impl Blobs {
     pub fn get(&self, name: &Digest) -> Result<Option<Vec<u8>>, Error> {
         for folder in [&self.folder, &self.genesis] {
             let path = folder.join(name.to_string());
-            match file::patiently(|| fs::read(&path)) {
+            match file::patiently(|| fs::read(&path)).at(&path) {
                 Ok(bytes) if Digest::of(&[&bytes]) == *name => return Ok(Some(bytes)),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    return Err(error).at(&path);
-                }
+                Err(error) if !error.is_unreadable() => return Err(error),
                 _ => {}
             }
         }

@@ -77,7 +77,7 @@ pub(crate) fn draft(path: &Path) -> PathBuf {
 /// Reads the file at `path`, or its spare if it is damaged.
 pub(crate) fn read_or_spare(path: &Path) -> Result<Vec<u8>, Error> {
     match read_checked(path) {
-        Err(damage @ Error::Damaged { .. }) => match read_checked(&draft(path)) {
+        Err(damage) if damage.is_unreadable() => match read_checked(&draft(path)) {
             Err(Error::Damaged { .. }) => Err(damage),
             spare => spare,
         },
@@ -88,14 +88,15 @@ pub(crate) fn read_or_spare(path: &Path) -> Result<Vec<u8>, Error> {
 /// Makes the file at `path` and its spare the same, from whichever is sound. Returns whether the file was damaged.
 pub(crate) fn mend(path: &Path) -> Result<bool, Error> {
     let bytes = read_or_spare(path)?;
-    // Each is written in place, while the other is sound.
+    // Each is made anew, while the other is sound.
     let rewrite = |path: &Path| match read_checked(path) {
         Ok(held) if held == bytes => Ok(false),
-        Ok(_) | Err(Error::Damaged { .. }) => {
+        Err(error) if !error.is_unreadable() => Err(error),
+        _ => {
+            gone(fs::remove_file(path)).at(path)?;
             write(path, &checked(&bytes))?;
             sync_folder(&path.with_file_name("")).map(|()| true)
         }
-        Err(error) => Err(error),
     };
     let was_damaged = rewrite(path)?;
     rewrite(&draft(path))?;

@@ -208,6 +208,65 @@ async fn a_paused_peer_does_not_hold_up_the_blobs_that_replace_damaged_ones() {
     cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
 }
 
+/// Z1005 and Z1006. One peer is down, so it could not recover. Reading a process's memory from 0 fails as a bad sector does.
+#[tokio::test]
+async fn a_damaged_watermark_and_bad_sectors_under_what_has_a_copy_do_not_cost_a_validator_its_votes()
+ {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    cluster.pay_until_checkpoint(&ALL, 0).await;
+    cluster.kill(&[0, 3]);
+    fs::write(cluster.path(0, "store/log/watermark"), "damaged").unwrap();
+    let blobs = fs::read_dir(cluster.path(0, "store/blobs")).unwrap();
+    let small = ["store/label", "store/base.draft"].map(|name| cluster.path(0, name));
+    for path in Vec::from_iter(blobs.map(|blob| blob.unwrap().path()).chain(small)) {
+        let link = cluster.path(0, "link");
+        std::os::unix::fs::symlink("/proc/self/mem", &link).unwrap();
+        fs::rename(link, path).unwrap();
+    }
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
+    assert_eq!(cluster.status(0).await.position.incarnation, 0);
+}
+
+#[tokio::test]
+async fn a_log_that_has_lost_its_watermark_and_its_end_recovers() {
+    recovers_from(|cluster| {
+        fs::remove_file(cluster.path(0, "store/log/watermark")).unwrap();
+        let bytes = fs::read(cluster.path(0, FIRST_SEGMENT)).unwrap();
+        fs::write(cluster.path(0, FIRST_SEGMENT), &bytes[..5_000]).unwrap();
+    })
+    .await;
+}
+
+/// O19. One peer is down, so that store is still recovering.
+#[tokio::test]
+async fn recover_refuses_the_store_that_a_start_made_on_a_bare_mount_point() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0, 3]);
+    fs::rename(cluster.path(0, "store"), cluster.path(0, "backup")).unwrap();
+    cluster.start(0, "");
+    cluster.status(0).await;
+    cluster.kill(&[0]);
+    let refusal = cluster.lantern(0, "recover");
+    assert!(!refusal.status.success());
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("mount"));
+    restore_backup(&cluster);
+    assert!(cluster.lantern(0, "recover").status.success());
+}
+
+/// What is left of O19, an open bug.
+#[tokio::test]
+#[should_panic(expected = "it marked the wrong store")]
+async fn recover_refuses_a_store_that_has_recovered_on_a_bare_mount_point() {
+    let mut cluster = Cluster::new().await;
+    cluster.kill(&[0]);
+    fs::rename(cluster.path(0, "store"), cluster.path(0, "volume")).unwrap();
+    cluster.restart(&[0]).await;
+    cluster.kill(&[0]);
+    let is_refused = !cluster.lantern(0, "recover").status.success();
+    assert!(is_refused, "it marked the wrong store");
+}
+
 /// A9.
 #[tokio::test]
 async fn a_damaged_blob_is_fetched_from_where_a_roster_has_moved_the_peers() {
