@@ -30,6 +30,11 @@ pub enum Error {
     )]
     NotRecovering,
     #[error(
+        "these settings do not say what becomes of receipts; name a `vault`, or set `archive = true`. Or set \
+         vault = \"none\": receipts that are pruned while every indexer is down are then lost, unless another validator keeps them"
+    )]
+    ReceiptsUnchosen,
+    #[error(
         "the store at {} began empty and has never voted, so it recovers as it is; if you have restored a store, this \
          is not it: mount its volume, and run this again",
         .0.display()

@@ -100,6 +100,14 @@ impl Files {
         }
     }
 
+    /// On a real network, receipts are pruned with no copy only on the operator's word.
+    pub fn check_receipts_are_chosen(&self, config: &Config) -> Result<(), Error> {
+        match config.vault.is_some() || config.archive || self.identity.network.genesis().test {
+            true => Ok(()),
+            false => Err(Error::ReceiptsUnchosen),
+        }
+    }
+
     pub fn witness(&self, config: &Config) -> Result<WitnessFile, Error> {
         WitnessFile::open(config, &self.identity.network, self.setup.owner)
     }

@@ -140,24 +140,8 @@ async fn a_malformed_line_of_the_password_file_is_not_logged() {
 #[tokio::test]
 async fn on_a_real_network_init_needs_an_anchor_elsewhere_or_the_word_none() {
     let (mut cluster, postgres) = (Cluster::new().await, Postgres::new());
-    cluster.kill(&ALL);
-    let key = KeyFile::generate(false);
-    let mut genesis = cluster.folder.network.genesis().clone();
-    genesis.test = false;
-    genesis.parameters = Parameters {
-        reserve: 1,
-        chunk_accounts: 8,
-        ..Parameters::default()
-    };
-    genesis.validators[0].key = key.key().address();
-    let real = NetworkFolder {
-        network: Network::new(genesis).unwrap(),
-        peers: cluster.folder.peers.clone(),
-    };
-    real.save(&cluster.config(0).network).unwrap();
-    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
-    fs::remove_file(cluster.path(0, "validator.key")).unwrap();
-    key.create(&cluster.path(0, "validator.key")).unwrap();
+    make_real(&mut cluster);
+    choose_for_receipts(&cluster, Some("none"), false);
 
     cluster.refuses(0, "init", "anchor = \"none\"");
     let socket = format!("postgres:///postgres?host={}", postgres.path("").display());
@@ -311,4 +295,52 @@ async fn a_key_that_has_left_recovers_without_the_store_that_it_left_on() {
     cluster.name_anchor(0, Some("none"));
     cluster.restart(&[0]).await;
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
+
+/// Leaves validator 0 with no store, and with the key and the genesis of a real network.
+fn make_real(cluster: &mut Cluster) {
+    cluster.kill(&ALL);
+    let key = KeyFile::generate(false);
+    let mut genesis = cluster.folder.network.genesis().clone();
+    genesis.test = false;
+    genesis.parameters = Parameters {
+        reserve: 1,
+        chunk_accounts: 8,
+        ..Parameters::default()
+    };
+    genesis.validators[0].key = key.key().address();
+    let real = NetworkFolder {
+        network: Network::new(genesis).unwrap(),
+        peers: cluster.folder.peers.clone(),
+    };
+    real.save(&cluster.config(0).network).unwrap();
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    fs::remove_file(cluster.path(0, "validator.key")).unwrap();
+    key.create(&cluster.path(0, "validator.key")).unwrap();
+}
+
+fn choose_for_receipts(cluster: &Cluster, vault: Option<&str>, archive: bool) {
+    let mut config = cluster.config(0);
+    (config.vault, config.archive) = (vault.map(|it| it.parse().unwrap()), archive);
+    config.save(&cluster.path(0, "validator.toml")).unwrap();
+}
+
+/// K3.
+#[tokio::test]
+async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {
+    let mut cluster = Cluster::new().await;
+    make_real(&mut cluster);
+    cluster.name_anchor(0, Some("none"));
+    cluster.refuses(0, "init", "what becomes of receipts");
+    cluster.refuses(0, "validator", "what becomes of receipts");
+    assert!(!cluster.path(0, "store").exists());
+
+    for (vault, archive) in [(Some("none"), false), (Some("vault"), false), (None, true)] {
+        choose_for_receipts(&cluster, vault, archive);
+        cluster.start(0, "");
+        cluster.status(0).await;
+        cluster.kill(&[0]);
+        let has_copied = cluster.path(0, "store/log/bookmark").exists();
+        assert_eq!(has_copied, vault != Some("none"));
+    }
 }
