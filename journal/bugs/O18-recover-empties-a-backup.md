@@ -23,3 +23,5 @@ A backup whose last segment was later cut short or lost looks just like a copy o
 ## Tests
 
 In `cli/tests/validator/backups.rs`, two kinds of copy bring back a network that has lost every disk. A sweep flips, cuts and removes each file of a stopped store. `a_log_that_is_cut_anywhere_keeps_all_before_and_sets_aside_all_after` tests the cut. No test covers the rosters.
+
+In one run under load, on a small store, 30 copies by the guide and 30 by a plain `tar` each held all that had settled before it began. Of those, 15 had to be cut.

@@ -271,20 +271,20 @@ async fn recover_refuses_a_store_that_has_recovered_on_a_bare_mount_point() {
 #[tokio::test]
 async fn a_damaged_blob_is_fetched_from_where_a_roster_has_moved_the_peers() {
     let mut cluster = Cluster::with(200_000, |_| {}).await;
-    let succeeds = |id, command: &str| {
-        let output = cluster.lantern(id, command);
-        assert!(output.status.success(), "{output:?}");
+    // A command gives up on validators that are slow to answer.
+    let succeeds = async |id, command: &str| {
+        let run = async || cluster.lantern(id, command).status.success().then_some(());
+        eventually(command, run).await
     };
     let moves = [1, 2, 3].map(|id| (id, crate::cluster::reserve_port()));
     for (id, port) in &moves {
         let endpoint = port.local_addr().unwrap();
-        succeeds(*id, &format!("roster describe --endpoint {endpoint}"));
+        succeeds(*id, &format!("roster describe --endpoint {endpoint}")).await;
     }
     let draft = "roster draft --network ../network ../1/seat.json ../2/seat.json ../3/seat.json";
-    let drafted = async || cluster.lantern(0, draft).status.success().then_some(());
-    eventually("a draft", drafted).await;
+    succeeds(0, draft).await;
     for id in ALL {
-        succeeds(id, "roster approve ../0/roster.json");
+        succeeds(id, "roster approve ../0/roster.json").await;
     }
     for id in ALL {
         let has_opened = async || cluster.log(id).contains("step=Open").then_some(());
