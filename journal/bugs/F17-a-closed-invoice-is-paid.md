@@ -1,6 +1,6 @@
 # F17: a payment that had timed out was sent for a closed invoice
 
-> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -13,3 +13,5 @@
 **Cost.** A later send takes two requests to the shop, and waits while the shop is down.
 
 **Test.** `a_payment_that_timed_out_is_sent_again_only_if_its_shop_says_that_it_wants_it`, in `crates/client/tests/sdk/invoices.rs`.
+
+**Left.** The TypeScript SDK still has it.

@@ -1,6 +1,6 @@
 # F23: after Ctrl-C at a till, the next payment sent the abandoned one
 
-> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -13,3 +13,5 @@
 **Cost.** After a kill, the next payment waits up to one timeout before it says `unasked`. Payments behind a till's wait for it, where they helped to send it.
 
 **Test.** `a_payment_that_was_interrupted_at_a_till_is_not_sent_by_the_next`, in `crates/client/tests/sdk/cancelling.rs`.
+
+**Left.** The TypeScript SDK still has it.

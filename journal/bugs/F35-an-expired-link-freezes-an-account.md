@@ -1,6 +1,6 @@
 # F35: one gateway could freeze an account, through an expired link
 
-> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -13,3 +13,5 @@
 **Cost.** After a link expires with its payment pending, the wallet pays nothing until its owner cancels that.
 
 **Test.** `a_payment_whose_link_has_expired_is_never_sent_and_gets_a_rival_only_with_consent`, in `crates/client/tests/sdk/cancelling.rs`.
+
+**Left.** The TypeScript SDK still has it.

@@ -58,7 +58,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 
     warn_of_others(&wallet, &payments).await?;
     let wallet = wallet.since(began, payments.len());
-    let review = args.repeat.review(wallet.in_order(), &payments).await;
+    let review = async |wallet| args.repeat.review(wallet, &payments).await;
+    let (_, review) = (args.wallet)
+        .unlocking(wallet.in_order(), &mut began, payments.len(), review)
+        .await;
     let (wallet, review) =
         review.map_err(|error| error.downcast().map_or_else(|other| other, advise))?;
 

@@ -67,7 +67,7 @@ async fn rows_that_move_into_a_cancelled_rows_place_are_not_paid_again() {
 
     net.restore_alice();
     for folder in FOLDERS {
-        for edited in [&[2][..], &[2, 1], &[2, 5, 1]] {
+        for edited in [&[2][..], &[3], &[2, 1], &[2, 5, 1]] {
             let refused = pay_out(&net, folder, "wages", edited).fails("nothing was signed");
             assert_eq!(refused["code"], "key_reused");
         }
@@ -121,4 +121,37 @@ fn a_single_payments_id_that_is_retyped_needs_its_payers_word() {
     net.run(&format!("pay {bob} 1 --id rent --not-paid-before"))
         .ok();
     assert_eq!(net.balance(bob), 100_200);
+}
+
+/// Bug F11.
+#[tokio::test]
+async fn a_payout_uses_its_passphrase_for_what_is_pending_and_says_what_that_is() {
+    let net = Net::start("");
+    let bob = net.address("bob");
+    fs::write(net.path("secret"), "secret").unwrap();
+    let locked = "locked --passphrase-file secret";
+    let made = net.run(&format!("wallet create --wallet {locked}")).ok();
+    net.run(&format!("pay {} 20", made["address"].as_str().unwrap()))
+        .ok();
+    let wallet = Wallet::open(&net.path("locked"), net.client()).unwrap();
+    let queue = [100, 200].map(|amount| Payment {
+        recipient: bob,
+        amount,
+        ..Payment::default()
+    });
+    wallet.unlock("secret").unwrap().sign(&queue).await.unwrap();
+    assert_eq!(
+        net.run(&format!("cancel 1 --wallet {locked}")).code,
+        Some(75)
+    );
+
+    fs::write(net.path("rows.csv"), format!("{bob},4\n")).unwrap();
+    let payout = net
+        .command(&format!("payout rows.csv --id a --wallet {locked}"))
+        .env("LANTERN_LOG", "warn")
+        .output()
+        .unwrap();
+    assert!(payout.status.success(), "{payout:?}");
+    assert!(String::from_utf8_lossy(&payout.stderr).contains("what else is pending"));
+    assert_eq!(net.balance(bob), 100_500);
 }

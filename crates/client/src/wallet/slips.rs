@@ -44,15 +44,19 @@ impl Wallet {
             if is_new && (id.is_empty() || id.trim_matches(is_blank) != id) {
                 return Err(Error::BadKey(id, "is empty, or has white space at an end"));
             }
-            let Some((index, references)) = paid_elsewhere(&books, &new)? else {
+            let (index, references) = paid_elsewhere(&books, &new)?;
+            if references.is_empty() {
                 return Ok(());
-            };
+            }
 
             let is_paid = |id: &str, row| references.contains(&stamp(sender, &payout_key(id, row)));
             let mut beyond = (rows.len() + 1..).take(books.count()?);
             if let Some(row) = beyond.find(|row| is_paid(&id, *row)) {
                 return Err(Error::RowsMoved(row));
             }
+            let Some(index) = index else {
+                return Ok(());
+            };
             // The first row may have been called off, and even deleted.
             let likely = HashSet::from([1, index + 1, index + 2]);
             let is_used = |id: &str| likely.iter().any(|row| is_paid(id, *row));
@@ -83,7 +87,7 @@ impl Wallet {
             if let Some(used) = keys.into_iter().find(|used| folded(used) == wanted) {
                 return Err(Error::MayBeRetyped(Some(used)));
             }
-            let Some((_, references)) = paid_elsewhere(&books, &[payment])? else {
+            let (Some(_), references) = paid_elsewhere(&books, &[payment])? else {
                 return Ok(());
             };
             match search(&key, |key| references.contains(&stamp(sender, key))) {
@@ -115,7 +119,7 @@ pub(super) fn check_first_row(books: &Transaction<'_>, key: &str) -> Result<(), 
 fn paid_elsewhere(
     books: &Transaction<'_>,
     payments: &[Payment],
-) -> Result<Option<(usize, HashSet<Reference>)>, Error> {
+) -> Result<(Option<usize>, HashSet<Reference>), Error> {
     let unnamed = books.unnamed(0..i64::MAX as u64)?;
     let live = unnamed
         .iter()
@@ -123,5 +127,5 @@ fn paid_elsewhere(
     let live = live.map(|it| it.transfer);
     let paid: HashSet<_> = live.clone().map(|it| (it.recipient, it.amount)).collect();
     let index = (payments.iter()).position(|it| paid.contains(&(it.recipient, it.amount)));
-    Ok(index.map(|index| (index, live.map(|it| it.reference).collect())))
+    Ok((index, live.map(|it| it.reference).collect()))
 }
