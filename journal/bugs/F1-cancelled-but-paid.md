@@ -1,6 +1,6 @@
 # F1: "cancelled" was said of an id that another device had paid
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -14,4 +14,4 @@
 
 **Test.** `an_id_is_not_called_cancelled_if_the_copy_that_filled_its_slot_has_paid_it` and `an_id_is_not_called_cancelled_if_it_was_paid_in_an_earlier_slot`, in `crates/client/tests/sdk/once.rs`.
 
-**Left.** The TypeScript SDK still has it.
+**In TypeScript.** `cancel` and `resend` review the order from the dead transfer's slot on, and `history()` and the browser wallet say what they find. The test is marked in `sdk/typescript/test/given-up.test.ts`.

@@ -1,6 +1,6 @@
 # F17: a payment that had timed out was sent for a closed invoice
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -14,4 +14,4 @@
 
 **Test.** `a_payment_that_timed_out_is_sent_again_only_if_its_shop_says_that_it_wants_it`, in `crates/client/tests/sdk/invoices.rs`.
 
-**Left.** The TypeScript SDK still has it.
+**In TypeScript.** It has the same cure, which [T1](T1-keep-trying-pays-a-closed-invoice.md) describes. The test is marked in `sdk/typescript/test/given-up.test.ts`.

@@ -13,3 +13,5 @@
 **Cost.** A new link's payment scans the outbox a few more times. An index would have slowed every long payout.
 
 **Test.** `an_order_that_was_paid_by_its_reference_is_not_paid_by_its_link` and `a_link_that_was_paid_is_paid_again_only_on_purpose`, in `crates/client/tests/sdk/once.rs`.
+
+**In TypeScript.** It did not have this bug, but decided the matter in several places. They are now one, `paid.ts`. The test is marked in `sdk/typescript/test/given-up.test.ts`.

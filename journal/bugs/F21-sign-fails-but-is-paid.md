@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `a_draft_is_not_signed_if_the_result_has_nowhere_to_go`, in `crates/cli/tests/wallet.rs`.
+
+**In TypeScript.** It did not have this bug, but decided the matter in several places. They are now one, `paid.ts`. The test is marked in `sdk/typescript/test/given-up.test.ts`.

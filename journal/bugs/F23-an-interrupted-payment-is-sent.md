@@ -1,6 +1,6 @@
 # F23: after Ctrl-C at a till, the next payment sent the abandoned one
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -14,4 +14,4 @@
 
 **Test.** `a_payment_that_was_interrupted_at_a_till_is_not_sent_by_the_next`, in `crates/client/tests/sdk/cancelling.rs`.
 
-**Left.** The TypeScript SDK still has it.
+**In TypeScript.** Only a call that asks for the payment sends it. Others wait, and are then `blocked`. The test is marked in `sdk/typescript/test/given-up.test.ts`.

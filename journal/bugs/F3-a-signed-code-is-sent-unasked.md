@@ -13,3 +13,5 @@
 **Cost.** A folder that also pays online must finish or cancel a code first.
 
 **Test.** `what_was_signed_for_a_till_is_sent_only_when_asked_for_and_pays_its_link`, in `crates/client/tests/sdk/once.rs`.
+
+**In TypeScript.** It did not have this bug, but decided the matter in several places. They are now one, `paid.ts`. The test is marked in `sdk/typescript/test/given-up.test.ts`.

@@ -13,3 +13,5 @@
 **Cost.** Cancelling a middle row takes a `finish` too.
 
 **Test.** `cancelling_makes_no_other_payment`, in `crates/client/tests/sdk/cancelling.rs`.
+
+**In TypeScript.** `cancel` fails with `pending` behind another pending payment. The test is marked in `sdk/typescript/test/given-up.test.ts`.

@@ -13,3 +13,5 @@
 **Cost.** Two more requests to the shop after a prompt or a slow read.
 
 **Test.** `an_invoice_that_closes_while_its_payer_is_asked_is_not_signed_for`, in `crates/client/tests/sdk/invoices.rs`.
+
+**In TypeScript.** The shop is asked again after a signer that took over 2 s. The payment is signed by then, so it must be cancelled. The test is marked in `sdk/typescript/test/given-up.test.ts`.

@@ -1,6 +1,6 @@
 # F35: one gateway could freeze an account, through an expired link
 
-> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
 **Found by** a model, as a tester of `619b9194`.
 
@@ -14,4 +14,4 @@
 
 **Test.** `a_payment_whose_link_has_expired_is_never_sent_and_gets_a_rival_only_with_consent`, in `crates/client/tests/sdk/cancelling.rs`.
 
-**Left.** The TypeScript SDK still has it.
+**In TypeScript.** Only `cancel` consents there too. The test is marked in `sdk/typescript/test/till.test.ts`.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `checking_a_link_after_a_restore_does_not_hide_its_transfer_from_its_id`, in `crates/client/tests/sdk/once.rs`. `old_folders.rs` has such an outbox of `619b9194`.
+
+**In TypeScript.** It did not have this bug, but decided the matter in several places. They are now one, `paid.ts`. The test is marked in `sdk/typescript/test/given-up.test.ts`.

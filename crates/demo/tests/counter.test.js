@@ -6,9 +6,8 @@ import jsQR from "jsqr";
 import { PNG } from "pngjs";
 import { launch, look, PHONE, visit } from "./browser.js";
 import { startDemo } from "./demo.js";
+import { fundedWallet, loseTransfers, press, shows } from "./wallet.js";
 
-const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
-const shows = (page, name) => page.getByRole("heading", { name, exact: true }).waitFor();
 const photograph = (page) => page.getByRole("img", { name: "QR code" }).screenshot();
 const usePhoto = (page, buffer) =>
   page.locator("input[type=file]").setInputFiles({ name: "code.png", mimeType: "image/png", buffer });
@@ -58,10 +57,7 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
   const { address } = demo.lantern("address", "--wallet", "localnet/wallets/bob");
   const balance = () => Number(demo.lantern("balance", address).balance);
   const till = await visit(t, browser, PHONE, `${demo.shop}/wallet/till.html#${address}`);
-  const phone = await visit(t, browser, PHONE, `${demo.shop}/wallet/`);
-  await phone.getByLabel("Passphrase").fill("a cup of tea");
-  for (const name of ["Create wallet", "I have written them down", "Get test funds"]) await press(phone, name);
-  await phone.getByText("+100.00 TEST").waitFor();
+  const phone = await fundedWallet(t, browser, demo);
   await till.getByText("Ready to sell offline").waitFor();
   await look(till, "counter-ready");
   const before = balance();
@@ -113,4 +109,76 @@ test("a sale needs a connection on one side only", { timeout: 600_000 }, async (
     await phone.getByText("93.50").waitFor();
   });
   assert.equal(balance(), before + 450 + 200);
+
+  const newCounter = async (t) => [
+    await visit(t, browser, PHONE, `${demo.shop}/wallet/till.html#${address}`),
+    await fundedWallet(t, browser, demo),
+  ];
+
+  await t.test("a till reads a comma as the wallet does (T9)", async (t) => {
+    const [till, phone] = await newCounter(t);
+    await charge(till, phone, "4,50");
+    await press(phone, "Pay 4.50 TEST");
+    await shows(phone, "Paid");
+
+    // It takes one payment for a sale, so the wallet offers no second (T10).
+    await phone.goto(`${demo.shop}/wallet/#${textOf(await photograph(till))}`);
+    await shows(phone, "You have paid this before");
+    assert.equal(await phone.getByRole("button", { name: "Pay another" }).count(), 0);
+  });
+
+  await t.test("a till goes back to a sale that was paid and given up, once (T4)", async (t) => {
+    const [till, phone] = await newCounter(t);
+    await charge(till, phone, "4.50");
+    for (const name of ["Pay 4.50 TEST", "Show to a till"]) await press(phone, name);
+    const receipt = textOf(await photograph(phone));
+    const chargeAnew = async (leave) => {
+      await press(till, leave);
+      await till.getByLabel("Amount").fill("9");
+      await press(till, "Charge");
+      await till.reload();
+      await type(till, receipt);
+    };
+    await chargeAnew("Give up this sale");
+    await press(till, "Go back to the sale of 4.50 TEST");
+    await shows(till, "Paid");
+    assert.equal(await till.locator(".amount").textContent(), "4.50 TEST");
+    await chargeAnew("New sale");
+    await refuses(till, /used already/);
+  });
+
+  await t.test("a phone with no signal says that it showed its code, and shows it again (T5, T6)", async (t) => {
+    const [till, phone] = await newCounter(t);
+    await phone.context().setOffline(true);
+    await charge(till, phone, "2.00");
+    for (const name of ["I have no signal", "Sign for 2.00 TEST"]) await press(phone, name);
+    const code = textOf(await photograph(phone));
+    await press(phone, "Done");
+    await phone.getByRole("button", { name: "was shown to the till" }).click();
+    await look(phone, "counter-shown");
+    await press(phone, "Show the code to the till");
+    assert.equal(textOf(await photograph(phone)), code);
+  });
+
+  await t.test("a till sends a payment that was lost on its way, and it is then too late to cancel (T6, T8)", async (t) => {
+    const [till, phone] = await newCounter(t);
+    const restore = await loseTransfers(phone);
+    await charge(till, phone, "2.00");
+    for (const name of ["Pay 2.00 TEST", "Show the code to the till"]) await press(phone, name);
+    const code = textOf(await photograph(phone));
+    await phone.context().setOffline(true);
+    await restore();
+    await press(phone, "Done");
+    await phone.getByRole("button", { name: "was shown to the till" }).click();
+    const next = await phone.getByRole("button", { name: "Cancel this payment" }).evaluate((button) => {
+      button.click();
+      return document.querySelector("main h1").textContent;
+    });
+    assert.equal(next, "Cancelling");
+
+    await type(till, code);
+    await shows(till, "Paid");
+    await phone.context().setOffline(false);
+    await phone.getByText("It was too late to cancel").waitFor();
+  });
 });

@@ -4,8 +4,9 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { DESKTOP, launch, look, PHONE, visit } from "./browser.js";
+import { DESKTOP, launch, look, visit } from "./browser.js";
 import { startDemo } from "./demo.js";
+import { fundedWallet } from "./wallet.js";
 
 /** Only the test's Chromium knows that this is the machine itself. Its pages treat it as any address on a LAN. */
 const LAN = "198.51.100.7";
@@ -27,15 +28,6 @@ async function order(t, browser, demo) {
   await till.getByRole("heading", { name: "Waiting for your payment" }).waitFor();
   await look(till, "till-checkout");
   return till;
-}
-
-async function fundedWallet(t, browser, demo) {
-  const phone = await visit(t, browser, PHONE, `${demo.shop}/wallet/`);
-  await phone.getByLabel("Passphrase").fill("a cup of tea");
-  for (const name of ["Create wallet", "I have written them down", "Get test funds"])
-    await phone.getByRole("button", { name }).click();
-  await phone.getByText("+100.00 TEST").waitFor();
-  return phone;
 }
 
 async function payAndReturn(phone, till, demo) {

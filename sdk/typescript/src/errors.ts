@@ -17,7 +17,7 @@ const MESSAGES = {
   forged:
     "This link names a shop that did not sign it, so it is forged or altered. Nothing was paid. Ask the shop for a new one.",
   shop_unreachable:
-    "The shop that this link names could not be asked whether it signed it. Nothing was paid.",
+    "The shop that this link names could not be asked whether it signed it, and still wants it. Nothing was paid. Try again in a moment.",
   phrase: "This is not a valid recovery phrase. Check the spelling and the order of the words.",
   passphrase: "That passphrase is wrong. Try again, or restore the wallet from its recovery phrase.",
   insufficient_funds: "There is not enough in this wallet. Nothing was paid. Add funds, then try again.",
@@ -28,7 +28,7 @@ const MESSAGES = {
   not_found: "No gateway has this receipt. It may not exist yet, or may no longer be kept.",
   pending:
     "This payment is not confirmed yet, but it can still go through, so do not pay again. Only this " +
-    "wallet is sure to hold it: keep the wallet, which sends it again whenever it is open.",
+    "wallet is sure to hold it: keep the wallet, and finish or cancel the payment there.",
   receipt_expired:
     "This payment is no longer pending, but no gateway or indexer has shown its receipt. Do not pay again: " +
     "ask the recipient.",

@@ -11,6 +11,9 @@ import type { Receipt } from "./receipt.ts";
 import { backoff, lastCall, sleep, within, type Stops } from "./time.ts";
 import type { Equivocation, SignedTransfer } from "./transfer.ts";
 
+/** No server may choose where else a request goes. With "error", Node 20 ignores the signal after a garbage collection. */
+export const NO_REDIRECT = { redirect: "manual" } as const;
+
 /** How long a gateway has to itself, before the next is asked as well. It is less if the last would be too late. */
 export const HEAD_START_MS = 1500;
 /** A liar could name any delay, so its word counts for this long at most. */
@@ -66,6 +69,7 @@ async function request<T>(
     body: JSON.stringify(body),
   };
   const response = await fetch(url, {
+    ...NO_REDIRECT,
     signal,
     headers,
     cache: "no-store",

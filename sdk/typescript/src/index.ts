@@ -18,7 +18,7 @@ export { verifyBundle, verifyReceipt, type Bundle, type Receipt } from "./receip
 export type { ProvedRoster, Roster } from "./roster.ts";
 export type { Hold } from "./rules.ts";
 export { askInvoice, checkShop, isSignedBy, SHOP_KEYS_PATH, signLink } from "./shop.ts";
-export type { Invoice, ShopClaim, ShopKeys } from "./shop.ts";
+export type { Invoice, ShopClaim, ShopKeys, Unwanted } from "./shop.ts";
 export { ShortKeys, type CertifiedKey } from "./short-keys.ts";
 export { fetchShortKeys, shorten, type ShortenOptions } from "./shorten.ts";
 export { webCryptoSigner, type OutsideSigner } from "./signing.ts";
@@ -28,3 +28,4 @@ export { NO_REFERENCE, signTransfer, transferId, verifyTransfer } from "./transf
 export type { Equivocation, SignedTransfer, Slot, Transfer } from "./transfer.ts";
 export type { Pause, Sent } from "./view.ts";
 export { Wallet, type Payment } from "./wallet.ts";
+export type { Shop } from "./wanted.ts";

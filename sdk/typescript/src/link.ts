@@ -8,6 +8,7 @@ import type { Hex } from "./bytes.ts";
 import { LanternError } from "./errors.ts";
 import type { Network } from "./network.ts";
 import { checkClaimForm, type ShopClaim } from "./shop.ts";
+import { NO_REFERENCE } from "./transfer.ts";
 
 export interface Link {
   recipient: Address;
@@ -41,6 +42,7 @@ export function parseLink(network: Network, input: string): Link {
   const amount = field("amount", /^[\d.]+$/);
   if (amount) link.amount = network.parseAmount(amount);
   const reference = field("reference", /^[0-9a-f]{32}$/i);
+  checkReference(reference);
   if (reference) link.reference = reference.toLowerCase();
   const label = field("label", /^/);
   if (label !== undefined) link.label = label;
@@ -70,6 +72,7 @@ function unwrap(input: string): string {
 
 export function formatLink(network: Network, link: Link): string {
   const { recipient, amount, reference, label, expires, shop } = link;
+  checkReference(reference);
   const fields = {
     amount: amount && network.formatAmount(amount),
     reference,
@@ -82,6 +85,12 @@ export function formatLink(network: Network, link: Link): string {
   };
   const present = Object.entries(fields).filter(([, value]) => value !== undefined);
   return `lantern:${recipient}?${present.map(([name, value]) => `${name}=${encodeURIComponent(`${value}`)}`).join("&")}`;
+}
+
+/** A reference of zeros names no order, so its link would be paid each time that it was opened. */
+function checkReference(reference?: Hex): void {
+  const message = "A payment link's reference cannot be all zeros. Ask the shop for another link.";
+  if (reference === NO_REFERENCE) throw new LanternError("link", { message });
 }
 
 export function hasExpired({ expires }: Link): boolean {

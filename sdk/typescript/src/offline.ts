@@ -9,10 +9,12 @@ import { LanternError } from "./errors.ts";
 import { firstOf, laneOf } from "./lane.ts";
 import type { Network } from "./network.ts";
 import type { Outbox, Store } from "./outbox.ts";
+import { MAY_BE_HELD, Payments } from "./paid.ts";
 import type { Balance } from "./read.ts";
 import type { Statement } from "./statement.ts";
-import type { Transfer } from "./transfer.ts";
+import { isSame, type Transfer } from "./transfer.ts";
 import type { View } from "./view.ts";
+import type { Shop } from "./wanted.ts";
 
 const UNREAD =
   "This wallet must see its balance once before it can pay with no connection. Nothing was paid.";
@@ -38,6 +40,7 @@ export class Offline {
   readonly #outbox: Outbox;
   readonly #statement: Statement;
   readonly #view: View;
+  readonly #payments: Payments;
 
   constructor(
     network: Network,
@@ -53,6 +56,7 @@ export class Offline {
     this.#outbox = outbox;
     this.#statement = statement;
     this.#view = view;
+    this.#payments = new Payments(outbox, statement, view);
   }
 
   async keep({ next, amount, held }: Balance): Promise<void> {
@@ -64,27 +68,31 @@ export class Offline {
   }
 
   /** The transfer that has claimed a slot for `order`, now or earlier. The wallet will not send it unasked. */
-  async claim(order: Order, { expires = Infinity, notPaidBefore = false }): Promise<Transfer> {
+  async claim(order: Order, { expires = Infinity, notPaidBefore = false }, shop?: Shop): Promise<Transfer> {
     for (;;) {
       const earlier = await this.#earlier(order);
-      if (earlier) return earlier;
+      if (earlier) return this.#handOver(earlier, shop);
       if (Date.now() >= expires * 1000) throw new LanternError("expired");
 
       const transfer = { ...order, sequence: await this.#slotFor(BigInt(order.amount), notPaidBefore) };
       // Another call may just have paid this very order, in the slot before.
       if (await this.#earlier(order)) continue;
-      const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }) };
+      const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }), ...(shop && { shop }) };
       if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till })) return transfer;
     }
   }
 
-  async #earlier({ recipient, amount, reference }: Order): Promise<Transfer | undefined> {
-    const same = (it: Transfer) =>
-      it.recipient === recipient && it.amount === amount && it.reference === reference;
-    const paid = [...(await this.#statement.sent()).values()].map(({ inclusion }) => inclusion.transfer);
-    const sent = await this.#view.states([...paid, ...(await this.#outbox.claims())].filter(same));
-    const live = sent.find(({ state }) => state !== "beaten" && state !== "cancelled");
-    if (live?.state === "pending" && (live.pause === "cancelling" || live.pause === "held"))
+  async #handOver(transfer: Transfer, shop?: Shop): Promise<Transfer> {
+    const claim = await this.#outbox.claimAt(transfer.sequence);
+    if (!claim || !isSame(claim.transfer, transfer)) return transfer;
+    if (shop) await this.#outbox.addShop(claim, shop);
+    if (!(await this.#outbox.isHandedOver(claim))) await this.#outbox.handOver(transfer.sequence);
+    return transfer;
+  }
+
+  async #earlier(order: Order): Promise<Transfer | undefined> {
+    const live = await this.#payments.earlier(order);
+    if (live?.state === "pending" && (live.unwanted || live.pause === "cancelling" || live.pause === "held"))
       throw new LanternError("blocked", { message: ONE_AT_A_TIME });
     return live?.transfer;
   }
@@ -108,7 +116,8 @@ export class Offline {
     };
     const { closed = [] } = kept;
     const hasAll = closed.length >= laneOf(next) && [...closed, next].every(hasAllBefore);
-    if (!notPaidBefore && (kept.holds || !hasAll)) throw new LanternError("unsure");
+    if (!notPaidBefore && kept.holds) throw new LanternError("unsure", { message: MAY_BE_HELD });
+    if (!notPaidBefore && !hasAll) throw new LanternError("unsure");
     if (amount + this.#reserve > funds) throw new LanternError("insufficient_funds");
     // Only a read could show that the recipient's account is open.
     if (amount < this.#reserve) throw new LanternError("unopened");

@@ -9,7 +9,12 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { list } from "./bytes.ts";
 import type { Receipt } from "./receipt.ts";
 import { Known, type Till } from "./rules.ts";
+import type { Unwanted } from "./shop.ts";
 import { transferBytes, type Transfer } from "./transfer.ts";
+import type { Shop } from "./wanted.ts";
+
+/** The `unaskedUntil` of a payment that is not at a till, which any call may send. */
+export const ANY_CALL = Number.MAX_SAFE_INTEGER;
 
 /** Durable JSON values, each written once. Implement this to keep an outbox in your own database. */
 export interface Store {
@@ -24,7 +29,7 @@ export interface Store {
 export interface Terms {
   /** When it was made, in milliseconds since the Unix epoch. */
   madeAt?: number;
-  till?: Till;
+  till?: Till & { shop?: Shop; again?: boolean };
 }
 
 export interface Claim extends Terms {
@@ -72,6 +77,14 @@ export class Outbox {
   readonly #withdrawn: Folder<true>;
   /** The claims at a till whose call has failed, by sequence. */
   readonly #lapsed: Folder<true>;
+  /** The shops of claims that were made with none, by sequence. */
+  readonly #shops: Folder<Shop>;
+  /** Why a claim's shop no longer wants it, by sequence. */
+  readonly #unwanted: Folder<Unwanted>;
+  /** The claims whose code was made for a till to send, by sequence. */
+  readonly #handed: Folder<true>;
+  /** The claims that their closed lane can never pay, by sequence. */
+  readonly #void: Folder<true>;
 
   constructor(store: Store, network: string, account: string) {
     const folder = <T>(name: string) => new Folder<T>(store, `${network}/${account}/${name}`);
@@ -81,6 +94,10 @@ export class Outbox {
     this.#upkeep = folder("upkeep");
     this.#withdrawn = folder("withdrawn");
     this.#lapsed = folder("lapsed");
+    this.#shops = folder("shops");
+    this.#unwanted = folder("unwanted");
+    this.#handed = folder("handed");
+    this.#void = folder("void");
   }
 
   /** Whether `transfer` got its slot. */
@@ -108,13 +125,47 @@ export class Outbox {
     return (await this.#withdrawn.read(sequence)) === true;
   }
 
-  /** Ends the leave to send a payment at a till. Its call can fail long before its time is up. */
+  /** Tells other calls not to wait for a payment at a till. Its call can fail long before its time is up. */
   async lapse(sequence: number): Promise<void> {
     await this.#lapsed.create(sequence, true);
   }
 
   async hasLapsed(sequence: number): Promise<boolean> {
     return (await this.#lapsed.read(sequence)) === true;
+  }
+
+  async shopOf({ transfer, till }: Claim): Promise<Shop | undefined> {
+    return till?.shop ?? this.#shops.read(transfer.sequence);
+  }
+
+  /** Gives `claim` a shop, unless it has one. */
+  async addShop(claim: Claim, shop: Shop): Promise<void> {
+    if (!(await this.shopOf(claim))) await this.#shops.create(claim.transfer.sequence, shop);
+  }
+
+  async giveUp(sequence: number, why: Unwanted): Promise<void> {
+    await this.#unwanted.create(sequence, why);
+  }
+
+  whyGivenUp(sequence: number): Promise<Unwanted | undefined> {
+    return this.#unwanted.read(sequence);
+  }
+
+  async handOver(sequence: number): Promise<void> {
+    await this.#handed.create(sequence, true);
+  }
+
+  /** One that was signed offline never had a call that could send it. */
+  async isHandedOver({ transfer, till }: Claim): Promise<boolean> {
+    return till?.unaskedUntil === 0 || (await this.#handed.read(transfer.sequence)) === true;
+  }
+
+  async makeVoid(sequence: number): Promise<void> {
+    if (!(await this.isVoid(sequence))) await this.#void.create(sequence, true);
+  }
+
+  async isVoid(sequence: number): Promise<boolean> {
+    return (await this.#void.read(sequence)) === true;
   }
 
   /** Keeps transfers that the network has shown, whose signatures have been checked. */

@@ -96,12 +96,15 @@ export interface Hold {
   claims: Transfer[];
 }
 
-/** What to do next about a payment that is being called off. At `finish` it is too late, since the network holds it. */
-export type CallOff = { kind: "settled" | "finish" | "wait" } | { kind: "fill"; transfer: Transfer };
+/**
+ * What to do next about a payment that is never to be sent. At `finish` it is too late, since the network holds it. At `ask`
+ * nothing is signed until its owner consents.
+ */
+export type CallOff = { kind: "settled" | "finish" | "ask" | "wait" } | { kind: "fill"; transfer: Transfer };
 
 /** When a payment at a till may be sent, in seconds since the Unix epoch. Its payer may have paid cash since. */
 export interface Till {
-  /** The end of the call that asked for it. */
+  /** The end of the call that asked for it. Other calls wait until then, and never send it. */
   unaskedUntil: number;
   /** When its link expires, if it does. */
   expires?: number;
@@ -226,11 +229,19 @@ export class Rules {
 
   /**
    * A signature cannot be taken back, so a wallet fills the slot with a payment to itself. That is a rival on purpose, so
-   * it is signed late, and only if nobody shows the first.
+   * it is signed late, and only if nobody shows the first. A gateway that is given both could split the votes, so its
+   * owner must have cancelled it, and so `consents`.
    */
-  callOff({ sequence }: Transfer, row: Row, isShown: boolean, hasWaited: boolean): CallOff {
+  callOff(
+    { sequence }: Transfer,
+    row: Row,
+    isShown: boolean,
+    hasWaited: boolean,
+    consents: boolean,
+  ): CallOff {
     if (row.next > sequence) return { kind: "settled" };
     if (isShown) return { kind: "finish" };
+    if (!consents) return { kind: "ask" };
     return hasWaited ? { kind: "fill", transfer: this.#toSelf(sequence, 1n, CALL_OFF) } : { kind: "wait" };
   }
 

@@ -7,22 +7,36 @@ import type { Client } from "./client.ts";
 import { hasCode, LanternError } from "./errors.ts";
 import type { Key } from "./key.ts";
 import { laneOf } from "./lane.ts";
-import type { Claim, Outbox } from "./outbox.ts";
+import { ANY_CALL, type Claim, type Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, type Rules, type Step, type Wish } from "./rules.ts";
 import { Signing, type OutsideSigner } from "./signing.ts";
 import { isSame, NO_REFERENCE, type SignedTransfer, type Transfer } from "./transfer.ts";
 import { outcome, type Sent, type View } from "./view.ts";
+import { askShop, UNWANTED, type Shop } from "./wanted.ts";
+
+/** How often a call looks whether another has finished its payment. */
+const LOOK_AGAIN_MS = 25;
 
 /** How far to go, and with whose leave. */
 export interface Goal extends Pick<Wish, "consents"> {
   /** Stop once this slot has settled, or its lane is closed. A later one must not hold it up. */
   through?: number;
-  /** Send payments that timed out at a till too. */
-  isAsked?: boolean;
+  /** Set if this call asks for the payment at `through`, or for all. No other call sends a payment at a till. */
+  asking?: Asking;
+  /** Wait for a payment at a till that another call may be sending. */
+  waits?: boolean;
   /** Open a lane above this one, even with no contest. */
   above?: number;
+}
+
+/** One call's leave to send. It is never stored, so it dies with the call. */
+export interface Asking {
+  /** The shop of the link that the call brings. */
+  shop?: Shop;
+  /** When the shop last said that it wants the payment in this slot. */
+  wanted?: { sequence: number; at: number };
 }
 
 export class Sender {
@@ -42,6 +56,7 @@ export class Sender {
 
   /** Finishes what is pending. The balance's next slot is then unclaimed, unless `unasked` has it, or the goal came first. */
   async advance(client: Client, goal: Goal = {}): Promise<{ balance: Balance; unasked?: Transfer }> {
+    const { asking = {} } = goal;
     for (;;) {
       const balance = await this.#view.read(client);
       if (balance.next > (goal.through ?? Infinity)) return { balance };
@@ -62,19 +77,37 @@ export class Sender {
       // What the network already holds goes first, whoever signed it.
       const shown = step.kind === "finish" ? step.transfer : this.#rules.claims(balance, known)[0]?.[0];
       const kept = await this.#outbox.receipt(shown?.sequence ?? balance.next);
-      const pause = claim && (await this.#view.pauseOf(claim));
+      const isAsked = goal.asking && balance.next === (goal.through ?? balance.next);
       // A read does not wait for a contested slot, so it counts that receipt only once validators have been given it.
       if (kept) await client.deliver(kept);
       else if (shown) await this.#send(client, shown, goal);
       else if (!claim) return { balance };
-      else if (pause === "cancelling") await this.#callOff(client, claim.transfer);
-      else if (pause === "unasked" && !goal.isAsked) return { balance, unasked: claim.transfer };
-      else await this.#send(untilExpiry(client, claim), claim.transfer, goal);
+      else if (await this.#view.isGivenUp(claim)) {
+        if (await this.#callOff(client, claim.transfer)) continue;
+        if (!isAsked) return { balance, unasked: claim.transfer };
+        throw new LanternError("pending", { message: await this.advice(client, claim.transfer) });
+      } else if (isAsked || (await this.#isForAnyCall(claim))) {
+        await this.#whileWanted(client, claim, asking, (client) => this.#send(client, claim.transfer, goal));
+      } else if (!goal.waits || !(await this.#waitFor(client, claim)))
+        return { balance, unasked: claim.transfer };
     }
   }
 
+  /** What its payer must do about a pending `transfer` that is not being sent. */
+  async advice({ network }: Client, { amount, recipient, sequence }: Transfer): Promise<string> {
+    const { unwanted, isHandedOver } = await this.#view.waiting((await this.#outbox.claimAt(sequence))!);
+    const payment = `A payment to ${recipient} of ${network.formatMoney(amount)}`;
+    if (unwanted)
+      return `${payment} is no longer being sent. ${UNWANTED[unwanted]} It can still go through until you cancel it.`;
+    return `${payment} ${isHandedOver ? "was signed for a till, and is not confirmed" : "timed out"}. Send it again, or cancel it.`;
+  }
+
   /** What becomes of `transfer`, which the caller asks for now. It fails if that is still open. */
-  async finish(client: Client, transfer: Transfer, { isNew = false } = {}): Promise<Sent> {
+  async finish(
+    client: Client,
+    transfer: Transfer,
+    { isNew, ...asking }: Asking & { isNew?: boolean } = {},
+  ): Promise<Sent> {
     // Another copy may since have closed an order's lane, and paid it in the next with its user's consent.
     const mustRead = !isNew && transfer.reference !== NO_REFERENCE;
     for (let hasRead = false; ; hasRead = true) {
@@ -85,7 +118,7 @@ export class Sender {
 
       const receipt = await (sent.state === "unproved"
         ? client.submit(await this.#key.sign(client, transfer))
-        : this.#attempt(client, transfer, hasRead, mustRead));
+        : this.#attempt(client, transfer, hasRead, mustRead, asking));
       if (!receipt) continue;
       // The money has moved, so a full disk must not look like a failure. The claim is stored, and a repeat asks again.
       await this.#keep(receipt).catch(() => {});
@@ -129,10 +162,13 @@ export class Sender {
     transfer: Transfer,
     hasRead: boolean,
     mustRead: boolean,
+    asking: Asking,
   ): Promise<Receipt | undefined> {
     const { sequence } = transfer;
     const claim = await this.#outbox.claimAt(sequence);
     const known = await this.#outbox.known();
+    if (asking.shop && claim && isSame(claim.transfer, transfer))
+      await this.#outbox.addShop(claim, asking.shop);
     const isOpposed =
       mustRead ||
       !claim ||
@@ -140,14 +176,15 @@ export class Sender {
       !isSame(claim.transfer, transfer) ||
       known.openingsAbove(laneOf(sequence)).length > 0 ||
       this.#view.closed.has(laneOf(sequence)) ||
-      (await this.#view.pauseOf(claim)) === "cancelling";
-    const direct = (client: Client) => this.#push(untilExpiry(client, claim!), transfer, {});
+      (await this.#view.isGivenUp(claim));
+    const direct = (client: Client) =>
+      this.#whileWanted(client, claim!, asking, (client) => this.#push(client, transfer, {}));
     if (!isOpposed && this.#view.next === sequence) return direct(client);
 
     // Earlier slots may be open, and need reads. But gateways that serve none may still confirm this one.
     const stop = new AbortController();
     const both = client.timed(Infinity, stop.signal);
-    const inOrder = this.advance(both, { through: sequence, isAsked: true }).then(({ balance }) => {
+    const inOrder = this.advance(both, { through: sequence, asking }).then(({ balance }) => {
       // Nobody shows what an earlier slot is for.
       if (balance.next <= sequence) throw new LanternError("pending");
       return undefined;
@@ -160,11 +197,76 @@ export class Sender {
       const telling = errors.find(
         (it) => hasCode(it, "contested", "receipt_expired") || !(it instanceof LanternError),
       );
-      throw telling ?? new LanternError("pending", { cause: errors[0] });
+      const last = errors.at(-1);
+      throw telling ?? (hasCode(last, "pending") ? last : new LanternError("pending", { cause: errors[0] }));
     } finally {
       stop.abort();
       await Promise.allSettled(ways);
     }
+  }
+
+  async #isForAnyCall(claim: Claim): Promise<boolean> {
+    return (claim.till?.unaskedUntil ?? ANY_CALL) === ANY_CALL && !(await this.#outbox.isHandedOver(claim));
+  }
+
+  /** Waits a while for the call that made `claim`, which may have been killed. Says whether to read again. */
+  async #waitFor(client: Client, claim: Claim): Promise<boolean> {
+    for (const turn = client.timed(PATIENCE_MS); turn.leftMs > 0; await turn.rest(LOOK_AGAIN_MS)) {
+      if (await this.#outbox.receipt(claim.transfer.sequence)) return true;
+      if ((await this.#view.waiting(claim)).pause) return false;
+    }
+    return client.leftMs > PATIENCE_MS;
+  }
+
+  /** Signs `claim` and runs `send`, unless it is given up before or meanwhile. */
+  async #whileWanted<T>(
+    client: Client,
+    claim: Claim,
+    asking: Asking,
+    send: (client: Client) => Promise<T>,
+  ): Promise<T | undefined> {
+    if (!(await this.isWanted(client, claim, asking))) return undefined;
+    await this.#key.sign(client, claim.transfer);
+    // A signer may wait long for its owner.
+    if (!(await this.isWanted(client, claim, asking))) return undefined;
+
+    const stop = new AbortController();
+    const sending = untilExpiry(client, claim).timed(Infinity, stop.signal);
+    const keepAsking = async () => {
+      for (await sending.rest(PATIENCE_MS); sending.leftMs > 0; await sending.rest(PATIENCE_MS))
+        // A bad connection hides the shop too, and is what the retries are for.
+        if (!(await this.isWanted(sending, claim).catch(() => true))) stop.abort();
+    };
+    const watching = keepAsking();
+    try {
+      return await send(sending);
+    } catch (error) {
+      if (stop.signal.aborted && hasCode(error, "pending")) return undefined;
+      throw error;
+    } finally {
+      stop.abort();
+      await watching;
+    }
+  }
+
+  /** Asks the shop of `claim`, unless that has only just answered this call. A refusal is stored, and is final. */
+  async isWanted(client: Client, claim: Claim, asking: Asking = {}): Promise<boolean> {
+    const { sequence } = claim.transfer;
+    const shop = await this.#outbox.shopOf(claim);
+    const { wanted } = asking;
+    // The time of day is used, since the steady clock stops while a device sleeps.
+    if (shop && !(wanted?.sequence === sequence && Math.abs(Date.now() - wanted.at) < PATIENCE_MS)) {
+      const unwanted = await askShop(client, shop, claim.transfer).catch((cause) => {
+        const why = hasCode(cause, "forged")
+          ? "no longer vouches for its link"
+          : "could not be asked about it";
+        const message = `This payment was not sent now, since its shop ${why}. It can still go through, so do not pay again. Try later, or cancel it.`;
+        throw new LanternError("pending", { message, cause });
+      });
+      if (unwanted) await this.#outbox.giveUp(sequence, unwanted);
+      else asking.wanted = { sequence, at: Date.now() };
+    }
+    return !(await this.#view.isGivenUp(claim));
   }
 
   async #send(client: Client, transfer: Transfer, goal: Goal): Promise<void> {
@@ -284,8 +386,8 @@ export class Sender {
       throw refuse("Too many tries to thaw it have failed. Be paid at a new address.");
   }
 
-  /** Makes a call-off known, unless the network turns out to hold `transfer`. */
-  async #callOff(client: Client, transfer: Transfer): Promise<void> {
+  /** Makes a call-off known, unless the network turns out to hold `transfer`. Says false if that needs its owner's consent. */
+  async #callOff(client: Client, transfer: Transfer): Promise<boolean> {
     try {
       for (let hasWaited = false; ; hasWaited = true) {
         const [row] = await Promise.all([
@@ -293,9 +395,10 @@ export class Sender {
           this.#view.look(client, transfer.sequence),
         ]);
         const isShown = this.#rules.claims(row, await this.#outbox.known()).length > 0;
-        const step = this.#rules.callOff(transfer, row, isShown, hasWaited);
+        const consents = await this.#outbox.isWithdrawn(transfer.sequence);
+        const step = this.#rules.callOff(transfer, row, isShown, hasWaited, consents);
         if (step.kind === "fill") await this.#outbox.undertake(step.transfer);
-        if (step.kind !== "wait") return;
+        if (step.kind !== "wait") return step.kind !== "ask";
         await client.rest(PATIENCE_MS);
       }
     } catch (cause) {

@@ -3,11 +3,12 @@
 // Anyone can make a key and sign "Harbor Tea" with it, so a signature alone names nobody. A shop's name is
 // therefore its web origin, which only it can serve, and the keys that count are those that it publishes there.
 
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { addressBytes, type Address } from "./address.ts";
 import { hex, join, optional, text, decimal, u64, type Decimal, type Hex } from "./bytes.ts";
 import { isSigned, isWeak } from "./crypto.ts";
 import { demand, LanternError } from "./errors.ts";
-import { chunks } from "./gateways.ts";
+import { chunks, NO_REDIRECT } from "./gateways.ts";
 import type { Key } from "./key.ts";
 import type { Link } from "./link.ts";
 import type { Network } from "./network.ts";
@@ -15,7 +16,7 @@ import type { Network } from "./network.ts";
 const DOMAIN = "lantern/link";
 /** Room for a few hundred keys. Whoever wrote the link chose the server, so its answer is bounded. */
 const MAX_KEYS_LENGTH = 16 << 10;
-/** How long a payer waits for a shop's keys before the link is shown as unchecked. */
+/** How long a payer waits for a shop's keys or its word on an invoice. */
 const KEYS_PATIENCE_MS = 5000;
 
 /** Where, at its origin, a shop publishes its `ShopKeys`. */
@@ -33,6 +34,9 @@ export interface Invoice {
   /** What is left to pay, in the smallest unit. */
   due: bigint;
 }
+
+/** Why a payment is no longer wanted. */
+export type Unwanted = Exclude<Invoice["state"], "open"> | "partly_paid";
 
 const CLOSED = {
   paid: "This invoice has already been paid. Nothing more was paid.",
@@ -86,11 +90,14 @@ export async function checkShop(network: Network, link: Link): Promise<string | 
 
 /** Asks the shop that `link` names about its invoice. Returns undefined if it is for none, or the shop does not tell. */
 export async function askInvoice({ shop, reference, amount }: Link): Promise<Invoice | undefined> {
-  if (!shop || !reference || amount === undefined || !(await fetchKeys(shop.origin)).invoices)
-    return undefined;
+  return shop && reference && amount !== undefined ? askInvoiceAt(shop.origin, reference) : undefined;
+}
+
+export async function askInvoiceAt(origin: string, reference: Hex): Promise<Invoice | undefined> {
+  if (!(await fetchKeys(origin)).invoices) return undefined;
   hex(reference, 16);
   return ask(
-    `${shop.origin}${SHOP_KEYS_PATH}?reference=${reference}`,
+    `${origin}${SHOP_KEYS_PATH}?reference=${reference}`,
     ({ invoice }: { invoice: { state: Invoice["state"]; due: Decimal } | null }) => {
       if (invoice === null) return undefined;
       decimal(invoice.due, 8);
@@ -104,11 +111,15 @@ export async function askInvoice({ shop, reference, amount }: Link): Promise<Inv
 }
 
 /** Why `amount` must not be paid towards `invoice`, if there is a reason. */
-export function refusalOf(invoice: Invoice | undefined, amount: bigint): LanternError | undefined {
-  if (!invoice) return undefined;
-  if (invoice.state === "open") return amount > invoice.due ? new LanternError("partly_paid") : undefined;
-  if (invoice.state === "expired") return new LanternError("expired");
-  return new LanternError("invoice_closed", { message: CLOSED[invoice.state] });
+export function whyUnwanted(invoice: Invoice | undefined, amount: bigint): Unwanted | undefined {
+  if (invoice?.state !== "open") return invoice?.state;
+  return amount > invoice.due ? "partly_paid" : undefined;
+}
+
+/** The refusal of a payment that has not been signed. */
+export function refusalOf(why: Unwanted): LanternError {
+  if (why === "expired" || why === "partly_paid") return new LanternError(why);
+  return new LanternError("invoice_closed", { message: CLOSED[why] });
 }
 
 function fetchKeys(origin: string): Promise<ShopKeys> {
@@ -129,7 +140,7 @@ function ask<Json, T>(url: string, read: (json: Json) => T): Promise<T> {
 async function fetchJson<T>(url: string): Promise<T> {
   const response = await fetch(url, {
     // An open redirect at the shop must not let someone else answer for it.
-    redirect: "error",
+    ...NO_REDIRECT,
     credentials: "omit",
     cache: "no-store",
     signal: AbortSignal.timeout(KEYS_PATIENCE_MS),
@@ -139,7 +150,7 @@ async function fetchJson<T>(url: string): Promise<T> {
   let body = "";
   for await (const chunk of chunks(response)) {
     body += chunk;
-    demand(body.length <= MAX_KEYS_LENGTH, "the answer is too long");
+    demand(utf8ToBytes(body).length <= MAX_KEYS_LENGTH, "the answer is too long");
   }
   return JSON.parse(body);
 }

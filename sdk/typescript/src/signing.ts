@@ -42,9 +42,14 @@ export class Signing {
 
   /** Fails with `pending` unless it has a right signature within the client's time. */
   async sign(client: Client, transfer: Transfer): Promise<SignedTransfer> {
-    if (!("signBytes" in this.#key)) return signTransfer(client.network, this.#key, transfer);
-
     const id = transferId(transfer);
+    if (!("signBytes" in this.#key)) {
+      const signed =
+        this.#asked.get(id) ?? Promise.resolve(signTransfer(client.network, this.#key, transfer));
+      this.#asked.set(id, signed);
+      return signed;
+    }
+
     const asked = this.#asked.get(id) ?? ask(client.network, this.#key, transfer);
     this.#asked.set(id, asked);
     const stop = new AbortController();

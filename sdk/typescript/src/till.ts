@@ -20,6 +20,9 @@ import { isSame, verifyTransfer, type SignedTransfer, type Transfer } from "./tr
 const UNCONFIRMED =
   "This payment is not confirmed, so hand nothing over. It may still go through: check the till's connection, and scan it again.";
 
+const LOST = "Its payer has cancelled this payment, or made another in its place. Hand nothing over for it.";
+const TO_ITSELF = "This payment is from the shop to itself. Hand nothing over for it.";
+
 /** One sale. It is JSON, so it can be kept across a restart. */
 export interface Sale {
   reference: Hex;
@@ -70,6 +73,7 @@ export class Till {
     const { recipient, reference, amount } = transfer;
     if (recipient !== this.account || reference !== sale.reference || amount !== sale.amount)
       throw new LanternError("wrong_sale");
+    if (transfer.sender === recipient) throw new LanternError("wrong_sale", { message: TO_ITSELF });
 
     const proof = signed && { receipt: await this.#confirm(signed) };
     if (!(await this.#store.create(this.#sold, reference, { transfer, code: code.trim(), ...proof })))
@@ -88,7 +92,8 @@ export class Till {
       throw isOpen ? new LanternError(cause.code, { message: UNCONFIRMED, cause }) : cause;
     });
     // The receipt is the slot's, and the payer may have given that to another transfer.
-    if (!isSame(receipt.inclusion.transfer, signed.transfer)) throw new LanternError("beaten");
+    if (!isSame(receipt.inclusion.transfer, signed.transfer))
+      throw new LanternError("beaten", { message: LOST });
     // If the payer has split the votes and the gateway hides the certificate, only this receipt can bring the money.
     await this.#client.deliver(receipt).catch((cause) => {
       throw new LanternError("pending", { message: UNCONFIRMED, cause });

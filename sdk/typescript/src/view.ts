@@ -7,6 +7,7 @@ import type { Claim, Outbox } from "./outbox.ts";
 import type { Balance } from "./read.ts";
 import type { Receipt } from "./receipt.ts";
 import { PATIENCE_MS, sending, type Rules } from "./rules.ts";
+import type { Unwanted } from "./shop.ts";
 import type { Statement } from "./statement.ts";
 import { isSame, type Transfer } from "./transfer.ts";
 
@@ -16,19 +17,29 @@ const RECALL = 20;
 /**
  * Why a pending payment is not being sent:
  * - `held`: its key signed a rival, and the account has gone on without the money. It may still be paid, or never.
- * - `unasked`: it timed out at a till. It is sent again only if the payer asks.
- * - `cancelling`: it was withdrawn, or its link has expired. It is still paid if the network already holds it.
+ * - `unasked`: it waits for its payer to send it again, or cancel it. If it is `unwanted`, it can only be cancelled.
+ * - `cancelling`: its payer has cancelled it. It is still paid if the network already holds it.
  */
 export type Pause = "held" | "unasked" | "cancelling";
+
+export interface Waiting {
+  pause?: Pause;
+  /** Why the wallet will never send it again. */
+  unwanted?: Unwanted;
+  /** Whether its code was made for a till, which may have sent it. */
+  isHandedOver?: true;
+}
 
 /**
  * One outgoing transfer. It is `beaten` if another wallet with the same key took its slot or closed its lane, `cancelled` if
  * a receipt proves that it was called off, and `unproved` if its slot is settled but no gateway has shown the receipt.
+ * `order` is set if another transfer has paid the same order, or may have.
  */
 export type Sent = { transfer: Transfer; madeAt?: number } & (
   | { state: "confirmed"; receipt: Receipt }
-  | { state: "pending"; pause?: Pause }
-  | { state: "beaten" | "cancelled" | "unproved" }
+  | ({ state: "pending" } & Waiting)
+  | { state: "beaten" | "cancelled"; order?: "paid" | "unsure" }
+  | { state: "unproved" }
 );
 
 /** What the `receipt` of its slot says of `transfer`. */
@@ -132,15 +143,19 @@ export class View {
 
       const row = this.closed.get(laneOf(sequence));
       const standing = row && this.#rules.standing(transfer, row, true);
-      if (standing === "void") return { state: "beaten", transfer };
+      if (standing === "void" || (!row && claim && (await this.#outbox.isVoid(sequence))))
+        return { state: "beaten", transfer };
       if (standing === "held") return { state: "pending", transfer, pause: "held" };
       if (
         standing === "settled" ||
         (laneOf(sequence) === laneOf(this.next ?? 0) && sequence < (this.next ?? 0))
       )
         return { state: "unproved", transfer };
-      const pause = claim && !known.has(transfer) && (await this.pauseOf(claim));
-      return { state: "pending", transfer, ...(pause && { pause }) };
+      return {
+        state: "pending",
+        transfer,
+        ...(claim && !known.has(transfer) && (await this.waiting(claim))),
+      };
     };
     return Promise.all(
       transfers.map(async (transfer) => {
@@ -152,20 +167,34 @@ export class View {
   }
 
   /** Why `claim` may not simply be sent, if the network does not hold it. */
-  async pauseOf({ transfer, till }: Claim): Promise<"unasked" | "cancelling" | undefined> {
-    const verdict = till ? sending(till, Date.now() / 1000) : "send";
-    if (verdict === "call_off" || (await this.#outbox.isWithdrawn(transfer.sequence))) return "cancelling";
-    return verdict === "ask" || (await this.#outbox.hasLapsed(transfer.sequence)) ? "unasked" : undefined;
+  async waiting(claim: Claim): Promise<Waiting> {
+    const { sequence } = claim.transfer;
+    if (await this.#outbox.isWithdrawn(sequence)) return { pause: "cancelling" };
+    const verdict = claim.till ? sending(claim.till, Date.now() / 1000) : "send";
+    const unwanted = (await this.#outbox.whyGivenUp(sequence)) ?? (verdict === "call_off" && "expired");
+    const isHandedOver = await this.#outbox.isHandedOver(claim);
+    if (!unwanted && !isHandedOver && verdict === "send" && !(await this.#outbox.hasLapsed(sequence)))
+      return {};
+    return { pause: "unasked", ...(unwanted && { unwanted }), ...(isHandedOver && { isHandedOver }) };
+  }
+
+  /** Whether its payer or its shop has given `claim` up, so that it is never to be sent. */
+  async isGivenUp(claim: Claim): Promise<boolean> {
+    const { pause, unwanted } = await this.waiting(claim);
+    return pause === "cancelling" || unwanted !== undefined;
+  }
+
+  /** Whether a closed lane, from that of the slot `from` on, may yet pay an order of `amount` for another copy of the key. */
+  mayHide(amount: bigint, from = 0): boolean {
+    return [...this.closed].some(([lane, row]) => lane >= laneOf(from) && this.#rules.mayHide(row, amount));
   }
 
   /**
-   * Fetches the receipts that it lacks, and says whether it has every settled slot's. The one that is missing may be
+   * Fetches the receipts that it lacks, and says whether it has every settled slot's, `from` that one on. A missing one may be
    * the payment that is about to be repeated. A claim shows nothing: another copy of the key may have won its slot.
    */
-  async recallAll(client: Client, balance: Balance): Promise<boolean> {
-    const rows = [balance, ...[...this.closed.values()].sort((a, b) => b.next - a.next)];
-    const lacking = async () => [...backwards(rows, await this.#statement.sent())];
-
+  async recallAll(client: Client, balance: Balance, from = 0): Promise<boolean> {
+    const lacking = () => this.lacking(balance, from);
     if ((await lacking()).length === 0) return true;
     // Each step leaves some of the time for the next, and for the payment.
     if (client.indexers.length > 0)
@@ -173,6 +202,12 @@ export class View {
     const brief = client.timed(client.leftMs / 2);
     await Promise.all((await lacking()).map((sequence) => this.#recall(brief, sequence)));
     return (await lacking()).length === 0;
+  }
+
+  /** The latest few settled slots that have no receipt here, up to the `top` row and `from` that one on. */
+  async lacking(top: Row | undefined, from: number): Promise<number[]> {
+    const rows = [...(top ? [top] : []), ...[...this.closed.values()].sort((a, b) => b.next - a.next)];
+    return [...backwards(rows, await this.#statement.sent())].filter((sequence) => sequence >= from);
   }
 
   async #readClosed(client: Client, highest: number): Promise<void> {
@@ -190,6 +225,13 @@ export class View {
       !receipts.has(sequence) && sequence < (this.closed.get(laneOf(sequence))?.next ?? 0);
     const decided = (await this.#outbox.claims()).filter(isDecided).slice(-RECALL);
     await Promise.all(decided.map(({ sequence }) => this.#recall(client.timed(client.lookMs), sequence)));
+
+    for (const transfer of await this.#outbox.claims()) {
+      const row = this.closed.get(laneOf(transfer.sequence));
+      // A full disk must not hide the balance, and the next read shows the same.
+      if (row && this.#rules.standing(transfer, row, true) === "void")
+        await this.#outbox.makeVoid(transfer.sequence).catch(() => {});
+    }
   }
 
   async #recall(client: Client, sequence: number): Promise<void> {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import type { Page } from "playwright-core";
-import { formatLink, signLink } from "../src/index.ts";
+import { formatLink, signLink, signTransfer } from "../src/index.ts";
 import { reference, shop } from "./support/harness.ts";
 import { alerted, balance, heading, press, unlock } from "./support/page.ts";
 import { createFunded, elsewhere, link, look, setUp } from "./support/scene.ts";
@@ -137,6 +137,38 @@ describe("the browser wallet", { concurrency: 3 }, () => {
     assert.deepEqual(await page.locator(".sum").allTextContents(), ["−1.00", "−7.00", "+100.00"]);
     await page.getByText(/Not paid · .*\d{4}/).waitFor();
     await look(page, "not-paid");
+  });
+
+  test("does not call an order unpaid that another device has paid (F1)", async (t) => {
+    const { ledger, url, page } = await setUp(t, (answer) => (answer === "pending" ? "not_found" : answer));
+    const key = await createFunded(page, url);
+    ledger.stalled = true;
+    await page.goto(`${url}/#${link(1)}`);
+    await press(page, "Pay 12.50");
+    await heading(page, "Not confirmed yet");
+    const { transfer } = ledger.locks(key.address)[0]!;
+    ledger.stalled = false;
+    ledger.submit(elsewhere(key, "100"));
+    ledger.submit(signTransfer(network, key, { ...transfer, sequence: 1 }));
+    await heading(page, "Paid by another payment");
+    await look(page, "replaced");
+  });
+
+  test("signs for a till on the payer's word, if it cannot tell what was paid (T7)", async (t) => {
+    const { ledger, url, page } = await setUp(t, (answer, path) =>
+      path.includes("/receipts/") ? "not_found" : answer,
+    );
+    ledger.submit(elsewhere(await createFunded(page, url), "700"));
+    await page.reload();
+    await unlock(page);
+    await balance(page, "93.00");
+    await page.context().setOffline(true);
+    await page.goto(`${url}/#${link(1)}&keys=AAAA`);
+    for (const name of ["I have no signal", "Sign for 12.50"]) await press(page, name);
+    await alerted(page, /cannot tell/);
+    await page.getByLabel("I have checked").check();
+    await press(page, "Sign for 12.50");
+    await heading(page, "Show this to the till");
   });
 
   test("lists a payment to oneself so that the rows add up", async (t) => {

@@ -243,7 +243,8 @@ test("a shop is named only by its own signature, is remembered, and a look-alike
   await open(1, 0x51, "https://harbortea.example");
   await alerted(page, /forged or altered/);
   await open(1, 0x50, await serve(t, async (_, response) => response.writeHead(404).end()));
-  await page.getByText(/Not checked.*could not be asked/).waitFor();
+  await alerted(page, /could not be asked/);
+  await heading(page, "This cannot be paid");
   assert.equal(await page.getByText("signed the link").count(), 0);
 
   await open(1, 0x50, "https://harbortea.example");

@@ -129,3 +129,14 @@ test("a repeat is not sent into a lane that has been closed since", async (t) =>
   await assert.rejects(wallet.pay(order(150)), { code: "contested" });
   assert.equal(settled.length, 1);
 });
+
+test("an order that its closed lane can never pay is paid anew, and stays void after a restart (F8)", async (t) => {
+  const { settled, store, wallet, reopen } = await restored(t, true);
+  const amount = Number(HELD) + 1;
+  await new Outbox(store, network.id, sender).claim(rival(amount));
+  assert.deepEqual(await wallet.pay(order(amount)), await reopen().pay(order(amount)));
+  assert.deepEqual(
+    [settled.length, (await reopen().history()).map(({ state }) => state)],
+    [2, ["confirmed", "beaten"]],
+  );
+});

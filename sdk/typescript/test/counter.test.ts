@@ -116,7 +116,9 @@ test("a till accepts no signed transfer whose slot went to another", async (t) =
   await online.refresh({ forOffline: true });
   const code = await offline().signOffline(payment);
   await client.submit(signTransfer(network, alice, { ...parseTransferCode(code).transfer, amount: "100" }));
-  await assert.rejects(till.take(sale, code), { code: "beaten" });
+  await assert.rejects(till.take(sale, code), { code: "beaten", message: /payer has cancelled/ });
+  const own = signTransfer(network, carol, { ...parseTransferCode(code).transfer, sender: carol.address });
+  await assert.rejects(till.take(sale, transferCode(own)), { code: "wrong_sale", message: /to itself/ });
   assert.equal(await till.paid(sale), undefined);
 });
 
@@ -165,4 +167,10 @@ test("no order is signed offline that a closed lane may have paid (Z664)", async
   await assert.rejects(offline.claim(wanted, {}), { code: "unsure" });
   await settle(0);
   assert.equal((await offline.claim(wanted, {})).sequence, firstOf(1) + 1);
+
+  // Held money is another reason, and the payer's word overrides it (T7).
+  await settle(firstOf(1) + 1);
+  await offline.keep({ ...(await client.balance(alice.address)), next: firstOf(1) + 2, held: 500n });
+  await assert.rejects(offline.claim(wanted, {}), { code: "unsure", message: /money that is held/ });
+  assert.equal((await offline.claim(wanted, { notPaidBefore: true })).sequence, firstOf(1) + 2);
 });

@@ -1,11 +1,12 @@
 // A payment whose receipt the wallet has verified is reported as that receipt says, wherever it was found or kept.
 
 import assert from "node:assert/strict";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Client, signTransfer, Wallet, type Store } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { certify, gateway, indexer, Ledger } from "./support/fake.ts";
-import { scratch, serve } from "./support/harness.ts";
+import { forward, scratch, serve } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, network } from "./support/vectors.ts";
 
@@ -60,7 +61,7 @@ test("a receipt that cannot be stored, and that no validator has seen, does not 
   let sends = 0;
   const url = await serve(t, async (request, response) => {
     if (!["/v1/transfers", "/v1/receipts"].includes(request.url!))
-      return response.writeHead(307, { location: inner + request.url }).end();
+      return forward(inner + request.url, await text(request), response);
     const body = JSON.parse(Buffer.concat(await request.toArray()).toString());
     if (request.url === "/v1/receipts") {
       ledger.receipts.push(body);

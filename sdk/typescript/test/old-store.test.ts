@@ -1,19 +1,19 @@
-// A store that the SDK of 8cf3c353 wrote opens whole.
+// A store that an earlier SDK wrote opens whole.
 
 import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
-import { test } from "node:test";
-import { Client, Wallet } from "../src/index.ts";
+import { test, type TestContext } from "node:test";
+import { Client, formatLink, signLink, Wallet } from "../src/index.ts";
 import { fileStore } from "../src/node.ts";
 import { gateway, Ledger } from "./support/fake.ts";
-import { scratch } from "./support/harness.ts";
+import { scratch, shop } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
-import { alice, network } from "./support/vectors.ts";
+import { alice, key, network } from "./support/vectors.ts";
 
-test("its payments keep their states, its pending one is finished, and none is paid again", async (t) => {
+async function open(t: TestContext, release: string) {
   const folder = scratch(t);
-  const files = JSON.parse(readFileSync(new URL("support/store-8cf3c353.json", import.meta.url), "utf8"));
+  const files = JSON.parse(readFileSync(new URL(`support/store-${release}.json`, import.meta.url), "utf8"));
   for (const [path, text] of Object.entries<string>(files)) {
     mkdirSync(dirname(join(folder, path)), { recursive: true });
     writeFileSync(join(folder, path), text);
@@ -26,10 +26,32 @@ test("its payments keep their states, its pending one is finished, and none is p
   );
 
   const history = (await wallet.history()).map(({ state, transfer }) => `${transfer.amount} ${state}`);
+  return { ledger, wallet, history };
+}
+
+test("its payments keep their states, its pending one is finished, and none is paid again", async (t) => {
+  const { ledger, wallet, history } = await open(t, "8cf3c353");
   assert.deepEqual(history, ["3 pending", "2 beaten", "1 confirmed"]);
   ledger.receipts.push(...(await wallet.statement.receipts()).reverse());
   assert.deepEqual(amounts(ledger), [1, 7, 9]);
 
   for (const number of [4, 1, 3, 7]) await wallet.pay(order(number));
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 7, 9, 3, 4], 0]);
+});
+
+test("its links are paid once, and its pending one learns its shop from the link", async (t) => {
+  const { ledger, wallet, history } = await open(t, "619b9194");
+  assert.deepEqual(history, ["3 pending", "2 cancelled", "1 confirmed"]);
+  ledger.receipts.push(...(await wallet.statement.receipts()).reverse());
+  let invoice: unknown = "nonsense";
+  const origin = await shop(t, key(0x51).address, () => invoice);
+  const link = (number: number) =>
+    formatLink(network, signLink(network, key(0x51), order(number), { origin }));
+
+  await assert.rejects(wallet.payLink(link(3)), { code: "pending" });
+  await assert.rejects(wallet.sync(), { code: "pending" });
+  invoice = { state: "open", due: "3" };
+  for (const number of [1, 3, 2, 1, 2, 3]) await wallet.payLink(link(number));
+  // The second is the call-off.
+  assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 1, 3, 2], 0]);
 });

@@ -3,8 +3,10 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { likeness } from "../src/paid.ts";
 import { gatewayRank } from "../src/retry.ts";
 import { agreed, Known, Rules, sending } from "../src/rules.ts";
+import { NO_REFERENCE } from "../src/transfer.ts";
 
 const TOTALS = ["credited", "debited", "lacking"];
 const cases = JSON.parse(
@@ -57,8 +59,25 @@ each("tills", ({ till, now, sending: expected }) => {
   );
 });
 
-each("call_offs", ({ transfer, row, is_shown, has_waited, step }) => {
-  assert.deepEqual(recorded(rules.callOff(transfer, row, is_shown, has_waited)), step);
+for (const group of ["call_offs", "unconsented_call_offs"])
+  each(group, ({ transfer, row, is_shown, has_waited, step }) => {
+    assert.deepEqual(
+      recorded(rules.callOff(transfer, row, is_shown, has_waited, group === "call_offs")),
+      step,
+    );
+  });
+
+test("the recorded likeness, of the payments that need no id", () => {
+  // Here a payment with a reference is always an order, or else the rest of one.
+  const askable = cases.likeness.filter(({ asked: { key, is_rest, transfer } }: any) =>
+    key === null ? is_rest || transfer.reference === NO_REFERENCE : key.startsWith("link/"),
+  );
+  assert.ok(askable.length >= 9);
+  for (const { name, asked, earlier, likeness: expected } of askable) {
+    const state = earlier.is_dead ? "beaten" : "pending";
+    const sent = { state, transfer: earlier.transfer, madeAt: earlier.is_own ? 1 : undefined } as const;
+    assert.equal(likeness({ ...asked.transfer, again: asked.is_rest }, sent), expected, name);
+  }
 });
 
 each("gateway_orders", ({ sender, urls, order }) => {

@@ -7,7 +7,7 @@ import { Client, formatLink, parseLink, signLink, signTransfer, Wallet } from ".
 import { fileStore } from "../src/node.ts";
 import { Outbox } from "../src/outbox.ts";
 import { gateway, inOrderFor, Ledger } from "./support/fake.ts";
-import { scratch, serve, shop } from "./support/harness.ts";
+import { forward, scratch, serve, shop } from "./support/harness.ts";
 import { amounts, order } from "./support/orders.ts";
 import { alice, carol, key, network } from "./support/vectors.ts";
 
@@ -69,8 +69,17 @@ describe("a payment that timed out at a till", { concurrency: true }, () => {
     assert.deepEqual(amounts(ledger), [450]);
   });
 
-  test("is called off once its link has expired, whoever asks", async (t) => {
+  test("is never sent once its link has expired, and gets no rival until it is cancelled (F35)", async (t) => {
     const { ledger, open } = await timedOut(t, 2);
+    const expired = { code: "pending", message: /link has expired.*cancel it/ };
+    await assert.rejects(open().pay({ ...order(450), expires: 2 }), expired);
+    await assert.rejects(open().resend(transfer), expired);
+    await assert.rejects(open().sync(), expired);
+    await assert.rejects(open().pay(order(7)), { ...expired, code: "blocked" });
+    await open().refresh();
+    assert.equal(ledger.seen.size, 0);
+
+    await open().cancel(transfer);
     await assert.rejects(open().pay({ ...order(450), expires: 2 }), { code: "expired" });
     await open().sync();
     assert.deepEqual([await states(open()), received(ledger), ledger.equivocations], [["cancelled"], "0", 0]);
@@ -150,8 +159,9 @@ test("a device whose gateway holds a rival finishes that, and takes its own nowh
   const honest = await gateway(t, ledger);
   const holder = await serve(t, async (request, response) => {
     const path = request.url!.replace(/^\/salt\d+/, "");
-    if (path !== "/v1/transfers") return response.writeHead(307, { location: honest + path }).end();
-    const posted = JSON.parse(await text(request));
+    const body = await text(request);
+    if (path !== "/v1/transfers") return forward(honest + path, body, response);
+    const posted = JSON.parse(body);
     if (posted.signature === rival.signature) return response.end(JSON.stringify(ledger.submit(rival)));
     const proof = { first: rival, second: posted };
     return response.writeHead(409).end(JSON.stringify({ code: "conflict", retry: false, proof }));

@@ -1,10 +1,11 @@
 // Real validators say which payments a read counted, in the bytes that this SDK expects.
 
 import assert from "node:assert/strict";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Gaps } from "../../src/gaps.ts";
 import { Gateways } from "../../src/gateways.ts";
-import { serve } from "../support/harness.ts";
+import { forward, serve } from "../support/harness.ts";
 import { localnet } from "../support/localnet.ts";
 import { carol } from "../support/vectors.ts";
 
@@ -17,7 +18,7 @@ test("a gap is disproved though a payment arrives during the read, and only if t
       const { inclusion } = await wallet.pay({ recipient: carol.address, amount: 5n });
       if (isShown) gaps.add([inclusion.transfer]);
     }
-    response.writeHead(307, { location: gateways[0] + request.url! }).end();
+    await forward(gateways[0] + request.url!, await text(request), response);
   });
   const gaps = new Gaps(network, new Gateways([url]), new Set([carol.address]), {
     opening: 0n,

@@ -1,11 +1,12 @@
 // Collisions, thaws and call-offs, on real validators of which one is dark.
 
 import assert from "node:assert/strict";
+import { text } from "node:stream/consumers";
 import { describe, test, type TestContext } from "node:test";
 import { Client, formatLink, Key, signTransfer, upkeepOf, Wallet, type Store } from "../../src/index.ts";
 import { fileStore } from "../../src/node.ts";
 import { sleep } from "../../src/time.ts";
-import { reference, scratch, serve } from "../support/harness.ts";
+import { forward, reference, scratch, serve } from "../support/harness.ts";
 import { localnet, pause } from "../support/localnet.ts";
 import { balance, create, heading, openWallet, press } from "../support/page.ts";
 import { look } from "../support/scene.ts";
@@ -29,9 +30,10 @@ async function eventually(isDone: () => Promise<unknown>): Promise<void> {
 
 /** `gateway`, but each transfer first waits for `onTransfer`, and is lost if that fails. */
 function behind(t: TestContext, gateway: string, onTransfer: () => Promise<unknown>): Promise<string> {
-  return serve(t, async ({ url }, response) => {
-    if (url === "/v1/transfers") await onTransfer();
-    response.writeHead(307, { location: gateway + url }).end();
+  return serve(t, async (request, response) => {
+    const body = await text(request);
+    if (request.url === "/v1/transfers") await onTransfer();
+    await forward(gateway + request.url, body, response);
   });
 }
 
@@ -190,6 +192,9 @@ describe("with a validator dark", { concurrency: true }, () => {
       return (await outcome(phone.payLink(link))) === "pending";
     });
     const later = open(key, gateways, folder);
+    await assert.rejects(later.sync(), { code: "pending", message: /link has expired/ });
+    assert.equal((await later.refresh()).next, 0);
+    await later.cancel((await later.history())[0]!.transfer);
     assert.equal((await later.sync()).amount, 10_000n);
     assert.equal((await later.history())[0]!.state, "cancelled");
 

@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import { chunks } from "../../src/gateways.ts";
 
 /** Nothing listens here. */
 export const DEAD = "http://127.0.0.1:2";
@@ -27,6 +28,17 @@ export async function serve(
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Answers as `url` does to a request with this JSON `body`, or with none. */
+export async function forward(url: string, body: string, response: ServerResponse): Promise<void> {
+  const left = new AbortController();
+  response.on("close", () => left.abort());
+  const post = body && { method: "POST", headers: { "content-type": "application/json" }, body };
+  const answer = await fetch(url, { signal: left.signal, ...post });
+  response.writeHead(answer.status);
+  for await (const chunk of chunks(answer)) response.write(chunk);
+  response.end();
 }
 
 /** A shop that signs with `linkKey`, and says of every reference what `invoice` gives. */

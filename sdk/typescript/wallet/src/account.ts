@@ -16,10 +16,11 @@ import type {
 } from "../../src/index.ts";
 import { sleep } from "../../src/time.ts";
 import { isSame } from "../../src/transfer.ts";
+import type { Shop } from "../../src/wanted.ts";
 import type { Config } from "./config.ts";
 import { explain, Plain } from "./dom.ts";
-import { Payees } from "./payees.ts";
-import { Unseen } from "./unseen.ts";
+import { Marks } from "./marks.ts";
+import { Payees, shopOf } from "./payees.ts";
 
 /** How often an idle wallet on show reads its balance. */
 const IDLE_MS = 10_000;
@@ -34,7 +35,10 @@ export class Account {
   readonly network: Network;
   readonly wallet: Wallet;
   readonly payees: Payees;
-  readonly unseen: Unseen;
+  /** The payments whose end the payer has not been shown. One that ends later must not do so in silence, or it is paid again. */
+  readonly unseen: Marks;
+  /** The payments that the payer has asked to cancel. */
+  readonly regretted: Marks;
   readonly faucet?: string;
   readonly explorer?: string;
   balance?: Balance;
@@ -59,13 +63,16 @@ export class Account {
   #refreshing?: Promise<void>;
   #stale = false;
   /** The payment that the payer has asked it to keep sending. */
-  #trying?: { id: string; stop: AbortController };
+  #trying?: { id: string; stop: AbortController; obstacle?: string };
+  /** The payment that a call to cancel is under way for. */
+  #cancelling?: Transfer;
 
   private constructor({ client, faucet, explorer }: Config, key: Key, store: Store) {
     this.network = client.network;
     this.wallet = new Wallet(client, key, store);
     this.payees = new Payees(`${client.network.id}/${key.address}/payees`);
-    this.unseen = new Unseen(`${client.network.id}/${key.address}/unseen`);
+    this.unseen = new Marks(`${client.network.id}/${key.address}/unseen`);
+    this.regretted = new Marks(`${client.network.id}/${key.address}/regretted`);
     this.faucet = faucet;
     this.explorer = explorer;
     this.#client = client;
@@ -100,18 +107,40 @@ export class Account {
     return this.#trying?.id === transferId(transfer);
   }
 
-  /** Sends a payment that timed out until it ends, on any screen and in a hidden tab too. */
+  /** Why the payment that it keeps trying is not being sent, if its shop is the reason. */
+  get obstacle(): string {
+    return this.#trying?.obstacle ?? "";
+  }
+
+  /** Learns whether a pending payment's shop still wants it. If that cannot be asked, nothing changes. */
+  async askShop(transfer: Transfer, shop: Shop): Promise<void> {
+    await this.wallet.askShop(transfer, shop).catch((error) => {
+      if (!hasCode(error, "pending")) throw error;
+    });
+    await this.loadActivity();
+  }
+
+  /** Sends a payment that timed out until it ends or is given up, on any screen and in a hidden tab too. */
   async keepTrying(transfer: Transfer): Promise<void> {
     const stop = new AbortController();
-    this.#trying = { id: transferId(transfer), stop };
+    const trying = { id: transferId(transfer), stop, obstacle: "" };
+    const isWanted = (it: Activity) => it.state === "pending" && !it.unwanted && this.isTrying(it.transfer);
+    this.#trying = trying;
     try {
-      while (!stop.signal.aborted && this.pending.some((it) => this.isTrying(it.transfer))) {
+      this.onChange();
+      // An outbox of 619b9194 names no shop, but the book of payees does.
+      const origin = shopOf(this.payees.book, transfer);
+      if (origin) await this.askShop(transfer, { origin });
+      while (!stop.signal.aborted && this.pending.some(isWanted)) {
         this.onChange();
-        await this.wallet.resend(transfer, stop.signal).catch(() => sleep(EAGER_MS, stop.signal));
+        await this.wallet.resend(transfer, stop.signal).catch((error) => {
+          trying.obstacle = hasCode(error.cause, "shop_unreachable", "forged") ? error.message : "";
+          return sleep(EAGER_MS, stop.signal);
+        });
         await this.loadActivity();
       }
     } finally {
-      this.#trying = undefined;
+      if (this.#trying === trying) this.#trying = undefined;
       void this.refresh();
     }
   }
@@ -119,12 +148,22 @@ export class Account {
   /** If the network is out of reach, each refresh goes on with it. */
   async cancel(transfer: Transfer): Promise<void> {
     this.#trying?.stop.abort();
-    await this.wallet.cancel(transfer).catch((error) => {
-      if (!hasCode(error, "pending", "contested", "receipt_expired")) throw error;
-    });
-    await this.loadActivity();
+    this.regretted.add(transfer);
+    this.#cancelling = transfer;
     this.onChange();
-    void this.refresh();
+    try {
+      await this.wallet.cancel(transfer);
+    } catch (error) {
+      if (!hasCode(error, "pending", "contested", "receipt_expired", "unsure")) throw error;
+    } finally {
+      await this.loadActivity().finally(() => (this.#cancelling = undefined));
+      this.onChange();
+      void this.refresh();
+    }
+  }
+
+  isCancelling(transfer: Transfer): boolean {
+    return !!this.#cancelling && isSame(this.#cancelling, transfer);
   }
 
   /** Whether `address` is known to be frozen. A payment fails by itself if the network cannot be asked. */

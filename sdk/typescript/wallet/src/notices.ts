@@ -4,6 +4,7 @@ import { upkeepOf, type Hold, type Transfer } from "../../src/index.ts";
 import type { Account, Activity } from "./account.ts";
 import { button, h, short } from "./dom.ts";
 import { hostOf, shopOf } from "./payees.ts";
+import { describe, STATES } from "./receipt.ts";
 
 /** The shop that signed the order, the owner's name for the address, or else its ends. */
 export function payeeOf({ payees: { book } }: Account, transfer: Transfer): string {
@@ -14,13 +15,20 @@ export function payeeOf({ payees: { book } }: Account, transfer: Transfer): stri
 function news(account: Account, activity: Activity): string {
   const { transfer } = activity;
   const payment = `Your payment of ${account.network.formatMoney(transfer.amount)} to ${payeeOf(account, transfer)}`;
+  const state = describe(account, activity);
+  if (state === STATES.tooLate) return `${payment} went through. It was too late to cancel.`;
+  if (state === STATES.replaced) return `${payment} was made by another payment from this account.`;
+  if (state === STATES.doubted) return `${payment} may have been made by another payment from this account.`;
   if (activity.state === "confirmed") return `${payment} went through.`;
   if (activity.state === "cancelled") return `${payment} was cancelled. Nothing was paid.`;
   if (activity.state === "beaten") return `${payment} was not paid.`;
   if (activity.state !== "pending") return `${payment} is no longer pending, but has no receipt.`;
-  if (activity.pause === "cancelling") return `${payment} is being cancelled.`;
-  const waits = activity.pause === "unasked" && !account.isTrying(transfer);
-  return waits ? `${payment} timed out. Send it again, or cancel it.` : `${payment} is not confirmed yet.`;
+  if (state === STATES.cancelling) return `${payment} is being cancelled.`;
+  if (state === STATES.unwanted) return `${payment} is no longer wanted. Cancel it.`;
+  if (state === STATES.handedOver) return `${payment} was shown to the till. If that said Paid, it is paid.`;
+  return state === STATES.unasked
+    ? `${payment} timed out. Send it again, or cancel it.`
+    : `${payment} is not confirmed yet.`;
 }
 
 function holding(account: Account, { amount, claims }: Hold): string {

@@ -2,8 +2,9 @@
 
 import { NO_REFERENCE, transferId, upkeepOf } from "../../src/index.ts";
 import { isSame } from "../../src/transfer.ts";
+import { UNWANTED } from "../../src/wanted.ts";
 import { issued, type Account, type Activity } from "./account.ts";
-import { showShortReceipt } from "./counter.ts";
+import { keysOfTill, showShortReceipt, showSignedCode } from "./counter.ts";
 import { button, card, facts, h, money, saveReceipt, show, time, warning } from "./dom.ts";
 import { showHome } from "./home.ts";
 import { hostOf, shopOf } from "./payees.ts";
@@ -11,17 +12,38 @@ import { refundedBy } from "./refunds.ts";
 
 const FINAL = "This is final. The receipt proves it to anyone, even offline.";
 
-const STATES = {
+export const STATES = {
   confirmed: { name: "Paid", meaning: FINAL },
   received: { name: "Received", meaning: FINAL },
   pending: {
     name: "Not confirmed yet",
-    meaning: "It can still go through, so do not pay again. This wallet goes on sending it while it is open.",
+    meaning: "It can still go through, so do not pay again. Keep this wallet open.",
   },
   unasked: {
     name: "Not confirmed yet",
     meaning:
       "It timed out, and this wallet will not send it again unless you ask. It can still go through, so cancel it before you pay another way.",
+  },
+  unwanted: {
+    name: "No longer wanted",
+    meaning:
+      "This wallet will not send it again. It can still go through if it reached the network, so cancel it before you pay anything else.",
+  },
+  handedOver: {
+    name: "Shown to the till",
+    meaning:
+      "If the till said Paid, it is paid, and this wallet will show that once it is connected. If not, show the code again, or connect and cancel it before you pay another way.",
+  },
+  tooLate: { name: "Paid", meaning: `It was too late to cancel. ${FINAL}` },
+  replaced: {
+    name: "Paid by another payment",
+    meaning:
+      "This one did not go through, but a later payment from this account paid the same order. Do not pay again.",
+  },
+  doubted: {
+    name: "Not known yet",
+    meaning:
+      "This one can never go through, but another payment from this account may pay the same order. Ask the recipient before you pay another way.",
   },
   cancelling: {
     name: "Cancelling",
@@ -59,9 +81,18 @@ const STATES = {
 /** What to call `activity`, and what that means for the payer. */
 export function describe(account: Account, activity: Activity): { name: string; meaning: string } {
   if (activity.state === "pending") {
-    const isAsked = activity.pause === "unasked" && account.isTrying(activity.transfer);
-    return STATES[(!isAsked && activity.pause) || "pending"];
+    const { pause, transfer } = activity;
+    if (pause !== "held" && account.isCancelling(transfer)) return STATES.cancelling;
+    if (pause !== "unasked") return STATES[pause ?? "pending"];
+    // A link's expiry says nothing of whether the till sent it in time.
+    if (activity.isHandedOver && activity.unwanted === "expired") return STATES.handedOver;
+    if (activity.unwanted) return STATES.unwanted;
+    if (account.isTrying(transfer)) return STATES.pending;
+    return activity.isHandedOver ? STATES.handedOver : STATES.unasked;
   }
+  if ("order" in activity && activity.order)
+    return activity.order === "paid" ? STATES.replaced : STATES.doubted;
+  if (activity.state === "confirmed" && account.regretted.among([activity]).length > 0) return STATES.tooLate;
   const upkeep = upkeepOf(activity.transfer);
   return STATES[upkeep === "opening" || upkeep === "refund" ? upkeep : activity.state];
 }
@@ -90,12 +121,19 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
 
   const state = describe(account, activity);
   const isOpen = activity.state === "pending" && activity.pause !== "held";
-  const waits = state === STATES.unasked;
+  const unwanted = activity.state === "pending" && activity.unwanted;
+  const waits = !unwanted && (state === STATES.unasked || state === STATES.handedOver);
+  const hasCode = waits && (state === STATES.handedOver || !!keysOfTill(transfer.reference));
+  const showCode = () =>
+    showSignedCode(account, { ...transfer, amount: BigInt(transfer.amount) }, () => showHome(account));
   const alert = warning();
-  alert.textContent = isOpen && account.isFrozen ? account.trouble : "";
+  const warn = () =>
+    (alert.textContent = !isOpen ? "" : account.isFrozen ? account.trouble : account.obstacle);
+  warn();
   const screen = card(
     state.name,
     state !== STATES.opening && h("p", { className: "amount" }, ...money(network, transfer.amount)),
+    !!unwanted && h("p", { className: "note" }, UNWANTED[unwanted]),
     h("p", {}, state.meaning),
     facts({
       Shop: shop && h("strong", {}, hostOf(shop)),
@@ -112,12 +150,13 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
       other !== account.wallet.address &&
       h("label", {}, "Your name for this address", name),
     alert,
-    waits && button("Keep trying", "primary", () => account.keepTrying(transfer), alert),
+    hasCode && button("Show the code to the till", "primary", showCode, alert),
+    waits && button("Keep trying", hasCode ? "" : "primary", () => account.keepTrying(transfer), alert),
     isOpen &&
       state !== STATES.cancelling &&
       button("Cancel this payment", "", () => account.cancel(transfer), alert),
     extra,
-    state === STATES.confirmed &&
+    (state === STATES.confirmed || state === STATES.tooLate) &&
       receipt &&
       button("Show to a till", "", () => showShortReceipt(account, receipt, () => showHome(account)), alert),
     isOpen
@@ -134,11 +173,11 @@ export function showActivity(account: Account, activity: Activity, exit?: Exit, 
   if (receipt) screen.prepend(h("div", { className: "tick", ariaHidden: "true" }, "✓"));
   show(screen);
 
-  if (activity.state !== "pending") account.unseen.delete(transfer);
+  if (activity.state !== "pending" && state !== STATES.doubted) account.unseen.delete(transfer);
   account.isExpecting = () => screen.isConnected && isOpen;
   account.onChange = () => {
     if (!screen.isConnected || receipt) return;
-    alert.textContent = isOpen && account.isFrozen ? account.trouble : "";
+    warn();
     const now = account.activity.find((it) => isSame(it.transfer, transfer));
     if (now && describe(account, now) !== state) showActivity(account, now, exit);
   };

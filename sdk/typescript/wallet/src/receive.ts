@@ -1,5 +1,6 @@
 // The screens for being paid: any amount, or one that the owner asks for.
 
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { formatLink } from "../../src/index.ts";
 import type { Account } from "./account.ts";
 import { amountField } from "./amount.ts";
@@ -8,7 +9,9 @@ import { button, card, facts, h, money, show, warning } from "./dom.ts";
 
 export function showAddress(account: Account, back: () => void, amount?: bigint): void {
   const { address } = account.wallet;
-  const link = formatLink(account.network, { recipient: address, amount });
+  // The reference makes a request an order, which every wallet pays once.
+  const reference = amount ? bytesToHex(randomBytes(16)) : undefined;
+  const link = formatLink(account.network, { recipient: address, amount, reference });
   const copy = button(amount ? "Copy link" : "Copy address", "primary", async () => {
     await navigator.clipboard.writeText(amount ? link : address);
     copy.textContent = "Copied";

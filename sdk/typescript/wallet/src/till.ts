@@ -1,7 +1,9 @@
 // A till for a counter with poor signal: `till.html#lp1…`. It holds no secret, and needs a connection only once.
 
 import { browserStore } from "../../src/browser.ts";
-import { parseAddress, Till, type Sale, type Transfer } from "../../src/index.ts";
+import { isTransferCode, parseShortReceipt, parseTransferCode } from "../../src/code.ts";
+import { hasCode, parseAddress, Till, type Sale, type Transfer } from "../../src/index.ts";
+import { amountField } from "./amount.ts";
 import { camera } from "./camera.ts";
 import { qrCode } from "./code.ts";
 import { loadConfig } from "./config.ts";
@@ -9,6 +11,17 @@ import { button, card, explain, facts, h, money, show, showNetwork, warning } fr
 
 /** Where the open sale is kept, so that a reload does not lose what a customer may have paid. */
 const saleOf = ({ account, keys }: Till) => `${keys.network.id}/${account}/sale`;
+
+/** Puts `sale` aside. Its customer may have paid, or may yet, so it is never forgotten. */
+function giveUp(till: Till, sale: Sale): void {
+  localStorage.setItem(`${saleOf(till)}/${sale.reference}`, JSON.stringify(sale));
+}
+
+/** The sale that `code` names, if that was given up. */
+function givenUp(till: Till, code: string): Sale | null {
+  const { transfer } = isTransferCode(code) ? parseTransferCode(code) : parseShortReceipt(code).settled;
+  return JSON.parse(localStorage.getItem(`${saleOf(till)}/${transfer.reference}`) ?? "null");
+}
 
 function askAccount(): void {
   const [alert, typed] = [warning(), h("input", { spellcheck: false, placeholder: "lp1…" })];
@@ -20,9 +33,9 @@ function askAccount(): void {
 function askAmount(till: Till): void {
   const { network } = till.keys;
   localStorage.removeItem(saleOf(till));
-  const [alert, typed] = [warning(), h("input", { inputMode: "decimal", autocomplete: "off" })];
+  const [alert, typed] = [warning(), amountField(network)];
   const charge = () => {
-    const sale = till.sell(network.parseAmount(typed.value));
+    const sale = till.sell(typed.read());
     localStorage.setItem(saleOf(till), JSON.stringify(sale));
     showSale(till, sale);
   };
@@ -35,9 +48,8 @@ function askAmount(till: Till): void {
       : `Ready to sell offline, with the keys of ${till.keys.seats} of ${size} validators.`;
   };
   tell();
-  const label = h("label", {}, "Amount", typed);
   const leaving = show(
-    card("New sale", label, facts({ To: h("code", {}, till.account) }), readiness, alert, start),
+    card("New sale", typed.label, facts({ To: h("code", {}, till.account) }), readiness, alert, start),
   );
 
   const saveKeys = async () => {
@@ -55,19 +67,45 @@ function showSale(till: Till, sale: Sale): void {
       h("p", { className: "amount" }, ...money(till.keys.network, sale.amount)),
       qrCode(sale.link, "The payment link as a QR code", "code dense"),
       button("Scan the customer's code", "primary", () => scan(till, sale)),
-      button("Give up this sale", "quiet", () => askAmount(till)),
+      button("Give up this sale", "quiet", () => {
+        giveUp(till, sale);
+        askAmount(till);
+      }),
+    ),
+  );
+}
+
+async function check(till: Till, sale: Sale, code: string): Promise<void> {
+  show(card("Checking…"));
+  await till.take(sale, code).then(
+    (transfer) => showPaid(till, transfer),
+    (error) => {
+      const earlier = hasCode(error, "wrong_sale") && givenUp(till, code);
+      if (earlier && earlier.reference !== sale.reference) offerReturn(till, sale, earlier, code);
+      else showRefusal(till, sale, error);
+    },
+  );
+}
+
+function offerReturn(till: Till, open: Sale, earlier: Sale, code: string): void {
+  const amount = till.keys.network.formatMoney(earlier.amount);
+  const goBack = () => {
+    giveUp(till, open);
+    localStorage.setItem(saleOf(till), JSON.stringify(earlier));
+    return check(till, earlier, code);
+  };
+  show(
+    card(
+      "This is for an earlier sale",
+      h("p", {}, `It names a sale of ${amount} that you gave up. Hand nothing over yet.`),
+      button(`Go back to the sale of ${amount}`, "", goBack),
+      button("Stay with this sale", "quiet", () => showSale(till, open)),
     ),
   );
 }
 
 function scan(till: Till, sale: Sale): void {
-  const take = async (code: string) => {
-    show(card("Checking…"));
-    await till.take(sale, code).then(
-      (transfer) => showPaid(till, transfer),
-      (error) => showRefusal(till, sale, error),
-    );
-  };
+  const take = (code: string) => check(till, sale, code);
   // A hand scanner types the code, and presses Enter.
   const typed = h("input", { autocomplete: "off", spellcheck: false });
   show(

@@ -1,15 +1,15 @@
-// The payments whose end the payer has not been shown. One that ends later must not do so in silence, or it is paid again.
+// A set of payments that every tab shares, and that outlives a reload.
 
 import { transferId, type Transfer } from "../../src/index.ts";
 
-export class Unseen {
+export class Marks {
   readonly #key: string;
 
   constructor(key: string) {
     this.#key = key;
   }
 
-  /** Those of `all` that are unseen. It is read each time, since another tab may have written. */
+  /** Those of `all` that are in it. It is read each time, since another tab may have written. */
   among<T extends { transfer: Transfer }>(all: T[]): T[] {
     const ids = this.#read();
     const sequences = new Set(Object.values(ids));

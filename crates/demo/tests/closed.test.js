@@ -1,0 +1,98 @@
+// The wallet pays nothing that the shop has closed, and no request twice.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { launch, look } from "./browser.js";
+import { startDemo } from "./demo.js";
+import { fundedWallet, loseTransfers, press, shows } from "./wallet.js";
+
+test("the wallet pays only what is wanted", { timeout: 900_000 }, async (t) => {
+  const demo = await startDemo(t);
+  const browser = await launch(t);
+  const post = async (path, body = {}) => {
+    const headers = { authorization: `Bearer ${demo.api_key}`, "content-type": "application/json" };
+    const response = await fetch(`${demo.shop}/v1/${path}`, { method: "POST", headers, body: JSON.stringify(body) });
+    assert.ok(response.ok, path);
+    return response.json();
+  };
+  const open = (phone, link) => phone.goto(`${demo.shop}/wallet/#${link}`);
+  const silence = async (phone) => {
+    await phone.route(/lantern-pay\.json/, (route) => route.abort());
+    return () => phone.unroute(/lantern-pay\.json/);
+  };
+  /** A wallet whose payment of a new invoice was lost on its way. */
+  const timedOut = async (t) => {
+    const [phone, invoice] = [await fundedWallet(t, browser, demo), await post("invoices", { amount: "700" })];
+    const restore = await loseTransfers(phone);
+    await open(phone, invoice.payment_link);
+    await press(phone, "Pay 7.00 TEST");
+    await phone.getByRole("button", { name: "Keep trying" }).waitFor();
+    await restore();
+    return { phone, invoice };
+  };
+  const cancels = async (phone, shopsWord) => {
+    await shows(phone, "No longer wanted");
+    await phone.getByText(shopsWord).waitFor();
+    await look(phone, "wallet-unwanted");
+    assert.equal(await phone.getByRole("button", { name: "Keep trying" }).count(), 0);
+    await press(phone, "Cancel this payment");
+    await shows(phone, "Cancelled");
+  };
+
+  await t.test("Keep trying does not pay an invoice that was cancelled (T1)", async (t) => {
+    const { phone, invoice } = await timedOut(t);
+    await post(`invoices/${invoice.id}/cancel`);
+    await press(phone, "Keep trying");
+    await cancels(phone, "The shop has cancelled its invoice");
+  });
+
+  await t.test("a link that is opened again says that another has paid it (T1)", async (t) => {
+    const { phone, invoice } = await timedOut(t);
+    demo.lantern("pay", invoice.payment_link, "--wallet", "localnet/wallets/alice");
+    const headers = { authorization: `Bearer ${demo.api_key}` };
+    const read = async () => (await fetch(`${demo.shop}/v1/invoices/${invoice.id}?wait=20`, { headers })).json();
+    while ((await read()).status === "open");
+    await open(phone, invoice.payment_link);
+    await cancels(phone, "its invoice has been paid");
+  });
+
+  await t.test("Keep trying waits for a shop that cannot be asked (T1)", async (t) => {
+    const { phone } = await timedOut(t);
+    const restore = await silence(phone);
+    await press(phone, "Keep trying");
+    await phone.getByText("its shop could not be asked").waitFor();
+    await restore();
+    await shows(phone, "Paid");
+  });
+
+  await t.test("a shop that cannot be asked is not paid (T3)", async (t) => {
+    const [phone, invoice] = [await fundedWallet(t, browser, demo), await post("invoices", { amount: "700" })];
+    const restore = await silence(phone);
+    await open(phone, invoice.payment_link);
+    await shows(phone, "This cannot be paid");
+    assert.match(await phone.getByRole("alert").textContent(), /could not be asked/);
+    await restore();
+    await open(phone, invoice.payment_link);
+    await press(phone, "Pay 7.00 TEST");
+    await shows(phone, "Paid");
+  });
+
+  await t.test("a request is paid once, and the next for that amount is new (T2)", async (t) => {
+    const [payer, payee] = [await fundedWallet(t, browser, demo), await fundedWallet(t, browser, demo)];
+    await payee.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+    for (let requests = 0; requests < 2; requests++) {
+      for (const name of ["Receive", "Ask for an amount"]) await press(payee, name);
+      await payee.getByLabel("Amount").fill("3");
+      for (const name of ["Make request", "Copy link"]) await press(payee, name);
+      await payee.getByText("Copied").waitFor();
+      const link = await payee.evaluate(() => navigator.clipboard.readText());
+      await open(payer, link);
+      await press(payer, "Pay 3.00 TEST");
+      await shows(payer, "Paid");
+      await open(payer, link);
+      await shows(payer, "You have paid this before");
+      await press(payee, "Back");
+    }
+    await payee.getByText("106.00").waitFor();
+  });
+});
