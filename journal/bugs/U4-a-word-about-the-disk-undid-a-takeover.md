@@ -25,3 +25,4 @@ With an anchor, `trust_disk` needs `n − f − 1` peers that do not doubt, or e
 ## Tests
 
 `no_word_about_the_disk_brings_back_a_replaced_process` in `traps/denials.rs`, with the planted `a-doubt-fences-over-a-successor`.
+`a_later_fence_of_its_own_hides_no_successor_from_a_doubter` has the takeover fall between the answers and the fence, with the planted `a-later-fence-hides-a-successor`.

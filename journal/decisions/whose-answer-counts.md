@@ -27,3 +27,5 @@ These were judged by argument. The model has the first as a flaw.
 ## The cost
 
 With no anchors, a mass reboot beside one dark validator waits for operators, at any size.
+
+A successor is now noticed twice: by the fence that peers logged, and by the tenure that they show. So four older planted bugs needed one more edit to show.

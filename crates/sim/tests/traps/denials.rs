@@ -1,8 +1,8 @@
 //! Whose word shows that validator 0 has no successor. Of seven, 5 and 6 lie, and 2 never hears of its standby.
 
 use super::{
-    anchors::{anchored, bob_pays, reboot, refuses_the_rival, votes_for},
-    takeovers::{Sleeper, after_a_takeover, unseen_standby},
+    anchors::{anchored, bob_pays, pocket_alices, reboot, refuses_the_rival, votes_for},
+    takeovers::{Sleeper, after_a_takeover, hide_successors, unseen_standby},
     *,
 };
 use lantern_protocol::{Signed, wire::Request};
@@ -104,6 +104,37 @@ fn no_word_about_the_disk_brings_back_a_replaced_process() {
         joins(&mut cluster, 0);
         settles(&mut cluster, HONEST, SHOP, 100);
     }
+}
+
+/// It sleeps just after its peers' denials, and so takes its fence after the standby's.
+#[test]
+fn a_later_fence_of_its_own_hides_no_successor_from_a_doubter() {
+    let mut cluster = anchored();
+    cluster.set_anchor_row(0, Row::Empty);
+    let is_denied = |it: &Cluster| it.is_doubting(0) && !it.validator(0).safety().may_be_replaced();
+    assert!(cluster.run_until(20_000, |it| it.is_doubting(0)));
+    // Its reports come first.
+    (1..4).for_each(|peer| tenures::lose_answers(&mut cluster, peer, 3));
+    assert!(cluster.run_until(5_000, is_denied));
+    assert_eq!(cluster.validator(0).safety().fence_to_request(), None);
+    cluster.pause(0, 1_000);
+    let sleeper = Sleeper::new(&mut cluster);
+    let standby = unseen_standby(&mut cluster);
+    cluster.isolate(standby);
+    pocket_alices(&mut cluster);
+    hide_successors(&mut cluster, LIAR);
+
+    cluster.set_anchor_down(0, true);
+    sleeper.wakes(&mut cluster, standby, &[2, LIAR]);
+    cluster.run(3_000);
+    let [own, theirs] = [0, 2].map(|id| cluster.validator(id).safety().tenure_of(0));
+    assert!(own > theirs);
+    cluster.set_anchor_down(0, false);
+    refuses_the_rival(&mut cluster, 20_000);
+    cluster.vouch_for_disk(0);
+    refuses_the_rival(&mut cluster, 30_000);
+    cluster.heal();
+    joins(&mut cluster, 0);
 }
 
 #[test]

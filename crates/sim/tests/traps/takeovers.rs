@@ -69,8 +69,15 @@ pub(super) fn after_a_takeover(
 }
 
 /// Has `liar` deny that any process has a successor.
-fn hide_successors(cluster: &mut Cluster, liar: ValidatorId) {
+pub(super) fn hide_successors(cluster: &mut Cluster, liar: ValidatorId) {
     Hider::wrap(cluster, liar, 0);
+    let sleepers = cluster.validator(0).safety().tenures(liar).held.remove(0);
+    let successors = cluster.validator(liar).safety().tenure_of(0);
+    tenures::edit_tenures(cluster, liar, move |held| {
+        if Some(held[0].statement) == successors {
+            held[0] = sleepers.clone();
+        }
+    });
 }
 
 /// Answers as if it had been asked about another time, and shows no position.

@@ -47,7 +47,7 @@ fn edit_answers(
     cluster.wrap(peer, |honest| Box::new(Editor { honest, edit }));
 }
 
-fn edit_tenures(
+pub(super) fn edit_tenures(
     cluster: &mut Cluster,
     liar: ValidatorId,
     edit: impl Fn(&mut Vec<Signed<Tenure>>) + Send + 'static,
