@@ -12,4 +12,4 @@
 
 **Cost.** One request for each transfer that is learned from a gateway, 16 at a time.
 
-**Test.** `every_payout_of_a_run_that_is_learned_has_its_receipt`, in `crates/cli/tests/merchant/losses.rs`.
+**Test.** `every_payout_of_a_run_that_is_learned_has_its_receipt`, in `crates/cli/tests/merchant/losses.rs`. The one after it shows what is left, and is expected to fail.

@@ -1,7 +1,10 @@
 //! The operator's commands, after the settings, the books or the whole machine have been lost.
 
 use crate::harness::{Net, eventually, reserve_address, shop::Shop};
+use bytes::Bytes;
+use http::{HeaderMap, Method, StatusCode, Uri};
 use lantern_merchant::Config;
+use lantern_protocol::Receipt;
 use serde_json::{Value, json};
 use std::fs;
 
@@ -161,9 +164,46 @@ fn halt_migrates_no_books() {
     }
 }
 
-/// Z1020. As after a pause, the service has only gateways to learn a run from.
+/// Z1020.
 #[test]
 fn every_payout_of_a_run_that_is_learned_has_its_receipt() {
+    learn_a_run(false);
+}
+
+/// What is left of Z1020.
+#[test]
+#[should_panic(expected = "a confirmed payout has no receipt")]
+fn a_receipt_that_is_withheld_while_its_run_is_learned_is_not_denied() {
+    learn_a_run(true);
+}
+
+/// Puts a gateway before the network's, which lacks the receipt of `sequence`.
+async fn withhold(net: &Net, sequence: u64) {
+    let honest = net.folder.peers.gateways[0].clone();
+    let relay = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let request = reqwest::Client::new().request(method, format!("{honest}{uri}"));
+        async move {
+            let answer = request
+                .headers(headers)
+                .body(body)
+                .send()
+                .await
+                .map_err(drop)?;
+            Ok::<_, ()>(http::Response::from(answer))
+        }
+    };
+    let lacking = format!("/v1/accounts/{{address}}/receipts/{sequence}");
+    let router = axum::Router::new().route(&lacking, axum::routing::get(StatusCode::NOT_FOUND));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let path = net.path("localnet/network/peers.toml");
+    let mut peers: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    peers["gateways"] = vec![format!("http://{}", listener.local_addr().unwrap())].into();
+    fs::write(path, peers.to_string()).unwrap();
+    tokio::spawn(axum::serve(listener, router.fallback(relay)).into_future());
+}
+
+/// As after a pause, the service has only gateways to learn it from.
+fn learn_a_run(is_one_withheld: bool) {
     let (net, options) = (Net::start(""), format!("--listen {}", reserve_address()));
     let confirmed = |shop: &Shop| {
         let mut all = Vec::new();
@@ -182,7 +222,16 @@ fn every_payout_of_a_run_that_is_learned_has_its_receipt() {
     let row = |n: u8| json!({"idempotency_key": n.to_string(), "payout": payout});
     let batch: Value = (0..12).map(row).collect();
     ask(&shop, "POST /v1/payouts/batch", "none", &batch.to_string());
-    confirmed(&shop);
+    let receipt = |payout: &Value| format!("payouts/{}/receipt", payout["id"].as_str().unwrap());
+    let follows_another = |payout: &Value| {
+        let receipt: Receipt = serde_json::from_value(get(&shop, &receipt(payout))).unwrap();
+        receipt.inclusion.offset() > 0
+    };
+    let follower = confirmed(&shop).into_iter().find(follows_another).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    if is_one_withheld {
+        runtime.block_on(withhold(&net, follower["sequence"].as_u64().unwrap() - 1));
+    }
     let settings = toml::to_string(&shop.config).unwrap();
     drop(shop);
     lose_books(&net);
@@ -191,7 +240,12 @@ fn every_payout_of_a_run_that_is_learned_has_its_receipt() {
 
     let shop = Shop::serve(&net);
     for payout in confirmed(&shop) {
-        let path = format!("payouts/{}/receipt", payout["id"].as_str().unwrap());
+        let path = receipt(&payout);
+        eventually("it answers", || {
+            let (status, _) = shop.get(&format!("/v1/{path}"));
+            assert_ne!(status, 404, "a confirmed payout has no receipt");
+            status == 200
+        });
         assert_eq!(
             get(&shop, &path)["inclusion"]["transfer"]["reference"],
             payout["id"]
