@@ -11,6 +11,7 @@ use std::{
     fmt::Display,
     fs,
     io::Write as _,
+    os::unix::fs::{MetadataExt as _, fchown},
     path::{Path, PathBuf},
 };
 
@@ -75,6 +76,9 @@ fn write(path: &Path, text: &str) -> Result<(), FileError> {
         draft.push(".draft");
         let mut file = fs::File::create(&draft)?;
         if let Ok(old) = fs::metadata(&path) {
+            // Only root can give a file away, and must: the service that reads it runs as another user.
+            _ = fchown(&file, Some(old.uid()), None);
+            _ = fchown(&file, None, Some(old.gid()));
             file.set_permissions(old.permissions())?;
         }
         file.write_all(text.as_bytes())?;
@@ -211,4 +215,16 @@ impl NetworkFolder {
             identity,
         )
     }
+}
+
+/// Bug Y13. Only root can set this up, and for others it shows that the file is still written.
+#[test]
+fn a_file_that_root_replaces_keeps_its_owner() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    _ = fchown(&file, Some(65534), Some(65534));
+    let owner = || fs::metadata(&file).map(|it| (it.uid(), it.gid())).unwrap();
+    let before = owner();
+    write_json(file.path(), &7).unwrap();
+    assert_eq!(read_json_if_there(file.path()).unwrap(), Some(7));
+    assert_eq!(owner(), before);
 }
