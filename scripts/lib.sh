@@ -75,3 +75,15 @@ need_postgres() {
   find_initdb >/dev/null || apt_install postgresql
   PATH=$(dirname "$(realpath "$(find_initdb)")"):$PATH
 }
+
+# Puts the Python package, with a debug build of its module, in the folder $1.
+python_package() {
+  # `maturin build` would choose other features, and build the whole tree again. Naming an example gives those of
+  # `cargo test`, so only the module itself is built.
+  cargo build --locked --workspace --lib --example pay
+  cp -r sdk/python/src/lantern_pay "$1"
+  local module=${CARGO_TARGET_DIR:-target}/debug/liblantern_python.so
+  [ -f "$module" ] || module=${module%.so}.dylib
+  cp "$module" "$1/lantern_pay/_native.abi3.so"
+  strip -S "$1/lantern_pay/_native.abi3.so"
+}

@@ -113,7 +113,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [I2](I2-searches-fill-the-disk.md) | 1 | Searches fill a SQLite indexer's disk | Fixed |
 | [I7](I7-settings-erase-an-archive.md) | 1 | One start with the packaged settings erases an archive | Fixed |
 | [I3](I3-wiped-shard-after-a-move.md) | 2 | After a move to a cold shard, a wiped shard is not mended | Fixed |
-| [K3](K3-every-indexer-is-down.md) | 2 | If every indexer is down while validators prune, receipts are lost | Fixed, given a vault |
+| [K3](K3-every-indexer-is-down.md) | 2 | If every indexer is down while validators prune, receipts are lost | Fixed |
 | [J15](J15-clickhouse-that-cannot-sync.md) | 2 | A ClickHouse that cannot sync is accepted | Fixed |
 | [I9](I9-answers-before-catching-up.md) | 2 | An old or empty indexer answers as if it had caught up | Fixed |
 | [I8](I8-late-insert-stores-twice.md) | 2 | A late insert, or a second indexer, stores a payment twice | Fixed |
@@ -360,8 +360,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z761](Z761-a-copy-that-joined-first.md) |  | A copy that joined before peers heard of an enrolment goes on voting | Fixed, within stated limits |
 | [Z762](Z762-two-disks-beside-an-older-build.md) |  | Two forgotten disks beside an older build hide an enrolment | Fixed |
 | [Z763](Z763-a-copy-cleared-another.md) |  | A second copy of a key cleared the first | Fixed |
-| [Z764](Z764-a-peers-fence-cleared-a-copy.md) |  | Enrolling cleared a copy that began before a peer's fence | Partly fixed |
-| [Z765](Z765-a-lost-disk-hides-a-copy.md) |  | Among `3f + 3`, liars and a lost disk hide a copy from an enrolment | Open |
+| [Z764](Z764-a-peers-fence-cleared-a-copy.md) |  | Enrolling cleared a copy that began before a peer's fence | Fixed |
+| [Z765](Z765-a-lost-disk-hides-a-copy.md) |  | Among `3f + 3`, liars and a lost disk hide a copy from an enrolment | Fixed |
 | [Z740](Z740-buried-by-hand-overs.md) |  | After an outage, validators buried each other in hand-overs | Fixed |
 | [Z800](Z800-a-payment-on-its-way-was-missing.md) |  | SDKs called a payment missing while it was on its way | Fixed |
 | [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |
@@ -371,3 +371,196 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z860](Z860-hand-overs-waited-for-a-link.md) |  | Hand-overs piled up on links that were down | Fixed |
 | [Z861](Z861-lost-with-its-only-holder.md) |  | Scenarios never sent again a transfer whose only holder lost its disk | Fixed |
 | [Z702](Z702-slow-reads-under-attack.md) |  | Under attack at full size, reads take over 20 s | Partly fixed |
+
+## The bugs of `619b9194`
+
+Models found these, as testers. Those from Z1000 on turned up while the others were mended. A promise's id that begins with B, N or R is from the testers' own list.
+These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045, F12 on Y5.
+
+| Id | Rank | What happened | Status |
+|---|---|---|---|
+| [A1](A1-a-damaged-manifest-aborts.md) | 2 | A damaged manifest ended a running validator | Fixed |
+| [A2](A2-an-archive-skips-receipts.md) | 1 | An archive with a damaged blob skipped receipts for good | Fixed |
+| [A3](A3-one-bit-deletes-a-log.md) | 1 | One bad bit in an old segment's table deleted the whole log | Fixed |
+| [A4](A4-accounts-gives-the-genesis-balances-with.md) | 2 | `/accounts` gives the genesis balances, with status 200, while a validator recovers | Open |
+| [A6](A6-a-dead-standby-and-an-emptied-row.md) | 2 | A standby that never voted, and one emptied row, stop four validators | Open |
+| [A7](A7-ready-says-voting-while-a-slow.md) | 2 | `/ready` says `voting` while a slow clock makes the validator refuse every batch | Open |
+| [A8](A8-with-a-clock-6-s-fast.md) | 3 | With a clock 6 s fast, a validator votes until it is restarted beside a dark peer, and then never | Open |
+| [A9](A9-a-refetch-forgets-rosters.md) | 2 | A validator with a damaged blob dialled only old addresses | Fixed |
+| [A10](A10-a-restart-during-a-recovery.md) | 1 | A restart during a peer's recovery deadlocked both | Partly fixed |
+| [A11](A11-roll-call-gets-no-relay.md) | 1 | A validator that reached its peers only through a gateway never ended its roll call | Fixed |
+| [A12](A12-a-silent-peer-holds-up-a-refetch.md) | 2 | One silent peer kept a validator with a damaged blob `loading` | Fixed |
+| [A13](A13-the-loser-keeps-the-callers.md) | 1 | A process that had given way kept its callers, so neither process voted | Fixed |
+| [A14](A14-a-reload-forgets-receipts.md) | 2 | After a reload, receipts that a validator held were called pruned | Fixed |
+| [A15](A15-a-doubter-denied-a-successor.md) | 1 | Money was spent twice, since a peer that doubted its disk was believed | Fixed |
+| [A16](A16-after-an-emptied-row-ready-says.md) | 2 | After an emptied row, `/ready` says that the machine has booted | Open |
+| [E1](E1-late-opening-overflows.md) | 1 | Two openings by one large account aborted every validator | Fixed |
+| [E2](E2-retry-frees-a-locked-slot.md) | 1 | A retry made a gateway forget a locked transfer, and it forwarded a rival | Fixed |
+| [E3](E3-stale-insufficient-funds.md) | 1 | A gateway said `insufficient_funds` of a transfer that was funded and locked | Fixed |
+| [E4](E4-padding-blocks-every-new-link-so.md) | 2 | Padding blocks every new link, so `--direct` cannot pay over a thin or lossy one | Open |
+| [F1](F1-cancelled-but-paid.md) | 1 | "cancelled" was said of an id that another device had paid | Fixed |
+| [F2](F2-a-holder-counts-a-dropped-request.md) | 2 | A holder counts a dropped request as spent, and refuses funded payments | Open |
+| [F3](F3-a-signed-code-is-sent-unasked.md) | 1 | a code from `lantern sign` was sent unasked, and its link was paid again | Fixed |
+| [F4](F4-a-file-paid-another-amount.md) | 1 | A payout's file paid 1.00 for `1,250.00`, or left rows out | Fixed |
+| [F5](F5-a-link-takes-an-ids-transfer.md) | 1 | after a restore, checking a link let its id be paid again | Fixed |
+| [F6](F6-forked-workers-share-a-key.md) | 1 | Forked Python workers all made the same recovery phrase | Fixed |
+| [F7](F7-a-restored-wallet-cannot-pay-on.md) | 2 | A restored wallet cannot pay on a machine whose clock is wrong | Open |
+| [F8](F8-typescript-says-beaten-at-every-run.md) | 2 | TypeScript says `beaten` at every run, for an order whose lane was closed | Open |
+| [F9](F9-with-two-payments-pending-the-wallet.md) | 2 | With two payments pending, the wallet signs one that the account cannot afford | Open |
+| [F10](F10-a-typescript-subscription-that-begins-while.md) | 2 | A TypeScript subscription that begins while its gateway restarts misses payments, with no gap | Open |
+| [F11](F11-a-payout-from-an-hsm-cannot.md) | 2 | A payout from an HSM cannot be resumed | Open |
+| [F14](F14-four-wrong-answers-after-two-devices.md) | 2 | Four wrong answers after two devices split the votes | Open |
+| [F15](F15-the-cursor-oldest-gives-a-false.md) | 2 | The cursor "oldest" gives a false gap in Python | Open |
+| [F16](F16-lantern-history-is-complete-with-a.md) | 2 | `lantern history` is "complete" with a row that never moved, and lacks the one that did | Open |
+| [F17](F17-a-closed-invoice-is-paid.md) | 1 | a payment that had timed out was sent for a closed invoice | Fixed |
+| [F18](F18-a-cancelled-row-is-deleted.md) | 1 | a payout paid a row twice once a cancelled row was deleted | Fixed |
+| [F19](F19-an-order-and-then-its-link.md) | 1 | an order was paid by its reference, and again by its link | Fixed |
+| [F20](F20-a-retyped-id-after-a-restore.md) | 1 | after a restore, a payout's id in another case paid everyone again | Fixed |
+| [F21](F21-sign-fails-but-is-paid.md) | 1 | `lantern sign` failed, and its payment was made all the same | Fixed |
+| [F22](F22-a-holder-who-gave-its-part.md) | 2 | A holder who gave its part for a dropped opening can sign no more payments | Open |
+| [F23](F23-an-interrupted-payment-is-sent.md) | 1 | after Ctrl-C at a till, the next payment sent the abandoned one | Fixed |
+| [F24](F24-a-copy-corrupts-the-outbox.md) | 1 | a program that copied its own folder corrupted the outbox | Fixed |
+| [F25](F25-an-id-is-void-for-ever.md) | 2 | an id was `void` for ever in a restored folder | Fixed |
+| [F26](F26-an-old-folder-pays-again.md) | 2 | an old folder paid again, and a restored holder signed a rival | Partly fixed |
+| [F27](F27-the-wallet-of-8cf3c353-is-wrong.md) | 2 | The wallet of `8cf3c353` is wrong after a thaw | Open |
+| [F28](F28-an-hsm-signs-a-row-that.md) | 2 | An HSM signs a row that was changed in the outbox | Open |
+| [F29](F29-lantern-join-follows-redirects-and-prints.md) | 2 | `lantern join` follows redirects, and prints a gateway's control characters | Open |
+| [F30](F30-a-slow-gateway-hides-a-frozen.md) | 2 | A slow gateway hides a frozen recipient | Open |
+| [F31](F31-cancel-pays-earlier-rows.md) | 1 | `lantern cancel` made every earlier pending payment | Fixed |
+| [F32](F32-cancel-and-a-late-payment-split.md) | 2 | `cancel` and a late payment split the votes | Open |
+| [F33](F33-an-invoice-closes-at-the-prompt.md) | 1 | an invoice that closed at the passphrase's prompt was paid | Fixed |
+| [F34](F34-the-typescript-sdk-follows-a-gateways.md) | 2 | The TypeScript SDK follows a gateway's redirect | Open |
+| [F35](F35-an-expired-link-freezes-an-account.md) | 1 | one gateway could freeze an account, through an expired link | Fixed |
+| [F36](F36-the-sdks-read-two-odd-answers.md) | 3 | The SDKs read two odd answers of a shop in different ways | Open |
+| [H1](H1-refund-late-returns-too-little.md) | 2 | `refund_late` returns too little after an earlier refund | Fixed |
+| [H2](H2-a-period-under-dated-recorded-changes.md) | 2 | A period under `dated=recorded` changes after it has ended | Open |
+| [H3](H3-after-a-restore-an-underpaid-invoices.md) | 2 | After a restore, an underpaid invoice's events say that nothing came | Open |
+| [H4](H4-two-instances-undo-each-other.md) | 1 | Two instances undo each other's writes for ever | Fixed |
+| [H5](H5-an-automatic-sweep-gets-stuck-stops.md) | 2 | An automatic sweep gets stuck, stops later sweeps, and then empties the hot account | Open |
+| [H6](H6-after-a-restore-v1-account-and.md) | 2 | After a restore, `/v1/account` and `/v1/events` answer from the old books | Open |
+| [H7](H7-a-statement-looks-whole-while-the.md) | 2 | A statement looks whole while the service knows that payments are missing | Open |
+| [H8](H8-a-paid-payout-for-stake-if.md) | 3 | A paid payout for stake, if repeated after a thaw, gets 400 `invalid` | Open |
+| [H9](H9-a-restore-undoes-a-halt.md) | 1 | A restore undoes `lantern merchant halt` | Fixed |
+| [H10](H10-after-a-restore-deposits-move-out.md) | 2 | After a restore, deposits move out of a past day under `dated=recorded` | Open |
+| [H11](H11-a-bad-sector-in-a-parcel.md) | 1 | One bad sector in a vault's object lost every later entry | Fixed |
+| [H12](H12-after-a-restore-with-whole-logs.md) | 2 | After a restore with whole logs, withdrawals are announced as `payout.discovered`, and an approval is lost | Open |
+| [H13](H13-goods-are-handed-over-and-refunded.md) | 1 | Goods are handed over, and refunded too | Fixed |
+| [H14](H14-refund-late-forgets-late-money-when.md) | 2 | `refund_late` forgets late money when the database is lost | Open |
+| [H15](H15-a-leader-whose-gateway-has-no.md) | 2 | A leader whose gateway has no quorum keeps the lead, and no payout is sent | Open |
+| [H16](H16-ready-says-200-while-the-databases.md) | 2 | `/ready` says 200 while the database's disk is full | Open |
+| [H17](H17-a-damaged-send-log-is-believed.md) | 1 | A damaged send log is believed | Fixed |
+| [O1](O1-going-back-after-an-anchor.md) | 1 | An anchored validator that went back a release never voted again | Fixed |
+| [O2](O2-secrets-in-errors.md) | 1 | An error about the settings printed a key or a password | Fixed |
+| [O3](O3-with-its-disk-and-its-anchor.md) | 2 | With its disk and its anchor both lost, no documented command brings a validator back | Open |
+| [O4](O4-a-validator-that-has-encrypted-its.md) | 2 | A validator that has encrypted its key cannot go back | Open |
+| [O6](O6-genesis-verify-takes-three-things-that.md) | 2 | `genesis verify` takes three things that `assemble` refuses | Open |
+| [O7](O7-fetching-before-all-have-moved.md) | 1 | `roster fetch` lost the addresses of validators that had not moved yet | Fixed |
+| [O8](O8-anchor-status-says-answers-and-is.md) | 2 | `anchor status` says "answers, and is fit" while the anchor keeps the validator from voting | Open |
+| [O9](O9-a-full-file-system-ends-the.md) | 2 | A full file system ends the process under load, where the guide says that it waits | Open |
+| [O11](O11-a-miss-before-the-first-scrape.md) | 2 | `VaultLacksReceipts` did not fire for a validator that was away | Fixed |
+| [O13](O13-a-command-run-as-root-succeeds.md) | 2 | A command run as root succeeds, and the validator then says "the disk failed" | Open |
+| [O14](O14-a-damaged-rosters-json-stops-a.md) | 2 | A damaged `rosters.json` stops a validator, and `roster fetch` cannot mend it | Open |
+| [O15](O15-an-init-that-fails-leaves-a.md) | 2 | An `init` that fails leaves a store that counts as lost, so a new network may never start | Open |
+| [O16](O16-lantern-trust-says-that-the-next.md) | 2 | `lantern trust` says that the next start counts the disk, and it does not | Open |
+| [O17](O17-the-guide-destroyed-a-passphrase.md) | 1 | A guide's block destroyed a key's passphrase | Fixed |
+| [O18](O18-recover-empties-a-backup.md) | 1 | `lantern recover` emptied a restored backup | Fixed |
+| [O19](O19-recover-on-a-bare-mount-point.md) | 2 | `lantern recover` succeeded when the volume was not mounted | Partly fixed |
+| [O20](O20-lantern-status-says-4-of-4.md) | 2 | `lantern status` says "4 of 4 validators vote" when none can | Open |
+| [O21](O21-after-leaving-its-anchor-a-validator.md) | 2 | After leaving its anchor, a validator with an older disk exits, even after `lantern recover` | Open |
+| [O22](O22-a-silent-hole-in-a-vault.md) | 2 | On a quiet network, a validator did not say that its vault lacked receipts | Fixed |
+| [Q2](Q2-two-roles-two-anchors.md) | 1 | Two database roles gave one key two anchors, and both processes voted | Fixed |
+| [Q3](Q3-an-address-nobody-can-sign-for.md) | 1 | An HSM's wallet showed an address for which nobody could sign | Fixed |
+| [Q4](Q4-a-library-unloaded-while-it-ran.md) | 2 | An HSM's library was unloaded while it ran | Fixed |
+| [Q5](Q5-an-odd-name-hides-a-vault.md) | 2 | One odd name hid a whole vault | Fixed |
+| [Q6](Q6-url-safeguards-dropped.md) | 1 | A PostgreSQL URL's safeguards were dropped, and a passphrase was logged | Fixed |
+| [Q7](Q7-object-lock.md) | 2 | A bucket with Object Lock took no parcel | Fixed |
+| [T4](T4-a-till-that-gave-a-sale.md) | 2 | A till that gave a sale up refuses its receipt for ever, though the shop has the money | Open |
+| [T5](T5-offline-the-browser-wallet-says-timed.md) | 2 | Offline, the browser wallet says "timed out" of a payment that a till has taken | Open |
+| [T6](T6-offline-the-browser-wallet-cannot-show.md) | 2 | Offline, the browser wallet cannot show a signed code again | Open |
+| [T7](T7-with-money-held-paying-offline-fails.md) | 2 | With money held, paying offline fails for ever, with a false reason | Open |
+| [T8](T8-a-cancellation-in-the-browser-shows.md) | 2 | A cancellation in the browser shows nothing for seconds, and then an ordinary "Paid" | Open |
+| [T9](T9-the-till-refuses-a-decimal-comma.md) | 3 | The till refuses a decimal comma | Open |
+| [T10](T10-the-till-and-the-browser-wallet.md) | 3 | The till and the browser wallet have four small faults in their words | Open |
+| [T11](T11-two-tabs-send-one-refund-twice.md) | 1 | Two tabs send one refund twice | Fixed |
+| [T12](T12-an-earlier-refund-shortens-the-offer.md) | 2 | An earlier refund shortens the one that is offered | Partly fixed |
+| [T13](T13-a-late-payment-that-the-shop.md) | 2 | A late payment that the shop keeps never leaves the list for attention | Open |
+| [T14](T14-after-an-indexer-restarts-the-explorers.md) | 2 | After an indexer restarts, the explorer's list seems to have ended | Open |
+| [T15](T15-the-dashboards-search-buries-an-order.md) | 3 | The dashboard's search buries an order, and finds no refunds | Open |
+| [T16](T16-approving-a-payout-that-has-just.md) | 3 | Approving a payout that has just been cancelled gives no message | Open |
+| [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Open |
+| [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Partly fixed |
+| [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
+| [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
+| [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
+| [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
+| [Y3](Y3-two-columns-of-addresses.md) | 1 | A file with two columns of addresses paid the wrong one | Fixed |
+| [Y4](Y4-withdraw-blamed-the-wrong-row.md) | 1 | Python's `withdraw` blamed a row that was paid, and hid that 1,000 were | Fixed |
+| [Y5](Y5-two-accounts-one-key.md) | 1 | In Python and Rust, account 2^31 + n had the key of account n | Fixed |
+| [Y6](Y6-a-payouts-id-with-a-space.md) | 1 | a payout's id with a space or a CR at its end paid everybody again | Fixed |
+| [Y7](Y7-the-guide-said-not-paid.md) | 1 | The Python guide's handler said "not paid" of a paid order | Fixed |
+| [Y8](Y8-a-currency-passed-over.md) | 1 | Another currency, or a reference, was passed over | Fixed |
+| [Y9](Y9-a-mark-in-a-passphrase.md) | 1 | A byte order mark became part of a passphrase | Fixed |
+| [Y11](Y11-an-api-key-was-printed.md) | 1 | An API key that ended in a line break was printed | Fixed |
+| [Y12](Y12-lantern-balances-drops-a-damaged-first.md) | 2 | `lantern balances` drops a damaged first row without a word | Open |
+| [Y13](Y13-root-took-the-addresses.md) | 2 | `roster fetch` as root locked the service out of `peers.toml` | Fixed |
+| [Y16](Y16-pythons-results-cannot-leave-a-worker.md) | 3 | Python's results cannot leave a worker process | Open |
+| [Y17](Y17-merchant-request-calls-a-good-answer.md) | 3 | `Merchant.request` calls a good answer "unanswered" | Open |
+| [Y20](Y20-lantern-balances-refuses-spreadsheets-that-lantern.md) | 3 | `lantern balances` refuses spreadsheets that `lantern payout` reads | Open |
+| [Y21](Y21-several-commands-refuse-json-that-has.md) | 3 | Several commands refuse JSON that has a byte order mark | Open |
+| [Y23](Y23-a-line-break-in-a-key.md) | 2 | A bucket's key that ended in a line break copied nothing | Fixed |
+| [Y24](Y24-the-list-of-events-refuses-newest.md) | 3 | The list of events refuses `newest`, against the guide | Open |
+| [Z1000](Z1000-after-a-gap-the-feed-stops.md) | 2 | After a gap, the feed stops reading an archive, so payments that it keeps never come | Open |
+| [Z1001](Z1001-a-subscription-gets-status-200-before.md) | 2 | A subscription gets status 200 before it has begun, and skips payments with no gap | Open |
+| [Z1002](Z1002-a-validator-or-a-gateway-hangs.md) | 2 | A validator or a gateway hangs when its own logging blocks | Open |
+| [Z1003](Z1003-a-pause-of-one-second-at.md) | 2 | A pause of one second at an archive turns a receipt into a final `receipt_expired` | Open |
+| [Z1004](Z1004-lookups-keep-a-gateway-ready.md) | 2 | Lookups kept validators whose anchors were down "voting" at a gateway | Fixed |
+| [Z1005](Z1005-a-damaged-watermark.md) | 2 | One bad bit in the watermark deleted the whole log | Fixed |
+| [Z1006](Z1006-a-bad-sector-under-a-blob.md) | 3 | An unreadable blob or spare ended the validator at every start | Fixed |
+| [Z1007](Z1007-conflict-for-a-paid-transfer.md) | 3 | A paid transfer got a final `conflict` in an outage | Fixed |
+| [Z1008](Z1008-overloaded-though-seen.md) | 3 | A gateway said `overloaded` of a transfer that validators had seen | Fixed |
+| [Z1009](Z1009-a-request-stays-open-for-as.md) | 3 | A request stays open for as long as its sender keeps paying | Open |
+| [Z1010](Z1010-a-cut-off-gateway-keeps-senders.md) | 3 | A cut-off gateway keeps senders at a home that confirms nothing | Open |
+| [Z1011](Z1011-ten-seconds-of-fast-clocks-block.md) | 3 | Ten seconds of fast clocks block every roster until the time that they showed | Open |
+| [Z1012](Z1012-two-failing-syncs-end-a-validator.md) | 3 | Two failing syncs end a validator with no reason | Open |
+| [Z1013](Z1013-a-damaged-file-of-evidence-keeps.md) | 3 | A damaged file of `evidence` keeps a gateway from starting | Open |
+| [Z1014](Z1014-a-gateway-that-knows-it-has.md) | 2 | A gateway that knows it has no quorum does not pay through its sibling, if enough links are open | Open |
+| [Z1015](Z1015-with-only-relays-between-validators-an.md) | 3 | With only relays between validators, an abandoned transfer is never finished unasked | Open |
+| [Z1016](Z1016-after-an-outage-reads-miss-a.md) | 2 | After an outage, reads miss a certified opening of an owner who signed only once, and nobody finishes it in time | Open |
+| [Z1017](Z1017-passed-transfer-is-forgotten.md) | 1 | A gateway forgot a transfer that it had passed to a sibling, and forwarded a rival | Fixed |
+| [Z1018](Z1018-the-pulse-says-ready-while-no.md) | 3 | The pulse says ready while no quorum can vote | Open |
+| [Z1019](Z1019-a-sender-that-sends-backwards-passes.md) | 3 | A sender that sends backwards passes its limit in the queue | Open |
+| [Z1020](Z1020-payouts-without-receipts.md) | 2 | withdrawals ended `confirmed`, and their receipts were 404 for good | Partly fixed |
+| [Z1021](Z1021-one-refused-start-makes-a-clickhouse.md) | 2 | One refused start makes a ClickHouse history unusable | Open |
+| [Z1022](Z1022-files-that-commands-have-saved-are.md) | 3 | Files that commands have saved are gone after a power cut | Open |
+| [Z1024](Z1024-a-power-cut-of-one-instance.md) | 2 | A power cut of one instance halts the whole treasury, though PostgreSQL ran on | Open |
+| [Z1025](Z1025-health-stays-200-while-no-webhook.md) | 2 | `/health` stays 200 while no webhook arrives, at a busy shop | Open |
+| [Z1026](Z1026-ready-says-200-while-the-send.md) | 2 | `/ready` says 200 while the send log's disk hangs | Open |
+| [Z1027](Z1027-one-slow-or-lying-indexer-keeps.md) | 2 | One slow or lying indexer keeps a restored wallet from paying, beside an honest one | Open |
+| [Z1028](Z1028-lantern-history-believes-one-indexers-false.md) | 3 | `lantern history` believes one indexer's false opening balance | Open |
+| [Z1029](Z1029-an-indexer-never-reads-objects-that.md) | 3 | An indexer never reads objects that reach an old hour of a vault late | Open |
+| [Z1030](Z1030-after-one-kill-a-holder-keeps.md) | 2 | After one kill, a holder keeps its old share through a replacement | Open |
+| [Z1031](Z1031-the-only-indexer-exits-and-says.md) | 3 | The only indexer exits, and says that another is writing | Open |
+| [Z1032](Z1032-power-cut-spoils-backups.md) | 2 | after a power cut, restoring the database halted for a lost log that was whole | Fixed |
+| [Z1033](Z1033-a-slow-clock-at-a-start.md) | 2 | A slow clock at a start misdates payments for good, and a late payment pays its invoice | Open |
+| [Z1040](Z1040-init-again-pays-again.md) | 1 | after a lost machine, `merchant init` and the runbook paid every withdrawal again | Fixed |
+| [Z1041](Z1041-halt-changes-deposit-links.md) | 1 | `merchant halt` made books with a random salt, so deposit links changed | Fixed |
+| [Z1042](Z1042-init-again-hides-deposits.md) | 1 | new settings over a restored database hid the outage's deposits | Fixed |
+| [Z1043](Z1043-halt-migrates-the-books.md) | 2 | `merchant halt` migrated the books under the running older service | Fixed |
+| [Z1044](Z1044-a-vault-that-hangs.md) | 2 | A vault's folder that hung lost receipts in silence | Fixed |
+| [Z1045](Z1045-a-vault-that-is-not-mounted.md) | 2 | Parcels were written under the mount point of a vault | Fixed |
+| [Z1046](Z1046-genesis-verify-does-not-compare-peers.md) | 2 | `genesis verify` does not compare `peers.toml` with the signed endpoints | Open |
+| [Z1047](Z1047-roster-fetch-says-up-to-date.md) | 2 | `roster fetch` says "up to date" on the word of one recovering validator | Open |
+| [Z1048](Z1048-quorumatrisk-counts-peers-that-cannot-vote.md) | 2 | `QuorumAtRisk` counts peers that cannot vote | Open |
+| [Z1049](Z1049-validatorrecovering-can-miss-a-quick-recovery.md) | 3 | `ValidatorRecovering` can miss a quick recovery | Open |
+| [Z1050](Z1050-send-log-in-the-package.md) | 2 | on the package's layout, `merchant send-log` left a service that could not start | Fixed |
+| [Z1051](Z1051-send-log-counts-as-a-reboot.md) | 2 | under systemd, `merchant send-log` halted signing for a reboot that never was | Fixed |
+| [Z1052](Z1052-after-accept-loss-an-indexer-drops.md) | 2 | After `--accept-loss`, an indexer drops a confirmed payment in silence, and later reports damage again and again | Open |
+| [Z1053](Z1053-after-accept-loss-rosters-fork-and.md) | 2 | After `--accept-loss`, rosters fork, and `roster fetch` calls the wrong branch up to date | Open |
+| [Z1054](Z1054-a-revoked-tokens-event-stream-stays.md) | 3 | A revoked token's event stream stays open | Open |
+| [Z1055](Z1055-one-bad-bit-in-network-state.md) | 3 | One bad bit in `network/state` makes an indexer give an opening balance of 0 | Open |
+| [Z1056](Z1056-after-accept-loss-a-shops-books.md) | 2 | After `--accept-loss`, a shop's books exceed the ledger, and `/health` says ok | Open |
+| [Z1057](Z1057-halt-on-an-unmounted-volume.md) | 1 | `merchant halt` said "Halted" on an unmounted volume | Fixed |
+| [Z1100](Z1100-a-replaced-peer-denied-a-successor.md) | 1 | A peer that had itself been replaced was believed when it denied a successor | Fixed |
+| [Z1120](Z1120-times-overflow.md) | 3 | A time near 2⁶⁴ aborted a validator | Fixed |
+| [Z1122](Z1122-withdrawal-overtakes-its-pass.md) | 3 | A withdrawn transfer stayed in a sibling's queue | Fixed |
+| [Z1180](Z1180-a-single-payments-id-retyped.md) | 1 | `lantern pay` paid again for an id in another case | Fixed |
