@@ -34,6 +34,9 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 
 | Page | What was decided | Status |
 |---|---|---|
+| [Whose answer counts](decisions/whose-answer-counts.md) | A validator that may have forgotten is no evidence that something did not happen. | Holds |
+| [Salvaging a store](decisions/salvaging-a-store.md) | A damaged store keeps what verifies, and sets the rest aside. | Holds |
+| [One rule for "has this been paid?"](decisions/one-rule-for-already-paid.md) | Every way to sign asks one rule whether a payment has been made. | Holds |
 | [Moves that let work go on side by side](decisions/pure-moves.md) | Two crates of rules, requests by purpose, a committee apart from the genesis, and a frozen log. | Holds |
 | [Books and files that give the right answer](decisions/true-books.md) | Columns by name, lists in the order of commits, dates from receipts, and refunds that name their payment. | Holds |
 | [Reloading, switchovers and dead addresses](decisions/ordinary-production.md) | SIGHUP takes all or nothing, every address is raced, and two primaries are both refused. | Holds |
@@ -210,6 +213,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 
 | Page | What was run |
 |---|---|
+| [Testing `619b9194` again](runs/testing-619b9194-again.md) | Three more testers: their records, what held, and the leads that nobody followed. |
 | [A machine for each validator](runs/a-machine-for-each-validator.md) | Nine runs at full size. The target held, and so did 400,000 a second. What holds the tail, the rate and the reads. |
 | [The final figures](runs/the-final-figures.md) | The build that ships, at full size. |
 | [Full-size figures on fifty machines](runs/figures-on-fifty-machines.md) | The manual's figures for `2efc42b`, `8cf3c353` and `55e50b09`. |
