@@ -1,6 +1,6 @@
 # One rule for "has this been paid?"
 
-> 2027-01-09, after `619b9194`.
+> 2027-01-09, `619b9194`. **Holds.**
 
 **The problem.** Five places decided it: the lookup by key, the review, the command's path for links, the check before a queued row is sent, and `cancel`. Offline signing did not ask. Testers found where they disagreed: F1, F3, F5, F19, F25 and F26.
 
