@@ -1,6 +1,6 @@
 # L2: Byzantine validators spoil every checkpoint, until disks fill and nobody votes
 
-> 2027-01-02, `8379158`. **Open.** [The gate](../decisions/the-gate.md) bounds it, but is off because of [Z471](Z471-a-seal-erases-a-receipt.md).
+> 2027-01-02, `8379158`. **Open.** [The gate](../decisions/the-gate.md) bounds it, but is off until [this list](../decisions/seals-that-are-receipts.md#what-switching-on-still-takes) is done.
 
 ## How it showed
 

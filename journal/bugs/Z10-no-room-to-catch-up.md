@@ -1,6 +1,6 @@
 # Z10: Deliveries leave full validators no room to catch up, and the network halts for good
 
-> 2027-01-02, `9a3200f`. **Partly fixed.** [Seals](../decisions/the-gate.md) close the rest, but are off because of [Z471](Z471-a-seal-erases-a-receipt.md).
+> 2027-01-02, `9a3200f`. **Partly fixed.** [Seals](../decisions/the-gate.md) close the rest, but are off until [this list](../decisions/seals-that-are-receipts.md#what-switching-on-still-takes) is done.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Z471: A liar's seal erases an honest payment's receipt
 
-> 2027-01-08, `21e04bab`. **Open.** No network runs the rule.
+> 2027-01-08, `21e04bab`. **Fixed.** No network runs the rule.
 
 ## How it showed
 
@@ -13,17 +13,18 @@ A signer that cannot afford the entry checks it and throws it away, trusting the
 
 ## The fix
 
-There is none, so the gate and seals are off. Logging late certificates is not enough, since only the liar may have one.
-Signers could log a receipt for what they sign. But that takes some 5 KB for each sender among 100, and a liar can hold the seal until those are pruned.
+Since 2027-01-09 [a seal is a receipt](../decisions/seals-that-are-receipts.md). Its signers sign a new batch of the certified runs, in the form of an ordinary certificate. So whoever settles from it has a receipt for each transfer.
+That page has the options that we turned down. One was to seal only contested lanes, which still loses a contested payer's receipt.
 
 ## What it cost
 
-[L2](L2-spoiled-turns.md) and [Z10](Z10-no-room-to-catch-up.md) are open again.
+Nothing with the gate off. With it on, a starved validator among ten makes about half as many seals, and a sealed receipt bears the seal's date.
+The gate stays off, so [L2](L2-spoiled-turns.md) and [Z10](Z10-no-room-to-catch-up.md) are still open.
 
 ## Tests
 
-`a_liar_erases_no_receipt_where_seals_are_signed`, in [`seals.rs`](../../crates/sim/tests/traps/seals.rs), is expected to fail.
+`a_liar_erases_no_receipt_where_seals_are_signed`, in [`seals.rs`](../../crates/sim/tests/traps/seals.rs), was expected to fail, and passes. `a_contested_payers_sealed_payment…` is the case that nobody can finish. Both catch the planted bug `seal-gives-no-receipt`.
 
 ## The independent attack
 
-There is no fix to attack.
+None has been made on the fix.

@@ -1,6 +1,6 @@
 # The gate, and seals
 
-> 2027-01-08, `d1814197`. **Partly holds.** [An attack](../incidents/attacking-the-gate.md) showed that seals lose receipts, so only the simulator runs it.
+> 2027-01-08, `d1814197`. **Partly holds.** [An attack](../incidents/attacking-the-gate.md) showed that seals lose receipts, so only the simulator runs it. [Seals are now receipts](seals-that-are-receipts.md), and it is still off.
 
 ## The problem
 

@@ -26,7 +26,7 @@ The test stays ignored, since it takes minutes.
 
 ## To try before it is switched on
 
-None of these was run.
+None of these was run then. [A later attempt](../decisions/seals-that-are-receipts.md#the-four-attacks) played them.
 
 - A hostile listed gateway's fresh bursts are free, and many addresses can drain the allowance for deliveries.
 - Liars' wants are unpaced while a checkpoint is overdue. A restarted signer forgets which seal a liar may be hiding.

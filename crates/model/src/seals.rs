@@ -2,6 +2,7 @@
 //!
 //! There are two slots, each with a certified transfer and a rival. The liar makes every offer. It shows any validator any entry,
 //! whose batch may carry the other slot's rival uncertified, and it delivers any seal to anyone or nobody.
+//! One more entry certifies both transfers. If they are one run, only it can certify the second.
 
 use crate::{ENOUGH, HONEST, Set, contains};
 use stateright::{Model, Property};
@@ -12,8 +13,15 @@ pub const ONLY_CERTIFIED: &str = "only certified transfers settle";
 /// Unless a signer restarts, the liar has at most one fresh seal with a transfer that no honest validator holds.
 pub const ONE_HIDDEN: &str = "one hidden seal";
 
+/// Whoever holds a seal can settle all of it, though every other entry is withheld.
+pub const SETTLES_ALONE: &str = "a seal's receipts settle by themselves";
+
+/// A validator has a receipt for all that it has settled.
+pub const RECEIPTED: &str = "all that settles has a receipt";
+
 /// A transfer is a bit, and its rival is the next.
 const CERTIFIED: Set = 0b0101;
+const SECOND: Set = 0b0100;
 
 /// Every set with at most one transfer for each slot.
 const OFFERS: [Set; 8] = [
@@ -21,13 +29,15 @@ const OFFERS: [Set; 8] = [
 ];
 
 /// Each entry's batch. Its certificate covers only what is certified.
-const BATCHES: [Set; 2] = [0b1001, 0b0110];
+const BATCHES: [Set; 3] = [0b1001, 0b0110, 0b0101];
 
 /// The rules that are searched.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     /// The rule that is weakened.
     pub flaw: Option<Flaw>,
+    /// Whether the two slots are one sender's run.
+    pub is_one_run: bool,
 }
 
 /// A weakened rule.
@@ -41,6 +51,10 @@ pub enum Flaw {
     NoWait,
     /// `f + 1` signatures make a seal.
     FewSigners,
+    /// Any part of a certified run is signed.
+    PartOfARun,
+    /// A seal settles transfers, and is no receipt for them (Z471).
+    NoReceipt,
 }
 
 /// One honest validator.
@@ -48,6 +62,7 @@ pub enum Flaw {
 struct Validator {
     noted: Set,
     settled: Set,
+    receipts: Set,
     /// The last offer that it signed, while that is fresh.
     last: Set,
     /// The fresh offers that the liar has its signature for, by their places in [`OFFERS`].
@@ -79,12 +94,17 @@ impl Scenario {
         signers.count() >= ENOUGH - usize::from(self.flaw == Some(Flaw::FewSigners))
     }
 
+    fn lacks_its_start(&self, transfers: Set) -> bool {
+        self.is_one_run && transfers & CERTIFIED == SECOND
+    }
+
     fn may_sign(&self, validator: &Validator, offer: Set) -> bool {
         let mut proven = validator.noted | validator.settled;
         if self.flaw == Some(Flaw::SlotIsProof) {
             proven |= (validator.settled & CERTIFIED) << 1;
         }
         contains(proven, offer)
+            && (!self.lacks_its_start(offer) || self.flaw == Some(Flaw::PartOfARun))
             && (contains(validator.settled, validator.last) || self.flaw == Some(Flaw::NoWait))
     }
 }
@@ -100,6 +120,7 @@ impl Model for Scenario {
     fn actions(&self, _: &World, actions: &mut Vec<Self::Action>) {
         let entries = BATCHES
             .into_iter()
+            .filter(|&batch| !self.lacks_its_start(batch))
             .flat_map(|batch| [Step::Note(batch), Step::Learn(batch)]);
         let offers = (0..OFFERS.len()).flat_map(|offer| [Step::Sign(offer), Step::TakeSeal(offer)]);
         for step in entries.chain(offers) {
@@ -125,6 +146,12 @@ impl Model for Scenario {
             }
             Step::Sign(_) | Step::TakeSeal(_) => return None,
         }
+        if !matches!(
+            (step, self.flaw),
+            (Step::TakeSeal(_), Some(Flaw::NoReceipt))
+        ) {
+            validator.receipts |= validator.settled & !world.validators[me].settled;
+        }
         Some(next)
     }
 
@@ -137,6 +164,14 @@ impl Model for Scenario {
         }
         vec![
             Property::always(ONLY_CERTIFIED, |_, world| contains(CERTIFIED, held(world))),
+            Property::always(RECEIPTED, |_, world: &World| {
+                (world.validators.iter()).all(|one| contains(one.receipts, one.settled))
+            }),
+            Property::always(SETTLES_ALONE, |scenario: &Self, world: &World| {
+                let mut sealed =
+                    (0..OFFERS.len()).filter(|&offer| scenario.is_sealed(world, offer));
+                !sealed.any(|offer| scenario.lacks_its_start(OFFERS[offer]))
+            }),
             Property::always(ONE_HIDDEN, |scenario: &Self, world: &World| {
                 let is_hidden = |&offer: &usize| {
                     scenario.is_sealed(world, offer) && !contains(held(world), OFFERS[offer])

@@ -32,8 +32,8 @@ impl Protocol {
 
     /// Every validator signs seals, so each may limit the news that it lets in.
     ///
-    /// That ends attacks with padded certificates (L2, Z10), but lets one liar erase honest payments' receipts (Z471). So no
-    /// network can reach it. Give it the next number once that is mended: see `journal/incidents/attacking-the-gate.md`.
+    /// That bounds attacks with padded certificates (L2, Z10), but only the simulator has run it. So no network can reach it.
+    /// Give it the next number once the list in `journal/decisions/seals-that-are-receipts.md` is done.
     pub const SEALS: Self = Self(u32::MAX);
 
     /// The newest that this build can run. A new network begins with it.

@@ -1,19 +1,48 @@
-//! Seals: certified transfers without their certificates.
+//! Seals: certified runs, certified again without their padding.
 //!
-//! An attacker can wrap each certified transfer in a megabyte of padding, and show that to one validator. The others need not
-//! log it all. Each checks the certificates once, and signs that the bare transfers are certified. A quorum of those signatures is
-//! a seal, and settles the transfers as the certificates would.
+//! An attacker can wrap each certified run in a megabyte of padding, and show that to one validator. The others need not log it
+//! all. Each checks the certificates once, and signs a new batch of only those runs. A quorum of those signatures is a seal.
 //!
-//! A seal is no receipt, and its signatures are no votes: they have a domain of their own, and lock nothing.
+//! A seal has the form of any other batch and certificate, so whoever settles from one has receipts, and every verifier accepts
+//! them. A mark in its header says that its signatures are no votes: they lock nothing, and say only that the runs are certified.
+//!
+//! [`Seal`] and [`SealClaim`] are a form that gives no receipts. Wire 5 and store 6 have places for it, but no validator signs it.
 
 use crate::{
-    Digest, EntryId, Invalid, MAX_BATCH, Millis, Network, Signature, Statement, Transfer,
-    ValidatorId, Verify,
+    Batch, Digest, Entry, EntryId, Header, Invalid, MAX_BATCH, MAX_RUN, Millis, Network, Signature,
+    Statement, Transfer, ValidatorId, Verify,
     crypto::tag,
     encode,
     verify::{require, verify_distinct},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// What a seal's header has in place of the hash of its senders' signatures. No signatures have this hash, so nobody can ask
+/// for a vote on such a batch.
+const MARK: Digest = Digest(*b"lantern: each run was certified.");
+
+impl Header {
+    /// Whether signatures on it are for a seal.
+    pub fn is_seal(&self) -> bool {
+        self.signatures_hash == MARK
+    }
+}
+
+impl Batch {
+    /// The batch of a seal of `transfers`, which are already in order.
+    pub fn to_seal(issued: Millis, transfers: Vec<Transfer>) -> Result<Self, Invalid> {
+        Self::new(issued, transfers, MARK)
+    }
+}
+
+impl Entry {
+    /// Whether it is a whole seal. Byzantine signers can give shortfalls, to pad one or to cut it into parts. That is still
+    /// a valid entry, but an ordinary one.
+    pub fn is_seal(&self) -> bool {
+        matches!(self, Self::Batch(_, certificate) if certificate.header.is_seal()
+            && certificate.votes.iter().all(|vote| vote.shortfalls.is_empty()))
+    }
+}
 
 /// "I have seen proof that each of these transfers is certified."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,7 +110,7 @@ impl Verify for Seal {
 pub struct SealOffer {
     /// When it was made.
     pub issued: Millis,
-    /// Entries of its feed, each with some of the transfers that it certifies.
+    /// Entries of its feed, each with some of the runs that it certifies.
     pub parts: Vec<(EntryId, Vec<Transfer>)>,
 }
 
@@ -90,6 +119,14 @@ impl Verify for SealOffer {
     fn verify(&self, network: &Network) -> Result<(), Invalid> {
         let counts = self.parts.iter().map(|(_, transfers)| transfers.len());
         require(counts.clone().all(|count| count > 0), Invalid::Size)?;
+
+        // A run cannot be divided, so one that is too long goes alone.
+        if let [(_, run)] = &self.parts[..]
+            && run.len() <= MAX_RUN
+            && run.is_sorted_by(|a, b| b.follows(a))
+        {
+            return Ok(());
+        }
         check_count(network, counts.sum())
     }
 }

@@ -1,51 +1,61 @@
-//! Signing a seal: only for transfers that are known to be certified (invariant 11).
+//! Signing a seal: only for whole runs that are known to be certified (invariant 11).
 //!
-//! A seal settles transfers without their certificates. It has a quorum's signatures, and so an honest validator's. That one
+//! A seal is a second certificate for runs that have one. It has a quorum's signatures, and so an honest validator's. That one
 //! signed only what was [`Proven`] to it, so a seal adds nothing to the set of certified transfers.
 //!
-//! The whole transfer must be proven, and not only its slot. That a slot has settled does not say which transfer won it.
+//! A run is sealed just as its certificate covers it. So a receipt from the seal proves the same transfers as one from the first
+//! batch. If a run could lose its start, a receipt could be valid and yet never settle.
 //!
-//! A certified transfer stays certified, whatever becomes of this log. So the signature waits for no sync, needs no fence, and
-//! may be given in any phase.
+//! A certified run stays certified, whatever becomes of this log. So the signature locks nothing, waits for no sync, needs no
+//! fence, and may be given in any phase, even against our own lock.
 
-use crate::{Permit, Safety};
-use lantern_protocol::{Entry, Millis, Network, SealClaim, Signed, Transfer};
+use crate::Safety;
+use lantern_protocol::{Address, Batch, Entry, Invalid, Millis, Network, Transfer, Vote};
+use std::sync::Arc;
 
-/// A transfer that is known to be certified.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Proven(Transfer);
+/// All that some certificate covers of one run. It is never empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven(Arc<[Transfer]>);
 
 impl Proven {
-    /// Each transfer that a verified `entry` certifies, with its leaf, in rising order of slot.
+    /// Each run that a verified `entry` has receipts for, with its first leaf, in rising order of sender.
     pub fn by<'a>(
         network: &Network,
         entry: &'a Entry,
     ) -> impl Iterator<Item = (u16, Self)> + use<'a> {
-        let leaves = entry.certified(network).into_iter().flatten();
-        leaves.map(|leaf| (leaf as u16, Self(entry.transfers()[leaf])))
+        let runs = match entry {
+            Entry::Batch(..) | Entry::Receipt(_) => entry.certified(network),
+            Entry::Seal(_) => Vec::new(),
+        };
+        (runs.into_iter()).map(|run| (run.start as u16, Self(entry.transfers()[run].into())))
     }
 
-    /// The transfer.
-    pub fn transfer(&self) -> &Transfer {
+    /// Its transfers, in order.
+    pub fn transfers(&self) -> &[Transfer] {
         &self.0
+    }
+
+    /// Whose run it is.
+    pub fn sender(&self) -> Address {
+        self.0[0].sender
     }
 }
 
 impl Safety {
-    /// Proves `transfer` if it is parked here, or if `permit` shows that it is the one that settled in its slot.
-    pub fn prove(&self, transfer: &Transfer, permit: Option<Permit>) -> Option<Proven> {
-        let is_held = permit == Some(self.permit_for(transfer))
-            || self.parked.get(transfer.slot()) == Some(transfer);
-        is_held.then_some(Proven(*transfer))
-    }
-
-    /// Signs for the seal of these transfers, in this order.
-    pub fn sign_seal(
+    /// Makes the seal's batch of `runs`, which are in rising order of sender, and signs for it.
+    pub fn sign_seal<'a>(
         &self,
         issued: Millis,
-        proven: impl Iterator<Item = Proven>,
-    ) -> Signed<SealClaim> {
-        let transfers: Vec<_> = proven.map(|Proven(transfer)| transfer).collect();
-        self.sign(SealClaim::new(issued, &transfers))
+        runs: impl Iterator<Item = &'a Proven>,
+    ) -> Result<(Batch, Vote), Invalid> {
+        let batch = Batch::to_seal(issued, runs.flat_map(Proven::transfers).copied().collect())?;
+        let vote = Vote::new(
+            &self.network,
+            self.me,
+            &self.key,
+            &batch.header(),
+            Vec::new(),
+        );
+        Ok((batch, vote))
     }
 }

@@ -242,6 +242,9 @@ impl Validator {
         let checkpoints = &mut self.checkpoints;
 
         match reply {
+            Reply::Vote { header, vote, .. } if header.is_seal() && replica.is_gated() => {
+                self.sealer.on_signature(replica, net, header, vote)
+            }
             Reply::Vote {
                 header,
                 vote,
@@ -353,7 +356,6 @@ impl Validator {
     /// Makes it an archive, which fetches a checkpoint's receipts from its peers' logs rather than skip them.
     pub fn keep_every_receipt(&mut self) {
         self.checkpoints.keep_every_receipt();
-        self.replica.keep_every_receipt();
     }
 
     /// Replaces the gate's allowances for a turn, in bytes: for what is `fetched`, and for what callers have `brought`. A

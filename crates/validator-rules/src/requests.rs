@@ -5,7 +5,7 @@ use crate::{
     rejoin::ReportRequest, replica::Finding, serve,
 };
 use lantern_protocol::{
-    Entry, Read, Slot, ValidatorId,
+    Read, Slot, ValidatorId,
     wire::{ASK_SPELL, ASK_TENURES, Phase, Purpose, Reply, Request, RequestError},
 };
 use lantern_safety::{Fence, WallTime};
@@ -49,7 +49,7 @@ impl Validator {
             // What these carry proves itself.
             (_, R::Certify(_) | R::Checkpoint | R::Blob(_) | R::Rosters(_) | R::Tenure(_)) => true,
             (_, R::WantSealed(_) | R::OfferSeal(_) | R::SignedSeal(_)) => true,
-            (_, R::Deliver(Entry::Seal(_))) if peer.is_some() => true,
+            (_, R::Deliver(entry)) if entry.is_seal() && peer.is_some() => true,
             (_, R::Export(_)) if peer.is_none() => phase == Phase::Voting,
             // If joining validators did not answer these, a whole cluster that restarts would deadlock.
             (Purpose::Sync, _) | (_, R::Report { fence: false, .. }) => phase != Phase::Recovering,
@@ -107,8 +107,8 @@ impl Validator {
                     false => replica.count(Event::Shed),
                 }
             }
-            Request::Deliver(Entry::Seal(seal)) if let Some(maker) = peer => {
-                if self.room.admits(replica, &Entry::Seal(seal.clone())) {
+            Request::Deliver(seal) if let Some(maker) = peer.filter(|_| seal.is_seal()) => {
+                if self.room.admits(replica, &seal) {
                     replica.take_seal(maker, seal);
                 }
             }
@@ -232,9 +232,9 @@ impl Validator {
             }
             Request::OfferSeal(offer) => {
                 let maker = peer.ok_or(RequestError::Forbidden)?;
-                (self.sealer).on_offer(replica, net, &mut self.follower, maker, offer);
+                (self.sealer).on_offer(replica, net, &mut self.follower, (maker, to), offer);
             }
-            Request::SignedSeal(signed) => self.sealer.on_signature(replica, net, signed),
+            Request::SignedSeal(_) => {}
             Request::WantCheckpoint(request) => self.checkpoints.on_request(replica, &request),
             Request::Propose(cut) => self.checkpoints.on_cut(replica, cut),
             Request::Endorse(endorsement) => {

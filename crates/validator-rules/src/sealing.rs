@@ -1,9 +1,10 @@
 //! Seals: how news that one validator has let in reaches those whose gates keep it out (`replica/gate.rs`).
 //!
-//! 1. A peer that has only noted some entries of our feed says which of their transfers it *wants*.
+//! 1. A peer that has only noted some entries of our feed says which of their runs it *wants*.
 //! 2. We read those from our log, and *offer* them, bare, to everyone. We have one offer open at a time.
 //! 3. Each peer checks that they are certified (`follow/checks.rs`), and signs.
-//! 4. A quorum's signatures make a *seal*, which we send to everyone. It is an entry like any other, but passes the gate.
+//! 4. A quorum's signatures make a *seal*, which we send to everyone. It is a certified batch like any other, with a receipt for
+//!    each transfer, but passes the gate.
 //!
 //! A Byzantine validator can have its own stock sealed, and show the seal to one peer just before a cut. So nobody signs a maker's
 //! next offer until it holds all of the last, or that is stale. Any two quorums share an honest signer, so each maker can keep
@@ -12,6 +13,7 @@
 //! All of this goes on in every phase, since a validator may need a seal in order to join.
 
 use super::{
+    caller::Return,
     disk::DiskPressure,
     event::Event,
     follow::Follower,
@@ -22,10 +24,10 @@ use super::{
     tuning::{fetching::FETCH_TIMEOUT, gate::SEALED_PER_MILLI},
 };
 use lantern_protocol::{
-    Entry, EntryId, Seal, SealClaim, SealOffer, Signature, Signed, Transfer, ValidatorId,
-    wire::Request,
+    Batch, Certificate, Entry, EntryId, Header, SealOffer, Signature, Transfer, ValidatorId, Vote,
+    wire::{Reply, Request},
 };
-use lantern_safety::{Duration, Instant, Proven};
+use lantern_safety::{Duration, Instant};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Debug, Default)]
@@ -41,16 +43,16 @@ enum Stage {
 struct Offered {
     offer: SealOffer,
     leaves: WantedLeaves,
-    claim: SealClaim,
-    transfers: Vec<Transfer>,
-    signatures: BTreeMap<ValidatorId, Signature>,
+    batch: Batch,
+    signatures: BTreeMap<ValidatorId, Vote>,
     repeat_at: Instant,
 }
 
 /// The last offer of one maker's that we signed.
 #[derive(Debug)]
 struct LastSigned {
-    signed: Signed<SealClaim>,
+    header: Header,
+    vote: Vote,
     /// Those of its transfers that we may not hold yet.
     awaited: Vec<Transfer>,
     next_at: Instant,
@@ -67,6 +69,8 @@ pub(super) struct Sealer {
     /// What we have just sealed. A want of it has most likely crossed the seal. If the want lasts, the seal was lost.
     just_sealed: VecDeque<(Instant, WantedLeaves)>,
     signed: BTreeMap<ValidatorId, LastSigned>,
+    /// The way back to each maker, by which its last offer came.
+    makers: BTreeMap<ValidatorId, Return>,
 }
 
 /// Making seals.
@@ -80,17 +84,21 @@ impl Sealer {
             .is_some()
         {}
 
+        let unsigned = match &self.stage {
+            Stage::Offered(open) => replica
+                .others()
+                .filter(|peer| !open.signatures.contains_key(peer))
+                .collect(),
+            Stage::Idle | Stage::Gathering => Vec::new(),
+        };
         match &mut self.stage {
             Stage::Idle => self.serve_next_want(replica, net),
-            Stage::Offered(open) if !replica.is_seal_fresh(open.claim.issued) => {
+            Stage::Offered(open) if !replica.is_seal_fresh(open.batch.header().issued) => {
                 self.stage = Stage::Idle;
             }
             Stage::Offered(open) if now >= open.repeat_at => {
                 open.repeat_at = now + FETCH_TIMEOUT;
-                for peer in replica
-                    .others()
-                    .filter(|peer| !open.signatures.contains_key(peer))
-                {
+                for &peer in &unsigned {
                     net.tell(
                         replica,
                         Audience::One(peer),
@@ -100,6 +108,7 @@ impl Sealer {
             }
             Stage::Gathering | Stage::Offered(_) => {}
         }
+        follower.await_signers(unsigned);
     }
 
     pub fn on_want(
@@ -145,7 +154,7 @@ impl Sealer {
     pub fn on_gathered(&mut self, replica: &Replica, net: &mut Net, gathered: Gathered) {
         let Gathered {
             leaves,
-            parts,
+            runs,
             bytes,
         } = gathered;
         let now = replica.now();
@@ -154,29 +163,26 @@ impl Sealer {
         self.wants
             .values_mut()
             .for_each(|want| subtract(want, &leaves));
-        if parts.is_empty() {
-            return;
-        }
 
-        let all = parts.iter().flat_map(|(_, proven)| proven);
-        let proven: BTreeMap<_, _> = all.map(|&one| (one.transfer().slot(), one)).collect();
-        let ours = replica
-            .safety()
-            .sign_seal(now.wall.0, proven.values().copied());
+        let proven = runs.values().map(|(_, run)| run);
+        let Ok((batch, ours)) = replica.safety().sign_seal(now.wall.0, proven) else {
+            // None of what was wanted is in the log.
+            return;
+        };
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        for (id, run) in runs.values() {
+            parts.entry(*id).or_default().extend(run.transfers());
+        }
         let offer = SealOffer {
             issued: now.wall.0,
-            parts: parts
-                .iter()
-                .map(|(id, proven)| (*id, bare(proven)))
-                .collect(),
+            parts: parts.into_iter().collect(),
         };
         net.tell(replica, Audience::All, Request::OfferSeal(offer.clone()));
         self.stage = Stage::Offered(Box::new(Offered {
             offer,
             leaves,
-            claim: ours.statement,
-            transfers: bare(proven.values()),
-            signatures: [(ours.signer, ours.signature)].into(),
+            batch,
+            signatures: [(ours.voter, ours)].into(),
             repeat_at: now.steady + FETCH_TIMEOUT,
         }));
     }
@@ -185,28 +191,24 @@ impl Sealer {
         &mut self,
         replica: &mut Replica,
         net: &mut Net,
-        signed: Signed<SealClaim>,
+        header: Header,
+        vote: Vote,
     ) {
         let mut open = match std::mem::take(&mut self.stage) {
-            Stage::Offered(open) if open.claim == signed.statement => open,
+            Stage::Offered(open) if open.batch.header() == header && vote.shortfalls.is_empty() => {
+                open
+            }
             other => return self.stage = other,
         };
-        open.signatures.insert(signed.signer, signed.signature);
+        open.signatures.insert(vote.voter, vote);
         if open.signatures.len() < replica.network().quorum() {
             return self.stage = Stage::Offered(open);
         }
 
-        let seal = Box::new(Seal {
-            issued: open.claim.issued,
-            transfers: open.transfers,
-            signatures: open.signatures.into_iter().collect(),
-        });
+        let votes = open.signatures.into_values().collect();
+        let seal = Entry::Batch(open.batch.into(), Certificate { header, votes });
         replica.count(Event::Sealed);
-        net.tell(
-            replica,
-            Audience::All,
-            Request::Deliver(Entry::Seal(seal.clone())),
-        );
+        net.tell(replica, Audience::All, Request::Deliver(seal.clone()));
         // It has no news for us, but our peers will list it, and their cuts may name it.
         replica.take_seal(replica.me(), seal);
 
@@ -225,23 +227,20 @@ impl Sealer {
         replica: &Replica,
         net: &mut Net,
         follower: &mut Follower,
-        maker: ValidatorId,
+        (maker, to): (ValidatorId, Return),
         offer: SealOffer,
     ) {
         if !replica.is_gated() || !replica.is_seal_fresh(offer.issued) {
             return;
         }
-        match self.signed.get(&maker).map(|last| &last.signed) {
+        self.makers.insert(maker, to);
+        match self.signed.get(&maker) {
             // Our signature was lost on its way.
-            Some(signed) if signed.statement.issued == offer.issued => {
-                net.tell(
-                    replica,
-                    Audience::One(maker),
-                    Request::SignedSeal(signed.clone()),
-                );
+            Some(last) if last.header.issued == offer.issued => {
+                net.reply_at_once(replica, to, last.reply());
             }
             _ => {
-                follower.check_offer(replica, maker, offer);
+                follower.check_offer(maker, offer);
                 self.sign_checked(replica, net, follower);
             }
         }
@@ -256,15 +255,11 @@ impl Sealer {
         for (maker, check) in follower.take_checked(may_sign) {
             let signed = replica
                 .safety()
-                .sign_seal(check.issued, check.proven.values().copied());
-            net.tell(
-                replica,
-                Audience::One(maker),
-                Request::SignedSeal(signed.clone()),
-            );
+                .sign_seal(check.issued, check.proven.values());
+            let Ok((batch, vote)) = signed else { continue };
 
             // Short of room, Byzantine makers' seals must not take what is left before a checkpoint comes.
-            let awaited = bare(check.proven.values());
+            let awaited = batch.transfers().to_vec();
             let bytes =
                 size_of_val(awaited.as_slice()) + replica.network().size() * size_of::<Signature>();
             let slowdown = if replica.disk_pressure() == DiskPressure::Normal {
@@ -273,19 +268,29 @@ impl Sealer {
                 8
             };
             let next_at = replica.now().steady + time_for(replica, slowdown * bytes);
-            self.signed.insert(
-                maker,
-                LastSigned {
-                    signed,
-                    awaited,
-                    next_at,
-                },
-            );
+            let last = LastSigned {
+                header: batch.header(),
+                vote,
+                awaited,
+                next_at,
+            };
+            if let Some(&to) = self.makers.get(&maker) {
+                net.reply_at_once(replica, to, last.reply());
+            }
+            self.signed.insert(maker, last);
         }
     }
 }
 
 impl LastSigned {
+    fn reply(&self) -> Reply {
+        Reply::Vote {
+            header: self.header,
+            vote: self.vote.clone(),
+            refusals: Vec::new(),
+        }
+    }
+
     /// Whether its maker may have another signature.
     fn is_done(&mut self, replica: &Replica) -> bool {
         while self
@@ -293,8 +298,7 @@ impl LastSigned {
             .pop_if(|transfer| !replica.is_news(transfer))
             .is_some()
         {}
-        let may_be_hidden =
-            !self.awaited.is_empty() && replica.is_seal_fresh(self.signed.statement.issued);
+        let may_be_hidden = !self.awaited.is_empty() && replica.is_seal_fresh(self.header.issued);
         !may_be_hidden && replica.now().steady >= self.next_at
     }
 }
@@ -302,10 +306,6 @@ impl LastSigned {
 /// How long one validator's part of the rate of sealing takes to pay for `bytes`.
 fn time_for(replica: &Replica, bytes: usize) -> Duration {
     Duration(((bytes * replica.network().size()) as u64).div_ceil(SEALED_PER_MILLI))
-}
-
-fn bare<'a>(proven: impl IntoIterator<Item = &'a Proven>) -> Vec<Transfer> {
-    proven.into_iter().map(|one| *one.transfer()).collect()
 }
 
 fn subtract(want: &mut WantedLeaves, served: &WantedLeaves) {

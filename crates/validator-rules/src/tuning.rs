@@ -299,6 +299,9 @@ pub mod gate {
     /// How long an offer can be signed, and its seal is free, beside Δ. An offer that is lost holds up its maker's next for as long.
     pub const SEAL_LIFE: Duration = Duration(15_000);
 
+    /// How many transfers of proven runs are remembered, so as to sign for them without another fetch. They take under 20 MB.
+    pub const PROVEN_TRANSFERS: usize = 1 << 16;
+
     /// The bytes a millisecond of seals that are signed, in equal parts for each peer: a quarter of a link of 1 Gbit/s.
     pub const SEALED_PER_MILLI: u64 = 32 << 10;
 }

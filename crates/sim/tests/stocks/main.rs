@@ -4,6 +4,7 @@
 //!
 //! Without the gate, those with many batches succeed. That is bug L2: see `journal/bugs/L2-spoiled-turns.md`.
 
+mod real;
 mod siege;
 
 use lantern_protocol::{
@@ -104,6 +105,8 @@ struct Scene {
     padding: Vec<SignedTransfer>,
     /// The first wallet that the attackers have not used.
     unused: usize,
+    /// What is left of a real stock, if one was laid in.
+    stock: Option<Vec<(Transfer, Certificate)>>,
 }
 
 impl Scene {
@@ -171,7 +174,20 @@ impl Scene {
             feeds,
             padding,
             unused: 3,
+            stock: None,
         }
+    }
+
+    /// The first liar starts again, as an honest validator.
+    fn reform_a_liar(&mut self) {
+        let id = self.liars.remove(0);
+        self.feeds
+            .lock()
+            .unwrap()
+            .retain(|(liar, _), _| *liar != id);
+        self.cluster.crash(id);
+        self.cluster.start(id);
+        self.honest.push(id);
     }
 
     /// One padded batch, in which 16 senders have runs of 16 that nobody can finish. Returns its certificate in 256 parts.
@@ -217,19 +233,29 @@ impl Scene {
         (padded.batch, parts)
     }
 
-    /// A padded batch that certifies one transfer. To save time its votes are signed here, in the voters' names.
+    fn padded(&self, transfer: Transfer) -> Vec<Transfer> {
+        let padding = self.padding.iter().map(|signed| signed.transfer);
+        let mut transfers: Vec<_> = padding.chain([transfer]).collect();
+        transfers.sort_by_key(|transfer| (transfer.sender, transfer.sequence));
+        transfers
+    }
+
+    /// A padded batch that certifies one transfer. Unless a real stock was laid in, its votes are signed here, in the voters' names.
     fn take_from_stock(&mut self) -> Entry {
+        if let Some(stock) = &mut self.stock {
+            let (transfer, certificate) = stock.pop().expect("the stock lasts");
+            let batch = Batch::with_header(certificate.header, self.padded(transfer));
+            return Entry::Batch(Arc::new(batch.unwrap()), certificate);
+        }
+
         let founding = &self.cluster.founding;
         let sender = founding.address(self.unused);
         self.unused += 1;
-        let padding = self.padding.iter().map(|signed| signed.transfer);
-        let mut transfers: Vec<_> = padding.collect();
-        transfers.push(Transfer {
+        let transfers = self.padded(Transfer {
             sender,
             sequence: 0,
-            ..transfers[0]
+            ..self.padding[0].transfer
         });
-        transfers.sort_by_key(|transfer| (transfer.sender, transfer.sequence));
         let batch = Batch::new(1, transfers, Digest::default()).unwrap();
 
         let refused = batch.runs().zip(0..).filter(|(leaves, _)| leaves.len() > 1);

@@ -10,6 +10,8 @@ const PADDING: u64 = 480;
 /// An allowance that no attack here can use up, even after many lost turns.
 const NO_GATE: u64 = u64::MAX / 4;
 
+type Want = Vec<(EntryId, Vec<u16>)>;
+
 #[derive(Clone, Copy)]
 struct Siege {
     validators: usize,
@@ -25,6 +27,14 @@ struct Siege {
     flatters: bool,
     /// Whether an honest validator loses power in every third turn.
     restarts: bool,
+    /// Whether the stock is [real](super::real), and so leaves locks and rivals.
+    is_real: bool,
+    /// Whether an honest validator loses its disk in the third turn. The liars answer nothing, so one fewer must then lie.
+    wipes: bool,
+    /// Whether the strangers are listed gateways.
+    are_gateways: bool,
+    /// Whether the liars keep asking for seals of all that was delivered.
+    begs: bool,
 }
 
 const AMONG_FOUR: Siege = Siege {
@@ -37,6 +47,10 @@ const AMONG_FOUR: Siege = Siege {
     strangers: 8,
     flatters: false,
     restarts: false,
+    is_real: false,
+    wipes: false,
+    are_gateways: false,
+    begs: false,
 };
 
 impl Siege {
@@ -52,10 +66,21 @@ impl Siege {
         let wallets =
             3 + seconds * validators * (self.strangers + 2 * self.listed) + validators.pow(2);
         let mut scene = Scene::scaled(validators, turn, wallets, PADDING, Some(self.allowance));
+        if self.wipes {
+            scene.reform_a_liar();
+        }
         let honest = scene.honest.clone();
+        if self.is_real {
+            scene.lay_in(
+                seconds * honest.len() * (self.strangers + self.listed * scene.liars.len()),
+            );
+        }
         let strangers: Vec<_> = (0..self.strangers)
             .map(|_| scene.cluster.add_client())
             .collect();
+        for &stranger in strangers.iter().filter(|_| self.are_gateways) {
+            scene.cluster.list(stranger);
+        }
         scene.cluster.conditions.latency = 300;
         scene.cluster.conditions.budget = Some(BUDGET);
         scene.cluster.conditions.file_system = Some(BUDGET + BUDGET / 7);
@@ -69,6 +94,7 @@ impl Siege {
             let made = |&id| scene.cluster.validator(id).status().checkpoint;
             honest.iter().map(made).collect()
         };
+        let mut delivered = BTreeMap::new();
         let (mut marks, mut peak) = (String::new(), 0);
         for number in 0..turns {
             let at = start + number * turn;
@@ -77,9 +103,13 @@ impl Siege {
                 scene.cluster.crash(id);
                 scene.cluster.start(id);
             }
+            if self.wipes && number == 2 {
+                scene.cluster.wipe(1);
+                scene.cluster.start(1);
+            }
             let before = made(&scene);
             for second in 1..=turn / 1_000 {
-                self.attack(&mut scene, &strangers);
+                self.attack(&mut scene, &strangers, &mut delivered);
                 scene
                     .cluster
                     .run((at + second * 1_000).saturating_sub(scene.wall()));
@@ -110,6 +140,10 @@ impl Siege {
             "{validators}: {marks} peak {} KiB, {paid} paid, a read in {took} ms",
             peak >> 10
         );
+        assert!(
+            !self.wipes || scene.cluster.is_voting(1),
+            "it never recovered"
+        );
         assert!(read.is_some() && paid >= turns);
         assert!(
             marks.split('.').all(|lost| lost.len() < 16),
@@ -119,7 +153,12 @@ impl Siege {
     }
 
     /// One second's worth, beside an honest payment that validators must finish.
-    fn attack(self, scene: &mut Scene, strangers: &[u16]) {
+    fn attack(
+        self,
+        scene: &mut Scene,
+        strangers: &[u16],
+        delivered: &mut BTreeMap<ValidatorId, Want>,
+    ) {
         let (client, honest) = (scene.cluster.client(), scene.honest.clone());
         let next = scene.cluster.account(0, 0).next;
         let batch = (scene.cluster).batch(&[scene.cluster.founding.transfer(0, next, 0, 1)]);
@@ -134,7 +173,17 @@ impl Siege {
                     let mut feeds = scene.feeds.lock().unwrap();
                     (feeds.values_mut()).for_each(|feed| feed.listed.push(listing.clone()));
                 }
+                if self.begs {
+                    let network = &scene.cluster.founding.network;
+                    let leaves = vec![entry.certified(network)[0].start as u16];
+                    (delivered.entry(victim).or_default()).push((entry.id(network), leaves));
+                }
                 (scene.cluster).tell(stranger, [victim], Request::Deliver(entry));
+            }
+            if let Some(want) = delivered.get(&victim) {
+                for &liar in &scene.liars {
+                    (scene.cluster).tell(liar, [victim], Request::WantSealed(want.clone()));
+                }
             }
         }
     }
@@ -143,6 +192,16 @@ impl Siege {
 #[test]
 fn a_siege_of_sixty_turns_stops_no_vote() {
     AMONG_FOUR.lay();
+}
+
+#[test]
+fn a_siege_with_a_real_stock_stops_no_vote() {
+    Siege {
+        is_real: true,
+        turns: 18,
+        ..AMONG_FOUR
+    }
+    .lay();
 }
 
 #[test]
@@ -157,10 +216,57 @@ fn the_same_siege_succeeds_if_the_gate_stands_open() {
 }
 
 #[test]
+#[should_panic(expected = "have stopped")]
+fn a_real_stock_succeeds_too_if_the_gate_stands_open() {
+    Siege {
+        is_real: true,
+        allowance: NO_GATE,
+        turns: 6,
+        ..AMONG_FOUR
+    }
+    .lay();
+}
+
+#[test]
 fn a_siege_stops_no_vote_though_validators_keep_restarting() {
     Siege {
         restarts: true,
         turns: 24,
+        ..AMONG_FOUR
+    }
+    .lay();
+}
+
+#[test]
+fn a_siege_stops_no_vote_though_liars_want_everything_sealed() {
+    Siege {
+        begs: true,
+        turns: 18,
+        ..AMONG_FOUR
+    }
+    .lay();
+}
+
+#[test]
+fn a_validator_that_loses_its_disk_in_a_siege_recovers() {
+    Siege {
+        validators: 7,
+        wipes: true,
+        turns: 18,
+        listed: 2,
+        strangers: 2,
+        ..AMONG_FOUR
+    }
+    .lay();
+}
+
+/// Bug Z1241.
+#[test]
+fn a_siege_by_listed_gateways_stops_no_vote() {
+    Siege {
+        are_gateways: true,
+        strangers: 32,
+        turns: 12,
         ..AMONG_FOUR
     }
     .lay();
@@ -210,7 +316,7 @@ fn a_siege_of_a_hundred_with_twice_the_processor_stops_no_vote() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and fails: see journal/decisions/the-gate.md"]
+#[ignore = "it takes minutes, and fails: see journal/decisions/seals-that-are-receipts.md"]
 fn a_siege_of_a_hundred_stops_no_vote() {
     Siege {
         validators: 100,

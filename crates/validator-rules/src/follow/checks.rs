@@ -1,42 +1,44 @@
-//! Checking a peer's offer of a seal: finding proof of each of its transfers.
+//! Checking a peer's offer of a seal: finding proof of each of its runs.
 //!
-//! Most are in our notes, or have settled here lately. For the rest we fetch the entries that the offer names, from its maker,
-//! whatever the gate will say of them.
+//! Most are in our notes, or were fetched lately. For the rest we fetch the entries that the offer names, from its maker,
+//! whatever the gate will say of them. That a run has settled here is no proof, since the ledger does not say where it began.
 
-use super::notes::Notes;
+use super::{notes::Notes, proofs::Proofs};
 use crate::replica::Replica;
-use lantern_protocol::{Entry, EntryId, Millis, SealOffer, Slot, Transfer};
+use lantern_protocol::{Address, Entry, EntryId, Millis, SealOffer, Transfer};
 use lantern_safety::Proven;
 use std::collections::BTreeMap;
 
 #[derive(Debug, Default)]
 pub(crate) struct Check {
     pub issued: Millis,
-    pub proven: BTreeMap<Slot, Proven>,
+    pub proven: BTreeMap<Address, Proven>,
     /// The rest, by the entry that is said to certify them.
-    unproven: BTreeMap<EntryId, BTreeMap<Slot, Transfer>>,
+    unproven: BTreeMap<EntryId, BTreeMap<Address, Vec<Transfer>>>,
 }
 
 impl Check {
     /// Begins on `offer`. What was proven of the maker's `last` still counts, so a slow link gets through a large offer in the end.
-    pub(super) fn new(replica: &Replica, notes: &Notes, offer: SealOffer, last: &Self) -> Self {
+    pub(super) fn new(notes: &Notes, proofs: &Proofs, offer: SealOffer, last: &Self) -> Self {
         let mut check = Self {
             issued: offer.issued,
             ..Self::default()
         };
         for (id, transfers) in offer.parts {
-            for transfer in transfers {
-                let slot = transfer.slot();
-                let earlier = last
-                    .proven
-                    .get(&slot)
-                    .filter(|earlier| *earlier.transfer() == transfer);
-                let proven = (earlier.copied())
-                    .or_else(|| notes.prove(&id, &transfer))
-                    .or_else(|| replica.prove(&transfer));
-                match proven {
-                    Some(proven) => _ = check.proven.insert(slot, proven),
-                    None => _ = check.unproven.entry(id).or_default().insert(slot, transfer),
+            for run in transfers.chunk_by(|a, b| a.sender == b.sender) {
+                let sender = run[0].sender;
+                let known = [
+                    last.proven.get(&sender),
+                    notes.run_of(&id, sender),
+                    proofs.in_slots_of(run),
+                ];
+                match known
+                    .into_iter()
+                    .flatten()
+                    .find(|known| known.transfers() == run)
+                {
+                    Some(proven) => _ = check.proven.insert(sender, proven.clone()),
+                    None => _ = (check.unproven.entry(id).or_default()).insert(sender, run.into()),
                 }
             }
         }
@@ -58,10 +60,10 @@ impl Check {
             return true;
         };
         for (_, proven) in Proven::by(replica.network(), entry) {
-            let slot = proven.transfer().slot();
-            if claimed.get(&slot) == Some(proven.transfer()) {
-                claimed.remove(&slot);
-                self.proven.insert(slot, proven);
+            let sender = proven.sender();
+            if (claimed.get(&sender)).is_some_and(|run| run == proven.transfers()) {
+                claimed.remove(&sender);
+                self.proven.insert(sender, proven);
             }
         }
         claimed.is_empty()

@@ -27,6 +27,7 @@ mod checks;
 mod listers;
 mod notes;
 mod peer;
+mod proofs;
 mod wanted;
 
 pub(super) use wanted::FetchPolicy;
@@ -37,7 +38,7 @@ use super::{
     fetching::Scheduler,
     interface::Audience,
     net::Net,
-    replica::Replica,
+    replica::{Replica, Toll},
     tuning::follow::{BUSY_AFTER_ANSWER, SAVE_CURSORS_INTERVAL, WASTE_PER_MILLI},
 };
 use crate::weight::entry_weight;
@@ -47,10 +48,11 @@ use lantern_protocol::{
     Checkpoint, Entry, Position, SealOffer, Signed, ValidatorId,
     wire::{MAX_FRAME, Page, Pushed, Request},
 };
-use lantern_safety::{Cursors, Duration, Instant};
+use lantern_safety::{Cursors, Duration, Instant, Proven};
 use listers::Listers;
 use notes::Notes;
 use peer::Peer;
+use proofs::Proofs;
 use std::collections::{BTreeMap, BTreeSet};
 use wanted::WantedEntries;
 
@@ -67,8 +69,11 @@ pub(super) struct Follower {
     scheduler: Scheduler,
     listers: Listers,
     notes: Notes,
+    proofs: Proofs,
     /// Each peer's latest offer of a seal, until it is signed.
     checks: BTreeMap<ValidatorId, Check>,
+    /// The peers whose signatures our own offer waits for.
+    awaited_signers: Vec<ValidatorId>,
 }
 
 /// What other components may ask.
@@ -88,7 +93,9 @@ impl Follower {
             scheduler: Scheduler::new(replica.network().size()),
             listers: Listers::new(replica.hasher().clone()),
             notes: Notes::default(),
+            proofs: Proofs::default(),
             checks: BTreeMap::new(),
+            awaited_signers: Vec::new(),
         }
     }
 
@@ -178,11 +185,16 @@ impl Follower {
     }
 
     /// Begins to check `maker`'s offer of a seal, in place of any other of its.
-    pub fn check_offer(&mut self, replica: &Replica, maker: ValidatorId, offer: SealOffer) {
+    pub fn check_offer(&mut self, maker: ValidatorId, offer: SealOffer) {
         let check = self.checks.entry(maker).or_default();
         if check.issued != offer.issued {
-            *check = Check::new(replica, &self.notes, offer, check);
+            *check = Check::new(&self.notes, &self.proofs, offer, check);
         }
+    }
+
+    /// A peer's answers are read in order. So these `peers` are asked for little, or their signatures would wait behind it.
+    pub fn await_signers(&mut self, peers: Vec<ValidatorId>) {
+        self.awaited_signers = peers;
     }
 
     /// Takes out the offers that are wholly proven, of those makers that are `wanted`.
@@ -259,7 +271,9 @@ impl Follower {
             self.peer_mut(peer).list_again();
             self.search_again();
         }
-        if replica.disk_pressure() == DiskPressure::Full || policy.is_paused {
+        // A seal may need our signature even while we take in no entries.
+        let only_checks = replica.disk_pressure() == DiskPressure::Full || policy.is_paused;
+        if only_checks && self.checks.is_empty() {
             return;
         }
 
@@ -280,6 +294,8 @@ impl Follower {
             listers,
             notes,
             checks,
+            only_checks,
+            awaited_signers: &self.awaited_signers,
         };
         self.scheduler.plan(now, heard_until, places, &mut wants);
     }
@@ -334,6 +350,10 @@ impl Follower {
             {
                 self.checks.remove(&peer);
             }
+            if replica.is_gated() && replica.disk_pressure() == DiskPressure::Full {
+                stale_bytes += weight;
+                continue;
+            }
             if is_in_debt && replica.has_settled(&entry) {
                 stale_bytes += weight;
                 feed.lacking.retain(|lacking| lacking.id != id);
@@ -342,6 +362,9 @@ impl Follower {
 
             let was_lacking = !replica.feed().knows(&id);
             let toll = replica.toll_if_listed_by(self.listers.count(&id));
+            if replica.is_gated() && toll != Toll::Nothing {
+                Proven::by(replica.network(), &entry).for_each(|(_, run)| self.proofs.add(run));
+            }
             if was_lacking && let Err(bulk) = replica.admit_fetched(peer, &entry, toll) {
                 let was_kept = replica.keep_batch_of(&entry, listing.certified_set());
                 let bytes = weight - usize::from(was_kept) * size_of_val(entry.transfers());

@@ -1,6 +1,6 @@
 //! Notes: what is kept of a fetched entry that the gate has turned away.
 //!
-//! A note holds only the entry's news, and only in memory. It moves no cursor. We ask the peers that list the entry to have that
+//! A note holds only the entry's runs that have news, and only in memory. It moves no cursor. We ask the peers that list the entry to have that
 //! news sealed, and the note lets us sign for the seal. A feed has room for one offer's worth of notes. While that is full, we fetch
 //! from it only what is sure to be let in, so a Byzantine feed holds up nothing but itself.
 
@@ -13,7 +13,7 @@ use crate::{
     },
 };
 use lantern_protocol::{
-    Entry, EntryId, MAX_BATCH, Transfer, ValidatorId,
+    Address, Entry, EntryId, MAX_BATCH, ValidatorId,
     wire::{MAX_FRAME, MAX_PAGE, MAX_WANTED_LEAVES},
 };
 use lantern_safety::{Duration, Instant, Proven};
@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 #[derive(Debug)]
 struct Note {
-    /// In rising order of leaf, and so of slot.
+    /// In rising order of first leaf, and so of sender.
     news: Vec<(u16, Proven)>,
     bulk: Bulk,
     /// How much of its feed's room it takes.
@@ -59,8 +59,10 @@ impl Notes {
             note.bulk = bulk;
         } else if feed.load < 2 * MAX_FRAME {
             // So the room also holds at most a page of entries, and a batch of transfers.
-            let news: Vec<_> = replica.news(entry).collect();
-            let load = (bytes.max(MAX_FRAME / MAX_PAGE)).max(news.len() * (MAX_FRAME / MAX_BATCH));
+            let runs = Proven::by(replica.network(), entry);
+            let news: Vec<_> = runs.filter(|(_, run)| replica.has_news(run)).collect();
+            let load = (bytes.max(MAX_FRAME / MAX_PAGE))
+                .max(count_transfers(&news) * (MAX_FRAME / MAX_BATCH));
             let listed_at = replica.now().steady;
             feed.ids.push(id);
             feed.load += load;
@@ -98,11 +100,11 @@ impl Notes {
         }
     }
 
-    /// Proves `transfer`, if it is among the news of that entry.
-    pub fn prove(&self, id: &EntryId, transfer: &Transfer) -> Option<Proven> {
+    /// The run of `sender`, if that is among the news of that entry.
+    pub fn run_of(&self, id: &EntryId, sender: Address) -> Option<&Proven> {
         let news = &self.notes.get(id)?.news;
-        let place = news.binary_search_by_key(&transfer.slot(), |(_, new)| new.transfer().slot());
-        Some(news[place.ok()?].1).filter(|noted| noted.transfer() == transfer)
+        let place = news.binary_search_by_key(&sender, |(_, run)| run.sender());
+        Some(&news[place.ok()?].1)
     }
 
     /// If it is time, drops the notes from `peer` that are of no more use, and returns the noted leaves that its `feed` lists.
@@ -125,9 +127,8 @@ impl Notes {
         let mut work = feed.lacking.len();
         noted.ids.retain(|id| {
             let note = self.notes.get_mut(id).expect("each note is of one feed");
-            work += note.news.len();
-            note.news
-                .retain(|(_, proven)| replica.is_news(proven.transfer()));
+            work += count_transfers(&note.news);
+            note.news.retain(|(_, run)| replica.has_news(run));
             let is_kept = !note.news.is_empty() && now < note.listed_at + SEAL_LIFE;
             if !is_kept {
                 noted.load -= note.load;
@@ -154,4 +155,8 @@ impl Notes {
         noted.review_at = now + rest.clamp(SWEEP_INTERVAL, SEAL_LIFE / 3);
         wanted
     }
+}
+
+fn count_transfers(runs: &[(u16, Proven)]) -> usize {
+    runs.iter().map(|(_, run)| run.transfers().len()).sum()
 }

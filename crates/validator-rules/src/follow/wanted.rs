@@ -33,6 +33,9 @@ pub(super) struct WantedEntries<'a> {
     pub listers: &'a Listers,
     pub notes: &'a Notes,
     pub checks: &'a BTreeMap<ValidatorId, Check>,
+    /// Whether nothing is wanted but what those need.
+    pub only_checks: bool,
+    pub awaited_signers: &'a [ValidatorId],
 }
 
 impl WantedEntries<'_> {
@@ -82,7 +85,7 @@ impl WantedEntries<'_> {
 impl Wants for WantedEntries<'_> {
     fn need(&self, peer: ValidatorId) -> Option<Need> {
         let (feed, now) = (&self.peers[usize::from(peer)], self.replica.now().steady);
-        if now < feed.crowds_until {
+        if now < feed.crowds_until || (self.only_checks && self.open_check(peer).is_none()) {
             None
         } else if self.open_check(peer).is_some() || self.holds_up_a_cut(peer) {
             Some(Need::Urgent)
@@ -106,7 +109,8 @@ impl Wants for WantedEntries<'_> {
         claimed: &BTreeSet<Digest>,
     ) -> Option<Asked> {
         let is_crowding = self.replica.is_crowded_by(peer);
-        let (names, roots) = self.choose(peer, if is_crowding { 1 } else { window }, claimed);
+        let asks_little = is_crowding || self.awaited_signers.contains(&peer);
+        let (names, roots) = self.choose(peer, if asks_little { 1 } else { window }, claimed);
 
         let (replica, feed) = (&*self.replica, &mut self.peers[usize::from(peer)]);
         let now = replica.now().steady;

@@ -3,7 +3,8 @@
 //! The allowance shrinks fourfold with each turn that a checkpoint is overdue. It is then also open only early in the turn, so that
 //! what it let in has spread before the next cut. Nothing carries over.
 //!
-//! No source may have taken more than is left. So one gets half at most, and `m` of them leave one part in `m + 1` for the next.
+//! No source may have taken more than is left. So one gets half at most, and `m` that come together leave one part in `m + 1`.
+//! But `m` that come in turn leave only one part in `2^m` (Z1240).
 
 use crate::{
     caller::Source,

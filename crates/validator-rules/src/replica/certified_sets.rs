@@ -8,7 +8,7 @@
 use crate::memory::Scale;
 use crate::tuning::replica::{BATCH_OVERHEAD, MAX_BATCHED_TRANSFERS};
 use lantern_core::BoundedMap;
-use lantern_protocol::{Batch, CertifiedSet, Entry, EntryId, Header, Leaves, Transfer};
+use lantern_protocol::{Batch, CertifiedSet, Entry, EntryId, Header, Leaves};
 use lantern_safety::{Hasher, IndexedEntry, Instant, Ledger, LogIndex};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -95,15 +95,6 @@ impl CertifiedSets {
 
     pub fn is_logged(&self, header: &Header) -> bool {
         (self.batches.get(header)).is_some_and(|kept| kept.record.is_some())
-    }
-
-    /// The transfers that `certified_set` covers, if its batch is kept.
-    pub fn covered(&self, certified_set: &CertifiedSet) -> impl Iterator<Item = &Transfer> {
-        let kept = std::iter::once_with(|| self.batches.get(&certified_set.header));
-        kept.flatten().flat_map(|kept| {
-            let leaves = certified_set.covered(Leaves::all(&certified_set.header));
-            leaves.map(|leaf| &kept.batch.transfers()[leaf])
-        })
     }
 
     pub fn can_judge(&self, certified_set: &CertifiedSet) -> bool {

@@ -15,11 +15,15 @@ use crate::{
     caller::Source,
     disk::DiskPressure,
     event::Event,
-    tuning::gate::{HONEST_BULK, SEAL_LIFE},
+    tuning::{
+        follow::CROWDING_PAUSE,
+        gate::{HONEST_BULK, SEAL_LIFE},
+    },
     weight::entry_weight,
 };
 use lantern_protocol::{Entry, Millis, Parameters, Protocol, Transfer, ValidatorId};
-use lantern_safety::{Duration, Proven, Record, WallTime};
+use lantern_safety::{Duration, Instant, Proven, Record, WallTime};
+use std::collections::BTreeMap;
 
 /// What an entry with news pays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +60,8 @@ pub(super) struct Gate {
     certificates: Allowance,
     deliveries: Allowance,
     fetches: Allowance,
+    /// When each maker whose entries fill the room for parking may next bring a seal.
+    crowds_until: BTreeMap<ValidatorId, Instant>,
 }
 
 impl Gate {
@@ -65,6 +71,7 @@ impl Gate {
             certificates: Allowance::new(parameters),
             deliveries: Allowance::new(parameters),
             fetches: Allowance::new(parameters),
+            crowds_until: BTreeMap::new(),
         }
     }
 }
@@ -154,7 +161,7 @@ impl Replica {
         // A gateway passes on anyone's receipts, but the batches that it brings are its own.
         let toll = match (from, entry) {
             _ if !self.is_gated() => return true,
-            (Source::Gateway(_), Entry::Batch(..)) if is_logged || self.overdue_turns() == 0 => {
+            (Source::Gateway(_), Entry::Batch(..)) if is_logged => {
                 return true;
             }
             (Source::Gateway(_), Entry::Batch(..)) => self.toll_on_usual_traffic(),
@@ -169,6 +176,22 @@ impl Replica {
         let is_paid = allowance.take(from, price);
         self.count_times(Event::Gated, (!is_paid).into());
         is_paid
+    }
+
+    /// Whether to take a `seal` from its `maker`. One whose entries fill the room for parking is slowed, as its feed is. It is
+    /// never stopped, since its seal may be the only way to what those entries wait for.
+    pub(super) fn admits_seal(&mut self, maker: ValidatorId, seal: &Entry) -> bool {
+        if self.disk_pressure == DiskPressure::Full || !self.is_fresh_seal(seal) {
+            return false;
+        }
+        if self.is_crowded_by(maker) {
+            let until = self.gate.crowds_until.entry(maker).or_default();
+            if self.now.steady < *until {
+                return false;
+            }
+            *until = self.now.steady + CROWDING_PAUSE;
+        }
+        true
     }
 
     /// Whether an entry of that `bulk` could be taken from `peer` now. Short of room, what is sparse must be sealed.
@@ -195,9 +218,11 @@ impl Replica {
     }
 
     fn bulk(&self, entry: &Entry) -> Bulk {
+        if self.is_fresh_seal(entry) {
+            return Bulk::default();
+        }
         let is_logged = match entry {
             Entry::Batch(batch, _) => self.is_logged(&batch.header()),
-            Entry::Seal(seal) if self.is_seal_fresh(seal.issued) => return Bulk::default(),
             Entry::Receipt(_) | Entry::Seal(_) => false,
         };
 
@@ -209,7 +234,9 @@ impl Replica {
         } else {
             weight.div_ceil(per_transfer)
         };
-        let news = self.news(entry).take(enough).count();
+        let leaves = entry.certified(&self.network).into_iter().flatten();
+        let news = leaves.filter(|&leaf| self.is_news(&transfers[leaf]));
+        let news = news.take(enough).count();
         if news == 0 {
             return Bulk::default();
         }
@@ -224,9 +251,11 @@ impl Replica {
         }
     }
 
-    /// The news in a verified `entry`, each with its leaf.
-    pub fn news(&self, entry: &Entry) -> impl Iterator<Item = (u16, Proven)> {
-        Proven::by(&self.network, entry).filter(|(_, proven)| self.is_news(proven.transfer()))
+    /// Whether any transfer of `run` is news.
+    pub fn has_news(&self, run: &Proven) -> bool {
+        run.transfers()
+            .iter()
+            .any(|transfer| self.is_news(transfer))
     }
 
     /// Whether a certified `transfer` is neither settled nor parked here.
@@ -235,10 +264,10 @@ impl Replica {
             && self.safety.parked().get(transfer.slot()).is_none()
     }
 
-    /// Proves that `transfer` is certified, if it is parked here or has settled lately.
-    pub fn prove(&self, transfer: &Transfer) -> Option<Proven> {
-        let permit = self.indexes.caches.history.permit(transfer.slot());
-        self.safety.prove(transfer, permit)
+    /// Whether `entry` is a seal that passes the gate for nothing.
+    fn is_fresh_seal(&self, entry: &Entry) -> bool {
+        entry.is_seal()
+            && matches!(entry, Entry::Batch(batch, _) if self.is_seal_fresh(batch.header().issued))
     }
 
     /// Whether a seal that was `issued` then may still be signed, and is free. Later it pays as any entry does, so none is

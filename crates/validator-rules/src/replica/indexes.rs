@@ -2,7 +2,6 @@
 
 use super::{
     contests::Contests, dropped::Dropped, hints::Caches, missing::Missing, parking::ParkedBytes,
-    unreceipted::Unreceipted,
 };
 use crate::weight::repeats_weight;
 use lantern_protocol::{Batch, Entry, Equivocation, Millis, Network, Transfer, ValidatorId};
@@ -16,7 +15,6 @@ pub(crate) struct Indexes {
     pub(super) dropped: Dropped,
     pub(super) parked_bytes: ParkedBytes,
     pub missing: Missing,
-    pub(super) unreceipted: Unreceipted,
     /// The time of a checkpoint, and by how many turns the next is overdue.
     pub(super) overdue_turns: (Millis, u64),
     /// Roughly the bytes of the records that have been replayed, or taken by the driver.
@@ -31,7 +29,6 @@ impl Indexes {
             dropped: Dropped::default(),
             parked_bytes: ParkedBytes::default(),
             missing: Missing::default(),
-            unreceipted: Unreceipted::default(),
             overdue_turns: (0, 0),
             log_weight: 0,
         }
@@ -43,7 +40,6 @@ impl Indexes {
 
     /// Notes where the receipts are for an `entry` that the checkpoint already holds.
     pub fn recall(&mut self, network: &Network, index: LogIndex, entry: &Entry) {
-        self.unreceipted.strike(network, entry);
         for leaf in entry.certified(network).into_iter().flatten() {
             self.caches
                 .history
@@ -98,7 +94,6 @@ impl Indexes {
         fetched_from: Option<ValidatorId>,
     ) -> Vec<Equivocation> {
         self.parked_bytes.on_settled(settled, fetched_from);
-        self.unreceipted.on_settled(settled);
 
         let mut resolved = Vec::new();
         for ((record, transfer), permit) in newly_settled(settled).zip(&settled.permits) {

@@ -168,7 +168,10 @@ impl Replica {
     pub fn learn_late(&mut self, entry: Entry, peer: ValidatorId) -> u64 {
         let found = self.indexes.missing.strike(&self.network, &entry);
         if !self.learn(entry.clone(), Some(peer)) && found > 0 {
-            self.log_late(entry.id(&self.network), entry.into());
+            let index = self.safety.wal().end();
+            self.indexes.recall(&self.network, index, &entry);
+            self.feed.push_late(index, entry.id(&self.network));
+            self.safety.log_note(Record::Late(entry.into()));
         }
         found
     }

@@ -39,7 +39,6 @@ mod settling;
 mod takeover;
 mod turns;
 mod undo;
-mod unreceipted;
 
 pub(super) use certified_sets::Unfetched;
 pub(super) use clocks::PeerClocks;
@@ -313,7 +312,6 @@ impl Replica {
         self.overdue.end_first_tries(self.now.steady);
         self.sweep_leftovers();
         self.indexes.caches.history.forget_old(self.now.steady);
-        self.indexes.unreceipted.forget_unless_archive();
         for slot in self.batches.forget(self.now.steady) {
             if self.safety.locks().has(slot) {
                 self.make_overdue(slot.lane());

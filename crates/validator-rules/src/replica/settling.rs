@@ -13,7 +13,7 @@ use crate::{
     weight::{entry_weight, repeats_weight},
 };
 use lantern_protocol::{
-    Certificate, CertifiedSet, Entry, EntryId, Header, Seal, ValidatorId,
+    Certificate, CertifiedSet, Entry, EntryId, Header, ValidatorId,
     wire::{Delivery, RequestError},
 };
 use lantern_safety::{CertifiedEntry, Known, Settled};
@@ -87,10 +87,9 @@ impl Replica {
     }
 
     /// Takes a seal from its `maker`, in any phase. One that is stale must come through a feed, and pay.
-    pub fn take_seal(&mut self, maker: ValidatorId, seal: Box<Seal>) {
-        let has_room = self.disk_pressure != DiskPressure::Full && !self.is_crowded_by(maker);
-        if has_room && self.is_seal_fresh(seal.issued) {
-            self.settle(Entry::Seal(seal), Some(maker));
+    pub fn take_seal(&mut self, maker: ValidatorId, seal: Entry) {
+        if self.admits_seal(maker, &seal) {
+            self.settle(seal, Some(maker));
         }
     }
 
@@ -170,7 +169,7 @@ impl Replica {
         self.index_settled(&settled, fetched_from);
 
         if !settled.is_news() {
-            self.pass_over(settled.entry.id, settled.entry.entry);
+            self.feed.pass_over(settled.entry.id);
             return false;
         }
         if plan.as_ref().is_some_and(|plan| plan.extension.is_some()) {
@@ -246,7 +245,6 @@ impl Replica {
     pub fn is_redundant(&mut self, certified_set: &CertifiedSet) -> bool {
         self.certified_sets
             .is_redundant(self.safety.ledger(), certified_set)
-            && !(self.indexes.unreceipted).has_any(self.certified_sets.covered(certified_set))
     }
 
     /// Remembers an entry that [is redundant](Self::is_redundant), so that no feed offers it again, and in case a cut names it.
