@@ -24,4 +24,4 @@ A whole amount before a small number, under a heading that we do not know, is re
 
 ## Tests
 
-`whatever_is_done_to_a_files_form_it_pays_the_same_or_nothing` reads 10,000 seeded files. Two lists of cases beside it have the reported ones.
+`whatever_is_done_to_a_files_form_it_pays_the_same_or_nothing` reads 15,000 seeded files. Two lists of cases beside it have the reported ones.

@@ -55,7 +55,9 @@ impl Sealed {
         };
         let words = unmarked(passphrase);
         // Some stored secrets are sealed under the mark too, and nothing in them says which.
-        open(words).or_else(|| open(&Zeroizing::new(format!("{BYTE_ORDER_MARK}{words}"))))
+        let open_marked = |text| open(&Zeroizing::new(format!("{BYTE_ORDER_MARK}{text}")));
+        (open(words).or_else(|| open_marked(words)))
+            .or_else(|| (words != passphrase).then(|| open_marked(passphrase))?)
     }
 }
 
@@ -88,4 +90,12 @@ fn what_was_sealed_under_a_byte_order_mark_opens_with_the_words_alone() {
     assert_eq!(*sealed.open("words").unwrap(), b"key");
     assert_eq!(*sealed.open("\u{feff}words").unwrap(), b"key");
     assert!(sealed.open("other").is_none());
+
+    // A file had two marks, and reading it drops one.
+    let ciphertext = cipher("\u{feff}\u{feff}words", &salt).encrypt(&nonce.into(), &b"key"[..]);
+    let sealed = Sealed {
+        ciphertext: ciphertext.unwrap(),
+        ..sealed
+    };
+    assert_eq!(*sealed.open("\u{feff}words").unwrap(), b"key");
 }

@@ -217,7 +217,7 @@ impl Columns {
             ensure!(
                 !self.may_hold_the_amount(column, record, money, has_commas),
                 "{:.40} under {:.40} could be the amount, or its second part, if a cell holds the separator outside \
-                 quotes; quote that cell, or else put this column before the address",
+                 quotes. If so, quote that cell. If not, delete this column, or put it before the address",
                 format!("{text:?}"),
                 format!("{:?}", column.name)
             );

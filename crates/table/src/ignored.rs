@@ -54,6 +54,9 @@ const NUMBER: &[&str] = &[
     "order",
     "row",
     "line",
+    "phone",
+    "zip",
+    "postcode",
 ];
 
 /// A column that is not read.
@@ -75,7 +78,11 @@ impl Ignored {
             index,
             name: name.into(),
             holds_numbers: NUMBER.contains(&last_word)
-                || ["Id", "ID", "#"].iter().any(|end| name.ends_with(end)),
+                || name.ends_with('#')
+                || ["Id", "ID"].iter().any(|end| {
+                    name.strip_suffix(end)
+                        .is_some_and(|start| start.ends_with(char::is_lowercase))
+                }),
             holds_units: UNIT.contains(&plain.trim_end_matches("code"))
                 || ["currency", "ccy"].iter().any(|word| plain.contains(word)),
             holds_payers: PAYER.iter().any(|start| plain.starts_with(start)),

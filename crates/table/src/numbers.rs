@@ -54,11 +54,16 @@ impl<'a> Money<'a> {
         parse_amount(plain.as_deref().unwrap_or(number), self.decimals).with_context(shown)
     }
 
-    /// Whether somebody could have meant `text` as an amount.
+    /// Whether somebody could have meant `text` as an amount, in any currency.
     pub(crate) fn could_be(self, text: &str) -> bool {
-        text.contains(|letter: char| letter.is_ascii_digit())
-            && (thousands_or_decimals(self.without_asset(text)).is_some()
-                || self.parse(text, true).is_ok())
+        let number = text.trim_matches(|letter: char| !letter.is_ascii_digit());
+        // `12,50 €` is an amount. `12,3 months of rent` is more likely one with its note.
+        let unit = String::from_iter(text.chars().filter(|it| it.is_alphabetic())).to_lowercase();
+        let is_money = unit.chars().count() <= 4
+            || unit.eq_ignore_ascii_case(self.asset)
+            || ["euro", "dollar", "pound", "franc", "peso"].contains(&unit.trim_end_matches('s'))
+            || number.contains('.');
+        is_money && (thousands_or_decimals(number).is_some() || self.parse(number, true).is_ok())
     }
 
     fn without_asset(self, text: &str) -> &str {

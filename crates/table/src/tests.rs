@@ -119,6 +119,7 @@ fn whatever_could_pay_wrongly_is_refused_with_its_line_and_cause() {
             "line 2: \"250.00\" under \"note\" could be",
         ),
         ("address,amount,note\nANN,1,250.00", "could be the amount"),
+        ("address,amount,PAID\nANN,1,250.00", "could be the amount"),
         ("address,amount,id\nANN,12,50,", "could be the amount"),
         (
             "address,name,dept,amount,note\nANN,Lee, Ann,40,12.50,",
@@ -197,11 +198,20 @@ fn careless_file(random: &mut StdRng) -> String {
     order.shuffle(random);
     let mut lines = vec![["address", "amount", "name", "team", "note", "remark"]];
     for (address, amounts) in [
-        ("ANN", ["12.50", "12,50", "12,5", "12,50 USD"]),
-        ("BOB", ["1234.56", "1,234.56", "1.234,56", "1 234,56"]),
+        ("ANN", ["12.50", "12,50", "12,5", "12,50 USD", "12,50 €"]),
+        (
+            "BOB",
+            ["1234.56", "1,234.56", "1.234,56", "1 234,56", "1,234.56$"],
+        ),
         (
             "ANN",
-            ["2000000", "2,000,000", "USD 2,000,000.00", "2000000,00"],
+            [
+                "2000000",
+                "2,000,000",
+                "USD 2,000,000.00",
+                "2000000,00",
+                "2,000,000 EUR",
+            ],
         ),
     ] {
         let mut one_of = |texts: &[&'static str]| match random.random() {
@@ -244,7 +254,7 @@ fn whatever_is_done_to_a_files_form_it_pays_the_same_or_nothing() {
         ..meant[0]
     });
     let mut paid = 0;
-    for seed in 0..10_000 {
+    for seed in 0..15_000 {
         let file = careless_file(&mut StdRng::seed_from_u64(seed));
         match payments(&file) {
             Ok(rows) => {

@@ -65,6 +65,8 @@ def test_a_malformed_row_in_a_later_batch_gets_an_answer_of_its_own(service, fau
     answers = service.merchant.withdraw(rows)
     assert [isinstance(answer, Payout) for answer in answers] == [row != 1005 for row in range(1010)]
     assert "[1005]" in answers[1005].message
+    huge, taken = service.merchant.withdraw([Withdrawal(faucet.address, 1, key="k" * 3_000_000), rows[0]])
+    assert (huge.code, taken.id) == ("too_large", answers[0].id)
 
 
 def test_a_refusal_half_way_keeps_the_answers_and_says_that_rows_were_taken(service, faucet, monkeypatch):

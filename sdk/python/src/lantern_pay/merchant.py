@@ -76,6 +76,9 @@ class Merchant:
         return answers
 
     def _answer(self, batch: list[object], answers: list[Payout | MerchantError]) -> None:
+        if len(batch) == 1 and len(json.dumps(batch)) > _BATCH_BYTES:
+            answers.append(MerchantError("too_large", f"[{len(answers)}] takes over 1 MiB, and was not sent.", False))
+            return
         try:
             rows = self.request("POST", "payouts/batch", batch)
         except MerchantError as error:
