@@ -34,6 +34,7 @@ to nobody. *The starting design* is the plan from which we began, and *outside t
 
 | Page | What was decided | Status |
 |---|---|---|
+| [Seals that are receipts](decisions/seals-that-are-receipts.md) | The attempt at L2: a seal that is itself a receipt, and what switching the gate on still takes. | Holds |
 | [Whose answer counts](decisions/whose-answer-counts.md) | A validator that may have forgotten is no evidence that something did not happen. | Holds |
 | [Salvaging a store](decisions/salvaging-a-store.md) | A damaged store keeps what verifies, and sets the rest aside. | Holds |
 | [One rule for "has this been paid?"](decisions/one-rule-for-already-paid.md) | Every way to sign asks one rule whether a payment has been made. | Holds |
@@ -213,6 +214,7 @@ Each is a record. [Performance](../docs/performance.md) and [the promises](../do
 
 | Page | What was run |
 |---|---|
+| [What the documents admitted](runs/what-the-documents-admitted.md) | The ways to fail that the documents and this journal admitted, gathered in one list. |
 | [Testing `619b9194` again](runs/testing-619b9194-again.md) | Three more testers: their records, what held, and the leads that nobody followed. |
 | [A machine for each validator](runs/a-machine-for-each-validator.md) | Nine runs at full size. The target held, and so did 400,000 a second. What holds the tail, the rate and the reads. |
 | [The final figures](runs/the-final-figures.md) | The build that ships, at full size. |

@@ -375,7 +375,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 ## The bugs of `619b9194`
 
 Models found these, as testers. Those from Z1000 on turned up while the others were mended. A promise's id that begins with B, N or R is from the testers' own list.
-These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045, F12 on Y5.
+These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045.
 
 | Id | Rank | What happened | Status |
 |---|---|---|---|
@@ -405,10 +405,11 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [F5](F5-a-link-takes-an-ids-transfer.md) | 1 | after a restore, checking a link let its id be paid again | Fixed |
 | [F6](F6-forked-workers-share-a-key.md) | 1 | Forked Python workers all made the same recovery phrase | Fixed |
 | [F7](F7-a-restored-wallet-cannot-pay-on.md) | 2 | A restored wallet cannot pay on a machine whose clock is wrong | Open |
-| [F8](F8-typescript-says-beaten-at-every-run.md) | 2 | TypeScript says `beaten` at every run, for an order whose lane was closed | Open |
+| [F8](F8-a-void-order-is-beaten-for-ever.md) | 2 | TypeScript said `beaten` at every run, for an order whose lane was closed | Fixed |
 | [F9](F9-with-two-payments-pending-the-wallet.md) | 2 | With two payments pending, the wallet signs one that the account cannot afford | Open |
-| [F10](F10-a-typescript-subscription-that-begins-while.md) | 2 | A TypeScript subscription that begins while its gateway restarts misses payments, with no gap | Open |
-| [F11](F11-a-payout-from-an-hsm-cannot.md) | 2 | A payout from an HSM cannot be resumed | Open |
+| [F10](F10-a-late-feed-has-no-gap.md) | 2 | a TypeScript feed that connected late missed payments, with no gap | Fixed |
+| [F11](F11-a-payout-does-not-unlock.md) | 2 | a payout failed for ever behind a payment that needed the key | Fixed |
+| [F12](F12-the-sdks-read-inputs-differently.md) | 1 | the SDKs read three inputs in different ways | Fixed |
 | [F14](F14-four-wrong-answers-after-two-devices.md) | 2 | Four wrong answers after two devices split the votes | Open |
 | [F15](F15-the-cursor-oldest-gives-a-false.md) | 2 | The cursor "oldest" gives a false gap in Python | Open |
 | [F16](F16-lantern-history-is-complete-with-a.md) | 2 | `lantern history` is "complete" with a row that never moved, and lacks the one that did | Open |
@@ -429,9 +430,9 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [F31](F31-cancel-pays-earlier-rows.md) | 1 | `lantern cancel` made every earlier pending payment | Fixed |
 | [F32](F32-cancel-and-a-late-payment-split.md) | 2 | `cancel` and a late payment split the votes | Open |
 | [F33](F33-an-invoice-closes-at-the-prompt.md) | 1 | an invoice that closed at the passphrase's prompt was paid | Fixed |
-| [F34](F34-the-typescript-sdk-follows-a-gateways.md) | 2 | The TypeScript SDK follows a gateway's redirect | Open |
+| [F34](F34-typescript-follows-redirects.md) | 2 | the TypeScript SDK followed a gateway's redirect | Fixed |
 | [F35](F35-an-expired-link-freezes-an-account.md) | 1 | one gateway could freeze an account, through an expired link | Fixed |
-| [F36](F36-the-sdks-read-two-odd-answers.md) | 3 | The SDKs read two odd answers of a shop in different ways | Open |
+| [F36](F36-shops-answers-are-read-differently.md) | 3 | the SDKs read two odd answers of a shop in different ways | Partly fixed |
 | [H1](H1-refund-late-returns-too-little.md) | 2 | `refund_late` returns too little after an earlier refund | Fixed |
 | [H2](H2-a-period-under-dated-recorded-changes.md) | 2 | A period under `dated=recorded` changes after it has ended | Open |
 | [H3](H3-after-a-restore-an-underpaid-invoices.md) | 2 | After a restore, an underpaid invoice's events say that nothing came | Open |
@@ -474,13 +475,16 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Q5](Q5-an-odd-name-hides-a-vault.md) | 2 | One odd name hid a whole vault | Fixed |
 | [Q6](Q6-url-safeguards-dropped.md) | 1 | A PostgreSQL URL's safeguards were dropped, and a passphrase was logged | Fixed |
 | [Q7](Q7-object-lock.md) | 2 | A bucket with Object Lock took no parcel | Fixed |
-| [T4](T4-a-till-that-gave-a-sale.md) | 2 | A till that gave a sale up refuses its receipt for ever, though the shop has the money | Open |
-| [T5](T5-offline-the-browser-wallet-says-timed.md) | 2 | Offline, the browser wallet says "timed out" of a payment that a till has taken | Open |
-| [T6](T6-offline-the-browser-wallet-cannot-show.md) | 2 | Offline, the browser wallet cannot show a signed code again | Open |
-| [T7](T7-with-money-held-paying-offline-fails.md) | 2 | With money held, paying offline fails for ever, with a false reason | Open |
-| [T8](T8-a-cancellation-in-the-browser-shows.md) | 2 | A cancellation in the browser shows nothing for seconds, and then an ordinary "Paid" | Open |
-| [T9](T9-the-till-refuses-a-decimal-comma.md) | 3 | The till refuses a decimal comma | Open |
-| [T10](T10-the-till-and-the-browser-wallet.md) | 3 | The till and the browser wallet have four small faults in their words | Open |
+| [T1](T1-keep-trying-pays-a-closed-invoice.md) | 1 | Keep trying paid an invoice that the shop had closed | Fixed |
+| [T2](T2-a-request-is-paid-twice.md) | 1 | a request from Receive was paid twice | Fixed |
+| [T3](T3-a-silent-shop-is-paid.md) | 1 | the wallet paid a shop that could not be asked | Fixed |
+| [T4](T4-a-sale-that-was-given-up.md) | 2 | the till refused for ever a paid sale that it had given up | Fixed |
+| [T5](T5-a-shown-code-timed-out.md) | 2 | a payment that the till had taken was said to have timed out | Fixed |
+| [T6](T6-no-second-look-at-a-code.md) | 2 | a phone with no signal could not show its code again | Fixed |
+| [T7](T7-held-money-stops-offline-payments.md) | 2 | with money held, the wallet signed nothing offline, for a false reason | Fixed |
+| [T8](T8-too-late-to-cancel.md) | 2 | Cancel seemed to do nothing, and then said only Paid | Fixed |
+| [T9](T9-the-till-refuses-a-comma.md) | 3 | the till refused `4,50` | Fixed |
+| [T10](T10-small-faults-at-the-till.md) | 3 | small faults in the wallet and the till | Partly fixed |
 | [T11](T11-two-tabs-send-one-refund-twice.md) | 1 | Two tabs send one refund twice | Fixed |
 | [T12](T12-an-earlier-refund-shortens-the-offer.md) | 2 | An earlier refund shortens the one that is offered | Partly fixed |
 | [T13](T13-a-late-payment-that-the-shop.md) | 2 | A late payment that the shop keeps never leaves the list for attention | Open |
@@ -560,7 +564,12 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Z1055](Z1055-one-bad-bit-in-network-state.md) | 3 | One bad bit in `network/state` makes an indexer give an opening balance of 0 | Open |
 | [Z1056](Z1056-after-accept-loss-a-shops-books.md) | 2 | After `--accept-loss`, a shop's books exceed the ledger, and `/health` says ok | Open |
 | [Z1057](Z1057-halt-on-an-unmounted-volume.md) | 1 | `merchant halt` said "Halted" on an unmounted volume | Fixed |
+| [Z1076](Z1076-a-split-amount-with-a-unit.md) | 1 | A payout's file still paid 1.00 for `1,250.00$` | Fixed |
 | [Z1100](Z1100-a-replaced-peer-denied-a-successor.md) | 1 | A peer that had itself been replaced was believed when it denied a successor | Fixed |
 | [Z1120](Z1120-times-overflow.md) | 3 | A time near 2⁶⁴ aborted a validator | Fixed |
 | [Z1122](Z1122-withdrawal-overtakes-its-pass.md) | 3 | A withdrawn transfer stayed in a sibling's queue | Fixed |
 | [Z1180](Z1180-a-single-payments-id-retyped.md) | 1 | `lantern pay` paid again for an id in another case | Fixed |
+| [Z1200](Z1200-a-stalled-shop-hangs-node.md) | 3 | a shop that stalled in its answer held `checkShop` past its timeout | Fixed |
+| [Z1240](Z1240-sixteen-addresses-keep-out-a-receipt.md) |  | Sixteen addresses keep a receipt out of every gate | Open |
+| [Z1241](Z1241-a-gateway-walks-round-the-gate.md) |  | A listed gateway fills the disks before the gate shuts | Fixed |
+| [Z1242](Z1242-a-crowded-validator-takes-no-seal.md) |  | A validator whose room for parking is full takes no seal, and never catches up | Fixed |

@@ -1,0 +1,108 @@
+# What the documents admitted
+
+> 2027-01-09, `619b9194`. **Kept up to date.**
+
+A model read the documents and this journal, and listed each way to fail that they admit. These have not been fixed since. Many have no test that shows them, and no checked proof that they are limits.
+
+## Double spend, lost money or lost data
+
+| Id | What happens | Trigger |
+|---|---|---|
+| V1a | An honest validator forgets a vote and signs a rival. With `f` liars, two valid receipts exist for one slot. | No anchor. Memory goes back with the disk, or one file system with both store and witness is rolled back with no reboot. Or the key ran without its witness (another user, machine or build), and the disk then goes back. |
+| Z400 | An anchored validator votes twice. | An exact clone of its disk (or a copy without `home`) votes, the anchor's row is restored or fails over to a lagging replica, and the original runs again. |
+| W30a | Two processes with one key both vote. A connected validator never looks for a second primary, and of one name's addresses takes the first that is writable. | The anchor's PostgreSQL has two primaries after a failover. |
+| W30b (Z761, Z402, Z401) | A copy from before enrolment goes on voting beside the anchored process. An ordinary restart asks no peer, though a question would often stop it. | The copy is a memory snapshot, or began before the store's last unanchored reboot. Or it had `lantern init`, `anchor leave --lost`, `lantern trust` or `trust_disk`. Or over `f` peers lie or run `8cf3c353`. |
+| Z50, Z118 | The merchant service forgets what it acknowledged: it sends a payout that it called `cancelled`, denies invoices, or refunds twice. It may not even halt. | The send log is in files. The whole machine is restored with its memory, or with `disk_never_goes_back`. Or the service was moved, and the old machine runs again with no reboot. |
+| K4, Z186 | An honest user's money is held, perhaps for ever. The restored wallet signs a rival of a transfer that it cannot see. On a network founded by `8cf3c353` with no roster, the whole account freezes. | A restore from the phrase, while a hostile gateway holds a transfer, or a lock's few holders are paused, busy or over 500 ms away. |
+| W27 | Two honest devices split the votes, and the larger payment and its run stay held for ever. Preferring near gateways, which is the default, made this possible where it was not. | One key on two devices in different regions, paying at the same moment. |
+| U2 | With no anchor, a twin or a store that is made afresh votes twice, and nothing notices. | One key in two processes, or `lantern init` again on another machine or after a reboot. |
+| U3 (Z302) | A validator forgets votes, and only its witness or a peer can notice. Nothing refuses an anchor in a container or virtual machine on the same host. | Anchor and disk go back together. |
+| U5 | Two merchant instances sign for one slot, and the hot account's money may be held for good. | Both the books and the send log have two primaries. Or a copy of the service runs with its log in files. |
+| U6 | A validator forgets a vote, and does not find out. D29 says that a wrong clock costs only liveness. | Two honest clocks are wrong alike during a recovery, and `f` liars agree. No anchor. |
+| U7 | The merchant service loses acknowledged records, and nothing notices. | The table, the books and every instance's disk go back together, as when they share a host. Or PostgreSQL's memory is snapshotted and reverted within 4 s, with logs in files. |
+| U8 | A receipt that waits for delivery is not in the send log. The payment comes back in the books, but the service may never deliver it. | The database is restored before the delivery. |
+| U9 | Going back to 0.1.0 can spend money twice, since it notices no old disk and trusts its clock. | It is given a backup from before the upgrade, or recovers on a wrong clock. |
+| U10 | `lantern prune` leaves one indexer with the only copy of a receipt. | That indexer later loses or withholds it. |
+| U11 | Deposit links stop matching their customers. | The database and logs are lost, and the books were made with no wallet, before version 5, or with a signer that signs differently each time. |
+| U12 | A hostile gateway races an opening with a transfer that it sat on. That amount and a reserve are held too. | A thaw beside a hostile gateway. |
+
+## Wrong answers
+
+| Id | What happens | Trigger |
+|---|---|---|
+| J21 | A quorum read omits a transfer that was certified before it began, against the brief's words. It is flagged as undecided. The outside check excuses this hundreds of times in each full run, and does not ask whether the votes were split. | The sender splits the votes, and withholds the certificate. |
+| U15 | An invoice that was paid in time, with a valid receipt, ends `expired`. D59 and D116 say that it cannot. | The payer withholds the receipt, and blocks that payment with its own opening, or it is beyond the shop's first 16,384 undecided ones. |
+| Z170 (rest) | A deposit is never announced, and no `payment.missing` is raised. | Gateways hide it, and an old payment that the opening balance holds covers its sum. |
+| U16 | An old wallet takes a dead transfer for settled. It also cannot pay while a closed lane holds money. D168 says that it still pays. | A wallet of `8cf3c353`, on an account that has thawed. |
+| W32 | A subscriber misses a payment with no gap, though it lists an honest gateway. | Its lead gateway hides it, and the honest one has no room for a witness. Or the hidden payment is pruned while it is away. |
+| U17 | A feed hides a real loss, and may skip receipts that validators still keep. | `held` is too large by what was missed, as when it is copied from a read. |
+| K11, W31 | A false `gap`. Seed 621 of the outside check failed so on the final code, and the cause was only inferred. | A quorum lose unread stretches. |
+| G2 | `/ready` says 200 at a gateway that can pay nobody else. It breaks D81. | A liar votes only for an accomplice, and an honest validator is out of reach. |
+| U18 | Every reader of every account is told that its undecided list is incomplete, perhaps for ever. | One frozen sender with many rivals, and over `f` validators that have since recovered, or are away. |
+| U19 | An older indexer names about 2⁴⁰ holes that never existed, and an older `lantern audit` fails falsely. An old shop answers a thawed customer's receipt with 503. | Any account thaws before those are upgraded. |
+| U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
+| U21 | An indexer answers with no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
+| U22 | The merchant's `/health` stays well while payouts are deadlocked for ever. | A true deadlock of the hot account. |
+| Z420 (rest) | A payout goes to a frozen account with no second key, against D129. Python's `pay` never asks at all. | No quorum answers in 3 s, which strangers can cause. |
+| U23 | Stuck payments are flagged as blocked, though they settle. | A liar shows an old opening of the owner's. |
+| Z126 (rest) | Rust's `pay` can fail with "UNIQUE constraint failed". A repeat works. | Another copy pays between the read and the history. |
+| Z240 (rest), J13 (rest) | The explorer can miss a new payment after "Show more". One SDK refuses a link that the other takes, such as `LANTERN:`. | As stated. |
+
+## Security holes
+
+| Id | What happens | Trigger |
+|---|---|---|
+| U24 | `f + 1` validators and one listed gateway can spend **anyone's** money, by vouching for a forged signature. Without vouching that takes `2f + 1`. It is one fault beyond the model, and a stolen key counts for good. | 34 of 100 faulty, and a listed gateway. |
+| U25 | A validator's key or seat can never be replaced, so stolen and lost keys add up towards `f`. Key handover was built, broken by its review, and left out. | Any compromise. |
+| U26 | A holder who was replaced can still take all of a shared account's money. | The leaver's folder, and one old backup of another holder's (for two of three). |
+| Z660 (rest) | A holder's nonce is used again, which can give its share away. A newcomer can also learn the leaver's share from a ceremony that never ends. | A snapshot of a holder's memory is resumed. |
+| U27 | The browser wallet seals its phrase under a secret of the first account's key. That key and the browser's storage give every other account of the phrase. No guide was seen to say so. | One key leaks. |
+| U28 | Whoever can answer for the anchor can make a validator vote twice. Whoever can write to the send log's table can add a payout. `sslmode=require`, `verify-ca` and `disable` are accepted on a real network, and for the books the guide only advises `verify-full`. | A weak `sslmode`, and someone on the path. |
+| U29 | An HSM or outside signer signs any pending row that is planted in the outbox. Z665 was fixed only for keys under a passphrase. | Write access to the wallet's folder. |
+| U30 | A stolen API key can take two days' limits around midnight UTC. Refunds have no limit unless one is set. | A stolen key. |
+| U31 | A roster that operators have revoked may still open, and a version cannot be taken back. Every validator and gateway dials whatever address a roster names. | Liars keep a bond, and show it later. |
+| U32 | `lantern join` follows redirects, and its error may quote a gateway's text. | A hostile gateway. |
+| U33 | Clients choose who they count as, and so escape the limits. | A listed proxy only passes on `X-Forwarded-For`, as nginx does by default. |
+| U34 | A validator gives megabytes for a request of a few bytes. 256 strangers can each hold 17 MB in kernel buffers that no budget counts, which is over 4 GB. | No account is needed. |
+| Z580 (rest) | A link is pushed back to TCP. | Forged datagrams, or a replay that outruns the original. |
+| U35 | The default signature verifier is marked alpha by its authors. Validators' keys are in the clear unless encrypted. The indexer and merchant service have no TLS. A stamp confirms an id to whoever guesses it. | Defaults. |
+| G4 | Strangers have a proxy's HTTP/2 connection closed. | Over 32 such connections. |
+
+## Crash, hang or payments stop
+
+| Id | What happens | Trigger |
+|---|---|---|
+| L2 | `f` liars spoil every checkpoint, disks fill, and nobody votes. | A stock of large certified batches. |
+| Z10 | Nobody votes, even after the attack. | Two validators are filled with different entries. |
+| Z870 | **A regression that ships:** one address's stuck runs halve a crowded gateway's rate. It breaks D41 and D162. | A crowd, and the scheduler that serves idle accounts first. |
+| Z871 | The note gives no description. It was found with Z870, so it is probably in the same scheduler. | Unknown. |
+| U36 (W24) | All payments stop until operators run `lantern trust`. Liars can play dark. It breaks D90 and P5. | No anchors, and 17 reboot beside 17 dark of 100, or one and one of four. Or one lost disk and one reboot of four. An anchored validator whose row is lost counts too. |
+| K10 | Payments stop, even with anchors. **The brief's 100 is exactly `3f + 1`.** | One lost disk beside `f` silent validators. |
+| U37 | Payments stopped for 40 s on lossy links. The check was then changed to lose 10%, and excuses lateness at 30%. | About 27% loss. `-loss 27` should show it. |
+| Z200 | No payment is confirmed, since each reboot begins a wait of 13 s again. | Power cuts in quick succession, with no anchors. |
+| Z281 | Validators refuse every batch until the time that their clocks showed, or until `lantern recover` is run on each. | No anchors. All reboot on a fast clock, which is set over 13 s later. |
+| Z71 | Honest payments starve. | A flood from very many addresses. |
+| Z701 | Honest payments stay unconfirmed after an overload. Even after the lab's fix, a crashed transfer took 33 s. | Overload. |
+| Z700 | Goodput more than halves. | Overload. |
+| Z72 | One liar has every slow batch refused. | Links of over 5 s. |
+| K9 | Locks fill every disk for good. 300,000 to 500,000 reserves exhaust **memory** first, which the row omits (`docs/design.md` "The limit on liveness"). | About two million reserves, for the disk. |
+| J4 | Locks are never finished. | They fill over `f` budgets. |
+| J3 | Reads wait without bound. | New addresses abandon transfers. |
+| Z702 | Reads take 20 s under attack. a closing note adds that its fix made reads on 16 real validators worse, in three pairs of four. | `f` attackers. |
+| Z321 | An account cannot thaw. | Unaffordable rivals, one liar and `f` silent. |
+| Z590 | One starved honest validator sets the whole network's rate: 93,000 of 150,000 a second. The fix is not shown at full size, and its test no longer asserts a rate. | 33 dark, and a busy machine. |
+| U38 | No validator recovers until an operator accepts the loss, which may give up a payment. | Over `f` disks are lost at once. |
+| Z66 | A rebooted validator does not come back until the clocks are closer. | No anchor, and a clock almost Δ slow. |
+| Z462 (rest) | A validator takes restores for a twin, and never votes until it is restarted. | Five restores of its row, each within 3 s. |
+| U39 | Nobody can recover on the old build, so a partial upgrade can strand a validator. Old and new validators do not hear each other's requests for a checkpoint, so a full one stays full (W28, W29). | An upgrade from `8cf3c353`, with a roster's bond or a nearly full disk. |
+| U40 | The treasury halts, or one instance waits for the other. With a table, every request gets 503 while it is out of reach. | Any reboot, with the send log in files. |
+| U41 | Later payouts in a lane wait until an operator writes off. An invoice stays held until it is cancelled. | A long outage with no indexer. Or the payer signed twice. |
+| J8 (rest), U42 | Questions about frozen accounts time out. Others' transfers wait up to 30 s in an attacker's part of the queue. 3,000 connections of empty frames make payments take 450 ms. | Fresh addresses. Submitting another's transfers first. |
+| U43 | A first gateway that seems well costs each payment 5 s, two cost 15 s, and three 35 s. The brief asks for 1 s. | A hostile gateway in the list. |
+| U44 | A Rust wallet signs nothing until it is restarted. The merchant service does not start while its HSM is down, and its unit's restarts can lock the token with a wrong PIN. | An outside signer that never returns. |
+| I13 (rest) | `lantern audit` can be kept waiting. | No checkpoint that is surely held can be fetched. |
+| K8, X4, X5, L4, L5, V6 (rests) | Liars can still delay a plea by four turns, cut a download short, waste a turn, or hold a fetch for 2 s. A fast clock delays a recovery by a minute. | See each page. |
+| Z570 | An abandoned transfer stays unfinished. | Only short spells with a quorum. |
+| Z801 | Payments take a second longer. | A quarter of a batch is unfunded. |
+| Z802 | A starved validator sets the rate. | Liars vote late. |
+| Z470 | Checkpoints are put off. | An unpadded stock, with the gate. |
