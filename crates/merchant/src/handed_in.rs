@@ -1,7 +1,7 @@
 //! Receipts that payers hand in. One is final by itself, so a till with no connection can take it. But its money cannot be
 //! spent until validators hold it, so one that cannot be delivered at once is kept, and delivered when they can be reached.
 
-use crate::{Error, Merchant, records::Payment};
+use crate::{Error, Merchant};
 use lantern_protocol::Receipt;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -26,9 +26,11 @@ impl Merchant {
 pub async fn deliver(merchant: Arc<Merchant>) -> Result<(), Error> {
     loop {
         let mut id = String::new();
-        while let Some(receipt) = merchant.books.next_undelivered(&id).await? {
-            id = Payment::id_of(receipt.transfer().slot());
-            match merchant.client.deliver(&receipt).await {
+        while let Some(row) = merchant.books.next_undelivered(&id).await? {
+            id.clone_from(&row.id);
+            let delivery =
+                async { Ok::<_, Error>(merchant.client.deliver(&row.receipt()?).await?) };
+            match delivery.await {
                 Ok(_) => merchant.books.note_delivered(&id).await?,
                 Err(error) => tracing::warn!("payment {id} is yet to be delivered: {error}"),
             }

@@ -27,12 +27,16 @@ const INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
     let books = &merchant.books;
+    // What comes while it is off may be settled in some other way.
+    books.set_late_refunds(merchant.config.refund_late).await?;
     if !merchant.config.refund_late {
-        // What comes while it is off may be settled in some other way.
-        return books.forget_late_refunds().await;
+        return Ok(());
     }
     loop {
-        let (since, after) = books.late_refunds_reached().await?;
+        let (since, Some(after)) = books.late_refunds_reached().await? else {
+            books.set_late_refunds(true).await?;
+            continue;
+        };
         let stride: Vec<Event> = books.select(STRIDE, &[after.into()]).await?;
         let Some(last) = stride.last().filter(|_| *merchant.is_leader.borrow()) else {
             sleep(INTERVAL).await;
@@ -46,7 +50,9 @@ pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
                 refund(&merchant, &data.id.to_string(), since).await?;
             }
         }
-        books.note_late_refunds(since, last.number).await?;
+        books
+            .note_late_refunds((since, Some(after)), last.number)
+            .await?;
     }
 }
 

@@ -98,6 +98,8 @@ pub struct Merchant {
     outdated_comparison: Option<Millis>,
     /// Whether this instance has found the books short, and is yet to record what came of that.
     is_searching: AtomicBool,
+    /// Since when this instance's reconciling has waited for a quorum's answer, if it does.
+    unanswered_since: watch::Sender<Option<tokio::time::Instant>>,
     /// Notified when a read says that some payment may be undecided.
     may_be_undecided: Notify,
     /// The keys of the network folder that it has checked so far.
@@ -157,6 +159,7 @@ impl Merchant {
             payout_writes: WriteQueue::new(),
             public_reads: Semaphore::new(books::READERS as usize / 2),
             gateway: watch::Sender::new(0),
+            unanswered_since: watch::Sender::new(None),
             may_be_undecided: Notify::new(),
             short_keys: Arc::default(),
         }))

@@ -23,7 +23,7 @@ use lantern_client::Client;
 use lantern_protocol::{Address, CreditsQuery, Lack, Millis, Reckoning, Slot};
 
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// The most payments that are kept from one read to the next, to be asked about again.
 const MAX_KEPT: usize = CreditsQuery::LIMIT;
@@ -85,7 +85,9 @@ impl<'a> Proof<'a> {
         // In this order: whatever the books hold now was certified before the read begins.
         let (before, mut progress) = merchant.books.progress().await?;
         let began = now();
+        (merchant.unanswered_since).send_modify(|since| _ = since.get_or_insert_with(Instant::now));
         let reckoning = merchant.client.reckon(merchant.config.account).await?;
+        merchant.unanswered_since.send_replace(None);
 
         if progress.opening.0 != before.opening_balance {
             progress.reopen(&before, Default::default());

@@ -18,6 +18,7 @@ pub use chain::Cursor;
 
 use crate::{
     Error, Invoice, Payout,
+    books::Undelivered,
     halt_marks::HaltMark,
     records::{DepositLink, Instance, PayoutBundle, Totals, Treasury},
     tail::Echo,
@@ -104,6 +105,12 @@ pub struct Entry {
     /// How much of the opening balance is also among the payments, if that has changed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub opening: Option<Opening>,
+    /// When `refund_late` was last changed, and to what.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refund_late: Option<(Millis, bool)>,
+    /// Receipts that were handed in, and could not be delivered at once.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub undelivered: Vec<Undelivered>,
     /// Whether signing was resumed anywhere in a stretch.
     #[serde(skip)]
     pub has_resumed: bool,
@@ -179,7 +186,8 @@ impl Switch {
 impl Entry {
     pub fn is_empty(&self) -> bool {
         let has_news = self.switch.is_some() || self.instances.is_some() || self.opening.is_some();
-        !self.has_records() && !has_news && !self.is_loss
+        let has_duties = self.refund_late.is_some() || !self.undelivered.is_empty();
+        !self.has_records() && !has_news && !has_duties && !self.is_loss
     }
 
     /// Whether signing is halted for a loss afterwards, given whether it `was` before.
@@ -211,6 +219,8 @@ impl Entry {
         self.payouts.extend(next.payouts);
         self.payout_bundles.extend(next.payout_bundles);
         self.signed.extend(next.signed);
+        self.undelivered.extend(next.undelivered);
+        self.refund_late = self.refund_late.max(next.refund_late);
         self.switch = next.switch.or(self.switch);
         self.instances = next.instances.or(self.instances);
         self.opening = next.opening.or(self.opening);

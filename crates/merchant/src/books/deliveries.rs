@@ -1,17 +1,23 @@
 //! Receipts that payers handed in, until validators are known to hold them.
 
-use super::{Books, Record, sql};
+use super::{Books, Record, slots::from_base64, sql};
 use crate::{Error, records::Payment};
 use base64::{Engine as _, prelude::BASE64_STANDARD};
-use lantern_protocol::{Receipt, decode, encode};
+use lantern_protocol::{Receipt, encode};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-struct Undelivered {
+pub struct Undelivered {
     /// Its payment's id.
-    id: String,
+    pub id: String,
     /// The receipt's canonical bytes, in base64.
     bytes: String,
+}
+
+impl Undelivered {
+    pub fn receipt(&self) -> Result<Receipt, Error> {
+        from_base64(&self.bytes)
+    }
 }
 
 impl Record for Undelivered {
@@ -27,17 +33,17 @@ impl Books {
             bytes: BASE64_STANDARD.encode(encode(receipt)),
         };
         let mut write = self.write().await?;
-        sql::put(&mut write.db, &[row]).await?;
+        write.entry.undelivered.push(row);
+        sql::put(&mut write.db, &write.entry.undelivered).await?;
         write.commit().await
     }
 
     /// The first receipt that is yet to be delivered, among those whose payments' ids come after `after`.
-    pub async fn next_undelivered(&self, after: &str) -> Result<Option<Receipt>, Error> {
-        let rows: Vec<Undelivered> = self
+    pub async fn next_undelivered(&self, after: &str) -> Result<Option<Undelivered>, Error> {
+        let mut rows: Vec<Undelivered> = self
             .select("WHERE id > $1 ORDER BY id LIMIT 1", &[after.into()])
             .await?;
-        let receipt = |row: &Undelivered| decode(&BASE64_STANDARD.decode(&row.bytes).ok()?).ok();
-        Ok(rows.first().and_then(receipt))
+        Ok(rows.pop())
     }
 
     /// Notes that a quorum holds the payment with `id`.

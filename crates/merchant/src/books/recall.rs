@@ -333,6 +333,11 @@ impl<'a> Write<'a> {
         if let Some(opening) = stretch.opening {
             self.restore_opening(opening);
         }
+        if let Some((since, is_set)) = stretch.refund_late {
+            self.restore_late_refunds(since, is_set).await?;
+        }
+        let undelivered = latest(stretch.undelivered, |row| row.id.clone());
+        sql::put(&mut self.db, &undelivered).await?;
         self.restore_instances(stretch.instances).await?;
         self.restore_invoices(stretch.invoices).await?;
         self.restore_links(stretch.links).await?;

@@ -390,3 +390,25 @@ async fn a_till_with_no_network_takes_a_receipt_and_delivers_it_later() {
     };
     eventually(async || is_delivered().then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_receipt_is_delivered_after_a_restore_and_behind_a_damaged_row() {
+    let mut shop = Shop::open().await;
+    shop.execute("INSERT INTO deliveries VALUES ('a', 'damaged')")
+        .await;
+    let backup = shop.back_up().await;
+    let connected = shop.disconnect().await;
+    let transfer = shop.transfer(&shop.invoice(900).await, 1000);
+    let receipt = shop.committee.certify(transfer, now());
+    shop.insist("/v1/receipts", "k", json!(receipt)).await;
+
+    shop.go_back_to(backup).await;
+    shop.client = connected;
+    shop.start().await;
+    let is_delivered = || {
+        shop.gateways
+            .iter()
+            .any(|it| it.delivered.borrow().contains(&transfer))
+    };
+    eventually(async || is_delivered().then_some(())).await;
+}

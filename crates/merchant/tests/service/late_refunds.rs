@@ -59,3 +59,27 @@ async fn a_refund_that_the_books_and_the_log_have_lost_is_not_made_again() {
         "confirmed"
     );
 }
+
+#[tokio::test]
+async fn late_money_is_refunded_though_the_books_were_lost_before_that() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.refund_late = true;
+    // Nothing expires, and so nothing is refunded, while no gateway answers.
+    let connected = shop.disconnect().await;
+    let id = shop.invoice(1).await;
+    let deadline = shop.created_at(&id).await + 1000;
+    let log = shop.send_log("a").join("entries-0000000000");
+    let is_set = || {
+        std::fs::read_to_string(&log)
+            .unwrap()
+            .contains("refund_late")
+    };
+    eventually(async || (now() > deadline && is_set()).then_some(())).await;
+    shop.insist("/v1/receipts", "k", json!(shop.pay(&id, 600)))
+        .await;
+
+    shop.go_back_to(shop.new_database().await).await;
+    shop.client = connected;
+    shop.start().await;
+    shop.invoice_once(&id, "refunded", "600").await;
+}

@@ -20,9 +20,7 @@ async fn a_receipt_that_is_in_time_pays_an_open_invoice_though_a_late_one_came_f
     let mut shop = Shop::open().await;
     let backup = shop.back_up().await;
     // Nothing expires while no gateway answers.
-    let network = shop.committee.network.clone();
-    shop.client = lantern_client::Client::new(network, &["http://127.0.0.1:1"]).unwrap();
-    shop.restart().await;
+    shop.disconnect().await;
     let (id, early) = paid_in_time_and_dated_late(&shop).await;
     let payment = shop.insist("/v1/receipts", "k", json!(early)).await;
     assert_eq!(payment["made_at"], early.certificate.header.issued);

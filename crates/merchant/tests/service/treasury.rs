@@ -322,3 +322,45 @@ async fn no_more_than_the_cap_is_signed_and_undecided_unless_it_is_one_payout() 
     shop.paid("large", 1_000).await;
     assert_eq!(shop.sent(), [100, 100, 100, 100, 100, 1_000]);
 }
+
+#[tokio::test]
+async fn a_sweep_that_an_older_payout_has_passed_is_worked_out_again() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.limits.per_payout = Some(Amount(200));
+    shop.config.max_in_flight = Some(Amount(100));
+    shop.config.cold = Some(Cold {
+        account: key(6).address(),
+        sweep_above: Some(Amount(2_000)),
+        sweep_down_to: Amount(500),
+    });
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let large = shop.withdraw("large", 300).await;
+    shop.act("/v1/treasury", "halt").await;
+    let small = shop.withdraw("small", 50).await;
+    shop.pay(&"0".repeat(32), 2_000);
+    shop.linger().await;
+    shop.committee.holds_transfers.send_replace(true);
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.once(&small, "status", "signed").await;
+
+    shop.post_as(&finance, &format!("{large}/approve"), "k", json!({}))
+        .await;
+    shop.committee.holds_transfers.send_replace(false);
+    eventually(async || (shop.sent().len() == 3).then_some(())).await;
+    assert_eq!(shop.sent(), [50, 300, 2_150]);
+}
+
+#[tokio::test]
+async fn a_leader_whose_gateway_reaches_no_quorum_gives_way() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.stop().await;
+    for (instance, gateway) in ["a", "b"].into_iter().zip(shop.gateways.clone()) {
+        let url = crate::shop::serve(gateway.router()).await;
+        shop.client = lantern_client::Client::new(shop.committee.network.clone(), &[url]).unwrap();
+        shop.start_as(instance).await;
+    }
+    shop.paid("before", 100).await;
+    shop.gateways[0].holds_reads.send_replace(true);
+    shop.paid("after", 200).await;
+    assert_eq!(shop.sent(), [100, 200]);
+}
