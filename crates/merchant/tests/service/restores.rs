@@ -515,6 +515,8 @@ async fn a_power_cut_before_an_entry_spoils_no_earlier_backup() {
     let mut shop = Shop::open().await;
     shop.invoice(900).await;
     let backup = shop.back_up().await;
+    // A start's own entries are out of the way.
+    shop.linger().await;
     let path = format!("/v1/invoices/{}", shop.invoice(900).await);
     shop.stop().await;
     shop.tear_last_entry();
