@@ -8,6 +8,7 @@ use super::{
 };
 use lantern_protocol::{
     Network, Verify,
+    time::WallTime,
     wire::{Phase, Reply, Request, RequestFrame},
 };
 use lantern_sim::Party;
@@ -66,6 +67,15 @@ pub(super) fn after_a_takeover(
     hide_successors(&mut cluster, LIAR);
     sleeper.wakes(&mut cluster, standby, peers);
     cluster
+}
+
+/// After a reboot, `peer` must still know of a successor's `fence`. Its tenure stops the sleeper too, and would hide that loss.
+fn reboots_and_objects(cluster: &mut Cluster, peer: ValidatorId, fence: WallTime) {
+    reboot(cluster, peer);
+    joins(cluster, peer);
+    let safety = cluster.validator(peer).safety();
+    let objects = safety.check_no_successor(0, fence).is_err();
+    assert!(objects, "it has forgotten the successor's fence");
 }
 
 /// Has `liar` deny that any process has a successor.
@@ -218,10 +228,10 @@ fn a_report_from_before_a_roll_call_is_not_adopted_in_its_recovery() {
 
 #[test]
 fn a_reporter_remembers_a_successor_through_pruning_and_a_reboot() {
-    let mut cluster = after_a_takeover(&[2, LIAR], |cluster, _| {
+    let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
+        let fence = cluster.validator(standby).safety().fence();
         prune(cluster, &[1, 2, LIAR], 2);
-        reboot(cluster, 2);
-        joins(cluster, 2);
+        reboots_and_objects(cluster, 2, fence);
     });
     refuses_the_rival(&mut cluster, 10_000);
 }
@@ -229,14 +239,14 @@ fn a_reporter_remembers_a_successor_through_pruning_and_a_reboot() {
 #[test]
 fn a_reporter_that_loses_its_disk_learns_of_the_successor_again() {
     let mut cluster = after_a_takeover(&[2, LIAR], |cluster, standby| {
+        let fence = cluster.validator(standby).safety().fence();
         cluster.divert(2, standby);
         cluster.wipe(2);
         cluster.start(2);
         joins(cluster, 2);
         cluster.isolate(standby);
         cluster.run(1_000);
-        reboot(cluster, 2);
-        joins(cluster, 2);
+        reboots_and_objects(cluster, 2, fence);
     });
     refuses_the_rival(&mut cluster, 10_000);
 }
