@@ -264,5 +264,5 @@ fn whatever_is_done_to_a_files_form_it_pays_the_same_or_nothing() {
             Err(said) => assert!(said.contains("line "), "{file:?}: {said}"),
         }
     }
-    assert!(paid > 5_000, "only {paid} files were read");
+    assert!(paid > 7_500, "only {paid} files were read");
 }
