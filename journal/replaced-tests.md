@@ -1492,3 +1492,39 @@ The same model read these, which had no verdict.
 | `cli/tests/equivocation.rs` lost `votes_for` to the harness. `6c8d94d7` shares a set-up in `node/src/drive/tests.rs`. `1e3d2bfe` changed two imports in `sdk/wallet.rs` | As strict. No limit or assertion changed. |
 | `31cf71dc`: the tests of Z761 and Z762 are no longer expected to fail | Stricter on safety. Z761's keeps its schedule and its 60 s, but the enrolment now waits for an operator. The model's other older scenarios run without the new rule. |
 | `31cf71dc`: the planted bugs `an-answer-outlives-its-disk` and `an-enrolment-counts-doubters` gained a second edit | **Weaker.** Neither now shows that the rule in its name is needed. |
+
+## The fixes since `619b9194`
+
+A model that wrote none of these changes read every older test, harness, oracle and planted bug that they changed. It repeated none of the runs that had failed, and ran none of the testers' scripts. The verdicts are model-labelled.
+Nothing in `scenarios/`, the lab, its checker or the outside check changed.
+
+| Change | Verdict |
+|---|---|
+| `e7272d42`: the simulator's operators vouch sooner, in `vouch_if_stuck` | **Weaker on liveness,** by just the waits that V1b and Z765 added. D115 was weakened with it. |
+| `e7272d42`: in `doubts.rs`, a reboot of thirteen and a peer with no steady spell must now cause a wait. So must `2f + 1` reports among six and nine | Stricter on safety, and **weaker on liveness.** The old tests demanded the rules that are V1b and Z765. Every later assertion stays. |
+| `c87eea80`: `pruning-forgets-a-successor` and `a-recovery-logs-no-successors-position` also switched off the denials | **Weaker, and restored.** Their traps now ask the reporter itself, and catch the old edits alone. |
+| `c87eea80`: so do `a-roll-call-needs-one-answer-fewer` and `a-trusted-disk-tells-nobody-of-its-anchor` | **Weaker, and restored.** Each old edit is now also planted alone, and a unit test catches it. |
+| `e7272d42`, `0c9560aa`: other planted edits follow the code | As strict, and each still applies. But `a-doubt-needs-few-tenures`, `an-enrolment-counts-doubters` and three edits of the roll now break the one shared count. So they no longer show that each caller needs it. |
+| `c87eea80`: the traps' liar also hides a tenure | Stricter. |
+| `0c9560aa`: the simulator's watch skips a seal's signatures, and archives seals | **Weaker with the gate on,** which no real validator has. The checker takes a seal that reaches a client as proof, and does not ask whether votes had certified it. Traps and the model still ask that. |
+| `0c9560aa`: `traps/seals.rs`, the model of seals, and the sieges | Stricter. Z471's attack must fail, the seal must be made, and the feed must have the receipt. The older sieges are the same. |
+| `e7272d42`: the tests of Z764 and Z765 must pass. `clear_own_fences` is gone, and the model of tenures follows the rules | Stricter. `nearly_all` is the same at every size that is searched. |
+| `041b75c6`: `store/tests/damage.rs` | As strict. Harm to a table must give back every record, and all other harm must be reported. A damaged blob is still not served. |
+| `53c343a6`: `a_vault_that_stays_away_stops_no_payment…` became two tests | Stricter on receipts, and **weaker on liveness,** as K3's fix demands. The budget is now reached by a restart with a lower one. So this test no longer runs out of room while it pays. |
+| `f519778f`: the indexer's cases take turns on ClickHouse | **A lighter load:** four cases at once, where there were 30. Each has the same faults, assertions and deadline. The crowd was no fault that they meant to try. |
+| `f519778f`: the treasury's tests hold the links while they plant | As strict: they wait for their own premise. |
+| `9851c9fc`: `a_power_cut_before_an_entry…` waits for a start's own entry | The same assertions, on **a narrower schedule.** Fair, if the old one lost two entries where it meant one. That cause was only read, and never seen. |
+| `38be03aa`: the test of careless files has more seeds and forms | Stricter, but the share that must be read fell from a half to a third. **Restored.** |
+| `317100cd`, `4299d544`: three tests of an expired link, and one of a shop that cannot be asked | Stricter. They demanded F35 and T3. Now nothing may be sent until the payer cancels, and the old assertions follow. |
+| `4d900aff`: `a_siblings_refusal_is_not_applied_to_a_rival` | Stricter. The rival still never gets the refusal, and must end in `conflict`. |
+| `42debee6`, `c9df5bd5`: the new tests of Z1004 and A9 | The first is stricter. The second repeats commands of its set-up, and is as strict about A9. |
+| `4299d544`: five proxies forward, where they redirected | As strict. |
+| Settings that are now needed: `--first-service`, `basis`, and `vault = "none"`. New signatures, shared helpers, more cases, the fuzzer of parcels, and `scripts/` | As strict, or stricter. `test-links` also allows a rank in a page's status. |
+| Testers' scripts: F11 cancels first, F18 finishes first, and Z1051 uses the unit's real folder. The operators' library names no vault | As strict. Each has the same verdict and control. |
+| Testers' scripts: F12 and Z1041 accept a refusal | As strict on the harm. **A little weaker** in that any error passes for the refusal. |
+| Z1047's script looks for "has roster 0" | As strict. It follows the command's new words, without which the open bug would seem fixed. |
+
+Z765's page says that a payment needs the extra peer anyway. That is not so if the peer is another doubter. In the simulator, with no anchors, six validators with one dark and two rebooted still waited after 120 s, until the dark one returned.
+So did nine, with one dark and three rebooted. By the old rule, their `2f + 1` voters were enough.
+
+Nobody else has checked this model's own changes, which are those marked as restored. It saw all four planted bugs caught.

@@ -24,6 +24,15 @@ If the third votes, it, the liar, the fifth and the recovered one can certify a 
 
 A cure needs evidence from elsewhere that nobody took over. One could keep the row's version in the witness, or believe clocks that show too short a silence for a takeover. Neither was tried: the first falls to a snapshot of the database's memory, and the second to a machine whose clocks stop with it.
 
+## A check of that argument
+
+A model that did not write it read it against the code. **It holds among `3f + 2`, and not among `3f + 3`.**
+
+Among five, the other history is allowed: one liar, one lost disk, a restored row and slow messages. The third gets the same answers in both. After a short break, as in the test, it also needs both of the third's clocks to have stood still through a takeover.
+So it proves the wait only for a validator that believes neither its clocks nor its witness about that.
+
+Among `3f + 3`, a standby must tell `2f + 2` peers. The dark, the liars and one lost disk are only `2f + 1`, so an honest peer that answers would show the successor. The code waits there too, and this argument does not show that it must.
+
 ## Tests
 
 In `traps/circles.rs`: `a_restart_during_a_recovery_beside_f_dark_needs_nobody`, with the planted `a-restart-waits-for-a-recovery`. `a_break_during_a_recovery_beside_f_dark_needs_nobody` is expected to fail.

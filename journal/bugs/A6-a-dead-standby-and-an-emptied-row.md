@@ -17,6 +17,15 @@ If both are false, they were a payment's only honest voters, and today's wait be
 
 `lantern trust` for the doubter ends the wait.
 
+## A check of that argument
+
+A model that did not write it read it against the code. **It does not prove that this wait is needed.**
+
+It does show that the cure is unsafe with no further evidence. If the standby voted, the doubter's disk is old and one peer lies, a rival can be certified.
+
+But here it can be told that the standby never voted. Among four, it joins only after all three peers have logged its fence and reported. In the test's schedule none has: when it is stopped, each peer's fence is still 0.
+Two of them vote on whole logs, and at least one of those is honest. So if both said that they never reported for that fence, and never will, the old process would have nothing to recover. No message says that today. The wait is a gap in the protocol, and stays a bug.
+
 ## Tests
 
 In `traps/circles.rs`: `a_replaced_process_and_a_doubter_of_four_need_nobody`, which is expected to fail, and `a_word_about_the_doubters_disk_ends_that_wait`.
