@@ -13,3 +13,5 @@
 **Cost.** Up to two million spellings are hashed, only in that case. An id of over about 16 letters then needs `--not-paid-before`. One whose inner spaces differ in two places or more is not always found.
 
 **Test.** `an_id_that_is_retyped_pays_nobody_again_even_after_a_restore`, in `crates/cli/tests/payouts.rs`.
+
+**Cancelled rows.** The search tries only a few rows' numbers, and missed a payout whose first two rows were cancelled and deleted. It now also tries the numbers that follow each stretch of call-offs. Rows that were beaten and then deleted leave no such trace. The test is marked in `crates/client/tests/sdk/lists.rs`.

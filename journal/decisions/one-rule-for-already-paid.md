@@ -6,7 +6,7 @@
 
 **The choice.** `Asked::likeness`, in `crates/wallet-rules/src/paid.rs`, compares one payment with one earlier transfer. It answers same, reused, alike or other. Each path brings it candidates under the outbox's lock, and its cases are in `docs/wallet-cases.json`.
 
-An order is its contents, and an id is its name. The old code gave a link's key to a transfer, and a row has one key, so a transfer could be an order's or an id's but never both. That was F5 and F19.
+An order is its contents, and an id is its name. The old code gave a link's key to a transfer, and a row has one key, so a transfer could be an order's or an id's but never both. That was F5 and F19. Contents do not say that they were a link's, so the outbox also lists the orders whose links it has met (Z1071).
 
 | Option | Why not |
 |---|---|

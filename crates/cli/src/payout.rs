@@ -161,25 +161,35 @@ fn advise(error: Error) -> anyhow::Error {
 }
 
 fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Result<()> {
-    let rows = |fate| {
-        sent.iter()
-            .zip(1u64..)
-            .filter(move |(sent, _)| sent.fate == fate)
-            .map(|(_, row)| row)
-    };
-    let beaten: Vec<_> = rows(Fate::Beaten).collect();
-    ensure!(
-        beaten.is_empty(),
-        "rows {beaten:?} were not paid, because they were cancelled, or another wallet with this key took their \
-         slots. If that wallet has this payout too, let it finish, and run this again. Otherwise pay only those \
-         rows, under a new --id"
-    );
+    // A call-off frees a row's key, so the next run pays that row. One that another wallet beat keeps its key.
+    let (mut cancelled, mut beaten) = (Vec::new(), Vec::new());
+    for (sent, row) in sent.iter().zip(1u64..) {
+        match (sent.fate, &sent.key) {
+            (Fate::Beaten, None) => cancelled.push(row),
+            (Fate::Beaten, Some(_)) => beaten.push(row),
+            _ => {}
+        }
+    }
+    let mut unpaid = Vec::new();
+    if !beaten.is_empty() {
+        unpaid.push(format!(
+            "rows {beaten:?} were not paid, because another wallet with this key took their slots. If that wallet \
+             has this payout too, let it finish, and run this again. Otherwise pay only those rows, under a new --id"
+        ));
+    }
+    if !cancelled.is_empty() {
+        unpaid.push(format!(
+            "rows {cancelled:?} were not paid, because they were cancelled. They are still part of this payout: \
+             run this again to pay them, and never if you pay them another way"
+        ));
+    }
+    ensure!(unpaid.is_empty(), unpaid.join(". Also, "));
 
     let total: u128 = sent
         .iter()
         .map(|sent| u128::from(sent.signed.transfer.amount))
         .sum();
-    let receipts = rows(Fate::Confirmed).count();
+    let receipts = sent.iter().filter(|it| it.fate == Fate::Confirmed).count();
     let value = json!({ "rows": sent.len(), "total": total.to_string(), "receipts": receipts, "signed_before": already });
     let total = prose::amount(network, total);
     out.print(

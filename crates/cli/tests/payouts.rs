@@ -155,3 +155,50 @@ async fn a_payout_uses_its_passphrase_for_what_is_pending_and_says_what_that_is(
     assert!(String::from_utf8_lossy(&payout.stderr).contains("what else is pending"));
     assert_eq!(net.balance(bob), 100_500);
 }
+
+/// Bugs Z1071, Z1073 and Z1079.
+#[test]
+fn rows_that_links_have_paid_are_all_named_and_can_be_taken_in_any_order() {
+    let net = Net::start("");
+    let (bob, order) = (net.address("bob"), "ab".repeat(16));
+    let link = |amount| format!("pay lantern:{bob}?amount={amount}&reference={order}");
+    let payout = |amounts: &[u32], options: &str| {
+        let rows = amounts.iter().map(|it| format!("{bob},{it},{order}\n"));
+        let text = format!("address,amount,reference\n{}", rows.collect::<String>());
+        fs::write(net.path("rows.csv"), text).unwrap();
+        net.run(&format!("payout rows.csv {options}"))
+    };
+    net.run(&link(1)).ok();
+    payout(&[2], "--id a").ok();
+    net.run(&format!("{} --id bill", link(4))).ok();
+
+    let rows = [2, 8, 4, 1];
+    payout(&rows, "--id a").fails("2 of these payments match");
+    payout(&rows, "--id a --paid-before").ok();
+    assert_eq!(payout(&rows, "--id a").ok()["signed_before"], 4);
+
+    payout(&[4, 1], "--id b").fails("2 of these payments match");
+    payout(&[4, 1], "--id b --paid-before=0").fails("1 of these payments match");
+    assert_eq!(net.balance(bob), 101_500);
+}
+
+/// Bug Z1074.
+#[tokio::test]
+async fn a_payout_says_that_its_next_run_pays_a_cancelled_row() {
+    let net = Net::start("");
+    let bob = net.address("bob");
+    let wallet = Wallet::open(&net.path(FOLDERS[0]), net.client()).unwrap();
+    let row = |row| Payment {
+        key: Some(lantern_client::payout_key("wages", row)),
+        recipient: bob,
+        amount: 100,
+        ..Payment::default()
+    };
+    wallet.in_order().sign(&[row(1), row(2)]).await.unwrap();
+    assert_eq!(net.run("cancel 1").code, Some(75));
+
+    pay_out(&net, FOLDERS[0], "wages", &[1, 1]).fails("run this again to pay them");
+    assert_eq!(net.balance(bob), 100_100);
+    pay_out(&net, FOLDERS[0], "wages", &[1, 1]).ok();
+    assert_eq!(net.balance(bob), 100_200);
+}

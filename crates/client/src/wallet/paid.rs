@@ -94,7 +94,7 @@ pub(super) fn unsigned(
     Ok(new)
 }
 
-/// This folder's payment of a link, if `asked` may be that order again.
+/// The payment of a link that this folder knows, if `asked` may be that order again.
 pub(super) fn paid_as_link(
     books: &Transaction<'_>,
     asked: Asked<'_>,
@@ -102,7 +102,7 @@ pub(super) fn paid_as_link(
     let Some(key) = order_key(asked.contents()) else {
         return Ok(None);
     };
-    Ok((books.signed_under(&key)?).filter(|it| asked.likeness(it) == Likeness::Alike))
+    Ok((books.by_link(&key)?).filter(|it| asked.likeness(it) == Likeness::Alike))
 }
 
 /// Transfers that no id has claimed. Each can be taken for one payment only.

@@ -14,6 +14,7 @@ use super::{
     outbox::{Run, Transaction, bundle},
     paid::Unnamed,
     pending::{held, unfinished},
+    slips::{changed_payouts, payout_of},
     sync::Synced,
     till::LOOK_AGAIN,
 };
@@ -293,6 +294,11 @@ impl Wallet {
 
     /// Sends until nothing up to `sequence` is pending. Returns how many transfers it sent.
     pub(super) async fn send_through(&self, sequence: u64) -> Result<usize, Error> {
+        self.send_within(sequence, u64::MAX).await
+    }
+
+    /// As [`Self::send_through`], but no row from the later slot `end` on goes along with those.
+    pub(super) async fn send_within(&self, sequence: u64, end: u64) -> Result<usize, Error> {
         let mut count = 0;
         // Whether a read may show that rows which an earlier command left have settled since.
         let mut is_stale = true;
@@ -314,6 +320,7 @@ impl Wallet {
             if pending.is_empty() {
                 (pending, till) = self.next_to_send(first).await?;
             }
+            pending.retain(|signed| signed.transfer.sequence < end);
             if pending.is_empty() {
                 // Another process has finished them.
                 continue;
@@ -463,8 +470,10 @@ impl Wallet {
         }
         let pending = pending.to_vec();
         self.transact(move |books| {
+            let transfers = Unnamed::new(books.unnamed(undecided..end)?, &(0..=u64::MAX));
             let taken = Taken {
-                transfers: Unnamed::new(books.unnamed(undecided..end)?, &(0..=u64::MAX)),
+                changed: changed_payouts(&books.beaten_from(undecided)?, &transfers),
+                transfers,
                 vouched: unchecked,
                 restart: restart(&books, end)?,
                 unproved: books.last_unproved(unchecked..end)?,
@@ -600,6 +609,8 @@ enum Look {
 /// The transfers from elsewhere that took slots after pending rows were reviewed.
 struct Taken {
     transfers: Unnamed,
+    /// The ids of the payouts that they have paid from another file than this folder's.
+    changed: HashSet<String>,
     /// The slot of the row that the user has checked. That word is for no other row.
     vouched: u64,
     /// A slot in which another copy began this run anew, so that its rows here lie before their homes.
@@ -643,8 +654,14 @@ impl Taken {
                  payment that is pending here"
             )
         });
+        let changed = (key.and_then(payout_of))
+            .filter(|id| sequence != self.vouched && self.changed.contains(*id))
+            .map(|id| {
+                format!("another copy of this key has paid the payout {id:?} with its rows changed")
+            });
         let why = alike
             .into_iter()
+            .chain(changed)
             .chain(unproved)
             .reduce(|one, other| format!("{one}, and {other}"))?;
         Some(format!(

@@ -10,10 +10,12 @@ use super::{
     pending::held,
     slips::check_first_row,
     sync::Synced,
+    till::AtTill,
 };
 use crate::{Error, Hint, format_money};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Address, MAX_RUN, Network, SignedTransfer, Transfer};
+use lantern_wallet_rules::order_of;
 use std::{collections::BTreeSet, ops::Range, slice, sync::Arc};
 
 /// How many recipients are read at once, to see that their accounts are open.
@@ -50,6 +52,13 @@ impl Wallet {
                 return Ok((signed, new));
             }
         }
+    }
+
+    /// Fails if one of `payments` is still to be signed, and repeats a link that this folder knows to be paid.
+    pub async fn check_links(&self, payments: &[Payment]) -> Result<(), Error> {
+        let (asker, payments) = (self.asker(), payments.to_vec());
+        self.transact(move |books| check_new(&books, asker, &unsigned(&books, &payments)?, 0))
+            .await
     }
 
     /// Fails if any of `payments` could not settle, and signs nothing.
@@ -133,6 +142,10 @@ impl Wallet {
                 lookup(&books, payment)?.map_or_else(|| sign(payment), |sent| Ok(sent.signed))
             });
             let signed = signed.collect::<Result<Vec<_>, Error>>()?;
+            let link = till.as_ref().and_then(AtTill::order_key);
+            for key in (payments[..count].iter().flat_map(|it| &it.key)).chain(&link) {
+                order_of(key).map_or(Ok(()), |order| books.note_order(key, order))?;
+            }
             if needed > 0 {
                 books.set_tally(tally)?;
             }

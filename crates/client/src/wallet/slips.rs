@@ -4,14 +4,14 @@
 //! that was paid, and nobody is paid more than it says. A review checks the places that the file has. This checks the rest.
 
 use super::{
-    Payment, Wallet,
+    Payment, Sent, Wallet,
     outbox::Transaction,
-    paid::{lookup, unsigned},
+    paid::{Unnamed, lookup, unsigned},
     spelling::{Search, folded, is_blank, search},
 };
 use crate::Error;
 use lantern_protocol::Reference;
-use lantern_wallet_rules::stamp;
+use lantern_wallet_rules::{Asked, Likeness, calls_off, stamp};
 use std::collections::HashSet;
 
 const PAYOUT: &str = "payout/";
@@ -19,6 +19,25 @@ const PAYOUT: &str = "payout/";
 /// The [key](Payment::key) of a payout's `row`, counted from 1.
 pub fn payout_key(id: &str, row: usize) -> String {
     format!("{PAYOUT}{id}/{row}")
+}
+
+/// The id of the payout that has a row with this `key`.
+pub(super) fn payout_of(key: &str) -> Option<&str> {
+    Some(key.strip_prefix(PAYOUT)?.rsplit_once('/')?.0)
+}
+
+/// The ids of the payouts for which one of `transfers` has the stamp of a `beaten` row, and pays something else.
+pub(super) fn changed_payouts(beaten: &[Sent], transfers: &Unnamed) -> HashSet<String> {
+    let changed = |sent: &Sent| {
+        let id = payout_of(sent.key.as_deref()?)?;
+        let (_, likeness) = transfers.closest(Asked {
+            transfer: sent.signed.transfer,
+            key: sent.key.as_deref(),
+            is_rest: false,
+        })?;
+        (likeness == Likeness::Reused).then(|| id.into())
+    };
+    beaten.iter().filter_map(changed).collect()
 }
 
 impl Wallet {
@@ -57,8 +76,9 @@ impl Wallet {
             let Some(index) = index else {
                 return Ok(());
             };
-            // The first row may have been called off, and even deleted.
-            let likely = HashSet::from([1, index + 1, index + 2]);
+            // The first rows may have been called off, and even deleted.
+            let mut likely = HashSet::from([1, index + 1, index + 2]);
+            likely.extend(rows_after_call_offs(&books)?);
             let is_used = |id: &str| likely.iter().any(|row| is_paid(id, *row));
             match is_new.then(|| search(&id, is_used)) {
                 Some(Search::Found(used)) => Err(Error::PayoutRetyped(used)),
@@ -113,6 +133,14 @@ pub(super) fn check_first_row(books: &Transaction<'_>, key: &str) -> Result<(), 
         Some(used) if !ids.any(|used| used == id) => Err(Error::PayoutRetyped(used.into())),
         _ => Ok(()),
     }
+}
+
+/// The numbers that a row may have if it follows a stretch of call-offs from elsewhere. The first few of a stretch may be
+/// of other payments. Each number costs a whole search.
+fn rows_after_call_offs(books: &Transaction<'_>) -> Result<Vec<usize>, Error> {
+    let unnamed = books.unnamed(0..i64::MAX as u64)?;
+    let stretches = unnamed.split(|it| !calls_off(&it.transfer));
+    Ok((stretches.flat_map(|it| (1..=it.len() + 1).rev().take(4))).collect())
 }
 
 /// The first of `payments` whose recipient and amount a transfer with no id has, and the references of all with no id.

@@ -56,6 +56,11 @@ impl AtTill {
         Ok(())
     }
 
+    /// The key of its link's order.
+    pub fn order_key(&self) -> Option<String> {
+        self.link.as_ref()?.order_key()
+    }
+
     pub fn set_wanted_at(&self, time: Option<Instant>) {
         *self.wanted_at.lock().expect("no holder panics") = time;
     }
@@ -149,12 +154,20 @@ impl Wallet {
             let mut tills = BTreeSet::from_iter(books.pending_tills()?);
             // A link may ask for a transfer that was signed with no terms.
             let others = till.as_ref().map(|_| books.pending(MAX_RUN)).transpose()?;
-            tills.extend(
-                others
-                    .iter()
-                    .flatten()
-                    .map(|it| it.signed.transfer.sequence),
-            );
+            let expires = till.as_ref().and_then(|till| till.expires);
+            for transfer in others.iter().flatten().map(|it| it.signed.transfer) {
+                // Terms that have ended already would leave the call that signed it no way to finish.
+                if tills.insert(transfer.sequence)
+                    && slots.contains(&transfer.sequence)
+                    && expires.is_some_and(|expires| expires <= now())
+                {
+                    return Err(held(format!(
+                        "this link has expired, and the payment with sequence {} is for the same order. Finish \
+                         or cancel that",
+                        transfer.sequence
+                    )));
+                }
+            }
             slots.retain(|slot| tills.contains(slot));
             let till = till.unwrap_or_default();
             (slots.iter()).try_for_each(|&slot| till.store(&books, &network, slot, ends))?;

@@ -10,6 +10,7 @@ mod invoices;
 mod keys;
 mod left_behind;
 mod links;
+mod lists;
 mod old_folders;
 mod once;
 mod pulses;

@@ -250,3 +250,48 @@ async fn an_empty_id_and_a_reference_of_zeros_name_nothing() {
         );
     }
 }
+
+/// Pays the order of 100 in each way that has no link, and expects a refusal.
+async fn check_refused_without_link(scene: &Scene, wallet: &Wallet) {
+    for id in [None, Some("another")] {
+        let refused = wallet.pay(bill(100, id)).await.expect_err("it paid again");
+        assert_eq!(refused.code(), "unsure");
+    }
+    let signed = sign_offline(scene, wallet).await;
+    assert!(matches!(signed, Err(Error::BadDraft(_))));
+    wallet.pay(bill(50, None)).await.unwrap();
+    assert_eq!([100, 50].map(|it| times_paid(scene, it)), [1, 1]);
+}
+
+/// Bug Z1071.
+#[tokio::test]
+async fn a_link_that_was_paid_under_an_id_is_still_known_as_a_link() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Honest]).await;
+    let at_till = wallet.for_link(&link(100));
+    at_till.pay(bill(100, Some("bill"))).await.unwrap();
+    check_refused_without_link(&scene, &wallet).await;
+}
+
+/// A folder whose account has paid the link of 100 from another.
+async fn restored_after_link(scene: &Scene) -> Wallet {
+    scene.restore().await.0.pay(order(100)).await.unwrap();
+    with_indexer(scene, &scene.open(&[Honest]).await).await
+}
+
+/// Bug Z1072.
+#[tokio::test]
+async fn a_restored_folder_that_has_called_a_link_paid_does_not_pay_its_reference() {
+    let scene = Scene::new();
+    let restored = restored_after_link(&scene).await;
+    restored.pay(order(100)).await.unwrap();
+    check_refused_without_link(&scene, &restored).await;
+}
+
+/// What is left of bug Z1072.
+#[tokio::test]
+#[should_panic(expected = "it paid again")]
+async fn a_restored_folder_that_never_saw_a_link_does_not_pay_its_reference() {
+    let scene = Scene::new();
+    check_refused_without_link(&scene, &restored_after_link(&scene).await).await;
+}

@@ -22,11 +22,17 @@ impl Transaction<'_> {
     /// The transfer that has `key`. For an order, any other that pays it comes before one that was beaten.
     pub fn by_key(&self, key: &str) -> Result<Option<Sent>> {
         let named = self.select("WHERE key = ?", key)?.pop();
-        if named.as_ref().is_none_or(|sent| sent.fate == Fate::Beaten)
-            && let Some(order) = order_of(key)
-            && let Some(sent) = self.by_contents(order)?
-        {
-            return Ok(Some(sent));
+        if named.as_ref().is_none_or(|sent| sent.fate == Fate::Beaten) {
+            if let Some(order) = order_of(key) {
+                if let Some(sent) = self.by_contents(order)? {
+                    return Ok(Some(sent));
+                }
+            } else if let Some(order) = self.noted_order(key)?
+                && let Some(sent) = self.by_contents(order)?
+            {
+                let key = Some(key.into());
+                return Ok(Some(Sent { key, ..sent }));
+            }
         }
         if named.is_some() {
             return Ok(named);
@@ -40,7 +46,7 @@ impl Transaction<'_> {
     }
 
     /// A transfer with these contents that has moved money, or else one that may.
-    fn by_contents(&self, contents: Contents) -> Result<Option<Sent>> {
+    pub(super) fn by_contents(&self, contents: Contents) -> Result<Option<Sent>> {
         let clause = "WHERE substr(signed, 41, 56) = ? AND fate NOT IN ('beaten', 'void')
                       ORDER BY fate != 'confirmed', sequence LIMIT 1";
         let row = self.select(clause, encode(&contents))?.pop();
@@ -55,17 +61,6 @@ impl Transaction<'_> {
             Some(paid) => Ok(self.receipt(paid.sequence)?.map(|it| winner(&it, None))),
             None => Ok(row),
         }
-    }
-
-    /// What this folder has itself signed under `key`.
-    pub fn signed_under(&self, key: &str) -> Result<Option<Earlier>> {
-        let own = self.select("WHERE key = ? AND NOT signed_elsewhere", key)?;
-        Ok(own.into_iter().next().map(|sent| Earlier {
-            transfer: sent.signed.transfer,
-            key: sent.key,
-            is_own: true,
-            is_dead: sent.fate == Fate::Beaten,
-        }))
     }
 
     /// The transfers in these slots that were signed elsewhere, and that have no id, in order. Some beat ours. An outbox
@@ -93,6 +88,11 @@ impl Transaction<'_> {
         select
             .query_map([sequences.start, sequences.end], earlier)?
             .collect()
+    }
+
+    /// The rows that were beaten, from the slot `first` on.
+    pub fn beaten_from(&self, first: u64) -> Result<Vec<Sent>> {
+        self.select("WHERE fate = 'beaten' AND sequence >= ?", first)
     }
 
     /// Gives `key` to a transfer that has no id. One of ours that was beaten gives the key up.
@@ -127,7 +127,8 @@ impl Transaction<'_> {
         let mut select = self.0.prepare(
             "SELECT rtrim(key, '0123456789') FROM sent WHERE key > ?1 AND key < ?1 || char(0x10ffff)
              UNION SELECT rtrim(winner_key, '0123456789') FROM sent
-                 WHERE winner_key > ?1 AND winner_key < ?1 || char(0x10ffff)",
+                 WHERE winner_key > ?1 AND winner_key < ?1 || char(0x10ffff)
+             UNION SELECT rtrim(key, '0123456789') FROM orders WHERE key > ?1 AND key < ?1 || char(0x10ffff)",
         )?;
         select.query_map([prefix], |row| row.get(0))?.collect()
     }
@@ -136,7 +137,8 @@ impl Transaction<'_> {
     pub fn last_numbered(&self, stem: &str) -> Result<Option<usize>> {
         let select = "
             SELECT max(CAST(substr(key, length(?1) + 1) AS INTEGER))
-            FROM (SELECT key FROM sent WHERE fate != 'beaten' UNION ALL SELECT winner_key FROM sent)
+            FROM (SELECT key FROM sent WHERE fate != 'beaten' UNION ALL SELECT winner_key FROM sent
+                  UNION ALL SELECT key FROM orders)
             WHERE key > ?1 AND key < ?1 || ':' AND rtrim(key, '0123456789') = ?1";
         self.0.query_row(select, [stem], |row| row.get(0))
     }

@@ -1,0 +1,17 @@
+# Z1071: a link that was paid under an id was paid again without the link
+
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
+
+**Found by** a model, as a tester of the fixes to `619b9194`.
+
+**How it showed.** After `pay LINK --id bill`, a payout's row, `--reference` or a draft paid the same order. The shop had 14.00 for 7.00.
+
+**Cause.** Only a row's key said that it was a link's, and an id took that place.
+
+**Fix.** The outbox lists the orders whose links it has paid, apart from its rows. An id that is taken for such an order goes in the same list, so the row keeps its own.
+
+**Cost.** One more row is written with a link's transfer, in the same transaction, and each new key takes one more indexed lookup. A link that `619b9194` paid under an id is not listed, since that release did not record it.
+
+**Test.** `a_link_that_was_paid_under_an_id_is_still_known_as_a_link`, in `crates/client/tests/sdk/once.rs`.
+
+**In TypeScript.** Every payment with a reference is an order there, whether or not it has a link, so by reading it has no such bug.
