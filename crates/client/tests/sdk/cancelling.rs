@@ -6,7 +6,11 @@ use crate::{
 };
 use lantern_client::{Cancellation, Error};
 use lantern_protocol::api::Code;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    future::poll_fn,
+    task::Poll,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 /// A wallet whose payment of 100, at a till, no gateway has passed on.
 async fn timed_out(expires: Option<u64>) -> Scene {
@@ -124,14 +128,15 @@ async fn a_payment_that_was_interrupted_at_a_till_is_not_sent_by_the_next() {
         lantern_client::Wallet::open(scene.folder.path(), client).unwrap()
     };
     let first = open(Refuses(Code::Overloaded), 600).await.at_till(None);
-    let is_sent = async {
-        while scene.fake.ledger().seen.is_empty() {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
+    // The gateway's answer wakes this first, so the payment is dropped before it can hear that.
+    let is_sent = poll_fn(|_| match scene.fake.ledger().seen.is_empty() {
+        true => Poll::Pending,
+        false => Poll::Ready(()),
+    });
     tokio::select! {
-        outcome = first.pay(payment(100, "tea")) => panic!("{outcome:?}"),
+        biased;
         () = is_sent => {}
+        outcome = first.pay(payment(100, "tea")) => panic!("{outcome:?}"),
     }
 
     let next = open(Honest, 2).await;
