@@ -64,7 +64,7 @@ def main() -> None:
     if not scripts:
         sys.exit("No script has that id.")
 
-    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 3)) as pool:
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as pool:
         shown = sum(pool.map(shows, scripts))
     print(f"{shown} of {len(scripts)} open bugs show.")
     if shown < len(scripts):

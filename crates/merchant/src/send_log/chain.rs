@@ -137,6 +137,10 @@ impl Stretch {
         let (seal, content) = match line.text.strip_prefix(SEALED.as_bytes()) {
             Some(rest) => {
                 let (digits, content) = rest.split_at_checked(SEAL_DIGITS)?;
+                // One flipped bit makes a capital, which would decode to the same.
+                if digits.iter().any(u8::is_ascii_uppercase) {
+                    return None;
+                }
                 let mut seal = Seal::default();
                 hex::decode_to_slice(digits, seal.as_flattened_mut()).ok()?;
                 (seal, content)
