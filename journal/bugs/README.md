@@ -375,7 +375,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 ## The bugs of `619b9194`
 
 Models found these, as testers. Those from Z1000 on turned up while the others were mended. A promise's id that begins with B, N or R is from the testers' own list.
-These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045.
+These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045, Z1095 on Z1065.
 
 | Id | Rank | What happened | Status |
 |---|---|---|---|
@@ -437,7 +437,7 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [H2](H2-a-period-under-dated-recorded-changes.md) | 2 | A period under `dated=recorded` changes after it has ended | Open |
 | [H3](H3-after-a-restore-an-underpaid-invoices.md) | 2 | After a restore, an underpaid invoice's events say that nothing came | Open |
 | [H4](H4-two-instances-undo-each-other.md) | 1 | Two instances undo each other's writes for ever | Fixed |
-| [H5](H5-an-automatic-sweep-gets-stuck-stops.md) | 2 | An automatic sweep gets stuck, stops later sweeps, and then empties the hot account | Open |
+| [H5](H5-a-stale-sweep-empties-the-hot-account.md) | 2 | A stale sweep jams, and then empties the hot account | Partly fixed |
 | [H6](H6-after-a-restore-v1-account-and.md) | 2 | After a restore, `/v1/account` and `/v1/events` answer from the old books | Open |
 | [H7](H7-a-statement-looks-whole-while-the.md) | 2 | A statement looks whole while the service knows that payments are missing | Open |
 | [H8](H8-a-paid-payout-for-stake-if.md) | 3 | A paid payout for stake, if repeated after a thaw, gets 400 `invalid` | Open |
@@ -446,8 +446,8 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [H11](H11-a-bad-sector-in-a-parcel.md) | 1 | One bad sector in a vault's object lost every later entry | Fixed |
 | [H12](H12-after-a-restore-with-whole-logs.md) | 2 | After a restore with whole logs, withdrawals are announced as `payout.discovered`, and an approval is lost | Open |
 | [H13](H13-goods-are-handed-over-and-refunded.md) | 1 | Goods are handed over, and refunded too | Fixed |
-| [H14](H14-refund-late-forgets-late-money-when.md) | 2 | `refund_late` forgets late money when the database is lost | Open |
-| [H15](H15-a-leader-whose-gateway-has-no.md) | 2 | A leader whose gateway has no quorum keeps the lead, and no payout is sent | Open |
+| [H14](H14-refund-late-forgets-late-money.md) | 2 | `refund_late` forgets late money when the database is lost | Fixed |
+| [H15](H15-a-leader-with-no-quorum-keeps-the-lead.md) | 2 | A leader with no quorum keeps the lead | Fixed |
 | [H16](H16-ready-says-200-while-the-databases.md) | 2 | `/ready` says 200 while the database's disk is full | Open |
 | [H17](H17-a-damaged-send-log-is-believed.md) | 1 | A damaged send log is believed | Fixed |
 | [O1](O1-going-back-after-an-anchor.md) | 1 | An anchored validator that went back a release never voted again | Fixed |
@@ -494,6 +494,7 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Open |
 | [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Partly fixed |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
+| [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
@@ -564,7 +565,16 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Z1055](Z1055-one-bad-bit-in-network-state.md) | 3 | One bad bit in `network/state` makes an indexer give an opening balance of 0 | Open |
 | [Z1056](Z1056-after-accept-loss-a-shops-books.md) | 2 | After `--accept-loss`, a shop's books exceed the ledger, and `/health` says ok | Open |
 | [Z1057](Z1057-halt-on-an-unmounted-volume.md) | 1 | `merchant halt` said "Halted" on an unmounted volume | Fixed |
+| [Z1070](Z1070-cancel-pays-later-rows.md) | 2 | cancelling one row paid the rows behind it | Fixed |
+| [Z1071](Z1071-link-with-an-id-paid-again.md) | 1 | a link that was paid under an id was paid again without the link | Fixed |
+| [Z1072](Z1072-restored-folder-pays-a-link-again.md) | 1 | after a restore, a paid link was paid again by its reference | Partly fixed |
+| [Z1073](Z1073-paid-before-pays-a-link-again.md) | 2 | `--paid-before` paid a link again that no refusal had named | Fixed |
+| [Z1074](Z1074-cancelled-row-paid-twice-by-the-advice.md) | 2 | a payout's advice led to paying a cancelled row twice | Fixed |
+| [Z1075](Z1075-old-folder-sends-moved-rows.md) | 2 | an old folder sent a row that a restored one had paid in another place | Fixed |
 | [Z1076](Z1076-a-split-amount-with-a-unit.md) | 1 | A payout's file still paid 1.00 for `1,250.00$` | Fixed |
+| [Z1077](Z1077-an-invoice-that-closes-while-pay.md) | 3 | An invoice that closes while `pay` is retrying is paid | Open |
+| [Z1078](Z1078-expired-link-stops-a-payout.md) | 3 | trying an expired link stopped a pending payout | Fixed |
+| [Z1079](Z1079-paid-before-cannot-be-given.md) | 3 | a payout asked for `--paid-before`, and refused every form of it | Fixed |
 | [Z1100](Z1100-a-replaced-peer-denied-a-successor.md) | 1 | A peer that had itself been replaced was believed when it denied a successor | Fixed |
 | [Z1120](Z1120-times-overflow.md) | 3 | A time near 2⁶⁴ aborted a validator | Fixed |
 | [Z1122](Z1122-withdrawal-overtakes-its-pass.md) | 3 | A withdrawn transfer stayed in a sibling's queue | Fixed |

@@ -11,4 +11,4 @@ A model found it, as a tester of `619b9194`. This is its report, with that code'
 - **Control.** Validator 0 is killed instead: 10 of 10.
 - **The tester's idea for a fix.** Use the count behind `/ready`, or `Peers::is_cut_off`.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1014_partly_cut_gateway_passes_nothing.py) shows it.
+Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1014_partly_cut_gateway_passes_nothing.py) shows it. CI does not play that.
