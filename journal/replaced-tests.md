@@ -1523,6 +1523,9 @@ Nothing in `scenarios/`, the lab, its checker or the outside check changed.
 | Testers' scripts: F11 cancels first, F18 finishes first, and Z1051 uses the unit's real folder. The operators' library names no vault | As strict. Each has the same verdict and control. |
 | Testers' scripts: F12 and Z1041 accept a refusal | As strict on the harm. **A little weaker** in that any error passes for the refusal. |
 | Z1047's script looks for "has roster 0" | As strict. It follows the command's new words, without which the open bug would seem fixed. |
+| `1bce8786`: the new test of F23 drops its payment before that can hear the refusal | As strict: it now always interrupts, which is its premise. |
+| `9aff1022`: `an_unmarked_archive_within_the_budget…` pays on until the ordinary log is long enough to prune | As strict. It only reaches its premise, and no limit or assertion changed. |
+| The scripts of fixed bugs left `check/open-bugs`, and Z1014's joined `slow.txt` | The first is that folder's rule, and what is left of O19 has a test. The second is **weaker:** CI no longer plays it. |
 
 Z765's page says that a payment needs the extra peer anyway. That is not so if the peer is another doubter. In the simulator, with no anchors, six validators with one dark and two rebooted still waited after 120 s, until the dark one returned.
 So did nine, with one dark and three rebooted. By the old rule, their `2f + 1` voters were enough.
