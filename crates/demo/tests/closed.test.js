@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { launch, look } from "./browser.js";
 import { startDemo } from "./demo.js";
 import { fundedWallet, loseTransfers, press, shows } from "./wallet.js";
@@ -54,6 +55,37 @@ test("the wallet pays only what is wanted", { timeout: 900_000 }, async (t) => {
     while ((await read()).status === "open");
     await open(phone, invoice.payment_link);
     await cancels(phone, "its invoice has been paid");
+  });
+
+  await t.test("a refused link does not hide a payment of the rest of its invoice (Z1268)", async (t) => {
+    const [phone, friend] = [await fundedWallet(t, browser, demo), await fundedWallet(t, browser, demo)];
+    const payRest = async () => {
+      const invoice = await post("invoices", { amount: "1000" });
+      const link = invoice.payment_link;
+      const reference = link.match(/reference=\w+/)[0];
+      await open(friend, `${link.split("?")[0]}?${reference}`);
+      await friend.getByLabel("Amount").fill("3");
+      await friend.getByRole("button", { name: /^Pay/ }).click();
+      await shows(friend, "Paid");
+      const ask = async () => (await fetch(`${demo.shop}/.well-known/lantern-pay.json?${reference}`)).json();
+      while ((await ask()).invoice?.due !== "700") await setTimeout(200);
+      await open(phone, link);
+      await press(phone, "Pay 7.00 TEST");
+      return invoice;
+    };
+    const paid = await payRest();
+    await shows(phone, "Paid");
+    const restore = await silence(phone);
+    await open(phone, paid.payment_link);
+    await phone.getByText("This wallet has paid 7.00 TEST").waitFor();
+    await restore();
+
+    await loseTransfers(phone);
+    const lost = await payRest();
+    await phone.getByRole("button", { name: "Keep trying" }).waitFor();
+    await post(`invoices/${lost.id}/cancel`);
+    await open(phone, lost.payment_link);
+    await shows(phone, "No longer wanted");
   });
 
   await t.test("Keep trying waits for a shop that cannot be asked (T1)", async (t) => {

@@ -58,8 +58,12 @@ class Folder<T> {
     return value;
   }
 
+  names(): Promise<string[]> {
+    return this.#store.list(this.#path);
+  }
+
   async all(): Promise<T[]> {
-    for (const name of await this.#store.list(this.#path)) if (!this.#values.has(name)) await this.read(name);
+    for (const name of await this.names()) if (!this.#values.has(name)) await this.read(name);
     return [...this.#values.values()];
   }
 }
@@ -119,6 +123,11 @@ export class Outbox {
 
   async withdraw(sequence: number): Promise<void> {
     await this.#withdrawn.create(sequence, true);
+  }
+
+  /** The slots of every claim that has been withdrawn. */
+  async withdrawals(): Promise<Set<number>> {
+    return new Set((await this.#withdrawn.names()).map(Number));
   }
 
   async isWithdrawn(sequence: number): Promise<boolean> {

@@ -91,7 +91,8 @@ export class Payments {
     const { sequence, amount } = dead;
     const asked = { ...dead, again: (await this.#outbox.claimAt(sequence))?.till?.again };
     // This comes first, since a receipt may arrive at any moment.
-    const lacksSome = (await this.#view.lacking(this.#view.top, sequence)).length > 0;
+    const lacksSome =
+      !this.#view.hasReadPast(sequence) || (await this.#view.lacking(this.#view.top, sequence)).length > 0;
     const like = await this.#like(asked, sequence);
     const paid = like.find((it) => it.state === "confirmed" && likeness(asked, it) === "same");
     const isUnsure = lacksSome || like.length > 0 || this.#view.mayHide(BigInt(amount), sequence);

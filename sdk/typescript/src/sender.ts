@@ -232,12 +232,16 @@ export class Sender {
 
     const stop = new AbortController();
     const sending = untilExpiry(client, claim).timed(Infinity, stop.signal);
-    const keepAsking = async () => {
-      for (await sending.rest(PATIENCE_MS); sending.leftMs > 0; await sending.rest(PATIENCE_MS))
+    const keepAsking = async (everyMs: number, goesOn: () => Promise<boolean>) => {
+      for (await sending.rest(everyMs); sending.leftMs > 0; await sending.rest(everyMs))
         // A bad connection hides the shop too, and is what the retries are for.
-        if (!(await this.isWanted(sending, claim).catch(() => true))) stop.abort();
+        if (!(await goesOn().catch(() => true))) stop.abort();
     };
-    const watching = keepAsking();
+    // The payer's word must not wait for the shop's.
+    const watching = Promise.all([
+      keepAsking(PATIENCE_MS / 8, async () => !(await this.#outbox.isWithdrawn(claim.transfer.sequence))),
+      keepAsking(PATIENCE_MS, () => this.isWanted(sending, claim)),
+    ]);
     try {
       return await send(sending);
     } catch (error) {
@@ -256,7 +260,9 @@ export class Sender {
     const { wanted } = asking;
     // The time of day is used, since the steady clock stops while a device sleeps.
     if (shop && !(wanted?.sequence === sequence && Math.abs(Date.now() - wanted.at) < PATIENCE_MS)) {
-      const unwanted = await askShop(client, shop, claim.transfer).catch((cause) => {
+      const { isOptional } = asking.shop ?? shop;
+      const unwanted = await askShop(client, { ...shop, isOptional }, claim.transfer).catch(async (cause) => {
+        if (await this.#outbox.isWithdrawn(sequence)) return undefined;
         const why = hasCode(cause, "forged")
           ? "no longer vouches for its link"
           : "could not be asked about it";

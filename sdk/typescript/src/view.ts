@@ -184,6 +184,11 @@ export class View {
     return pause === "cancelling" || unwanted !== undefined;
   }
 
+  /** Whether every lane has been read since the slot `sequence` ended. Until then, anything may have followed it. */
+  hasReadPast(sequence: number): boolean {
+    return this.top !== undefined && this.top.next > sequence && this.closed.size >= laneOf(this.top.next);
+  }
+
   /** Whether a closed lane, from that of the slot `from` on, may yet pay an order of `amount` for another copy of the key. */
   mayHide(amount: bigint, from = 0): boolean {
     return [...this.closed].some(([lane, row]) => lane >= laneOf(from) && this.#rules.mayHide(row, amount));

@@ -2,6 +2,8 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { text } from "node:stream/consumers";
 import { describe, test, type TestContext } from "node:test";
 import {
   Client,
@@ -19,7 +21,7 @@ import { Outbox } from "../src/outbox.ts";
 import { PATIENCE_MS } from "../src/rules.ts";
 import { sleep } from "../src/time.ts";
 import { gateway, Ledger } from "./support/fake.ts";
-import { scratch, serve, shop } from "./support/harness.ts";
+import { forward, scratch, serve, shop } from "./support/harness.ts";
 import { order } from "./support/orders.ts";
 import { alice, carol, key, network } from "./support/vectors.ts";
 
@@ -142,6 +144,21 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
     }
   });
 
+  test("is not called cancelled by a wallet that has read nothing yet (Z1264)", async (t) => {
+    const { world, open, lose, elsewhere } = await scene(t);
+    await lose();
+    elsewhere(callOff);
+    elsewhere({ sequence: 1, amount: "7" });
+    world.hides = "/receipts/1";
+    await assert.rejects(open().cancel(transfer), { code: "unsure" });
+    const reopened = open();
+    const doubts = async () => (await reopened.history()).flatMap((it) => ("order" in it ? [it.order] : []));
+    assert.deepEqual(await doubts(), ["unsure"]);
+    world.hides = "nothing";
+    await reopened.recall();
+    assert.deepEqual(await doubts(), []);
+  });
+
   test("is cancelled, though the first half of its order was paid", async (t) => {
     const { open, lose, received } = await scene(t);
     await open().pay(order(450));
@@ -151,6 +168,57 @@ describe("a payment that was lost on its way", { concurrency: true }, () => {
       ["cancelled", 450],
     );
   });
+});
+
+describe("a payment that is cancelled while it is being sent", { concurrency: true }, () => {
+  /** A wallet whose gateway loses slot 0's payment, and nothing else. */
+  async function losing(t: TestContext, { ledger, store }: Awaited<ReturnType<typeof scene>>) {
+    const [behind, events] = [await gateway(t, ledger), new EventEmitter()];
+    const url = await serve(t, async (request, response) => {
+      const body = await text(request);
+      if (!body.includes('"450"') || !/"sequence":0\b/.test(body))
+        return forward(behind + request.url, body, response);
+      events.emit("lost");
+      response.destroy();
+    });
+    const wallet = new Wallet(new Client(network, [url], { timeoutMs: 120_000 }), alice, store);
+    return { wallet, lost: once(events, "lost") };
+  }
+
+  test("is not signed anew by a repeat, running or queued, but is by a later call (Z1260)", async (t) => {
+    const it = await scene(t);
+    await it.lose();
+    const { wallet, lost } = await losing(t, it);
+    const repeats = [1, 2].map(() => wallet.payLink(it.link).catch(({ code }) => code));
+    await lost;
+    const { state } = await wallet.cancel(transfer);
+    assert.deepEqual([state, ...(await Promise.all(repeats))], Array(3).fill("cancelled"));
+    assert.equal(it.received(), 0);
+    await wallet.payLink(it.link);
+    assert.equal(it.received(), 450);
+  });
+
+  test("stops, though its shop is silent (Z1261)", async (t) => {
+    const it = await scene(t);
+    const { wallet, lost } = await losing(t, it);
+    const paying = wallet.payLink(it.link).catch(({ code }) => code);
+    await lost;
+    it.world.invoice = "nonsense";
+    const { state } = await wallet.cancel(transfer);
+    assert.deepEqual([state, await paying, it.received()], ["cancelled", "cancelled", 0]);
+  });
+});
+
+test("a repeat goes by its own needsShop (Z1263)", async (t) => {
+  for (const needsShop of [true, false]) {
+    const { world, link, open, lose, received } = await scene(t);
+    const payment = { ...parseLink(network, link), amount: 450n, atTill: true };
+    await lose((wallet) => wallet.pay({ ...payment, needsShop }));
+    world.invoice = "nonsense";
+    await assert.rejects(open().payLink(link), { code: "pending" });
+    await open().pay({ ...payment, needsShop: false });
+    assert.equal(received(), 450);
+  }
 });
 
 test("an order is one payment by every path, on every device (F3, F5, F19, F21)", async (t) => {
