@@ -463,3 +463,22 @@ fn a_withdrawal_to_a_frozen_account_waits_for_a_second_key() {
     assert!(warned["problem"].as_str().unwrap().contains("frozen"));
     assert_eq!(exchange.paid("before", 100), paid);
 }
+
+#[test]
+fn a_later_lanes_stake_is_bought_again_where_it_lasts() {
+    let exchange = Exchange::open();
+    let close = |lane: u16| {
+        eventually("the next lane opens", || {
+            exchange.post("treasury/open-lane", "k", json!({"closing": lane}));
+            exchange.get("treasury")["lane"] != lane
+        });
+    };
+    close(0);
+    let stake = json!({"recipient": exchange.lane(1).stake_address(), "amount": "50"});
+    let stake = exchange.post("payouts", "stake", stake);
+    exchange.payout_once(stake["id"].as_str().unwrap(), "confirmed");
+    close(1);
+    eventually("lane 0 has the stake", || {
+        exchange.net.balance(exchange.lane(0).stake_address()) == 50
+    });
+}

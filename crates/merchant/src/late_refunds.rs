@@ -5,7 +5,7 @@
 
 use crate::{
     Error, Exception, Invoice, Merchant, Status,
-    books::{Filter, RefundOrder},
+    books::{Filter, RefundOrder, refund_id},
     owed::refund_basis,
     records::{Event, Payment, Webhook},
 };
@@ -88,7 +88,6 @@ async fn refund(merchant: &Merchant, id: &str, since: Millis) -> Result<(), Erro
 
 /// It fails if a person's refund or a second receipt comes meanwhile, and the next attempt allows for that.
 async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<(), Error> {
-    // In this order, since only the invoice's sums show that a payment has been dated again.
     let invoice = merchant.invoice(invoice).await?;
     let payment: Payment = merchant.look_up(payment).await?;
     // It was paid in time, so only a person can choose between the goods and a refund.
@@ -97,12 +96,18 @@ async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<
     {
         return Ok(());
     }
-    let amount = (merchant.surplus(&invoice).await?).min(payment.refundable().into()) as u64;
+    let key = format!("{REQUESTER}/{}", payment.id);
+    let mut forgotten = merchant.books.forgotten_refunds(&payment).await?;
+    let basis = refund_basis(&payment, Some(&invoice), &forgotten);
+    // If this very refund was forgotten, asking for the same amount again claims it.
+    forgotten.retain(|it| it.reference != refund_id(&key, payment.slot()));
+    let amount =
+        (merchant.surplus(&invoice, &forgotten).await?).min(payment.refundable().into()) as u64;
     let order = RefundOrder {
-        key: &format!("{REQUESTER}/{}", payment.id),
+        key: &key,
         payment: &payment.id,
         amount: Some(amount),
-        basis: Some(&refund_basis(&payment, Some(&invoice))),
+        basis: Some(&basis),
     };
     let warning = merchant.warning_about(payment.sender).await;
     match merchant.books.open_refund(order, REQUESTER, warning).await {

@@ -1,12 +1,23 @@
 //! What an invoice's payers are owed. The dashboard offers that, and `refund_late` sends the late part of it.
 
-use crate::{Error, Invoice, Merchant, Payout, PayoutStatus, records::Payment};
+use crate::{Error, Exception, Invoice, Merchant, Payout, PayoutStatus, records::Payment};
 
-/// All that decides how much of `payment` is owed. A refund's being confirmed does not change it.
-pub fn refund_basis(payment: &Payment, invoice: Option<&Invoice>) -> String {
-    let sums = |it: &Invoice| [it.received, it.received_late, it.refunded + it.refunding];
-    let [received, late, returned] = invoice.map(sums).unwrap_or_default();
-    format!("{}-{received}-{late}-{returned}", payment.refundable())
+/// All that can make less of `payment` owed. More money coming in does not change it, nor a refund's being confirmed.
+///
+/// Here and below, `forgotten` is what `Books::forgotten_refunds` gives.
+pub fn refund_basis(payment: &Payment, invoice: Option<&Invoice>, forgotten: &[Payout]) -> String {
+    let sums = |it: &Invoice| [it.earnings(), it.refunded + it.refunding];
+    let [earned, returned] = invoice.map(sums).unwrap_or_default();
+    let is_overlooked = invoice.is_some_and(|it| it.exception == Some(Exception::Overlooked));
+    let (left, made_at, found) = (payment.refundable(), payment.made_at, forgotten.len());
+    format!("{left}-{made_at}-{earned}-{returned}-{found}-{is_overlooked}")
+}
+
+/// How much of `payment` has neither gone back nor been promised.
+pub fn left_to_refund(payment: &Payment, forgotten: &[Payout]) -> u64 {
+    let is_its_own = |it: &&Payout| it.payment.as_ref() == Some(&payment.id);
+    let amounts = forgotten.iter().filter(is_its_own).map(|it| it.amount);
+    amounts.fold(payment.refundable(), u64::saturating_sub)
 }
 
 impl Merchant {
@@ -14,19 +25,26 @@ impl Merchant {
     ///
     /// A refund returns the surplus that there was when it was asked for. The rest of it comes out of the price, as for
     /// damaged goods, and so takes nothing from whoever pays afterwards.
-    pub(crate) async fn surplus(&self, invoice: &Invoice) -> Result<u128, Error> {
+    pub(crate) async fn surplus(
+        &self,
+        invoice: &Invoice,
+        forgotten: &[Payout],
+    ) -> Result<u128, Error> {
         let (clause, id) = ("WHERE invoice = $1", [invoice.id.to_string().into()]);
         let payments: Vec<Payment> = self.books.select(clause, &id).await?;
         let mut refunds: Vec<Payout> = self.books.select(clause, &id).await?;
         refunds.retain(|refund| refund.status != PayoutStatus::Cancelled);
+        refunds.extend_from_slice(forgotten);
         refunds.sort_by_key(|refund| refund.created_at);
 
         let price = invoice.earnings();
         let mut returned = 0;
         for refund in refunds {
+            // A person may know of a payment before the books do.
             // Two instances' clocks may differ, but no refund comes before its own payment.
             let had_come = |it: &&Payment| {
-                it.created_at <= refund.created_at || refund.payment.as_ref() == Some(&it.id)
+                it.made_at.min(it.created_at) <= refund.created_at
+                    || refund.payment.as_ref() == Some(&it.id)
             };
             let received = payments
                 .iter()
@@ -35,6 +53,11 @@ impl Merchant {
             let beyond_price = received.sum::<u128>().saturating_sub(price);
             returned = beyond_price.clamp(returned, returned + u128::from(refund.amount));
         }
-        Ok(invoice.received.saturating_sub(price + returned))
+        // More may have come since `invoice` was read.
+        let received = payments.iter().map(|it| u128::from(it.amount)).sum();
+        Ok(invoice
+            .received
+            .max(received)
+            .saturating_sub(price + returned))
     }
 }

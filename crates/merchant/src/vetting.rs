@@ -155,7 +155,9 @@ impl Merchant {
             .map_err(invalid)?;
         if !payout.recipient.is_point() {
             let lane = account.lane(lane_of(self.books.next_sequence().await?));
-            if payout.recipient != lane.stake_address() {
+            if payout.recipient != lane.stake_address()
+                && payout.recipient != self.books.stake_address(lane).await?
+            {
                 return Err(invalid(lantern_client::Error::Unspendable(
                     payout.recipient,
                 )));

@@ -226,7 +226,10 @@ impl Books {
             }
             mended = mended.or(is_mended.then_some(MENDED));
             may_have_moved |= is_mended && log.may_have_moved;
-            let at_start = write.doubt_about(log).filter(|_| has_started && !is_mended);
+            let is_marked = has_started && !log.halt_marks().await?.is_empty();
+            let at_start = write
+                .doubt_about(log, is_marked)
+                .filter(|_| has_started && !is_mended);
             if at_start.is_some() && log.first_end < *held {
                 log.note_gap(*held).await?;
             }
@@ -365,12 +368,15 @@ impl<'a> Write<'a> {
     }
 
     /// Why `log`, as a start found it, may have forgotten something that the books have forgotten too.
-    fn doubt_about(&self, log: &SendLog) -> Option<&'static str> {
+    ///
+    /// It `is_marked` if `lantern merchant halt` was run before this start. That is how an operator says that a disk
+    /// which never goes back has been restored.
+    fn doubt_about(&self, log: &SendLog, is_marked: bool) -> Option<&'static str> {
         // A server that has run since before the reboot is on another disk, and has its own count of the log.
         let lineages = [self.lineage.clone(), awaited_under(&self.lineage)];
         let is_confirmed =
             |row: &Instance| lineages.contains(&row.lineage) && row.logged == log.first_end;
-        let is_vouched_for = self.books.config.disk_never_goes_back
+        let is_vouched_for = (self.books.config.disk_never_goes_back && !is_marked)
             || (!sql::is_sqlite(&self.db) && self.row_of(log).is_some_and(is_confirmed));
         match log.verdict {
             _ if log.is_copy => Some(COPIED),

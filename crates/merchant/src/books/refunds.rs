@@ -8,10 +8,12 @@ use super::{
 };
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
-    owed::refund_basis,
+    owed::{left_to_refund, refund_basis},
     records::{Amount, Payment},
 };
 use lantern_client::format_amount;
+use lantern_protocol::{Address, Slot};
+use sqlx::AnyConnection;
 use std::collections::HashMap;
 
 /// A request to return some of a payment.
@@ -63,7 +65,9 @@ impl Books {
             return Err(Error::CatchingUp);
         }
 
-        let has_changed = |basis| basis != refund_basis(&payment, invoices.first());
+        let forgotten =
+            forgotten_refunds(&mut write.inner.db, self.config.account, &payment).await?;
+        let has_changed = |basis| basis != refund_basis(&payment, invoices.first(), &forgotten);
         if known.is_none() && basis.is_some_and(has_changed) {
             return Err(Error::Outdated);
         }
@@ -71,10 +75,7 @@ impl Books {
         // A request that is repeated means by "all that is left" what was left the first time.
         let left = match &known {
             Some(known) => known.refundable.map_or(known.amount, |left| left.0),
-            None => {
-                let forgotten = write.inner.forgotten_refunds(&payment).await?;
-                payment.refundable().saturating_sub(forgotten)
-            }
+            None => left_to_refund(&payment, &forgotten),
         };
         let amount = amount.unwrap_or(left);
         if known.is_none() && !(1..=left).contains(&amount) {
@@ -110,19 +111,46 @@ impl Books {
         write.commit().await?;
         Ok(refund)
     }
+
+    /// The refunds of `payment`, and of its invoice's other payments, whose requests a restore has lost. Each has its
+    /// `payment` filled in, which its reference still names.
+    pub async fn forgotten_refunds(&self, payment: &Payment) -> Result<Vec<Payout>, Error> {
+        let mut db = self.readers.acquire().await?;
+        forgotten_refunds(&mut db, self.config.account, payment).await
+    }
 }
 
-impl Write<'_> {
-    /// The sum of the refunds of `payment` whose requests a restore has lost. Their references still name it.
-    async fn forgotten_refunds(&mut self, payment: &Payment) -> Result<u64, Error> {
-        let column = "kind = 'discovered' AND recipient";
-        let found = sql::find::<Payout>(&mut self.db, column, &[payment.sender]).await?;
-        let sent = found
-            .iter()
-            .filter_map(|it| Some(it.transfer(self.totals.id, it.sequence?)));
-        let refunds = sent.filter(|it| returned_sequence(it) == Some(payment.slot().sequence));
-        Ok(refunds.map(|it| it.amount).fold(0, u64::saturating_add))
+async fn forgotten_refunds(
+    db: &mut AnyConnection,
+    account: Address,
+    payment: &Payment,
+) -> Result<Vec<Payout>, Error> {
+    let (column, id) = match payment.invoice {
+        Some(invoice) => ("invoice", invoice.to_string()),
+        None => ("id", payment.id.clone()),
+    };
+    let clause = format!(
+        "WHERE kind = 'discovered' AND recipient IN (SELECT sender FROM payments WHERE payments.{column} = $1)"
+    );
+    let mut found: Vec<Payout> = sql::select(db, &clause, &[id.into()]).await?;
+    for payout in &mut found {
+        let sender = payout.recipient;
+        let returned =
+            (payout.sequence).and_then(|slot| returned_sequence(&payout.transfer(account, slot)));
+        payout.payment = returned.map(|sequence| Payment::id_of(Slot { sender, sequence }));
     }
+
+    let ids: Vec<_> = found.iter().flat_map(|it| &it.payment).collect();
+    let mut named = sql::find::<Payment>(db, "id", &ids).await?;
+    named.retain(|it| {
+        it.id == payment.id || (it.invoice.is_some() && it.invoice == payment.invoice)
+    });
+    found.retain(|refund| {
+        named
+            .iter()
+            .any(|it| refund.payment.as_ref() == Some(&it.id))
+    });
+    Ok(found)
 }
 
 /// What one refund adds to its payment's and its invoice's sums.

@@ -61,15 +61,21 @@ impl Books {
         Ok(true)
     }
 
-    /// Asks for `amount` to be paid into the stake of `lane`, once.
-    pub async fn buy_stake(&self, lane: Lane, amount: u64) -> Result<(), Error> {
+    /// Where depth for `lane` is best bought. Lane 0's stake serves every later lane, while no closed one holds anything.
+    pub async fn stake_address(&self, lane: Lane) -> Result<Address, Error> {
+        let number = if self.holds().await?.is_empty() {
+            0
+        } else {
+            lane.number
+        };
+        Ok(lane.owner.lane(number).stake_address())
+    }
+
+    /// Asks for `amount` to be paid into the stake at `address`, once for each `lane`.
+    pub async fn buy_stake(&self, lane: Lane, address: Address, amount: u64) -> Result<(), Error> {
         let mut write = self.write_payouts().await?;
         write.needs_every_transfer()?;
-        let stake = write.upkeep(
-            &format!("stake {}", lane.number),
-            lane.stake_address(),
-            amount,
-        );
+        let stake = write.upkeep(&format!("stake {}", lane.number), address, amount);
         let is_current = lane_of(write.treasury.next_sequence) == lane.number;
         if is_current && write.by_id(&[stake.id]).await?.is_empty() {
             write.save(None, stake);

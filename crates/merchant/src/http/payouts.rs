@@ -412,7 +412,9 @@ impl TreasuryView {
             certified_below: treasury.certified_below,
             lane,
             held: books.holds().await?,
-            stake_address: merchant.config.account.lane(lane).stake_address(),
+            stake_address: books
+                .stake_address(merchant.config.account.lane(lane))
+                .await?,
             instances: present
                 .chain(standing.absent.iter().map(view(false)))
                 .collect(),

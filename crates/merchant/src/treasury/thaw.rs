@@ -219,7 +219,11 @@ async fn restake(merchant: &Merchant, top: Lane, rows: &Rows) -> Result<(), Erro
         .saturating_sub(has) as u64;
     // Less would buy no depth, and could not open the stake's account.
     if lacking >= parameters.reserve.max(1) {
-        books.buy_stake(top, lacking).await?;
+        // What lane 0 gets need not be bought again at the next opening.
+        let staked = if is_oldest { top.owner.lane(0) } else { top };
+        books
+            .buy_stake(top, staked.stake_address(), lacking)
+            .await?;
     }
     Ok(())
 }

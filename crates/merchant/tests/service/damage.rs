@@ -132,3 +132,25 @@ async fn resuming_after_a_loss_opens_a_lane() {
 async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
     assert_resuming_is_safe(Committee::new("test")).await;
 }
+
+#[tokio::test]
+async fn resuming_opens_a_lane_if_a_trusted_disk_was_halted_by_command_after_a_boot() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    shop.config.disk_never_goes_back = true;
+    for (key, lane) in [("after a reboot", 0), ("after a restore", 1)] {
+        let backup = shop.back_up().await;
+        shop.go_back_to(backup).await;
+        shop.lose_witnesses();
+        if lane == 1 {
+            let network = shop.client.network();
+            Merchant::halt_books(&shop.config, network, Some(&shop.wallet), "By hand.")
+                .await
+                .unwrap();
+        }
+        shop.start().await;
+        assert_eq!(shop.settled_state().await == "halted", lane == 1);
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        shop.paid(key, 200).await;
+        assert_eq!(shop.get("/v1/treasury").await["lane"], lane);
+    }
+}

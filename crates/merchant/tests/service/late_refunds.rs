@@ -83,3 +83,28 @@ async fn late_money_is_refunded_though_the_books_were_lost_before_that() {
     shop.start().await;
     shop.invoice_once(&id, "refunded", "600").await;
 }
+
+#[tokio::test]
+async fn a_double_payment_that_was_refunded_before_the_books_saw_it_leaves_the_price() {
+    let mut shop = Shop::funded(5_000).await;
+    shop.config.refund_late = true;
+    // Nothing expires while no gateway answers.
+    let connected = shop.disconnect().await;
+    let id = shop.invoice(1).await;
+    let in_time = shop.created_at(&id).await;
+    let first = shop.committee.certify(shop.transfer(&id, 1_000), in_time);
+    shop.show(&first);
+    let first = shop.insist("/v1/receipts", "k", json!(first)).await;
+    shop.client = connected;
+    shop.restart().await;
+    shop.invoice_once(&id, "status", "paid").await;
+
+    eventually(async || (now() > in_time + 1_001).then_some(())).await;
+    let second = shop
+        .committee
+        .certify(shop.transfer(&id, 1_200), in_time + 1_001);
+    refund(&shop, "she paid twice", &first["id"]).await;
+    shop.show(&second);
+    eventually(async || (shop.sent().len() == 2).then_some(())).await;
+    assert_eq!(shop.sent(), [1_000, 200]);
+}

@@ -9,6 +9,7 @@ use lantern_merchant::{Merchant, Scope, openapi_json};
 use lantern_protocol::Digest;
 use reqwest::{Client, StatusCode, redirect::Policy};
 use serde_json::json;
+use std::collections::BTreeMap;
 
 #[tokio::test]
 async fn invoices_are_found_by_order_words_metadata_and_payment() {
@@ -146,9 +147,11 @@ async fn the_dashboard_allows_what_the_key_does_and_only_from_its_own_forms() {
         .as_str()
         .unwrap()
         .to_owned();
+    let owner = Visitor::owner_of(&shop).await;
+    let basis = owner.form_on(&format!("payments/{payment}")).await["basis"].clone();
     let refund = |token: &str| {
         Some(format!(
-            "token={token}&verb=Refund&id={payment}&key=once&basis=1000-0-0-0&amount=2.50"
+            "token={token}&verb=Refund&id={payment}&key=once&basis={basis}&amount=2.50"
         ))
     };
 
@@ -532,4 +535,92 @@ async fn a_dump_from_before_the_upgrade_can_be_restored_over_the_upgraded_books(
     shop.paid("first", 100).await;
     shop.paid("second", 200).await;
     assert_eq!(shop.sent(), [100, 200]);
+}
+
+impl<'a> Visitor<'a> {
+    async fn owner_of(shop: &'a Shop) -> Self {
+        let cookie = String::new();
+        let mut visitor = Self { shop, cookie };
+        visitor.log_in(&shop.config.api_key).await.unwrap();
+        visitor
+    }
+
+    async fn refund_form(&self, invoice: &str) -> BTreeMap<String, String> {
+        self.form_on(&format!("invoices/{invoice}")).await
+    }
+
+    /// The fields of a page's first form.
+    async fn form_on(&self, path: &str) -> BTreeMap<String, String> {
+        let page = self.send(path, None).await;
+        let page = page.text().await.unwrap();
+        let (_, rest) = page.split_once(r#"action="/dashboard/act""#).expect(&page);
+        let field = |text: &str| {
+            let (name, rest) = text.split_once(r#"" value=""#)?;
+            Some((name.to_owned(), rest.split_once('"')?.0.to_owned()))
+        };
+        let (form, _) = rest.split_once("</form>").unwrap();
+        form.split(r#"name=""#).skip(1).filter_map(field).collect()
+    }
+
+    async fn submit(&self, form: &BTreeMap<String, String>) {
+        let fields = Vec::from_iter(form.iter().map(|(name, value)| format!("{name}={value}")));
+        self.send("act", Some(fields.join("&"))).await;
+    }
+}
+
+/// A shop, and its invoice of 10.00 that was paid 14.00.
+async fn overpaid() -> (Shop, String) {
+    let shop = Shop::funded(1_000).await;
+    let id = shop.invoice(900).await;
+    shop.pay(&id, 1_400);
+    shop.invoice_once(&id, "status", "paid").await;
+    (shop, id)
+}
+
+#[tokio::test]
+async fn dust_does_not_make_a_refund_outdated() {
+    let (shop, id) = overpaid().await;
+    let visitor = Visitor::owner_of(&shop).await;
+    let form = visitor.refund_form(&id).await;
+    shop.insist("/v1/receipts", "k", json!(shop.pay(&id, 1)))
+        .await;
+    shop.invoice_once(&id, "received", "1401").await;
+    visitor.submit(&form).await;
+    assert_eq!(shop.get("/v1/refunds").await[0]["amount"], "400");
+}
+
+/// The same, once the excess has gone back, and the books and the log have both lost that request.
+async fn with_a_forgotten_refund() -> (Shop, String) {
+    let (mut shop, id) = overpaid().await;
+    let backup = shop.back_up().await;
+    let terms = json!({"payment": shop.payment_of(&id).await, "amount": "400"});
+    shop.insist("/v1/refunds", "lost", terms).await;
+    shop.invoice_once(&id, "refunded", "400").await;
+    shop.go_back_to(backup).await;
+    shop.lose_outbox();
+    shop.start().await;
+    shop.retire_the_absent().await;
+    shop.treasury_once("halted").await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.invoice_once(&id, "status", "paid").await;
+    (shop, id)
+}
+
+#[tokio::test]
+async fn the_dashboard_does_not_offer_a_forgotten_refund_again() {
+    let (shop, id) = with_a_forgotten_refund().await;
+    let visitor = Visitor::owner_of(&shop).await;
+    assert_eq!(visitor.refund_form(&id).await["amount"], "");
+    shop.pay(&id, 200);
+    shop.invoice_once(&id, "received", "1600").await;
+    assert_eq!(visitor.refund_form(&id).await["amount"], "2.00");
+}
+
+/// This much of Z1081 is open.
+#[tokio::test]
+#[should_panic(expected = "it still needs attention")]
+async fn an_invoice_whose_refund_was_forgotten_needs_no_attention() {
+    let (shop, _) = with_a_forgotten_refund().await;
+    let listed = shop.count("/v1/invoices?attention=true").await;
+    assert_eq!(listed, 0, "it still needs attention");
 }

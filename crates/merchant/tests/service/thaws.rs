@@ -2,7 +2,7 @@
 
 use crate::{
     gateway::{Committee, now},
-    shop::{Shop, eventually},
+    shop::{Shop, eventually, path_of},
 };
 use lantern_protocol::Transfer;
 use serde_json::{Value, json};
@@ -117,4 +117,22 @@ async fn twins_on_one_table_sign_one_opening_though_one_goes_back_in_mid_thaw() 
     shop.committee.holds_transfers.send_replace(true);
     tokio::join!(shop.open_lane_at(&first, 0), shop.open_lane(0));
     go_back_in_mid_thaw(&mut shop, backup).await;
+}
+
+#[tokio::test]
+async fn depth_is_bought_where_it_outlasts_the_lane() {
+    let shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let [lasting, passing] = [0, 1].map(|lane| shop.config.account.lane(lane).stake_address());
+    shop.open_lane(0).await;
+    shop.paid("in lane 1", 200).await;
+    assert_eq!(
+        shop.get("/v1/treasury").await["stake_address"],
+        json!(lasting)
+    );
+
+    for (key, recipient) in [("for lane 1", passing), ("for every lane", lasting)] {
+        let terms = json!({"recipient": recipient, "amount": "50"});
+        let payout = shop.insist("/v1/payouts", key, terms).await;
+        shop.once(&path_of(&payout), "status", "confirmed").await;
+    }
 }

@@ -14,7 +14,7 @@ use crate::{
     http::{health::troubles, payouts::TreasuryView},
     now,
     orders::scope_of,
-    owed::refund_basis,
+    owed::{left_to_refund, refund_basis},
     records::{DepositLink, Metadata, Payment},
 };
 use lantern_client::format_amount;
@@ -382,9 +382,13 @@ fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]
 }
 
 /// What is left to return of `invoice`, if it was overpaid.
-async fn excess(merchant: &Merchant, invoice: Option<&Invoice>) -> Result<Option<u128>, Error> {
+async fn excess(
+    merchant: &Merchant,
+    invoice: Option<&Invoice>,
+    forgotten: &[Payout],
+) -> Result<Option<u128>, Error> {
     match invoice.filter(|invoice| invoice.exception == Some(Exception::Excess)) {
-        Some(overpaid) => merchant.surplus(overpaid).await.map(Some),
+        Some(overpaid) => merchant.surplus(overpaid, forgotten).await.map(Some),
         None => Ok(None),
     }
 }
@@ -396,10 +400,11 @@ fn refund_form(
     caller: &Caller,
     payment: &Payment,
     invoice: Option<&Invoice>,
+    forgotten: &[Payout],
     excess: Option<u128>,
     label: &str,
 ) -> Option<Action> {
-    let left = payment.refundable();
+    let left = left_to_refund(payment, forgotten);
     let offered = excess.unwrap_or(u128::MAX).min(left.into());
     let decimals = merchant.client.network().genesis().decimals;
     let explanation = format!(
@@ -413,7 +418,7 @@ fn refund_form(
         } else {
             String::new()
         }),
-        basis: refund_basis(payment, invoice),
+        basis: refund_basis(payment, invoice, forgotten),
         ..Action::new(Verb::Refund, &payment.id, label, explanation)
     };
     (left > 0 && caller.has(Scope::Refunds) && merchant.wallet.is_some()).then_some(form)
@@ -430,7 +435,11 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
 
     let mut actions = Vec::new();
     if invoice.status != Status::Open {
-        let excess = excess(merchant, Some(&invoice)).await?;
+        let forgotten = match payments.first() {
+            Some(any) => merchant.books.forgotten_refunds(any).await?,
+            None => Vec::new(),
+        };
+        let excess = excess(merchant, Some(&invoice), &forgotten).await?;
         for payment in &payments {
             let label = match payments.len() {
                 1 => "Refund".into(),
@@ -444,6 +453,7 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
                 caller,
                 payment,
                 Some(&invoice),
+                &forgotten,
                 excess,
                 &label,
             ));
@@ -505,7 +515,8 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         .find::<Invoice>(payment.invoice.as_slice())
         .await?
         .pop();
-    let excess = excess(merchant, invoice.as_ref()).await?;
+    let forgotten = merchant.books.forgotten_refunds(&payment).await?;
+    let excess = excess(merchant, invoice.as_ref(), &forgotten).await?;
     let link = merchant
         .books
         .find::<DepositLink>(&[payment.reference])
@@ -544,6 +555,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
             caller,
             &payment,
             invoice.as_ref(),
+            &forgotten,
             excess,
             "Refund",
         )
