@@ -3,8 +3,8 @@
 //! The rules are [`Anchoring`] and [`Holder`], which the simulator drives too. This only carries their requests, and repeats
 //! each until it is answered. There is no fallback: meanwhile nothing signed leaves, and [`Trouble`] says why.
 //!
-//! A caller stays with whichever process of a key it has reached. So one that has given way, or has been without its anchor for
-//! long enough to have been replaced, turns its callers away.
+//! A caller stays with whichever process of a key it has reached. So one that has given way, or has been without its anchor or
+//! its disk for long enough to have been replaced, turns its callers away.
 
 use crate::{
     Error,
@@ -23,7 +23,7 @@ use lantern_validator_rules::{
 use std::{
     sync::{
         Arc,
-        mpsc::{self, Receiver, Sender, TryRecvError},
+        mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError},
     },
     time::{Duration, Instant},
 };
@@ -34,6 +34,9 @@ const RETRY: Duration = Duration::from_millis(100);
 
 /// How long the anchor may fail before callers are turned away. A standby needs longer to take over and vote.
 const SHUT_AFTER: Duration = Duration::from_secs(10);
+
+/// How often the anchor's thread, while it gets no round, looks whether the process is stuck.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// A connection to the anchor, for a thread that may block.
 pub(crate) struct Line {
@@ -170,7 +173,15 @@ impl Line {
                 Ok(round) => holder.on_durable(round),
                 Err(TryRecvError::Disconnected) => return,
                 Err(TryRecvError::Empty) => match holder.swap() {
-                    None => rounds.iter().take(1).for_each(|it| holder.on_durable(it)),
+                    None => match rounds.recv_timeout(LOOK_EVERY) {
+                        Ok(round) => holder.on_durable(round),
+                        // The anchor's next answer undoes this.
+                        Err(RecvTimeoutError::Timeout) if self.hub.is_stuck() => {
+                            (self.hub.is_shut)
+                                .send_if_modified(|was| !std::mem::replace(was, true));
+                        }
+                        Err(_) => {}
+                    },
                     swap => match self
                         .ask_as_holder(swap, load)
                         .map(|row| holder.on_answer(row))

@@ -10,7 +10,7 @@
 use crate::Config;
 use lantern_net::{FileError, KeyFile};
 use lantern_postgres::Servers;
-use lantern_protocol::{Digest, Network, decode, encode};
+use lantern_protocol::{Digest, Network, decode, encode, time::WallTime};
 use lantern_validator_rules::{
     RowVersions,
     anchor::{Head, Row, Swap},
@@ -22,7 +22,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 /// A request that takes longer, with any connecting, is given up and sent again. The server gives it up too, or they would pile up.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A row with no head is a tombstone.
+/// A row with no head is a tombstone. Its `swaps` is a time: the key has left every enrolment from before that.
 const CREATE: &str = "CREATE TABLE lantern_anchors (
     network text, validator text, head text, swaps bigint NOT NULL DEFAULT 0, PRIMARY KEY (network, validator))";
 
@@ -61,9 +61,19 @@ pub enum Problem {
     )]
     Unenrolled(String),
     #[error(
-        "this key has left its anchor, so this key file is an old copy; run `lantern anchor leave` to mend it"
+        "this key has left its anchor, so this key file is an old copy; replace it and the `anchor` setting with the current ones. \
+         If `lantern anchor leave` did not finish, run that again"
     )]
     Left,
+    #[error(
+        "peers hold an enrolment of this key that this row does not show, so it may be in another anchor; nothing has changed. \
+         Use the current key file and `anchor` setting. If there are none, end every other process with this key, and add --lost"
+    )]
+    OtherEnrolment,
+    #[error(
+        "peers hold an enrolment of this key that is later than this machine's clock; nothing has changed, so check the clock"
+    )]
+    EnrolledLater,
     #[error(
         "the anchor shows that this key has run, so it must not be given a new store by `lantern init`; just start, and it recovers"
     )]
@@ -270,10 +280,31 @@ impl Database {
         self.run(&change).await.map(drop)
     }
 
+    /// Returns the row and, if that is a tombstone, its time. Otherwise the time is zero.
+    pub async fn ask_when_left(&mut self) -> Result<(Row, WallTime), Problem> {
+        let (row, answer) = self.commit("").await?;
+        let time: i64 = match row {
+            Row::Left => answer.try_get("swaps")?,
+            _ => 0,
+        };
+        Ok((row, WallTime(time.cast_unsigned())))
+    }
+
+    /// Replaces the row with a tombstone for the enrolments from before a time.
+    pub async fn bury(&mut self, WallTime(before): WallTime) -> Result<(), Problem> {
+        let change = format!(
+            "INSERT INTO lantern_anchors VALUES ({}, NULL, {before})
+             ON CONFLICT (network, validator) DO UPDATE SET head = NULL, swaps = {before};",
+            self.key
+        );
+        self.run(&change).await.map(drop)
+    }
+
     /// A statement that ends its transaction, unless the table is the key's. Plain SQL has no other way to raise an error.
     fn guard(&self) -> String {
-        let id =
-            (self.id.lock().as_ref()).map_or("NULL".into(), |id| format!("'{}'", hex::encode(id)));
+        // Any number of tables may have no id.
+        let id = self.id.lock().clone().filter(|id| !id.is_empty());
+        let id = id.map_or("NULL".into(), |id| format!("'{}'", hex::encode(id)));
         let by_row = match self.table {
             Table::Any => return String::new(),
             Table::ById => String::new(),
@@ -289,6 +320,12 @@ impl Database {
 
     /// Commits `change`, and returns the row as that left it.
     async fn run(&mut self, change: &str) -> Result<(Row, RowVersions), Problem> {
+        let (row, answer) = self.commit(change).await?;
+        Ok((row, versions(&answer)?))
+    }
+
+    /// The same, with the whole answer.
+    async fn commit(&mut self, change: &str) -> Result<(Row, PgRow), Problem> {
         let (guard, table) = (self.guard(), self.table);
         let id = match table {
             Table::ById => "NULL::text".into(),
@@ -312,12 +349,12 @@ impl Database {
                 None => self.connect().await?,
             };
             let query = sqlx::raw_sql(AssertSqlSafe(statements));
-            let answers = query.fetch_all(&mut connection).await?;
-            let answer = answers.last().ok_or(sqlx::Error::RowNotFound)?;
+            let mut answers = query.fetch_all(&mut connection).await?;
+            let answer = answers.pop().ok_or(sqlx::Error::RowNotFound)?;
             if let Some(id) = answer.try_get("id")? {
                 *self.id.lock() = Some(id);
             }
-            let answer = (read(answer)?, versions(answer)?);
+            let answer = (read(&answer)?, answer);
             self.connection = Some(connection);
             Ok(answer)
         };

@@ -12,11 +12,11 @@ use crate::{
     home,
 };
 use futures_util::future::join_all;
-use lantern_net::KeyFile;
-use lantern_protocol::{Position, decode};
+use lantern_net::{Dialer, KeyFile};
+use lantern_protocol::{Network, Position, decode, time::WallTime};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
-    Identity, LogIndex, Record, Testimony,
+    LogIndex, Record, Testimony,
     anchor::{Mark, Row},
 };
 use serde::Serialize;
@@ -137,8 +137,8 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     }
 
     database.check_has_id()?;
-    check_peers_are_upgraded(&files).await?;
     let store = Store::lock(files.setup.clone())?;
+    check_peers_are_upgraded(&files.identity.network, &files.peers(config, &store, None)?).await?;
     let mut witness = files.witness(config)?;
     let end = end_unless_damaged(&store)?;
 
@@ -185,11 +185,9 @@ pub fn vouch_alone(config: &Config) -> Result<(), Error> {
 
 /// An enrolment waits for peers that can keep it, so an early one would take a validator out for the rest of an upgrade.
 /// No safety rests on this. A network that is stopped shows no older peer, and may enrol.
-async fn check_peers_are_upgraded(files: &Files) -> Result<(), Problem> {
-    let Identity { network, me, .. } = &files.identity;
-    let peers = (0..).take(network.size()).filter(|peer| peer != me);
-    let versions = join_all(peers.map(|peer| async move {
-        let connection = files.folder.dialer(peer, None).connect().await;
+async fn check_peers_are_upgraded(network: &Network, peers: &[Dialer]) -> Result<(), Problem> {
+    let versions = join_all(peers.iter().map(|peer| async move {
+        let connection = peer.connect().await;
         connection.map(|connection| connection.version)
     }));
     let (upgraded, older): (Vec<u8>, Vec<u8>) =
@@ -241,9 +239,10 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     let mut witness = files.witness(config)?;
     let network = &files.identity.network;
     let needed = (2 * network.faults() + 1).min(network.size() - 1);
-    let holdings = Holdings::ask(&files).await;
-    let anchor = match is_lost {
-        true => files.enrolled_in.clone(),
+    let peers = files.peers(config, &store, Some(&files.identity.key))?;
+    let holdings = Holdings::ask(&files, &peers).await;
+    let (anchor, left_at) = match is_lost {
+        true => (files.enrolled_in.clone(), now()),
         false => {
             files.check_not_enrolled_elsewhere()?;
             let mut database = named(&files)?;
@@ -251,18 +250,33 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
             if answered < needed {
                 return Err(Problem::FewPeers { answered, needed }.into());
             }
-            database.overwrite(Row::Left).await?;
-            Some(database.name())
+            (
+                Some(database.name()),
+                vacate(&mut database, &holdings).await?,
+            )
         }
     };
 
     // With no witness, the recovery also waits out its whole quarantine.
-    declare_unanchored(config, &store)?;
+    declare_unanchored(config, &store, left_at)?;
     witness.keep(Testimony::Nothing);
-    let peers_know = holdings.tell(&files, now()).await.freed() >= needed;
+    let peers_know = holdings.tell(&files, &peers, left_at).await.freed() >= needed;
     if !peers_know && !is_lost {
         return Err(Problem::Untold.into());
     }
     KeyFile::set_anchor(&config.key, None)?;
     Ok(Left { anchor, peers_know })
+}
+
+/// Leaves a tombstone, unless there is one. Returns when the key left this anchor.
+/// A tenure does not name its anchor, so only a row that is held shows that the peers' enrolment is in this one.
+async fn vacate(database: &mut Database, holdings: &Holdings) -> Result<WallTime, Problem> {
+    let (row, left_at) = database.ask_when_left().await?;
+    let now = now();
+    match row {
+        Row::Left | Row::Empty if holdings.outlast(left_at) => Err(Problem::OtherEnrolment),
+        Row::Left => Ok(left_at),
+        _ if holdings.outlast(now) => Err(Problem::EnrolledLater),
+        _ => database.bury(holdings.end().min(now)).await.map(|()| now),
+    }
 }

@@ -5,9 +5,9 @@
 
 use crate::files::Files;
 use futures_util::future::join_all;
-use lantern_net::Frame;
+use lantern_net::{Dialer, Frame};
 use lantern_protocol::{
-    Signed, ValidatorId, Verify as _, decode,
+    Signed, Verify as _, decode,
     time::WallTime,
     wire::{ASK_TENURES, Reply, ReplyFrame, Request, RequestError, RequestFrame, Tenure},
 };
@@ -25,12 +25,12 @@ pub(crate) struct Holdings(Vec<Tenure>);
 
 impl Holdings {
     /// Changes nothing.
-    pub async fn ask(files: &Files) -> Self {
-        Self::after(files, &Request::Blob(ASK_TENURES)).await
+    pub async fn ask(files: &Files, peers: &[Dialer]) -> Self {
+        Self::after(files, peers, &Request::Blob(ASK_TENURES)).await
     }
 
     /// Tells every peer that the key left its anchor at that time, if any still holds an enrolment.
-    pub async fn tell(self, files: &Files, left_at: WallTime) -> Self {
+    pub async fn tell(self, files: &Files, peers: &[Dialer], left_at: WallTime) -> Self {
         let Identity {
             network, me, key, ..
         } = &files.identity;
@@ -40,9 +40,21 @@ impl Holdings {
         };
         Self::after(
             files,
+            peers,
             &Request::Tenure(Signed::new(network, *me, key, farewell)),
         )
         .await
+    }
+
+    /// Whether the key is enrolled, and would stay so if it had left at that time.
+    pub fn outlast(&self, left_at: WallTime) -> bool {
+        (self.0.iter().max()).is_some_and(|it| it.is_anchored && it.farewell(left_at.0).is_none())
+    }
+
+    /// The first time after them all. No enrolment that outranks their farewell is from before it, whatever the clocks say.
+    pub fn end(&self) -> WallTime {
+        let greatest = self.0.iter().max().map_or(0, |held| held.attested);
+        WallTime(greatest.saturating_add(1))
     }
 
     pub fn answered(&self) -> usize {
@@ -54,19 +66,16 @@ impl Holdings {
         self.0.iter().filter(|held| !held.is_anchored).count()
     }
 
-    async fn after(files: &Files, request: &Request) -> Self {
-        let Identity { network, me, .. } = &files.identity;
-        let peers = network.validators().filter(|peer| peer != me);
-        let answers = join_all(peers.map(|peer| timeout(PATIENCE, held_by(files, peer, request))));
+    async fn after(files: &Files, peers: &[Dialer], request: &Request) -> Self {
+        let ask = |peer| timeout(PATIENCE, held_by(files, peer, request));
+        let answers = join_all(peers.iter().map(ask));
         Self(answers.await.into_iter().flatten().flatten().collect())
     }
 }
 
-async fn held_by(files: &Files, peer: ValidatorId, request: &Request) -> Option<Tenure> {
-    let Identity {
-        network, me, key, ..
-    } = &files.identity;
-    let mut connection = files.folder.dialer(peer, Some(key)).connect().await.ok()?;
+async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<Tenure> {
+    let Identity { network, me, .. } = &files.identity;
+    let mut connection = peer.connect().await.ok()?;
     loop {
         let (id, request) = (0, request.clone());
         let frame = Frame::new(&RequestFrame { id, request });

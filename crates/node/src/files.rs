@@ -9,8 +9,8 @@ use crate::{
     witness::WitnessFile,
     writer,
 };
-use lantern_net::{KeyFile, NetworkFolder};
-use lantern_protocol::{Digest, time::WallTime};
+use lantern_net::{Dialer, KeyFile, NetworkFolder};
+use lantern_protocol::{Digest, SecretKey, time::WallTime};
 use lantern_store::{Setup, Store};
 use lantern_validator_rules::{Identity, PARKED_BYTES, Record};
 use std::{sync::Arc, time::UNIX_EPOCH};
@@ -108,6 +108,24 @@ impl Files {
         }
     }
 
+    /// A dialer for each peer, which follows the rosters in the network folder and in a stopped validator's `store`.
+    pub fn peers(
+        &self,
+        config: &Config,
+        store: &Store,
+        identity: Option<&SecretKey>,
+    ) -> Result<Vec<Dialer>, Error> {
+        let network = &self.identity.network;
+        let mut rosters = NetworkFolder::load_rosters(&config.network, network)?;
+        rosters.learn_all(Salvage::new(config, store).rosters());
+        let seats = network.validators().filter(|it| *it != self.identity.me);
+        Ok(Vec::from_iter(seats.map(|seat| {
+            let dialer = self.folder.dialer(seat, identity);
+            dialer.follow(&rosters, seat);
+            dialer
+        })))
+    }
+
     pub fn witness(&self, config: &Config) -> Result<WitnessFile, Error> {
         WitnessFile::open(config, &self.identity.network, self.setup.owner)
     }
@@ -119,8 +137,16 @@ pub(crate) fn declare_old(config: &Config, store: &Store) -> Result<(), Error> {
 }
 
 /// Makes the next start recover, and lets it do so with no anchor.
-pub(crate) fn declare_unanchored(config: &Config, store: &Store) -> Result<(), Error> {
-    declare(config, store, &[Record::Suspect, Record::Unanchored(now())])
+pub(crate) fn declare_unanchored(
+    config: &Config,
+    store: &Store,
+    left_at: WallTime,
+) -> Result<(), Error> {
+    declare(
+        config,
+        store,
+        &[Record::Suspect, Record::Unanchored(left_at)],
+    )
 }
 
 /// Lets an enrolment pass every copy that has run until now.

@@ -77,6 +77,16 @@ impl<'a> Salvage<'a> {
         Ok((snapshot, log))
     }
 
+    /// The rosters in the log. This sets nothing aside, so a damaged store gives none.
+    pub fn rosters(&self) -> Vec<ProvedRoster> {
+        let rosters = self.snapshot().and_then(|snapshot| {
+            let covered = snapshot.map_or(0, |snapshot| snapshot.covered);
+            let log = self.log_from(covered)?;
+            Ok(rosters_from(log.reader(), covered).map(|it| *it).collect())
+        });
+        rosters.unwrap_or_default()
+    }
+
     /// Makes the log end as late in `ends` as it can, and declares it old.
     pub fn cut(&mut self, damage: &StoreError, ends: RangeInclusive<u64>) -> Result<(), Error> {
         let mut records = vec![encode(&Record::Suspect)];

@@ -222,6 +222,26 @@ async fn a_process_turns_its_callers_away_while_it_is_long_without_its_anchor() 
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 }
 
+/// Bug Z1063. It has nothing to ask its anchor, so it cannot learn of a standby either.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_process_turns_its_callers_away_while_its_disk_hangs() {
+    let (mut cluster, _postgres) = anchored().await;
+    cluster.kill(&[0]);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/validator/faults.c");
+    let build = format!("cc -shared -fPIC '{source}' -ldl -o faults.so");
+    cluster.start(0, &format!("{build}; export LD_PRELOAD=./faults.so"));
+    cluster.votes(0).await;
+
+    let fault = cluster.path(0, "syncs-hang");
+    std::fs::write(&fault, "").unwrap();
+    cluster.pay(&[1, 2, 3], &cluster.run(1, 0..1, 1)).await;
+    turns_callers_away(&cluster).await;
+
+    std::fs::remove_file(fault).unwrap();
+    cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
+}
+
 #[tokio::test]
 async fn no_vote_leaves_while_the_anchor_is_dead_and_voting_resumes_with_it() {
     let (mut cluster, mut postgres) = anchored().await;

@@ -10,6 +10,7 @@ mod wire;
 mod faults;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod leaving;
 mod operating;
 mod postgres;
 mod switchover;

@@ -88,3 +88,22 @@ async fn a_lost_table_is_replaced_only_on_its_operators_word() {
     cluster.succeeds(0, "anchor setup --lost", "is ready");
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 }
+
+/// Bug Z1061.
+#[tokio::test]
+async fn two_tables_with_no_id_do_not_pass_for_each_other() {
+    let (mut cluster, mut postgres) = anchored().await;
+    cluster.kill(&ALL);
+    drop_id(&cluster);
+    postgres.sql(
+        "COMMENT ON TABLE lantern_anchors IS NULL;
+         CREATE SCHEMA other; CREATE TABLE other.lantern_anchors (LIKE lantern_anchors INCLUDING ALL)",
+    );
+    cluster.start(0, "");
+    cluster.status(0).await;
+
+    postgres.sql("ALTER ROLE lantern SET search_path = other");
+    postgres.start("");
+    cluster.logs(0, REFUSAL).await;
+    assert_eq!(postgres.sql("TABLE other.lantern_anchors"), "");
+}

@@ -1,0 +1,25 @@
+# Z1060: `anchor leave` with an old key file ended an enrolment in another anchor
+
+> 2027-01-09, `820d1587`. Rank 1. **Fixed.**
+
+## How it showed
+
+A model found it, as a tester of the fixes to `619b9194`. A validator moved to a second anchor. Its standby still named the first, and was told to run `lantern anchor leave`. With no anchor, the standby then voted beside the validator, as on `619b9194`. If it never started, the validator stopped voting at its next break, which was new.
+
+## The cause
+
+A tenure does not name its anchor. The command ended whichever enrolment the peers held, though its own row was a tombstone already.
+
+## The fix
+
+A tombstone records the time just after the enrolment that it ended. A second `leave` uses that time, and changes nothing if peers hold a later enrolment. An empty row ends no enrolment either. The old key file's start now says to replace that file.
+
+To refuse every tombstone would be simpler, but a command that was killed halfway could then never finish.
+
+## What it cost
+
+While peers hold an enrolment, an empty row or a tombstone of `619b9194` takes `--lost`. That option still ends any enrolment. So does a row that was restored from before its tombstone.
+
+## Tests
+
+`an_old_key_file_does_not_end_a_later_enrolment` in `crates/cli/tests/anchor/leaving.rs`.
