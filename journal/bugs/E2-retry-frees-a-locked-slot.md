@@ -12,7 +12,7 @@ Whether validators might hold a transfer was worked out from three things that w
 
 ## The fix
 
-Each transfer has [one count](../../crates/gateway-rules/src/pool/sendings.rs) of the times that it has left, which only a quorum's refusal lowers. The count goes with the transfer out of the pool, and back in. Every way out of the pool without a receipt reads it. The memory's clock stands still while no quorum serves.
+Each transfer has [one count](../../crates/gateway-rules/src/pool/sendings.rs) of the times that it has left, which only a quorum's refusal lowers. The count goes with the transfer out of the pool, and back in. Every way out of the pool without a receipt reads it. The memory's clock was made to stand still while no quorum served. That was [not enough](Z1062-rival-after-a-partition.md), and the clock is gone.
 
 At first a refusal cancelled only its own sending. An unfunded transfer whose client had once hung up was then `pending` for as long as it was retried, which an existing test caught. A validator that has locked a transfer never later finds it unfunded, so that refusal now cancels the earlier sendings too. A refusal for a gap does not: a validator gives it for a run that it has locked.
 

@@ -150,7 +150,7 @@ impl Gateway {
 
     /// What to say of a transfer for `slot` that there is no room for: `overloaded`, unless validators may have seen it.
     pub fn crowded_out(&self, slot: Slot) -> Failure {
-        self.submit.crowded_out(self.context.now, slot)
+        self.submit.crowded_out(slot)
     }
 
     /// As [`Input::Subscribe`], for one feed of from 1 to 1,024 `accounts`.

@@ -231,12 +231,6 @@ impl Peers {
         self.no_quorum_since.is_none()
     }
 
-    /// Whether a quorum answers, and says that it has caught up.
-    pub fn is_quorum_serving(&self, now: Instant) -> bool {
-        let serving = self.peers.iter().filter(|peer| peer.is_serving(now));
-        serving.count() >= self.quorum
-    }
-
     /// The latest time since which a quorum has been heard from.
     pub fn quorum_heard_at(&self) -> Instant {
         let mut heard: Vec<_> = self.peers.iter().map(|peer| peer.heard).collect();

@@ -39,7 +39,7 @@ use std::{
 
 /// Why a transfer was not pooled.
 pub enum Unpooled {
-    /// This other transfer has its slot, or was lately sent for it.
+    /// This other transfer has its slot, here or perhaps at a validator.
     Conflicting(Box<SignedTransfer>),
     /// Its slot is settled, and a later transfer of the sender is waiting.
     Replayed,
@@ -168,10 +168,7 @@ impl Pool {
         if let Some(joined) = self.join(context, by, &signed) {
             return joined;
         }
-        let sendings = self
-            .let_go
-            .admit(context.now, &signed)
-            .map_err(Unpooled::Conflicting)?;
+        let sendings = self.let_go.admit(&signed).map_err(Unpooled::Conflicting)?;
 
         let (address, sequence) = (signed.transfer.lane(), signed.transfer.sequence);
         let sender = self.senders.entry(address).or_insert_with(|| {
@@ -491,7 +488,6 @@ impl Pool {
     /// Drops or forgets all that has expired.
     fn sweep(&mut self, context: &mut Context) {
         let now = context.now;
-        self.let_go.sweep(context);
         self.drop_expired(context);
 
         debug_assert!(
@@ -713,12 +709,12 @@ impl Pool {
     }
 
     /// What to say of a transfer for `slot` that there is no room for.
-    pub fn crowded_out(&self, now: Instant, slot: Slot) -> Failure {
+    pub fn crowded_out(&self, slot: Slot) -> Failure {
         let pooled = self.senders.get(&slot.lane()).and_then(|sender| {
             let index = sender.find(slot.sequence).ok()?;
             Some(sender.transfers[index].sendings)
         });
-        let sendings = pooled.or_else(|| self.let_go.sendings(now, slot));
+        let sendings = pooled.or_else(|| self.let_go.sendings(slot));
         (sendings.unwrap_or_default()).answer(&Code::Overloaded.into())
     }
 

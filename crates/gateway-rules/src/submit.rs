@@ -86,8 +86,8 @@ impl Submit {
             .collect()
     }
 
-    pub fn crowded_out(&self, now: Instant, slot: Slot) -> Failure {
-        self.pool.crowded_out(now, slot)
+    pub fn crowded_out(&self, slot: Slot) -> Failure {
+        self.pool.crowded_out(slot)
     }
 
     /// Takes transfers whose signatures have been checked.
@@ -259,7 +259,7 @@ impl Submit {
         let slot = signed.transfer.slot();
         let otherwise = match why {
             Unpooled::Crowded => {
-                return context.unconfirm(by.ticket, slot, &self.crowded_out(context.now, slot));
+                return context.unconfirm(by.ticket, slot, &self.crowded_out(slot));
             }
             Unpooled::Replayed => Code::Pending.into(),
             Unpooled::Conflicting(first) => {

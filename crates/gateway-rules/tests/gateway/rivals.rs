@@ -45,13 +45,33 @@ fn a_rival_is_handed_the_transfer_whose_client_hung_up() {
     assert_eq!(world.confirmed[0].0, rivals[0].transfer);
 }
 
+/// Bug Z1062. A quorum serves the gateway all the while, and nobody finishes the first transfer.
 #[test]
-fn a_transfer_that_was_let_go_keeps_its_slot_only_for_a_while() {
-    let (mut world, rivals) = hang_up();
-    world.run(Settings::default().max_hold_ms);
-    world.submit(0, 2, vec![rivals[1]]);
-    world.run(100);
-    assert!(was_sent(&world, &rivals[1]));
+fn time_does_not_free_the_slot() {
+    for role in [Role::Honest, Role::Busy] {
+        let (mut world, rivals) = hang_up();
+        world.cast(0..4, role);
+        world.run(20 * Settings::default().max_hold_ms);
+        assert_kept(world, rivals);
+    }
+}
+
+#[test]
+fn a_full_memory_forgets_the_transfer_that_was_let_go_longest_ago() {
+    let (mut world, _) = cut_off();
+    world.cast(0..4, Role::Busy);
+    let [retried, oldest, next] = [1, 2, 3].map(|from| world.transfer(from, 0, 5, 1));
+    let mut all = vec![retried, oldest, next, retried];
+    all.extend((0..65_534).map(|sequence| world.transfer(4, sequence, 5, 1)));
+    for some in all.chunks(1).take(4).chain(all[4..].chunks(4_096)) {
+        world.submit(0, 1, some.to_vec());
+        let slots = some.iter().rev().map(|it| it.transfer.slot()).collect();
+        world.input(0, Input::Withdraw { ticket: 1, slots });
+    }
+
+    let answers = [retried, oldest, next]
+        .map(|signed| world.gateways[0].crowded_out(signed.transfer.slot()).code);
+    assert_eq!(answers, [Code::Pending, Code::Overloaded, Code::Pending]);
 }
 
 #[test]
