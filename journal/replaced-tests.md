@@ -1526,6 +1526,10 @@ Nothing in `scenarios/`, the lab, its checker or the outside check changed.
 | `1bce8786`: the new test of F23 drops its payment before that can hear the refusal | As strict: it now always interrupts, which is its premise. |
 | `9aff1022`: `an_unmarked_archive_within_the_budget…` pays on until the ordinary log is long enough to prune | As strict. It only reaches its premise, and no limit or assertion changed. |
 | The scripts of fixed bugs left `check/open-bugs`, and Z1014's joined `slow.txt` | The first is that folder's rule, and what is left of O19 has a test. The second is **weaker:** CI no longer plays it. |
+| `b2c57311`: `a_transfer_that_was_let_go_keeps_its_slot_only_for_a_while` became two tests | Stricter on safety. It demanded Z1062. Now the rival gets `conflict` after 20 times the wait and is never sent, and the first is confirmed. The bound on memory is pinned exactly. **A little weaker** on a forgotten slot: it is seen only through `crowded_out`, and neither test shows that a rival is then forwarded. |
+| `c5e93ebe`: `the_dashboard_allows_what_the_key_does…` reads the refund's `basis` from the page | As strict. Both refusals and the single refund are the same. The literal pinned only a private format, and now the page's own value must be accepted. |
+| `c5e93ebe`, `e7f94ee6`: `thaws.rs` and `given-up.test.ts` | As strict. Each changed one import, for new tests. |
+| The fixes of Z1090, Z1092 and Z1093, read before they landed | As strict. They only add tests. The simulator's budget says that no vault is behind, so it judges as before. |
 
 Z765's page says that a payment needs the extra peer anyway. That is not so if the peer is another doubter. In the simulator, with no anchors, six validators with one dark and two rebooted still waited after 120 s, until the dark one returned.
 So did nine, with one dark and three rebooted. By the old rule, their `2f + 1` voters were enough.
