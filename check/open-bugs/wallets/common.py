@@ -1,4 +1,4 @@
-"""Small helpers beside the unchanged rig (lib.py and more.py, from shared/bugs/clients)."""
+"""Small helpers beside the rig."""
 
 import time
 
