@@ -8,6 +8,7 @@
 //! Since the index is in the checksum, neither a misplaced record nor a wrong table can pass.
 
 use crate::{Error, error::At as _, file::patiently};
+use crc32fast::Hasher;
 use std::{
     fs::File,
     ops::Range,
@@ -29,7 +30,7 @@ pub(super) fn first(name: &str) -> Option<u64> {
 }
 
 fn checksum(index: u64, bytes: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
+    let mut hasher = Hasher::new();
     hasher.update(
         [index, bytes.len() as u64]
             .map(u64::to_le_bytes)
@@ -72,13 +73,37 @@ pub(super) fn offsets(bytes: &[u8], first: u64) -> Vec<u32> {
     [0].into_iter().chain(ends).collect()
 }
 
-/// Whether `bytes` are only the beginning of the record with this `index`. A damaged length can say that too, but the next
-/// record then lies within them.
+/// Whether `bytes` are only the beginning of the record with this `index`. A damaged length can say that too, but later
+/// records then lie within them.
 pub(super) fn is_torn(bytes: &[u8], index: u64) -> bool {
     let length = (bytes.first_chunk()).map_or(u32::MAX, |length| u32::from_le_bytes(*length));
-    let has_next = |start| decode(&bytes[start..], index + 1).next().is_some();
+    let has_later = |start: usize| {
+        let rest = &bytes[start..];
+        let possible = index + 1..=index + (start / HEADER) as u64;
+        let later = implied_index(rest, index + 1).filter(|later| possible.contains(later));
+        // Among so many indexes one may fit by chance. So any but the next must be followed by a record, or by nothing.
+        later.is_some_and(|later| {
+            (decode(rest, later).enumerate())
+                .any(|(before, (_, end))| later == index + 1 || before > 0 || end == rest.len())
+        })
+    };
     bytes.len() < (HEADER + length as usize).min(LONGEST_TEAR)
-        && !(HEADER..bytes.len()).any(has_next)
+        && !(HEADER..bytes.len()).any(has_later)
+}
+
+/// The one index, with the same upper half as `near`, under which `bytes` begin with a whole record. To try each would take
+/// too long. A CRC is linear and periodic, so a difference in it can be run on until it is the difference in the index.
+fn implied_index(bytes: &[u8], near: u64) -> Option<u64> {
+    const PERIOD: u64 = u32::MAX as u64;
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (sum, rest) = rest.split_first_chunk()?;
+    let record = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let summed = (2 * size_of::<u64>() + record.len()) as u64;
+
+    let mut difference =
+        Hasher::new_with_initial(u32::from_le_bytes(*sum) ^ checksum(near, record));
+    difference.combine(&Hasher::new_with_initial_len(0, PERIOD - summed));
+    Some(near ^ u64::from(difference.finalize()))
 }
 
 /// The table for a segment whose records lie between `offsets`.
@@ -160,5 +185,22 @@ impl Segment {
         let offset = self.size.checked_sub(4 * (back + 1)).unwrap_or(self.size);
         self.file.read_exact_at(&mut word, offset).at(&self.path)?;
         Ok(u32::from_le_bytes(word).into())
+    }
+}
+
+/// Z1090.
+#[test]
+fn a_bad_sector_before_whole_records_is_no_tear() {
+    let mut whole = Vec::new();
+    for index in 1_000..1_100 {
+        encode(&mut whole, index, |bytes| bytes.extend([0; 92]));
+    }
+    assert!((0..100).all(|length| is_torn(&whole[..length], 1_000)));
+
+    for damaged in [4, 101, 512, 4_096, 9_900] {
+        let mut bytes = whole.clone();
+        bytes[..damaged].fill(0xff);
+        assert!(!is_torn(&bytes, 1_000), "{damaged}");
+        assert_eq!(is_torn(&bytes[..9_950], 1_000), damaged == 9_900);
     }
 }
