@@ -565,6 +565,12 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Z1055](Z1055-one-bad-bit-in-network-state.md) | 3 | One bad bit in `network/state` makes an indexer give an opening balance of 0 | Open |
 | [Z1056](Z1056-after-accept-loss-a-shops-books.md) | 2 | After `--accept-loss`, a shop's books exceed the ledger, and `/health` says ok | Open |
 | [Z1057](Z1057-halt-on-an-unmounted-volume.md) | 1 | `merchant halt` said "Halted" on an unmounted volume | Fixed |
+| [Z1060](Z1060-an-old-key-file-leaves.md) | 1 | `anchor leave` with an old key file ended an enrolment in another anchor | Fixed |
+| [Z1061](Z1061-any-table-with-no-id.md) | 1 | A running key with no `anchor_id` took any table that had no id | Fixed |
+| [Z1062](Z1062-rival-after-a-partition.md) | 1 | After a partition, a gateway forgot locked transfers and forwarded their rivals | Fixed |
+| [Z1063](Z1063-a-hung-disk-keeps-the-callers.md) | 2 | A process whose disk hung kept its standby's callers | Fixed |
+| [Z1064](Z1064-two-anchored-doubters-with-trust-disk.md) | 3 | Two anchored doubters with `trust_disk` wait for each other beside a dark validator | Open |
+| [Z1065](Z1065-leaving-ignored-rosters.md) | 3 | `anchor leave` did not find a peer that a roster had moved | Fixed |
 | [Z1070](Z1070-cancel-pays-later-rows.md) | 2 | cancelling one row paid the rows behind it | Fixed |
 | [Z1071](Z1071-link-with-an-id-paid-again.md) | 1 | a link that was paid under an id was paid again without the link | Fixed |
 | [Z1072](Z1072-restored-folder-pays-a-link-again.md) | 1 | after a restore, a paid link was paid again by its reference | Partly fixed |
@@ -575,6 +581,16 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Z1077](Z1077-an-invoice-that-closes-while-pay.md) | 3 | An invoice that closes while `pay` is retrying is paid | Open |
 | [Z1078](Z1078-expired-link-stops-a-payout.md) | 3 | trying an expired link stopped a pending payout | Fixed |
 | [Z1079](Z1079-paid-before-cannot-be-given.md) | 3 | a payout asked for `--paid-before`, and refused every form of it | Fixed |
+| [Z1080](Z1080-resume-after-halt-opens-no-lane.md) | 1 | Resuming a restored machine after `merchant halt` pays twice | Fixed |
+| [Z1081](Z1081-forgotten-refund-offered-again.md) | 1 | The dashboard offers a forgotten refund again | Partly fixed |
+| [Z1082](Z1082-dust-stalls-refund-late.md) | 3 | Dust to one invoice stops `refund_late` | Fixed |
+| [Z1083](Z1083-refund-late-returns-the-price.md) | 2 | `refund_late` gives away the price of a paid invoice | Fixed |
+| [Z1084](Z1084-each-reboot-buys-the-stake-again.md) | 2 | Every reboot buys the whole stake again | Partly fixed |
+| [Z1090](Z1090-a-bad-sector-passes-for-a-tear.md) | 2 | One bad sector passed for a torn record | Fixed |
+| [Z1091](Z1091-naming-a-healthy-vault-on-a.md) | 2 | Naming a healthy vault on a full log stops votes, after `/ready` has said `voting` | Open |
+| [Z1092](Z1092-a-long-vault-outage-fills-the.md) | 1 | A long vault outage fills the file system; the validator exits, and never starts again, even with the vault back | Open |
+| [Z1093](Z1093-a-cut-undoes-anchor-leave-and.md) | 2 | A cut undoes `anchor leave`, and the validator exits at every start | Open |
+| [Z1094](Z1094-z1045-is-back-at-the-first.md) | 2 | Z1045 is back at the first start after the upgrade, or when `--config` is spelt another way | Open |
 | [Z1100](Z1100-a-replaced-peer-denied-a-successor.md) | 1 | A peer that had itself been replaced was believed when it denied a successor | Fixed |
 | [Z1120](Z1120-times-overflow.md) | 3 | A time near 2⁶⁴ aborted a validator | Fixed |
 | [Z1122](Z1122-withdrawal-overtakes-its-pass.md) | 3 | A withdrawn transfer stayed in a sibling's queue | Fixed |
@@ -583,3 +599,13 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Z1240](Z1240-sixteen-addresses-keep-out-a-receipt.md) |  | Sixteen addresses keep a receipt out of every gate | Open |
 | [Z1241](Z1241-a-gateway-walks-round-the-gate.md) |  | A listed gateway fills the disks before the gate shuts | Fixed |
 | [Z1242](Z1242-a-crowded-validator-takes-no-seal.md) |  | A validator whose room for parking is full takes no seal, and never catches up | Fixed |
+| [Z1260](Z1260-a-cancelled-repeat-pays-anew.md) | 1 | a payment that was cancelled during a repeat was signed anew | Fixed |
+| [Z1261](Z1261-a-silent-shop-hides-a-cancel.md) | 1 | a cancelled payment was still sent while its shop was silent | Fixed |
+| [Z1262](Z1262-a-feed-whose-only-gateway-is.md) | 2 | A feed whose only gateway is slow to connect misses a payment, with no gap | Open |
+| [Z1263](Z1263-a-repeats-needsshop-is-ignored.md) | 3 | a repeat's `needsShop` was ignored | Fixed |
+| [Z1264](Z1264-a-reload-says-nothing-was-paid.md) | 2 | reopened with no gateway, the wallet called a paid order cancelled | Fixed |
+| [Z1265](Z1265-a-payment-that-itself-paid-the.md) | 3 | A payment that itself paid the invoice is shown as "No longer wanted" | Open |
+| [Z1266](Z1266-a-program-that-relies-on-619b9194s.md) | 3 | A program that relies on 619b9194's README stops for good after one expired payment | Open |
+| [Z1267](Z1267-a-deposit-that-619b9194-cancelled-is.md) | 3 | A deposit that 619b9194 cancelled is called paid, once the same sum is deposited again | Open |
+| [Z1268](Z1268-the-rest-of-an-invoice-is-hidden.md) | 2 | a link said "Nothing was paid" after the rest of its invoice was paid | Fixed |
+| [Z1300](Z1300-two-doubters-of-six-wait.md) | 2 | Among `3f + 3` with no anchors, rebooted validators wait for a dark one | Open |
