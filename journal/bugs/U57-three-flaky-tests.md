@@ -18,6 +18,8 @@ The tests of the treasury now reach their validators through [links](../../crate
 
 On ClickHouse, the cases of the four largest tests now take turns, four at a time. Every case, assertion and deadline is as it was. Starved in the same way, both passed, in one run. Other work shared the machine in all of these runs.
 
+A twin failed once later: `a_client_that_asks_about_a_frozen_account…` was refused a connection. The logs show that one validator began to vote 2.4 s after the others, and the harness had waited only for a quorum. It now waits for all.
+
 ## What it cost
 
 Nothing in the product changed.

@@ -198,6 +198,12 @@ impl Net {
             self.launch(Server::Indexer);
         }
         self.balance(self.address("alice"));
+        // That needed only a quorum, and tests speak to each validator.
+        eventually("every validator votes", || {
+            let status = self.command("status --direct --json").output().unwrap();
+            let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            status["voting"] == self.network().size()
+        });
         self
     }
 
