@@ -12,4 +12,4 @@ A payout to `stake_address` is confirmed. A lane opens. The same request, with t
 - **Control:** `CONTROL=1` opens no lane.
 - **Fix:** answer a known id from the books before any check.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/h8_stake_repeat.py) shows it.
+Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/h8_stake_repeat.py) shows it. CI does not play that.
