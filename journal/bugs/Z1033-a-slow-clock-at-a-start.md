@@ -12,4 +12,4 @@ under `dated=made` and `dated=recorded` alike, and is not in the period in which
 - **Script:** `z1033_slow_clock_misdates_payments.py`. **Control:** a right clock.
 - **Fix:** date by `issued` alone, which a quorum has bounded. Never let a write's time fall below the last write's, or below the `issued` that it records.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1033_slow_clock_misdates_payments.py) shows it.
+Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1033_slow_clock_misdates_payments.py) shows it. CI does not play that.
