@@ -1,20 +1,23 @@
 # O6: `genesis verify` takes three things that `assemble` refuses
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** It says "Verified" for two operators with one name, two with one endpoint, and a balance that no key can spend, even with `--balances`.
-The previous release's `assemble` makes all three.
+A model found it, as a tester of `619b9194`. `genesis verify` said "Verified" of two operators with one name or one endpoint, and of a balance that no key can spend.
 
-**Promise.** N24 (`verify` refuses what `assemble` would not make), D34.
+## The cause
 
-**Cause.** crates/cli/src/genesis/verify.rs:69 never calls `shares_with`. Line 85 uses `Balances::read`, and not `read_spendable`.
+Only `assemble` made those checks.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: a sound folder passes, and one with no reserve is refused.
+`verify` compares the descriptors too, and both commands read balances with one function. Without `--balances` it cannot judge a keyless address, since a state omits the empty account whose stake that may be.
 
-**The tester's idea for a fix.** Make both checks in `verify`, at least for a new network's epoch.
+## What it cost
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+A folder with such a fault, which `8cf3c353` could assemble, no longer verifies. Its network runs as before.
+
+## Tests
+
+`an_operator_catches_namesakes_and_money_that_nobody_can_spend` in `crates/cli/tests/genesis.rs`.

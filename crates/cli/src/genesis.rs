@@ -59,6 +59,10 @@ fn show(network: &Network, closing: &str, out: Output) {
         prose += &format!("\n  validator {id:<4}{} {:?}", member.key, member.name);
     }
 
+    if !network.thaws() {
+        prose += "\n  thawing       OFF, until a roster switches it on";
+    }
+
     let most_opened = genesis.supply.checked_div(parameters.reserve);
     let bound = most_opened.map_or(
         "NOTHING bounds the accounts that dust can open".into(),

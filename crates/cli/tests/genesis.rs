@@ -219,6 +219,38 @@ fn an_operator_catches_a_dishonest_assembler() {
         .fails("does not match its hash");
 }
 
+/// Bug Z1046.
+#[test]
+fn an_operator_catches_an_address_that_no_validator_signed() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble(ALL).ok();
+    ceremony.run("genesis verify").ok();
+    ceremony.edit("network/peers.toml", "host2", "relay");
+    (ceremony.run("genesis verify")).fails("but its operator signed");
+}
+
+/// Bug O6.
+#[test]
+fn an_operator_catches_namesakes_and_money_that_nobody_can_spend() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble(ALL).ok();
+    ceremony.write("lost.csv", &format!("{},1\n", address(2).stake_address()));
+    (ceremony.run("genesis verify --balances lost.csv")).fails("nobody could ever spend");
+
+    let signed = |options| {
+        let describe = "genesis describe --network-name harbor --key 3.key --out 3.json";
+        let descriptor = ceremony.run(&format!("{describe} {options}")).ok();
+        descriptor["signature"].as_str().unwrap().to_owned()
+    };
+    let own = signed("--name op3 --endpoint host3:7400");
+    let borrowed = signed("--name OP1 --endpoint host3:7400");
+    ceremony.edit("network/descriptors.json", &own, &borrowed);
+    for file in ["network/descriptors.json", "network/genesis.json"] {
+        ceremony.edit(file, "\"op3\"", "\"OP1\"");
+    }
+    ceremony.run("genesis verify").fails("the same name");
+}
+
 #[test]
 fn an_operator_catches_an_opening_state_that_assembling_would_never_make() {
     let ceremony = Ceremony::new();

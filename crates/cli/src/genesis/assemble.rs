@@ -80,7 +80,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             decimals: args.decimals,
             asset: args.asset.as_deref().unwrap_or_default(),
         };
-        let balances = Balances::read_spendable(&args.balances, money, out)?;
+        let balances = Balances::read(&args.balances, money, out)?;
         let network = Network::new(Genesis {
             version: Genesis::VERSION,
             name: args.network_name,

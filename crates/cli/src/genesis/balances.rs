@@ -17,12 +17,8 @@ pub struct Balances {
 }
 
 impl Balances {
+    /// Refuses money that nobody could ever spend.
     pub fn read(path: &Path, money: Money<'_>, out: Output) -> Result<Self> {
-        Self::new(rows(path, money, out)?).with_context(|| path.display().to_string())
-    }
-
-    /// As [`Self::read`], for a network that is yet to be founded. It also refuses money that nobody could ever spend.
-    pub fn read_spendable(path: &Path, money: Money<'_>, out: Output) -> Result<Self> {
         let rows = rows(path, money, out)?;
         let checked = check_spendable(&rows).and_then(|()| Self::new(rows));
         checked.with_context(|| path.display().to_string())
