@@ -1,18 +1,23 @@
 # Z1047: `roster fetch` says "up to date" on the word of one recovering validator
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** Roster 1 is open. A host is cut off, and its own validator has lost its disk. There `roster status` says "Roster 0 is open", where it said 1 before. `roster fetch` exits with 0: "network is up to date with roster 0".
-So an operator whose validator cannot find its moved peers is told that its addresses are right. One liar could do the same.
+A model found it, as a tester of `619b9194`. On a host that was cut off, and whose validator had lost its disk, `roster status` and `roster fetch` gave roster 0 and exited with 0. Roster 1 was open.
 
-**Promise.** R1, R3, N28 (a false stage), N29.
+## The cause
 
-**Cause.** `Survey::take` needs only one answer, and counts one that does not vote (crates/cli/src/roster/survey.rs).
+One answer was enough, even from a validator that did not vote.
 
-Control: not cut off, it says roster 1.
+## The fix
 
-**The tester's idea for a fix.** Save what is proved, but fail unless enough voting validators answered.
+Both need a quorum of voting validators. With fewer, `fetch` saves what is proved, `status` shows who is awaited, and each then fails. `describe` and `draft` are as they were: validators refuse what follows an old roster.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/z1047_roster_fetch_needs_no_quorum.sh) shows it.
+## What it cost
+
+Both exit with 1 while no quorum votes.
+
+## Tests
+
+`no_roster_is_called_the_open_one_on_the_word_of_too_few` in `crates/cli/tests/rosters.rs`.

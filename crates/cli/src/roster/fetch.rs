@@ -5,7 +5,7 @@
 
 use super::survey::Survey;
 use crate::{options::FolderOptions, output::Output};
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use futures_util::future::join_all;
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Rosters, ValidatorId};
@@ -16,7 +16,8 @@ pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
     let path = &options.network;
     let mut folder = options.load()?;
     let mut rosters = NetworkFolder::load_rosters(path, &folder.network)?;
-    rosters.learn_all(Survey::take(&folder).await?.rosters.open().to_vec());
+    let survey = Survey::take(&folder).await?;
+    rosters.learn_all(survey.rosters.open().to_vec());
 
     let seats = (0..).take(folder.network.size());
     let named =
@@ -38,6 +39,7 @@ pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
         folder.save_peers(path)?;
     }
     NetworkFolder::save_rosters(path, &rosters)?;
+    (survey.check_is_newest(&folder.network)).context("what could be proved is saved")?;
 
     let (roster, protocol) = (rosters.number(), rosters.protocol());
     let mut prose = format!(

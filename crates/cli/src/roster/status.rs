@@ -23,6 +23,8 @@ pub struct Args {
 struct Status {
     /// The open roster.
     roster: u16,
+    /// Whether so many validators vote, and have answered, that no later one is open.
+    newest: bool,
     id: Digest,
     protocol: Protocol,
     stage: Stage,
@@ -78,8 +80,10 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         if shown.as_ref() != Some(&status) {
             out.print(&status, status.prose(&survey));
         }
-        if args.until.is_none_or(|until| status.roster >= until) {
-            return Ok(());
+        match args.until {
+            None => return survey.check_is_newest(&folder.network),
+            Some(until) if status.roster >= until => return Ok(()),
+            Some(_) => {}
         }
         shown = Some(status);
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -123,6 +127,7 @@ impl Status {
             });
         Self {
             roster: rosters.number(),
+            newest: survey.check_is_newest(network).is_ok(),
             id: rosters.id(),
             protocol: rosters.protocol(),
             stage,
@@ -134,10 +139,12 @@ impl Status {
     }
 
     fn prose(&self, Survey { rosters, answers }: &Survey) -> String {
-        let mut text = format!(
-            "Roster {} is open. The network runs version {} of the rules.\n",
-            self.roster, self.protocol
-        );
+        let (roster, protocol) = (self.roster, self.protocol);
+        let mut text = if self.newest {
+            format!("Roster {roster} is open. The network runs version {protocol} of the rules.\n")
+        } else {
+            format!("Roster {roster} is the last that these validators know of.\n")
+        };
         if let Some(next) = rosters.next() {
             text += &(summary(&next.roster, rosters) + "\n");
         }

@@ -5,7 +5,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Rank, Roster, Rosters, ValidatorId,
+    Network, Rank, Roster, Rosters, ValidatorId,
     wire::{Reply, Request, RosterPage},
 };
 use std::{cell::RefCell, time::Duration};
@@ -47,6 +47,22 @@ impl Survey {
         );
         let rosters = rosters.into_inner();
         Ok(Self { rosters, answers })
+    }
+
+    /// Fails unless a quorum stands behind the chain. A validator that does not vote may have forgotten a roster.
+    pub fn check_is_newest(&self, network: &Network) -> Result<()> {
+        let counts = |answer: &&Answer| match answer {
+            Answer::Silent => false,
+            Answer::Outdated => true,
+            Answer::Page(page) => page.is_voting,
+        };
+        let (voters, quorum) = (self.answers.iter().filter(counts).count(), network.quorum());
+        ensure!(
+            voters >= quorum,
+            "a later roster than {} may be open: {voters} voting validators answered, and it takes {quorum} to tell",
+            self.rosters.number()
+        );
+        Ok(())
     }
 }
 
