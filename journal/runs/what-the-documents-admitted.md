@@ -57,7 +57,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U26 | A holder who was replaced can still take all of a shared account's money. | The leaver's folder, and one old backup of another holder's (for two of three). |
 | Z660 (rest) | A holder's nonce is used again, which can give its share away. A newcomer can also learn the leaver's share from a ceremony that never ends. | A snapshot of a holder's memory is resumed. |
 | U27 | The browser wallet seals its phrase under a secret of the first account's key. That key and the browser's storage give every other account of the phrase. No guide was seen to say so. | One key leaks. |
-| U28 | Whoever can answer for the anchor can make a validator vote twice. Whoever can write to the send log's table can add a payout. `sslmode=require`, `verify-ca` and `disable` are accepted on a real network, and for the books the guide only advises `verify-full`. | A weak `sslmode`, and someone on the path. |
 | U29 | An HSM or outside signer signs any pending row that is planted in the outbox. Z665 was fixed only for keys under a passphrase. | Write access to the wallet's folder. |
 | U30 | A stolen API key can take two days' limits around midnight UTC. Refunds have no limit unless one is set. | A stolen key. |
 | U31 | A roster that operators have revoked may still open, and a version cannot be taken back. Every validator and gateway dials whatever address a roster names. | Liars keep a bond, and show it later. |

@@ -161,7 +161,7 @@ mod tests {
         assert!(matches!(mode(""), PgSslMode::VerifyFull));
         assert!(matches!(mode("?sslmode=prefer"), PgSslMode::VerifyFull));
         assert!(matches!(mode("?sslmode=disable"), PgSslMode::Disable));
-        assert!(matches!(mode("?sslmode=require"), PgSslMode::Require));
+        assert!(matches!(mode("?sslmode=require"), PgSslMode::VerifyFull));
         let with_root = mode("?sslmode=require&sslrootcert=ca.pem");
         assert!(matches!(with_root, PgSslMode::VerifyCa));
     }

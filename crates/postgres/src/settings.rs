@@ -116,7 +116,12 @@ impl Settings {
         let named_root = self.given.get("sslrootcert");
         let root = named_root.or(self.default_root.as_ref());
         let is_public = root.is_some_and(|root| root == "system");
-        let is_open = matches!(chosen, None | Some(Prefer | Allow));
+        // Providers put `require` in the URLs that they hand out, and with no root it checks nothing.
+        let is_open = match chosen {
+            None | Some(Prefer | Allow) => true,
+            Some(Require) => root.is_none(),
+            Some(Disable | VerifyCa | VerifyFull) => false,
+        };
 
         let mode = match chosen.unwrap_or(self.default_mode) {
             _ if must_verify && is_open => Some("verify-full"),

@@ -7,7 +7,9 @@
 //! A pooler may hand each transaction another session. So whatever guards a write is set by its own transaction.
 
 use super::sql;
+use crate::Config;
 use lantern_postgres::Servers;
+use lantern_protocol::Network;
 use sqlx::{
     Any, AnyPool, Error, Executor, SqlStr, Transaction,
     any::{AnyConnectOptions, AnyPoolOptions},
@@ -55,9 +57,15 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub async fn connect(url: &str, connections: u32) -> Result<Self, Error> {
-        if !url.starts_with("sqlite:") {
-            return Self::among(url.parse()?, connections).await;
+    pub async fn connect(
+        config: &Config,
+        network: &Network,
+        connections: u32,
+    ) -> Result<Self, Error> {
+        let url = &config.database_url();
+        if config.is_postgres() {
+            let servers = servers_of_the_books(url, network.genesis().test).await?;
+            return Self::among(servers, connections).await;
         }
         let options = limits(connections).after_connect(|db, _| {
             Box::pin(async move { db.execute(SQLITE_SETTINGS).await.map(drop) })
@@ -182,6 +190,15 @@ impl Pool {
     }
 }
 
+/// Whoever can answer for the books can add a payout. So on a real network, another machine must show its certificate.
+async fn servers_of_the_books(url: &str, is_test: bool) -> Result<Servers, Error> {
+    let servers: Servers = url.parse()?;
+    if is_test || (servers.only_url().is_some() && servers.include_this_machine().await?) {
+        return Ok(servers);
+    }
+    servers.with_verified_tls()
+}
+
 fn limits(connections: u32) -> AnyPoolOptions {
     AnyPoolOptions::new()
         .max_connections(connections)
@@ -205,4 +222,20 @@ fn postgres_pool(servers: &Servers, address: AnyConnectOptions, connections: u32
         })
     });
     options.connect_lazy_with(address)
+}
+
+/// Bug U28. It connects to nothing.
+#[tokio::test]
+async fn the_books_of_a_real_network_are_verified_unless_they_are_on_this_machine() {
+    for (rest, is_test, is_verified) in [
+        ("192.0.2.1/books", false, true),
+        ("192.0.2.1/books?sslmode=require", false, true),
+        ("192.0.2.1/books?sslmode=disable", false, false),
+        ("192.0.2.1/books", true, false),
+        ("127.0.0.1/books", false, false),
+    ] {
+        let servers = servers_of_the_books(&format!("postgres://{rest}"), is_test).await;
+        let verifies = servers.unwrap().only_url().unwrap().contains("verify-full");
+        assert_eq!(verifies, is_verified, "{rest}");
+    }
 }

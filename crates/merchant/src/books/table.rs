@@ -178,7 +178,7 @@ impl Table {
             .await
             .map_err(Error::Table)?;
         if is_real && config.is_postgres() {
-            let books = Pool::connect(&config.database, 1).await?;
+            let books = Pool::connect(config, network, 1).await?;
             let started_at =
                 async |pool: &Pool| sql::count(&mut *pool.acquire().await?, STARTED_AT).await;
             if started_at(&books).await? == started_at(&pool).await.map_err(Error::Table)? {
