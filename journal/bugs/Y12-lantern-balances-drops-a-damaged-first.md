@@ -1,12 +1,23 @@
 # Y12: `lantern balances` drops a damaged first row without a word
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **Steps.** Give it three addresses. The first has lost its first letter.
-- **Expected.** A refusal that names line 1, as a later line gets.
-- **Got.** Exit 0, two balances, and no warning. A first row with an empty address is dropped too.
-- **Cause.** `crates/cli/src/balances.rs:72` takes every line before the first address for a heading.
+A model found it, as a tester of `619b9194`. Of three addresses, the first had lost a letter. The command gave two balances, and exited with 0.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/inputs/y12_balances_drops_rows.py) shows it.
+## The cause
+
+Every line above the first address counted as a heading.
+
+## The fix
+
+The list is read by `crates/table`. A line above the first address is refused if it holds a word of an address's length, lies under the heading, or has an empty cell where the address belongs.
+
+## What it cost
+
+A title with empty cells needs a heading under it.
+
+## Tests
+
+`a_mistake_names_its_line_even_in_the_first_row` in `crates/table/src/addresses.rs`.

@@ -3,6 +3,7 @@
 //! Settings hold passwords, and a key's file can be named in place of any other. Errors go to terminals and logs.
 
 use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
 
 /// Parses TOML. An error gives the line, and no value.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
@@ -20,9 +21,10 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     })
 }
 
-/// Parses JSON. An error gives the line, and no value.
+/// Parses JSON, with or without a byte order mark. An error gives the line, and no value.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    serde_json::from_slice(bytes).map_err(|error| without_value(&error.to_string()))
+    let text = Zeroizing::new(encoding_rs::UTF_8.decode(bytes).0.into_owned());
+    serde_json::from_str(&text).map_err(|error| without_value(&error.to_string()))
 }
 
 /// These are the messages in which serde quotes what it found. Each goes on to what it expected.
@@ -34,5 +36,15 @@ fn without_value(message: &str) -> String {
     match message.rsplit_once(", expected ") {
         Some((_, expected)) => format!("{kind}, expected {expected}"),
         None => kind.to_string(),
+    }
+}
+
+/// Bug Y21.
+#[test]
+fn json_is_read_as_editors_and_shells_save_it() {
+    let marked = "\u{feff}[7]";
+    let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [b"[7]", marked.as_bytes(), &wide] {
+        assert_eq!(parse_json(bytes), Ok([7]));
     }
 }

@@ -79,11 +79,19 @@ fn is_a_label_and_its_value(record: &ByteRecord) -> bool {
 
 /// Whether `word` is meant as an address, and is too long to be anything else.
 pub fn is_a_whole_address(word: &str) -> bool {
-    word.len() > 32 && is_like_an_address(word)
+    is_too_long_for_a_word(word) && is_like_an_address(word)
+}
+
+pub fn is_too_long_for_a_word(word: &str) -> bool {
+    word.len() > 32
 }
 
 pub fn mentions_an_address(text: &str) -> bool {
-    (text.split(|letter: char| !letter.is_ascii_alphanumeric())).any(is_a_whole_address)
+    words(text).any(is_a_whole_address)
+}
+
+pub fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|letter: char| !letter.is_ascii_alphanumeric())
 }
 
 /// Whether `text` is meant as an address, mistyped or not.

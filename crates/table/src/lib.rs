@@ -3,6 +3,7 @@
 //! Payments are final, so nothing is guessed: columns are found by name, and an amount that could
 //! be read in two ways is refused. A mistake names its line.
 
+mod addresses;
 mod columns;
 mod ignored;
 mod numbers;
@@ -11,6 +12,7 @@ mod records;
 mod tests;
 mod text;
 
+pub use addresses::read_addresses;
 pub use columns::Kind;
 pub use numbers::Money;
 

@@ -11,7 +11,7 @@ use std::{
 /// The table must begin within this many bytes.
 const HEAD: u64 = 64 << 10;
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const SEPARATORS: [u8; 4] = *b",;\t|";
 
 /// The first record of a table.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +80,7 @@ impl<'a> Records<'a> {
         Ok(records)
     }
 
-    fn new(text: impl Read + 'a, separator: u8) -> Self {
+    pub fn new(text: impl Read + 'a, separator: u8) -> Self {
         // Lines are counted right only if the last one ends too.
         let text: Box<dyn Read> = Box::new(text.chain(&b"\n"[..]));
         let reader = ReaderBuilder::new()

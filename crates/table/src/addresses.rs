@@ -1,0 +1,163 @@
+//! A list of addresses: a text with one on each line, or a table with one in each row.
+
+use crate::{
+    columns::{
+        begins_table, is_a_whole_address, is_like_an_address, is_too_long_for_a_word,
+        mentions_an_address, words,
+    },
+    records::{Beginning, Records, SEPARATORS, cell, cells},
+    text::text_of,
+};
+use anyhow::{Context as _, Result, bail, ensure};
+use csv::ByteRecord;
+use lantern_protocol::Address;
+use std::io::Read;
+
+/// Room for a million addresses, each with a few other cells.
+const MAX_BYTES: u64 = 256 << 20;
+
+/// The one address in each row of `file`. Only empty rows, a title and a heading may have none.
+pub fn read_addresses(file: impl Read) -> Result<Vec<Address>> {
+    let mut text = Vec::new();
+    let length = text_of(file).take(MAX_BYTES).read_to_end(&mut text)?;
+    ensure!(
+        (length as u64) < MAX_BYTES,
+        "it is too long; split it into parts under 256 MiB"
+    );
+
+    addresses(Records::new(&text[..], separator_of(&text)))
+}
+
+/// The first separator that leaves the first address alone in its cell. A plain list needs none.
+fn separator_of(text: &[u8]) -> u8 {
+    let fits = |separator: &u8| {
+        let (mut records, mut record) = (Records::new(text, *separator), ByteRecord::new());
+        while let Ok(Some(_)) = records.next(&mut record) {
+            if cells(&record).any(|cell| mentions_an_address(&cell)) {
+                return cells(&record).any(|cell| is_a_whole_address(&cell));
+            }
+        }
+        false
+    };
+    SEPARATORS.into_iter().find(fits).unwrap_or(SEPARATORS[0])
+}
+
+fn addresses(mut records: Records<'_>) -> Result<Vec<Address>> {
+    let (mut accounts, mut above) = (Vec::new(), Above::default());
+    let mut record = ByteRecord::new();
+    while let Some(line) = records.next(&mut record)? {
+        if !cells(&record).any(|cell| cell.contains(char::is_alphanumeric)) {
+            continue;
+        }
+        match address_in(&record).with_context(|| format!("line {line}"))? {
+            Some((column, address)) => {
+                above.end(column)?;
+                accounts.push(address);
+            }
+            None if accounts.is_empty() => above.push(line, &record)?,
+            None => bail!("line {line} has no address"),
+        }
+    }
+    ensure!(!accounts.is_empty(), "it has no address");
+    Ok(accounts)
+}
+
+/// A record's address, and its column.
+fn address_in(record: &ByteRecord) -> Result<Option<(usize, Address)>> {
+    let mut found = None;
+    for (column, cell) in cells(record).enumerate() {
+        for word in words(&cell).filter(|word| is_like_an_address(word)) {
+            ensure!(found.is_none(), "it has more than one address");
+            found = Some((column, word.parse()?));
+        }
+    }
+    Ok(found)
+}
+
+/// The records above the first address, none of which may be a row that has lost its own.
+#[derive(Default)]
+struct Above {
+    last: Option<(u64, ByteRecord)>,
+    /// The first line under the last heading, and whether there has been a heading.
+    under_heading: Option<u64>,
+    has_heading: bool,
+}
+
+impl Above {
+    fn push(&mut self, line: u64, record: &ByteRecord) -> Result<()> {
+        ensure!(
+            !cells(record).any(|cell| words(&cell).any(is_too_long_for_a_word)),
+            "line {line} has no address, or a damaged one"
+        );
+        if begins_table(record) == Some(Beginning::Heading) {
+            (self.has_heading, self.under_heading) = (true, None);
+        } else if self.has_heading {
+            self.under_heading.get_or_insert(line);
+        }
+        self.last = Some((line, record.clone()));
+        Ok(())
+    }
+
+    /// Checks them against the `column` of the first address.
+    fn end(&mut self, column: usize) -> Result<()> {
+        let lacks_it = |(_, record): &(u64, ByteRecord)| {
+            column < record.len()
+                && cell(record, column).is_empty()
+                && !cell(record, 0).starts_with("sep=")
+        };
+        let empty = self.last.take().filter(lacks_it).map(|(line, _)| line);
+        match self.under_heading.or(empty) {
+            Some(line) => bail!("line {line} has no address"),
+            None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: Address = Address([1; 32]);
+    const B: Address = Address([2; 32]);
+
+    /// Bug Y20.
+    #[test]
+    fn a_saved_sheet_reads_as_a_plain_list_does() {
+        let loud = B.to_string().to_uppercase();
+        let sheet =
+            format!("\u{feff}Customers;\r\nName;Address\r\n\"Ann, Ltd\";\"{A}\"\r\n;\r\nBo;{loud}");
+        for file in [
+            Vec::from_iter(sheet.encode_utf16().flat_map(u16::to_le_bytes)),
+            sheet.into(),
+            [b"Zo\xeb,", format!("{A}\nBo,{B}").as_bytes()].concat(),
+            format!("{A};\"two\nlines\"\n{B};one").into(),
+            format!("sep=,\nAnn,{A}\nBo,{B}").into(),
+            format!("Customers\n---\n{A}\r{B}").into(),
+        ] {
+            assert_eq!(read_addresses(&file[..]).unwrap(), [A, B]);
+        }
+    }
+
+    /// Bug Y12.
+    #[test]
+    fn a_mistake_names_its_line_even_in_the_first_row() {
+        for (file, line) in [
+            (format!("{A}\n{B}q"), 2),
+            (format!("{A}\n{A},{B}"), 2),
+            (format!("{A}\nBo"), 2),
+            (format!("{}\n{B}", &A.to_string()[1..]), 1),
+            (format!("Ann;\nBo;{B}"), 1),
+            (format!("Ann,\nBo,{B}"), 1),
+            (format!("name,address\nAnn,\nBo,{B}"), 2),
+            (format!("name;address\nAnn;none yet\nBo;{B}"), 2),
+        ] {
+            let error = read_addresses(file.as_bytes())
+                .expect_err(&file)
+                .to_string();
+            assert!(
+                error.starts_with(&format!("line {line}")),
+                "{file}: {error}"
+            );
+        }
+    }
+}
