@@ -1,17 +1,25 @@
 # Z1000: After a gap, the feed stops reading an archive, so payments that it keeps never come
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** One validator of four is an archive, and the others have pruned. A subscriber asks for `cursor=oldest`. It gets a `gap` after 0.3 s.
-  A moment later the gateway moves its cursor to the end of the archive's log, unread. 25,805 of 32,000 payments never came, though a lookup by slot gave the first of them at once.
-  The cursor has passed them, so resuming cannot find them either. If the gateway happens to draw the archive as a fast source, and the history takes only seconds to read, all come.
-  With `away`, the archive is down for the first 10 s, and a short history is lost in the same way.
-- **Promise.** D20 as corrected ("From the feed: while in the log"). gateway.md, in bold: "A payment comes as long as one honest validator still keeps it". D39's "or reports a gap" is kept.
-- **Cause.** `Feed::emit` (`crates/gateway-rules/src/feed/mod.rs:352`) forgets the losses once it has told of the gap. The validators that pruned then pass for whole (`feed/audits.rs:81`), and vouch.
-  `f + 1` such vouches "prove" that nothing is missing, so `write_off` (`feed/source.rs:248`) drops the archive's unread hole.
-- **Control.** Nobody prunes: 32,000 of 32,000.
-- **The tester's idea for a fix.** After a gap, an audit must not write off a backlog hole that was open at the gap.
+A model found it, as a tester of `619b9194`. One validator of four was an archive, and the others had pruned. A subscriber asked for `cursor=oldest`, and got a `gap`. The gateway then moved its cursor to the end of the archive's log, unread. 25,805 of 32,000 payments never came.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1000_feed_gives_up_on_an_archive.py) shows it. CI does not play that.
+## The cause
+
+A gap ends the subscriber's losses. Those who had pruned then passed an audit, and the audit dropped the archive's unread stretch.
+
+## The fix
+
+After a gap each feed is *needed* until it has been read, and no audit drops a needed hole.
+
+A note in the gateway alone would not do, since the next gateway's audit would drop the same hole. So the cursor carries it, as a zero before the incarnation, which older gateways read past. Never to drop a hole was the other option. Every long absence would then read every validator's log.
+
+## What it cost
+
+After a gap, every validator's log is read for that subscriber, at the rate of slow sources. A cursor that passes through an older gateway loses its marks.
+
+## Tests
+
+`after_a_gap_an_archive_is_still_read_here_or_at_the_next_gateway` in `gateway-rules/tests/gateway/feed.rs`.

@@ -1,16 +1,23 @@
 # Z1001: A subscription gets status 200 before it has begun, and skips payments with no gap
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** A gateway restarts while it is cut off from the validators. A subscriber with no cursor gets 200 at once. Three payments to it are then confirmed, through that very gateway and its sibling.
-  When the links return, the feed shows only later payments. There is no `gap`, and its cursor is beyond the three.
-  No event comes before the links return, so a client that waits for the first event is safe. No document says to wait.
-- **Promise.** D39 ("a certified payment that a subscriber never saw, with no gap"), R1. protocol.md: "The feed starts now if there is no cursor".
-- **Cause.** `crates/gateway-rules/src/feed/mod.rs:116` puts it in `waiting` until a quorum has said where its feed ends, and then starts it from *those* ends, with no loss.
-  `crates/gateway/src/engine/driver.rs:296` has admitted it meanwhile.
-- **Control.** The same cut with no restart: all four payments are shown.
-- **The tester's idea for a fix.** Hold the 200 until the first event, and answer 503 after some seconds. Or start a subscriber that waited with a loss at each source.
+A model found it, as a tester of `619b9194`. A gateway restarted while it was cut off. A subscriber with no cursor got status 200 at once, and was then paid three times. Its feed showed none of those, and no gap.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1001_feed_opens_before_it_starts.py) shows it.
+## The cause
+
+Such a feed begins only once a quorum has said where its feeds end. The driver admitted it before that.
+
+## The fix
+
+The status waits for the feed's first event. A feed that cannot begin within 5 s gets 503. To begin it with a gap was the other option, but that would warn every subscriber of a gateway that has just started.
+
+## What it cost
+
+A browser's `EventSource` does not try again after a 503, as it does not after a 429.
+
+## Tests
+
+`a_subscription_that_cannot_begin_is_refused` in `gateway-rules/tests/gateway/feed.rs`, and `a_feed_has_status_200_only_once_it_has_begun` in `cli/tests/gateway/starting.rs`.

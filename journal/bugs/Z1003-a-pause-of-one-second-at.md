@@ -1,14 +1,25 @@
 # Z1003: A pause of one second at an archive turns a receipt into a final `receipt_expired`
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Three validators have pruned a receipt, and the archive has it. A lookup gives 200. While the archive is paused for 1 s, or restarts, it gives 410 with `retry: false`, within 0.12 s. Afterwards it gives 200 again.
-  A storm also had a 410 with no pruning at all (seed 6): three validators had installed checkpoints, and the archive, which held every receipt, was being rebooted and stalled. Seed 8 had another.
-- **Promise.** R1 (a pause or a restart may cost time, never a right answer), D20 (by slot: in the log).
-- **Cause.** `crates/gateway-rules/src/lookups.rs:303` ends on a quorum of denials, and waits 100 ms for the rest, or not at all for one whose link is down.
-- **Control.** The archive is left alone: 200 each time.
-- **The tester's idea for a fix.** A dark validator must not make it 503 for ever. But wait out `CALLER_TIMEOUT` for one that was lately heard, and set `retry: true` while any has not answered.
+A model found it, as a tester of `619b9194`. Three validators had pruned a receipt, and an archive had it. While the archive was paused for a second, or restarted, a lookup gave a final 410.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1003_expired_while_the_archive_restarts.py) shows it.
+## The cause
+
+A quorum of denials ended the lookup, after 100 ms for the rest. A transfer that was sent again got the same answer.
+
+## The fix
+
+While a validator that was heard in the last minute has not answered, a client waits up to 5 s for it, and then gets `unavailable`, or `pending` for a transfer. A liar could keep that up, so each slot gets one such minute in an hour. The pool does not wait, since it needs to know only that the slot is settled.
+
+**What is left.** An archive that has been silent for over a minute, or since the gateway started, is taken for dark, and the answer is 410. A gateway cannot tell the two apart. If it waited for all, one dark validator would leave every such transfer pending for ever.
+
+## What it cost
+
+For a minute after a validator falls silent, or beside a liar that ignores lookups, `receipt_expired` comes up to a minute late. The slots take up to 6 MB.
+
+## Tests
+
+`gateway-rules/tests/gateway/lookups.rs`, in which `an_archive_that_is_long_away…` is expected to fail.

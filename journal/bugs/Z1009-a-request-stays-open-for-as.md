@@ -1,12 +1,23 @@
 # Z1009: A request stays open for as long as its sender keeps paying
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** A transfer far ahead of its account's sequence is sent once. The account pays once a second. The request was held for 78 s, which was until those payments stopped. There is no fault.
-- **Promise.** D38 and D93 (30 s), N50 ("a request that outlives its time").
-- **Cause.** `crates/gateway-rules/src/pool.rs:262`: the hold is timed for the sender, and each receipt restarts it.
-- **Control.** With the account idle it ends in 4 s. **The tester's idea for a fix.** Also expire each transfer by its own `arrived`.
+A model found it, as a tester of `619b9194`. A transfer far ahead of its account's sequence was sent once, while the account paid once a second. Its request stayed open for 78 s. Another tester saw requests held for 39 to 55 s behind a busy sender's earlier ones.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1009_request_outlives_max_hold.py) shows it.
+## The cause
+
+The hold was timed for the sender, and each receipt started it again.
+
+## The fix
+
+A transfer behind a gap is timed from its own arrival. One that only waits its turn behind its sender's others stays, since to drop the oldest would leave a gap before all the rest. So a single request has its own limit too, 3 s beyond `max_hold_ms`, and then gets `pending`. A stream's transfers still wait while their sender gets receipts.
+
+## What it cost
+
+A timer for each request. The sweep visits the transfers of senders that have had a receipt.
+
+## Tests
+
+`a_transfer_far_ahead_is_let_go_in_time_though_its_sender_keeps_paying` in `gateway-rules/tests/gateway/holding.rs`. The request's own limit has no test.

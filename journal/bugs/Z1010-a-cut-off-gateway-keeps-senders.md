@@ -1,13 +1,23 @@
 # Z1010: A cut-off gateway keeps senders at a home that confirms nothing
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Three siblings. One is cut off from the validators. Another's clock is 5 s fast, so its batches are refused, and its own `/ready` is 503. The third is well.
-  Seven of 20 senders at the first had no receipt in 60 s of retries.
-- **Promise.** N46 ("A payment stays at a dead home"), D43.
-- **Cause.** `crates/gateway-rules/src/pool.rs:370` turns reclaiming off while the gateway has no quorum, and no other home is tried. A sibling counts as a home by its links alone (`siblings.rs:277`).
-- **Control.** The second sibling is killed instead: 20 of 20. **The tester's idea for a fix.** Z1014's, or try the next home.
+A model found it, as a tester of `619b9194`. Of three siblings, one was cut off, and one's clock was 5 s fast. Seven of 20 senders at the first had no receipt in 60 s.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1010_cut_off_gateway_keeps_a_dead_home.py) shows it.
+## The cause
+
+The second had its links, so it counted as a home.
+
+## The fix
+
+[Z1014's](Z1014-a-gateway-that-knows-it-has.md): a gateway for which no quorum can vote says so, and is no home.
+
+## What it cost
+
+Nothing more.
+
+## Tests
+
+`a_gateway_with_a_quorum_of_links_and_not_of_voters_pays_through_its_sibling` in `gateway-rules/tests/gateway/cut_off.rs`. It has two gateways. The tester's script has three, and no longer shows the bug.

@@ -1,14 +1,25 @@
 # Z1014: A gateway that knows it has no quorum does not pay through its sibling, if enough links are open
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** One gateway has lost its link to validator 3. Validator 0's anchor is down, so it keeps its links, and gives no vote. The gateway's `/ready` and pulse both say 503. Its sibling pays at once.
-  None of ten senders at the first had a receipt in 60 s. By the code, a validator that recovers, doubts, is full or lies by silence does the same.
-- **Promise.** D43 ("A payment sent only to the cut-off gateway that gets no receipt in 30 s").
-- **Cause.** `crates/gateway-rules/src/siblings.rs:277` takes `Peers::has_quorum`, which counts open links, and not voters.
-- **Control.** Validator 0 is killed instead: 10 of 10.
-- **The tester's idea for a fix.** Use the count behind `/ready`, or `Peers::is_cut_off`.
+A model found it, as a tester of `619b9194`. A gateway had lost its link to one validator of four, and another's anchor was down. Its `/ready` said 503, and its sibling could pay. None of ten senders had a receipt in 60 s.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1014_partly_cut_gateway_passes_nothing.py) shows it. CI does not play that.
+Its script stopped showing this with [A13's fix](A13-the-loser-keeps-the-callers.md), by which a validator that is cut off from its anchor closes its links after 10 s. One that recovers, is full or has a wrong clock keeps them, so the bug remained.
+
+## The cause
+
+Siblings counted open links, and not voters.
+
+## The fix
+
+They count the validators that can vote, as `/ready` does. One that only sheds load still counts here, or every backlog would move between siblings. A sender that was taken back from its home is passed again once this gateway is cut off.
+
+## What it cost
+
+Each tick visits every validator once more.
+
+## Tests
+
+`a_gateway_with_a_quorum_of_links_and_not_of_voters_pays_through_its_sibling` in `gateway-rules/tests/gateway/cut_off.rs`.

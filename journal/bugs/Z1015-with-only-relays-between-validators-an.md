@@ -1,12 +1,23 @@
 # Z1015: With only relays between validators, an abandoned transfer is never finished unasked
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Validators cannot reach each other, but all reach the gateway, which confirmed 343 payments in that minute. A transfer that one validator had locked was still open after 60 s.
-- **Promise.** D5 ("one honest lock is enough for validators to finish its transfer unasked"), in D25's setting. It counts only if that is "time with a quorum".
-- **Cause.** A gateway offers a relay only when its own batch or read is held up (`relay::offer`). A holder of an overdue lock has no way to ask for one.
-- **Control.** With links it is finished at once. **The tester's idea for a fix.** Offer a relay to any validator whose status shows too few `peers`.
+A model found it, as a tester of `619b9194`. Validators reached only the gateway, which confirmed 343 payments in a minute. A transfer that one had locked was still open after that.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1015_no_relay_for_finishing.py) shows it.
+## The cause
+
+A gateway offered a relay only when its own batch or read was held up.
+
+## The fix
+
+It also offers one to each validator whose status shows open locks, and too few peers for a quorum.
+
+## What it cost
+
+While validators are apart, one that holds a frozen account's lock keeps a relay open, within the usual limit of bytes.
+
+## Tests
+
+`a_validator_that_holds_locks_and_reaches_too_few_peers_is_offered_a_relay` in `gateway-rules/tests/gateway/cut_off.rs`.

@@ -1,12 +1,23 @@
 # Z1018: The pulse says ready while no quorum can vote
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Three validators of four recover. `/ready` says "1 validators vote, and it takes 3". `/v1/pulse` says `{"backlog": false}`, which tells a wallet to pay here.
-- **Promise.** N43 ("`backlog: false` with no quorum"). It is arguable: those validators do *answer*, with `NotReady`.
-- **Cause.** `Peers::is_cut_off` (`crates/gateway-rules/src/peers.rs`) counts any reply. **The tester's idea for a fix.** Also ask for the count behind `/ready`.
-- **Control.** They are down instead: 503.
+A model found it, as a tester of `619b9194`. Three validators of four recovered. `/ready` said 503, and `/v1/pulse` told wallets to pay there.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1018_pulse_is_ready_with_no_voters.py) shows it.
+## The cause
+
+The pulse counted any reply.
+
+## The fix
+
+It also needs [a quorum that can vote](Z1014-a-gateway-that-knows-it-has.md).
+
+## What it cost
+
+Each turn of the engine visits every validator once more.
+
+## Tests
+
+`validators_that_answer_and_cannot_vote_are_no_quorum` in `gateway-rules/tests/gateway/cut_off.rs`.

@@ -1,11 +1,23 @@
 # Z1019: A sender that sends backwards passes its limit in the queue
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** In an outage, one sender streams 40,000 transfers in falling order, and the queue holds them all. The limit is 16,384.
-- **Promise.** N50. **Cause.** `Pool::insert` (`crates/gateway-rules/src/pool.rs`) exempts index 0, and evicts nothing. **The tester's idea for a fix.** Drop the last to make room.
-- **Control.** In rising order it holds 16,384.
+A model found it, as a tester of `619b9194`. In an outage one sender streamed 40,000 transfers in falling order, and the queue held them all. The limit is 16,384.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1019_senders_limit_backwards.py) shows it.
+## The cause
+
+A transfer that goes first was exempt, since the rest need it, and nothing made room for it.
+
+## The fix
+
+It pushes out the sender's last, which gets `overloaded`, or `pending` if it has been sent.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_sender_that_sends_backwards_keeps_only_its_earliest_transfers` in `gateway-rules/tests/gateway/holding.rs`.

@@ -35,7 +35,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z170 (rest) | A deposit is never announced, and no `payment.missing` is raised. | Gateways hide it, and an old payment that the opening balance holds covers its sum. |
 | U16 | An old wallet takes a dead transfer for settled. It also cannot pay while a closed lane holds money. D168 says that it still pays. | A wallet of `8cf3c353`, on an account that has thawed. |
 | W32 | A subscriber misses a payment with no gap, though it lists an honest gateway. | Its lead gateway hides it, and the honest one has no room for a witness. Or the hidden payment is pruned while it is away. |
-| U17 | A feed hides a real loss, and may skip receipts that validators still keep. | `held` is too large by what was missed, as when it is copied from a read. |
 | K11, W31 | A false `gap`. Seed 621 of the outside check failed so on the final code, and the cause was only inferred. | A quorum lose unread stretches. |
 | G2 | `/ready` says 200 at a gateway that can pay nobody else. It breaks D81. | A liar votes only for an accomplice, and an honest validator is out of reach. |
 | U18 | Every reader of every account is told that its undecided list is incomplete, perhaps for ever. | One frozen sender with many rivals, and over `f` validators that have since recovered, or are away. |
@@ -73,7 +72,6 @@ A model read the documents and this journal, and listed each way to fail that th
 |---|---|---|
 | L2 | `f` liars spoil every checkpoint, disks fill, and nobody votes. | A stock of large certified batches. |
 | Z10 | Nobody votes, even after the attack. | Two validators are filled with different entries. |
-| Z870 | **A regression that ships:** one address's stuck runs halve a crowded gateway's rate. It breaks D41 and D162. | A crowd, and the scheduler that serves idle accounts first. |
 | Z871 | The note gives no description. It was found with Z870, so it is probably in the same scheduler. | Unknown. |
 | U36 (W24) | All payments stop until operators run `lantern trust`. Liars can play dark. It breaks D90 and P5. | No anchors, and 17 reboot beside 17 dark of 100, or one and one of four. Or one lost disk and one reboot of four. An anchored validator whose row is lost counts too. |
 | K10 | Payments stop, even with anchors. **The brief's 100 is exactly `3f + 1`.** | One lost disk beside `f` silent validators. |

@@ -146,6 +146,8 @@ impl Context {
             let id = self.ask_all(Request::Status);
             self.peers
                 .polled(self.now, id, self.siblings.is_backlog(self.now));
+            // No batch or read of ours need wait for an abandoned transfer, so nothing else would bring this about.
+            crate::relay::offer(self, self.peers.stranded(self.now));
         }
     }
 }

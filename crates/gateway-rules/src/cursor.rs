@@ -14,6 +14,8 @@ pub(super) struct Place {
     /// Whether the index still holds once its incarnation has ended. An older gateway's may not: it writes any place in a
     /// former incarnation to mean "from the start". The mark is a zero before the index, which such a gateway reads past.
     pub is_marked: bool,
+    /// Whether this feed must be read on from here, whatever an audit says. A zero before the incarnation marks that.
+    pub is_needed: bool,
 }
 
 impl Cursor {
@@ -25,9 +27,11 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |(validator, Place { at, is_marked }): &(_, Place)| {
-            let mark = if *is_marked { "0" } else { "" };
-            format!("{validator}.{}.{mark}{}", at.incarnation, at.index)
+        let part = |(validator, place): &(_, Place)| {
+            let [needed, mark] =
+                [place.is_needed, place.is_marked].map(|it| if it { "0" } else { "" });
+            let Position { incarnation, index } = place.at;
+            format!("{validator}.{needed}{incarnation}.{mark}{index}")
         };
         let parts: Vec<_> = self.0.iter().map(part).collect();
         if parts.is_empty() {
@@ -52,8 +56,16 @@ impl FromStr for Cursor {
                 incarnation: incarnation.parse().ok()?,
                 index: index.parse().ok()?,
             };
-            let is_marked = index.len() > 1 && index.starts_with('0');
-            Some((validator.parse().ok()?, Place { at, is_marked }))
+            let [is_needed, is_marked] =
+                [incarnation, index].map(|it| it.len() > 1 && it.starts_with('0'));
+            Some((
+                validator.parse().ok()?,
+                Place {
+                    at,
+                    is_marked,
+                    is_needed,
+                },
+            ))
         };
         let sources: Vec<(ValidatorId, _)> = text
             .split('-')

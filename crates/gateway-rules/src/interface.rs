@@ -42,7 +42,7 @@ pub struct Settings {
     /// How many validators the payment feed polls ten times a second, up to `f + 1`. If all of those hide a
     /// payment, it comes from the others about three seconds later.
     pub feed_sources: usize,
-    /// How much padding is sent down each new link. TCP starts slowly, and on a far link would otherwise
+    /// The most padding that is sent down each new link. TCP starts slowly, and on a far link would otherwise
     /// hold up the first second of a burst.
     pub padding_kib: usize,
     /// How many shares of the window and of the queue each client gets. Any other client gets one.
@@ -107,8 +107,8 @@ pub enum Input {
         ticket: Ticket,
         call: Call,
     },
-    /// A client wants [`Effect::Payments`], from the cursor or from now. A refusal is an
-    /// [`Effect::Answered`].
+    /// A client wants [`Effect::Payments`], from the cursor or from the first of those. A refusal is an
+    /// [`Effect::Answered`], and comes in place of that first one.
     Subscribe {
         client: Client,
         ticket: Ticket,

@@ -116,7 +116,7 @@ impl Gateway {
                 account,
                 cursor,
             } => self.subscribe(now, client, ticket, vec![account], cursor),
-            Input::Holds { ticket, sum } => self.feed.state_sum(ticket, sum),
+            Input::Holds { ticket, sum } => self.feed.state_sum(context.now, ticket, sum),
             Input::Pause { ticket, is_paused } => self.feed.pause(ticket, is_paused),
             Input::Unsubscribe(ticket) => self.feed.unsubscribe(ticket),
             Input::Reply(from, answer) => self.hear(from, answer.into_inner()),
@@ -279,7 +279,7 @@ impl Gateway {
         self.context.siblings.is_backlog(self.context.now)
     }
 
-    /// Whether no quorum answers. It keeps its queue all the same, since no other gateway may be better off.
+    /// Whether no quorum answers, or can vote. It keeps its queue all the same, since no other gateway may be better off.
     pub fn is_cut_off(&self) -> bool {
         self.context.peers.is_cut_off(self.context.now)
     }

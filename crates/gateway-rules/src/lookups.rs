@@ -2,7 +2,11 @@
 //!
 //! A receipt proves itself, so one validator that has it is enough, and a few are asked first. A
 //! denial proves nothing. So "not settled" is believed only from a quorum, and "no longer kept"
-//! only if `f + 1` of that quorum say so.
+//! only if a quorum deny it, and `f + 1` of them say so.
+//!
+//! Even then, one that has not answered may be an archive. So a client is not told while such a validator has lately been
+//! heard. A liar could keep that up, so it lasts only so long for each slot. The pool needs to know only that the slot
+//! is settled, and does not wait.
 //!
 //! The pool also asks for a receipt when a vote says that a transfer's slot has settled. To make
 //! one, a validator hashes a whole batch, so one Byzantine voter must not be able to set the whole
@@ -16,6 +20,7 @@ use super::{
     context::{Context, RequestId},
     tuning::{lookups as tuning, quorum_calls::CALLER_TIMEOUT},
 };
+use hashlink::LruCache;
 use lantern_protocol::{
     Bundle, MAX_BATCH, Receipt, SignedTransfer, Slot, ValidatorId,
     api::Code,
@@ -81,6 +86,8 @@ struct Lookup {
 pub struct EndedLookup {
     pub slot: Slot,
     pub result: Result<Box<Receipt>, Code>,
+    /// Whether it goes on for clients, since a validator may yet show the receipt. They must [stay](Lookups::stay) for that.
+    pub goes_on: bool,
     askers: Vec<Asker>,
 }
 
@@ -96,10 +103,12 @@ pub struct Lookups {
     pooled: Calls<Slot>,
     is_pools_turn: bool,
     open: BTreeMap<RequestId, Lookup>,
+    /// When each slot's receipt first seemed to have expired, while some validator had not said so.
+    doubted: LruCache<Slot, Instant, ahash::RandomState>,
 }
 
-impl Default for Lookups {
-    fn default() -> Self {
+impl Lookups {
+    pub fn new(context: &Context) -> Self {
         Self {
             calls: Calls::new(MAX_BATCH),
             callers: 0,
@@ -108,11 +117,19 @@ impl Default for Lookups {
             pooled: Calls::new(MAX_BATCH),
             is_pools_turn: false,
             open: BTreeMap::new(),
+            doubted: LruCache::with_hasher(tuning::MAX_DOUBTED, context.hasher()),
         }
     }
-}
 
-impl Lookups {
+    /// Has `asker` wait for the end of a lookup that [goes on](EndedLookup::goes_on).
+    pub fn stay(&mut self, asker: Asker, slot: Slot) {
+        let wanted = self.wanted.get_mut(&slot).expect("its lookup is open");
+        if !wanted.askers.contains(&asker) {
+            wanted.askers.push(asker);
+            self.callers += 1;
+        }
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.wanted.is_empty() || !self.calls.is_empty()
     }
@@ -200,7 +217,11 @@ impl Lookups {
         round_trip: Duration,
         needs: impl Fn(Slot) -> bool,
     ) -> Vec<EndedLookup> {
-        let is_needless = |slot, wanted: &WantedSlot| wanted.is_only_for_the_pool() && !needs(slot);
+        let is_needless = |slot, wanted: &WantedSlot| {
+            wanted.askers.is_empty() || (wanted.is_only_for_the_pool() && !needs(slot))
+        };
+        // Those that only wait for an archive must leave room for the rest.
+        let mut may_linger = tuning::MAX_OPEN / 2;
 
         let mut found = Vec::new();
         self.open.retain(|&id, lookup| {
@@ -210,9 +231,37 @@ impl Lookups {
             }
 
             let wait = (tuning::DISK_TIME + round_trip * 2).min(CALLER_TIMEOUT / 4);
-            let Some(result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait) else {
+            let Some(mut result) = lookup.advance(context, id, &self.wanted[&lookup.slot], wait)
+            else {
                 return true;
             };
+
+            if result == Err(Code::ReceiptExpired) && lookup.is_in_doubt(context, &mut self.doubted)
+            {
+                let askers = &mut self
+                    .wanted
+                    .get_mut(&lookup.slot)
+                    .expect("it is open")
+                    .askers;
+                if askers
+                    .extract_if(.., |it| matches!(it, Asker::Pool { .. }))
+                    .count()
+                    > 0
+                {
+                    found.push(EndedLookup {
+                        slot: lookup.slot,
+                        result,
+                        goes_on: true,
+                        askers: Vec::new(),
+                    });
+                    return true;
+                }
+                if context.now < lookup.started + CALLER_TIMEOUT && askers.len() <= may_linger {
+                    may_linger -= askers.len();
+                    return true;
+                }
+                result = Err(Code::Unavailable);
+            }
 
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
             self.callers -= askers
@@ -222,6 +271,7 @@ impl Lookups {
             found.push(EndedLookup {
                 slot: lookup.slot,
                 result,
+                goes_on: false,
                 askers,
             });
             false
@@ -281,6 +331,29 @@ impl Lookup {
         self.unsettled.contains(&validator) || self.not_kept.contains(&validator)
     }
 
+    /// Whether a validator that has not answered is still to be waited for.
+    fn is_in_doubt(
+        &self,
+        context: &Context,
+        doubted: &mut LruCache<Slot, Instant, ahash::RandomState>,
+    ) -> bool {
+        let is_recent = |time: Instant| context.now < time + tuning::ARCHIVE_PATIENCE;
+        let mut silent = context
+            .network
+            .validators()
+            .filter(|&it| !self.has_answered(it));
+        if !silent.any(|it| context.peers.heard_at(it).is_some_and(is_recent)) {
+            return false;
+        }
+        // A doubt from long ago was another absence's.
+        let earlier = doubted
+            .remove(&self.slot)
+            .filter(|&at| context.now < at + tuning::DOUBT_LASTS);
+        let since = earlier.unwrap_or(context.now);
+        doubted.insert(self.slot, since);
+        is_recent(since)
+    }
+
     /// Returns the result, if the lookup has ended. Otherwise asks more validators, once those
     /// asked have all denied it or have had the time to `wait`.
     fn advance(
@@ -300,9 +373,10 @@ impl Lookup {
             .iter()
             .all(|&validator| self.has_answered(validator));
         let has_waited = context.now >= self.widened.unwrap_or(self.started) + wait;
-        let has_quorum = self.unsettled.len() + self.not_kept.len() >= context.network.quorum();
-        if has_quorum && (all_answered || has_waited) {
-            let expired = self.not_kept.len() > context.network.faults();
+        // With `f` or fewer who have settled the slot, one may be honest, so those do not count towards "not settled".
+        let expired = self.not_kept.len() > context.network.faults();
+        let denials = self.unsettled.len() + if expired { self.not_kept.len() } else { 0 };
+        if denials >= context.network.quorum() && (all_answered || has_waited) {
             return Some(Err(if expired {
                 Code::ReceiptExpired
             } else {

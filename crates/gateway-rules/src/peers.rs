@@ -12,12 +12,12 @@ use super::{
 };
 use lantern_core::{MAX_BATCH_AGE, RelayLimit};
 use lantern_protocol::{
-    Network, Parameters, Position, ValidatorId, Vote,
+    Network, Position, ValidatorId, Vote,
     api::ValidatorView,
     wire::{Phase, Reply, RequestError, Status},
 };
 use lantern_safety::{Duration, Instant, WallTime};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -77,6 +77,8 @@ pub struct Helper {
 pub struct Peers {
     peers: Vec<Peer>,
     quorum: usize,
+    /// How far a validator's clock may be ahead of ours, if it is to take our batches.
+    clock_offsets: Range<i64>,
     /// Since when fewer than a quorum of links have been up.
     no_quorum_since: Option<Instant>,
     /// The latest status polls, and when each was sent.
@@ -90,8 +92,11 @@ pub struct Peers {
 impl Peers {
     pub fn new(network: &Network) -> Self {
         let peers = vec![Peer::default(); network.size()];
+        let parameters = network.parameters();
+        let oldest = MAX_BATCH_AGE.0.max(parameters.delay_ms);
         Self {
             peers,
+            clock_offsets: 1 - parameters.skew_ms as i64..oldest as i64,
             quorum: network.quorum(),
             no_quorum_since: None,
             polls: VecDeque::new(),
@@ -151,6 +156,11 @@ impl Peers {
         let peer = self.peer(validator);
         peer.heard
             .map_or(peer.down, |heard| now >= heard + LIFETIME)
+    }
+
+    /// When it last said anything.
+    pub fn heard_at(&self, validator: ValidatorId) -> Option<Instant> {
+        self.peer(validator).heard
     }
 
     pub fn is_heard(&self, validator: ValidatorId, now: Instant) -> bool {
@@ -231,6 +241,28 @@ impl Peers {
         self.no_quorum_since.is_none()
     }
 
+    /// Whether a quorum can vote on our batches. Those that only shed load count, or each backlog would pass for an outage.
+    pub fn has_voters(&self, now: Instant) -> bool {
+        let able = self.peers.iter().filter(|peer| self.can_vote(peer, now));
+        able.count() >= self.quorum
+    }
+
+    /// A validator whose clock is far from ours, or whose disk is full, answers reads but turns every batch down.
+    fn can_vote(&self, peer: &Peer, now: Instant) -> bool {
+        peer.is_serving(now)
+            && self.clock_offsets.contains(&peer.clock_offset)
+            && (peer.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
+            && !peer.withholds_votes(now)
+    }
+
+    /// Those that say that they hold locks, and hear too few peers to finish them.
+    pub fn stranded(&self, now: Instant) -> Vec<ValidatorId> {
+        let is_stranded = |it: &Status| it.locked > 0 && usize::from(it.peers) + 1 < self.quorum;
+        let mut voting = self.voting(now);
+        voting.retain(|&id| self.peer(id).status.as_ref().is_some_and(is_stranded));
+        voting
+    }
+
     /// The latest time since which a quorum has been heard from.
     pub fn quorum_heard_at(&self) -> Instant {
         let mut heard: Vec<_> = self.peers.iter().map(|peer| peer.heard).collect();
@@ -238,7 +270,7 @@ impl Peers {
         last.unwrap_or_default()
     }
 
-    /// Whether no quorum answers, even if links are open. With `f` dark, one lost packet silences a quorum for a moment.
+    /// Whether no quorum answers or can vote, even if links are open. With `f` dark, one lost packet silences a quorum for a moment.
     /// So a short silence counts only if nearly all share it.
     pub fn is_cut_off(&self, now: Instant) -> bool {
         let answering = |grace| {
@@ -247,6 +279,7 @@ impl Peers {
         };
         answering(tuning::OVERDUE_AFTER) <= self.peers.len() - self.quorum
             || answering(tuning::PROMPT) < self.quorum
+            || !self.has_voters(now)
     }
 
     /// Whether `peer` has said nothing for `grace`, and an answer to a batch or a poll is that much later than usual.
@@ -418,9 +451,7 @@ impl Peers {
             id,
             name: member.name.clone(),
             reachable: peer.is_reachable(now),
-            voting: peer.is_serving(now)
-                && peer.takes_batches(now, network.parameters())
-                && !peer.withholds_votes(now),
+            voting: self.can_vote(peer, now) && !peer.has_refused(now),
             round_trip_ms: peer.round_trip.map(|time| time.0),
             vote_ms: peer.vote_time.map(|time| time.0),
             lag: peer
@@ -497,14 +528,8 @@ impl Peer {
                 .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
     }
 
-    /// A validator whose clock is far from ours, or whose disk is full, answers reads but turns every batch down.
-    fn takes_batches(&self, now: Instant, parameters: &Parameters) -> bool {
-        let oldest = MAX_BATCH_AGE.0.max(parameters.delay_ms);
-        (1 - parameters.skew_ms as i64..oldest as i64).contains(&self.clock_offset)
-            && (self.status.as_ref()).is_none_or(|status| status.phase != Phase::Full)
-            && self
-                .refused
-                .is_none_or(|at| now >= at + tuning::SILENT_AFTER)
+    fn has_refused(&self, now: Instant) -> bool {
+        (self.refused).is_some_and(|at| now < at + tuning::SILENT_AFTER)
     }
 
     /// Whether it has long been sent batches, and has voted on none, or to no use. In a backlog votes are late, but they keep coming.

@@ -180,7 +180,7 @@ impl Pool {
 
             // A wallet that rests between its tries may be away whenever the pool is looked over.
             if let Some(home) = context.siblings.home(&address.owner)
-                && context.peers.has_quorum()
+                && context.siblings.has_voters()
             {
                 let slot = signed.transfer.slot();
                 let since = context.siblings.waited_since(home, &slot, context.now);
@@ -214,6 +214,11 @@ impl Pool {
             _ => {}
         }
         self.schedule.take_better_turn(context, sender, by);
+
+        if let Some(last) = sender.transfers.get(tuning::MAX_FOR_A_SENDER) {
+            let slot = last.signed.transfer.slot();
+            self.drop_transfer(context, slot, Code::Overloaded);
+        }
         Ok(())
     }
 
@@ -295,7 +300,13 @@ impl Pool {
         if is_wanted || sender.sent.is_some_and(|run| slot.sequence < run.end) {
             return;
         }
+        self.drop_transfer(context, slot, Code::Pending);
+    }
 
+    /// Drops the pooled transfer at `slot` for this reason, and tells whoever waits for it.
+    fn drop_transfer(&mut self, context: &mut Context, slot: Slot, code: Code) {
+        let sender = self.senders.get_mut(&slot.lane()).expect("it is pooled");
+        let index = sender.find(slot.sequence).expect("it is pooled");
         if let State::Away { home, end } = sender.state {
             context
                 .siblings
@@ -305,7 +316,7 @@ impl Pool {
             }
         }
         if let Some(pooled) = self.take(context, slot, false, |_| true) {
-            self.let_go.take(context, &pooled, &Code::Pending.into());
+            self.let_go.take(context, &pooled, &code.into());
         }
     }
 
@@ -371,7 +382,7 @@ impl Pool {
     /// home may have links to a quorum, and votes from none. That visits every sender, so in a backlog it is done rarely.
     pub fn reclaim(&mut self, context: &mut Context, has_backlog: bool) {
         let now = context.now;
-        if !context.peers.has_quorum() {
+        if !context.siblings.has_voters() {
             // Its siblings may have had none either.
             self.next_reclaim = now + tuning::RECLAIM_AFTER;
         }
@@ -457,7 +468,7 @@ impl Pool {
         }
     }
 
-    /// Drops the senders that have waited too long.
+    /// Drops the senders that have waited too long, and the transfers that have done so behind a gap.
     fn drop_expired(&mut self, context: &mut Context) {
         let now = context.now;
         let hold = Duration(context.settings.max_hold_ms);
@@ -465,13 +476,20 @@ impl Pool {
             return;
         }
 
-        let mut expired = Vec::new();
+        let (mut expired, mut stranded) = (Vec::new(), Vec::new());
         self.oldest_progress = now;
         for sender in self.senders.values() {
             if now >= sender.progressed + hold {
                 expired.push(sender.address);
-            } else {
-                self.oldest_progress = self.oldest_progress.min(sender.progressed);
+                continue;
+            }
+            self.oldest_progress = self.oldest_progress.min(sender.progressed);
+            for pooled in sender.beyond_a_gap() {
+                if now >= pooled.arrived + hold {
+                    stranded.push(pooled.signed.transfer.slot());
+                } else {
+                    self.oldest_progress = self.oldest_progress.min(pooled.arrived);
+                }
             }
         }
 
@@ -480,6 +498,9 @@ impl Pool {
         } else {
             Code::Unavailable
         };
+        for slot in stranded.into_iter().rev() {
+            self.drop_transfer(context, slot, code);
+        }
         for address in expired {
             self.drop_sender(context, address, &code.into());
         }

@@ -12,12 +12,13 @@
 //! Addresses are cheap, so there may be more clients than the window can serve at once. That is a *crowd*, and lasts until
 //! no client waits without a place. In a crowd, every other place goes by account and not by client: to the sender that
 //! has [rested](super::rests) longest. Neither order can then be slowed to less than half by a flood that suits the other.
+//! A client with more excused places than one short run takes loses those turns, and its senders go only by client.
 
 use super::{Client, clients::Owner, tuning::queue as tuning};
 use hashbrown::HashMap;
 use lantern_protocol::{BASE_DEPTH, Lane};
 use lantern_safety::Instant;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The places that one sender's run takes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -59,8 +60,9 @@ pub struct Queue {
     order: BTreeSet<Rank>,
     /// Those of them that have tokens.
     with_tokens: BTreeSet<Rank>,
-    /// All senders that are ready to go, by the times from which each has rested and has waited.
-    by_rest: BTreeSet<(Instant, Instant, Lane)>,
+    /// The senders that are ready to go, by the times from which each has rested and has waited, unless they have lost that turn.
+    by_rest: BTreeMap<(Instant, Instant, Lane), Client>,
+    len: usize,
     /// In a crowd, how many more places have gone by rest than by client.
     crowd: Option<isize>,
     /// The sums over all lines.
@@ -75,7 +77,8 @@ impl Queue {
             lines: HashMap::with_hasher(hasher),
             order: BTreeSet::new(),
             with_tokens: BTreeSet::new(),
-            by_rest: BTreeSet::new(),
+            by_rest: BTreeMap::new(),
+            len: 0,
             crowd: None,
             places: 0,
             excused: 0,
@@ -85,7 +88,7 @@ impl Queue {
 
     /// How many senders are ready to go.
     pub fn len(&self) -> usize {
-        self.by_rest.len()
+        self.len
     }
 
     /// Whether there is a crowd, or one may be gathering.
@@ -151,7 +154,7 @@ impl Queue {
         let rank = match self.with_tokens.first() {
             Some(rank) if rank.places_by_weight <= even_share => rank,
             _ if self.free(window) == 0 => return None,
-            _ if lead <= 0 => return self.by_rest.first().map(|(.., sender)| *sender),
+            _ if lead <= 0 => return self.by_rest.keys().next().map(|(.., sender)| *sender),
             _ => self.order.first()?,
         };
         let line = &self.lines[&rank.client];
@@ -184,7 +187,8 @@ impl Queue {
 
     /// Queues a sender that has waited `since` then, and has `rested` since then.
     pub fn push(&mut self, owner: Owner, since: Instant, rested: Instant, sender: Lane) {
-        self.by_rest.insert((rested, since, sender));
+        self.by_rest.insert((rested, since, sender), owner.client);
+        self.len += 1;
         self.change(owner, |line| {
             assert!(line.senders.insert((since, sender)), "a sender queues once")
         });
@@ -192,6 +196,7 @@ impl Queue {
 
     pub fn remove(&mut self, owner: Owner, since: Instant, rested: Instant, sender: Lane) {
         self.by_rest.remove(&(rested, since, sender));
+        self.len -= 1;
         self.departures += 1;
         self.change(owner, |line| {
             assert!(
@@ -239,6 +244,13 @@ impl Queue {
 
         if line.places == 0 && line.senders.is_empty() {
             self.lines.remove(&owner.client);
+        }
+
+        while self.crowd.is_some()
+            && let Some(first) = self.by_rest.first_entry()
+            && self.lines[first.get()].excused > BASE_DEPTH.into()
+        {
+            first.remove();
         }
     }
 }

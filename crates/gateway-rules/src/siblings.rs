@@ -199,6 +199,16 @@ impl Siblings {
         self.is_passing
     }
 
+    /// Whether a quorum could vote for us, when the homes were last worked out.
+    pub fn has_voters(&self) -> bool {
+        self.own.has_quorum
+    }
+
+    /// Whether we have long had no such quorum, while a sibling has.
+    pub fn is_cut_off(&self) -> bool {
+        self.own.is_cut_off
+    }
+
     /// How many gateways would share a backlog, this one included unless it is cut off.
     pub fn homes(&self) -> usize {
         self.homes.len()
@@ -293,7 +303,7 @@ impl Siblings {
             return false;
         }
 
-        let has_quorum = peers.has_quorum();
+        let has_quorum = peers.has_voters(now);
         let is_backlog = self.is_backlog(now);
         let mut is_cut_off = false;
         for sibling in &mut self.all {

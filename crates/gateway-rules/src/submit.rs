@@ -50,7 +50,7 @@ impl Submit {
             rounds: BTreeMap::new(),
             recent: Recent::new(context.hasher()),
             certificates: Certificates::default(),
-            lookups: Lookups::default(),
+            lookups: Lookups::new(context),
             evidence: Evidence::new(context),
             flow: Flow::new(context),
         }
@@ -519,10 +519,15 @@ impl Submit {
         if matches!(found.result, Ok(_) | Err(Code::ReceiptExpired)) {
             self.pool.drop_replays(context, found.slot);
             if let Some(pooled) = self.pool.take(context, found.slot, true, |_| true) {
-                let otherwise = Code::Conflict.into();
-                pooled
-                    .tickets()
-                    .for_each(|ticket| found.tell(context, ticket, &pooled.signed, &otherwise));
+                for ticket in pooled.tickets() {
+                    let otherwise = Code::Conflict.into();
+                    if found.goes_on {
+                        let asker = Asker::Unpooled(ticket, Box::new(pooled.signed), otherwise);
+                        self.lookups.stay(asker, found.slot);
+                    } else {
+                        found.tell(context, ticket, &pooled.signed, &otherwise);
+                    }
+                }
             }
         } else {
             self.pool.seems_unsettled(found.slot);

@@ -18,12 +18,11 @@ pub fn keep(
     for validator in engine.network().validators() {
         let path = path(&folder, validator);
         let Ok(bytes) = fs::read(&path) else { continue };
-        let proof: DoubleVote =
-            serde_json::from_slice(&bytes).map_err(|error| FileError::new(&path, error))?;
-        proof
-            .verify(engine.network())
-            .map_err(|error| FileError::new(&path, error))?;
-        engine.remember(proof);
+        let proof = serde_json::from_slice::<DoubleVote>(&bytes).ok();
+        match proof.filter(|proof| proof.verify(engine.network()).is_ok()) {
+            Some(proof) => engine.remember(proof),
+            None => set_aside(&path),
+        }
     }
 
     let mut caught = engine.caught();
@@ -39,6 +38,17 @@ pub fn keep(
             }
         }
     })
+}
+
+/// Makes way for a sound proof. Payments need none, so nothing here stops the gateway.
+fn set_aside(path: &Path) {
+    let aside = path.with_extension("damaged");
+    match fs::rename(path, &aside) {
+        Ok(()) => tracing::warn!(?aside, "set aside a file of evidence that proves nothing"),
+        Err(error) => {
+            tracing::error!(?path, %error, "cannot set aside a file of evidence that proves nothing")
+        }
+    }
 }
 
 fn path(folder: &Path, validator: u16) -> PathBuf {

@@ -21,6 +21,9 @@
 //!   is a quorum read of its accounts, for which `f + 1` validators [vouch](vouches). No clock is trusted.
 //!   One that has a loss can vouch by its [sums], so a gap waits for an audit if any are known.
 //!
+//! A gap ends the losses, so those who pruned can vouch again. But another may still keep what they lost. So after a gap each
+//! feed is *needed* until it has been read, and the cursor says so: no audit drops its holes.
+//!
 //! A cursor carries losses to the next gateway, but no vouches. So an audit follows each new loss closely and is
 //! hurried, or losses of different stretches would add up to a gap there although nothing was missed.
 
@@ -36,7 +39,7 @@ use super::{
     Client, Cursor, Effect, Ticket,
     context::{Context, RequestId},
     reads::Reads,
-    tuning::{cost, feed as tuning},
+    tuning::{cost, feed as tuning, quorum_calls::CALLER_TIMEOUT},
 };
 use lantern_protocol::{
     Address, Bundle, Position, ValidatorId,
@@ -53,8 +56,9 @@ use sums::Inquiries;
 #[derive(Default)]
 pub struct Feed {
     subscribers: Subscribers,
-    /// Those who want payments from now on, until enough validators have said where their feeds end now.
-    waiting: BTreeMap<Ticket, (Client, Vec<Address>)>,
+    /// Those who want payments from now on, until enough validators have said where their feeds end now. Each has
+    /// the time at which it is refused.
+    waiting: BTreeMap<Ticket, (Client, Vec<Address>, Instant)>,
     room: Room,
     /// One for each validator, in order, while anyone subscribes.
     sources: Vec<FeedSource>,
@@ -113,15 +117,18 @@ impl Feed {
         }
         self.learn_positions(context);
         if cursor.is_none() && !self.has_enough_positions(context) {
-            self.waiting.insert(ticket, (client, accounts));
+            let until = context.now + CALLER_TIMEOUT;
+            self.waiting.insert(ticket, (client, accounts, until));
         } else {
             self.start(context, client, ticket, accounts, cursor);
         }
     }
 
-    pub fn state_sum(&mut self, ticket: Ticket, sum: u128) {
+    /// The sum may be wrong, so it excuses only losses. What validators still keep is read all the same.
+    pub fn state_sum(&mut self, now: Instant, ticket: Ticket, sum: u128) {
         if let Some(subscriber) = self.subscribers.get_mut(ticket) {
             subscriber.sums.stated = Some(sum);
+            (self.sources.iter_mut()).for_each(|source| source.need(now, ticket));
         }
     }
 
@@ -132,7 +139,7 @@ impl Feed {
     }
 
     pub fn unsubscribe(&mut self, ticket: Ticket) {
-        if let Some((client, accounts)) = self.waiting.remove(&ticket) {
+        if let Some((client, accounts, _)) = self.waiting.remove(&ticket) {
             self.room.give_back(client, accounts.len());
         }
         if let Some(subscriber) = self.subscribers.remove(ticket) {
@@ -179,7 +186,7 @@ impl Feed {
 
         self.learn_positions(context);
         if !self.waiting.is_empty() && self.has_enough_positions(context) {
-            for (ticket, (client, accounts)) in std::mem::take(&mut self.waiting) {
+            for (ticket, (client, accounts, _)) in std::mem::take(&mut self.waiting) {
                 self.start(context, client, ticket, accounts, None);
             }
         }
@@ -221,6 +228,16 @@ impl Feed {
         }
         self.audit_routinely(context, reads);
         self.inquiries.expire(context.now);
+        self.refuse_overdue(context);
+    }
+
+    /// Refuses those who have waited too long to begin.
+    fn refuse_overdue(&mut self, context: &mut Context) {
+        let overdue = (self.waiting.iter()).filter(|(_, (.., until))| context.now >= *until);
+        for ticket in Vec::from_iter(overdue.map(|(&ticket, _)| ticket)) {
+            self.unsubscribe(ticket);
+            context.answer(ticket, Err(Code::Unavailable.into()));
+        }
     }
 
     fn learn_positions(&mut self, context: &Context) {
@@ -347,17 +364,19 @@ impl Feed {
         };
         if gap && let Some(subscriber) = self.subscribers.get_mut(ticket) {
             subscriber.suspected = None;
-            self.sources
-                .iter_mut()
-                .for_each(|source| source.accept_loss(ticket));
+            for source in &mut self.sources {
+                source.accept_loss(ticket);
+                source.need(context.now, ticket);
+            }
         }
+        (self.sources.iter_mut()).for_each(|source| source.review_need(ticket));
 
         let positions = self.sources.iter().map(|source| source.resume_at(ticket));
         let named = context
             .network
             .validators()
             .zip(positions)
-            .filter(|(_, place)| place.at != Position::default());
+            .filter(|(_, place)| place.at != Position::default() || place.is_needed);
         let cursor = Cursor(named.collect()).to_string();
         let event = PaymentEvent {
             bundles,

@@ -71,6 +71,9 @@ pub struct FeedSource {
     sweep: Position,
     is_sweeping: bool,
     losses: BTreeMap<Ticket, Loss>,
+    /// Those for whom this feed may keep payments that the others have lost, each with the time up to which it must be read.
+    /// An audit says nothing of those payments, so it drops none of their holes.
+    needed: BTreeMap<Ticket, Instant>,
     /// Whose losses have begun since the feed last looked.
     new_losses: Vec<Ticket>,
     /// When those may next bring audits forward.
@@ -96,6 +99,7 @@ impl FeedSource {
             sweep: Position::default(),
             is_sweeping: false,
             losses: BTreeMap::new(),
+            needed: BTreeMap::new(),
             new_losses: Vec::new(),
             next_prompt_audit: Instant::ZERO,
         }
@@ -131,6 +135,9 @@ impl FeedSource {
             self.unmarked.insert(ticket, (place.at, now));
         }
 
+        if from.is_some_and(|place| place.is_needed) {
+            self.need(now, ticket);
+        }
         self.floors.extend(from.map(|place| (ticket, place.at)));
 
         match (from.map(|place| place.at), self.position) {
@@ -175,6 +182,7 @@ impl FeedSource {
         self.ahead.remove(&ticket);
         self.unmarked.remove(&ticket);
         self.floors.remove(&ticket);
+        self.needed.remove(&ticket);
         self.due.open.remove(&ticket);
         self.backlog.open.remove(&ticket);
         self.losses.remove(&ticket);
@@ -196,7 +204,12 @@ impl FeedSource {
             .unwrap_or_default();
         let at = self.lowered(ticket, at);
         let is_marked = unmarked.is_none();
-        Place { at, is_marked }
+        let is_needed = self.needed.contains_key(&ticket);
+        Place {
+            at,
+            is_marked,
+            is_needed,
+        }
     }
 
     /// Takes a position of a former incarnation down to the subscriber's [floor](Self::floors).
@@ -257,6 +270,7 @@ impl FeedSource {
             .open
             .get(&ticket)
             .is_some_and(|hole| hole.since < time)
+            && !self.needed.contains_key(&ticket)
         {
             self.backlog.open.remove(&ticket);
         }
@@ -267,6 +281,18 @@ impl FeedSource {
             .is_some_and(|loss| loss.since < time)
         {
             self.losses.remove(&ticket);
+        }
+    }
+
+    /// Has all that the validator holds `now` read for the subscriber, whatever an audit says.
+    pub fn need(&mut self, now: Instant, ticket: Ticket) {
+        self.needed.insert(ticket, now);
+    }
+
+    /// Ends that, if it has been read.
+    pub fn review_need(&mut self, ticket: Ticket) {
+        if (self.needed.get(&ticket)).is_some_and(|&time| self.is_read_since(ticket, time)) {
+            self.needed.remove(&ticket);
         }
     }
 

@@ -146,7 +146,7 @@ pub struct Sender {
     pub stall: Option<Box<Stall>>,
     /// Slots below this sequence are known to be settled, and their transfers are not pooled.
     pub settled_below: u64,
-    /// Whether it was taken back from a home that confirmed nothing for it. It is then not passed again.
+    /// Whether it was taken back from a home that confirmed nothing for it. It is then passed again only if we are cut off.
     pub is_reclaimed: bool,
     pub contest: Option<Box<Contest>>,
     /// How often its run has begun with a slot that was said to be settled.
@@ -187,6 +187,13 @@ impl Sender {
         }
     }
 
+    /// The transfers that its receipts bring no nearer, since one before them is missing.
+    pub fn beyond_a_gap(&self) -> impl Iterator<Item = &Pooled> {
+        let numbered = self.transfers.iter().zip(self.settled_below..=u64::MAX);
+        (numbered.take_while(|_| self.settled_below > 0))
+            .filter_map(|(pooled, next)| (pooled.sequence() > next).then_some(&**pooled))
+    }
+
     /// Whether the transfer at `sequence` is out for votes, or with a sibling.
     pub fn is_under_way(&self, sequence: u64) -> bool {
         match self.state {
@@ -218,7 +225,7 @@ impl Sender {
     /// Whether it is never passed on: it was taken back, or a sibling passed it to us. Two that disagreed would
     /// otherwise pass it back and forth.
     fn stays_here(&self, context: &Context) -> bool {
-        self.is_reclaimed
+        (self.is_reclaimed && !context.siblings.is_cut_off())
             || self.transfers[0]
                 .tickets()
                 .any(|ticket| context.siblings.owner_of(ticket).is_some())

@@ -600,8 +600,10 @@ fn a_client_that_floods_calls_is_refused_and_another_is_not() {
 
 #[test]
 fn a_validator_whose_clock_is_far_behind_does_not_count_as_voting() {
-    // A scripted validator's clock stands at zero.
-    let views = paid().gateways[0].validators();
+    let mut world = paid();
+    world.validators.iter_mut().for_each(|it| it.clock = 1);
+    world.run(1_500);
+    let views = world.gateways[0].validators();
     assert!(views.iter().all(|view| view.reachable && !view.voting));
 }
 

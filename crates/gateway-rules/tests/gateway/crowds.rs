@@ -3,6 +3,7 @@
 use crate::{
     backlog::waits_of,
     load::pay,
+    scripted::Role,
     world::{World, wallet},
 };
 use lantern_gateway_rules::{Client, Settings};
@@ -162,4 +163,24 @@ fn a_full_queue_has_room_only_for_an_idle_account_from_a_client_that_holds_nothi
     world.run(1_000);
     assert_eq!(waits_of(&world, TIMED).len(), 10);
     assert!(world.codes().iter().all(|&code| code == Code::Overloaded));
+}
+
+/// Bug Z870. One validator is dark, and another refuses one address's runs, which then keep their places.
+#[test]
+fn one_addresss_stuck_runs_do_not_take_half_of_a_crowded_window() {
+    let [calm, attacked] = [0, 10_000].map(|stuck| {
+        let mut flood = Flood::steady(3_000, 1, Settings::default());
+        flood.world.cast(3..4, Role::Dark);
+        for nth in HONEST..ACCOUNTS {
+            flood.world.validators[0]
+                .account(wallet(nth).address())
+                .balance = 0;
+        }
+        (flood.world).submit(0, HONEST, pay(&flood.world, HONEST..HONEST + stuck, TIMED));
+        flood.run(2_000);
+        let before = flood.seen;
+        flood.run(4_000);
+        flood.seen - before
+    });
+    assert!(attacked * 10 >= calm * 9, "{attacked} against {calm}");
 }

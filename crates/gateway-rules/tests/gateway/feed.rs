@@ -1657,3 +1657,89 @@ fn a_feed_of_many_accounts_has_a_gap_only_if_one_of_them_was_paid_in_the_lost_st
         assert_eq!(gaps, is_missed.then_some(7).as_slice());
     }
 }
+
+/// The shop has been paid, and all have pruned that but an archive, which is away.
+fn archive_away() -> World {
+    let mut world = World::new(4, 20);
+    trade(&mut world, 20);
+    world.validators[..3].iter_mut().for_each(Scripted::prune);
+    world.cast(3..4, Role::Dark);
+    world
+}
+
+/// Bug Z1000.
+#[test]
+fn after_a_gap_an_archive_is_still_read_here_or_at_the_next_gateway() {
+    for moves in [false, true] {
+        let mut world = archive_away();
+        subscribe(&mut world, 0, 1, Some("oldest"));
+        world.run(15_000);
+        assert!(events(&world, 1).any(|event| event.gap));
+        if moves {
+            world.input(0, Input::Unsubscribe(1));
+            let left = cursor(&world, 1);
+            subscribe(&mut world, 1, 1, Some(&left));
+            world.run(15_000);
+        }
+
+        world.cast(3..4, Role::Honest);
+        world.run(15_000);
+        assert_eq!(amounts(&world, 1).len(), 20);
+        assert_eq!(cursor(&world, 1), "0.0.020-1.0.020-2.0.020-3.0.020");
+    }
+}
+
+/// Resumes from the oldest payment, with a sum that counts those which it lacks.
+fn overstate(world: &mut World) {
+    subscribe(world, 0, 1, Some("oldest"));
+    let sum = world.validators[0]
+        .account(wallet(SHOP).address())
+        .credited();
+    world.input(0, Input::Holds { ticket: 1, sum });
+    world.run(15_000);
+}
+
+/// Bug U17.
+#[test]
+fn a_sum_that_is_too_large_skips_no_receipt_that_is_still_kept() {
+    let mut world = archive_away();
+    overstate(&mut world);
+    world.cast(3..4, Role::Honest);
+    world.run(15_000);
+    assert_none_missed(&world, &[1]);
+}
+
+/// What is left of U17.
+#[test]
+#[should_panic(expected = "the loss was hidden")]
+fn a_sum_that_is_too_large_hides_no_loss() {
+    let mut world = World::new(4, 20);
+    trade(&mut world, 3);
+    world.validators.iter_mut().for_each(Scripted::prune);
+    overstate(&mut world);
+    assert!(events(&world, 1).any(|it| it.gap), "the loss was hidden");
+}
+
+/// Bug Z1001.
+#[test]
+fn a_subscription_that_cannot_begin_is_refused() {
+    let mut world = World::new(4, 20);
+    world.cast(0..2, Role::Dark);
+    world.gateways[1] = Gateway::new(world.network.clone(), Settings::default(), 3);
+    subscribe(&mut world, 1, 1, None);
+    world.run(6_000);
+    let result = Err(lantern_protocol::api::Code::Unavailable.into());
+    assert!(
+        world
+            .effects
+            .contains(&Effect::Answered { ticket: 1, result })
+    );
+
+    subscribe(&mut world, 1, 2, None);
+    world.cast(0..2, Role::Honest);
+    world.run(1_000);
+    trade(&mut world, 3);
+    world.run(1_000);
+    assert_eq!(events(&world, 1).count(), 0);
+    assert_none_missed(&world, &[2]);
+}

@@ -34,6 +34,8 @@ pub enum Role {
     Censor,
     /// Says on every page of its feed that it has skipped something.
     CriesGap,
+    /// Ignores requests for receipts.
+    Hoarder,
     /// Takes no certificates.
     Deaf,
     /// Signs no barrier that can be reached, and no result. Says that it waits for nothing.
@@ -60,8 +62,12 @@ pub struct Scripted {
     pub depth: u16,
     /// How long it says that its queue is.
     pub queue_ms: Millis,
-    /// What it says that the time is.
+    /// What it says that the time is. If this is zero, it says the true time.
     pub clock: Millis,
+    /// What else its status says.
+    pub phase: Phase,
+    pub locked: u64,
+    pub peers: u16,
     /// An account whose locks never settle here, so that no read of it gets a barrier.
     pub waits_for: Option<Address>,
     pub also_waits_for: BTreeSet<Address>,
@@ -119,6 +125,9 @@ impl Scripted {
             depth: MAX_DEPTH,
             queue_ms: 0,
             clock: 0,
+            phase: Phase::Voting,
+            locked: 0,
+            peers: 0,
             waits_for: None,
             also_waits_for: BTreeSet::new(),
             long: BTreeMap::new(),
@@ -173,6 +182,7 @@ impl Scripted {
             }
             Request::Vote(batch) => Some(self.vote(&batch)),
             Request::Certify(certificate) => self.settle(certificate).and(None),
+            Request::Receipt(_) if self.role == Role::Hoarder => None,
             Request::Receipt(slot) => Some(self.receipt(slot)),
             Request::Deliver(_) if self.role == Role::Deaf => {
                 Some(Reply::Delivered(Delivery::Parked))
@@ -233,23 +243,30 @@ impl Scripted {
                 }))
             }
             Request::Credits(query) => Some(self.credits(&query)),
-            Request::Status => Some(Reply::Status(Status {
-                phase: Phase::Voting,
-                clock: self.clock,
-                position: self.end(),
-                settled: 0,
-                accounts: 0,
-                locked: 0,
-                lock_bytes: 0,
-                parked: 0,
-                contested: 0,
-                checkpoint: 0,
-                fetching: None,
-                peers: 0,
-                queue_ms: self.queue_ms,
-                build: <_>::default(),
-            })),
+            Request::Status => Some(Reply::Status(self.status())),
             _ => None,
+        }
+    }
+
+    fn status(&self) -> Status {
+        Status {
+            phase: self.phase,
+            clock: match self.clock {
+                0 => crate::world::EPOCH + self.now,
+                set => set,
+            },
+            position: self.end(),
+            settled: 0,
+            accounts: 0,
+            locked: self.locked,
+            lock_bytes: 0,
+            parked: 0,
+            contested: 0,
+            checkpoint: 0,
+            fetching: None,
+            peers: self.peers,
+            queue_ms: self.queue_ms,
+            build: <_>::default(),
         }
     }
 

@@ -2,6 +2,7 @@
 //! shares the next, as in a validator's write-ahead log.
 
 use anyhow::{Context, Result};
+use lantern_gateway::Padding;
 use lantern_net::{
     Acceptor, Connection, Error, Frame, SendQueue, bind, keep_send_queue_short, widen,
 };
@@ -21,6 +22,8 @@ use tokio::{
 
 /// The first byte of a batch that is to be acknowledged. Any other message is padding.
 pub const BATCH: u8 = 1;
+/// What acknowledges a step of padding, in place of a batch's number.
+pub const PADDED: u64 = u64::MAX;
 
 /// The file is begun afresh at the size of a segment of a validator's log, so that a long run needs little disk.
 const SEGMENT_BYTES: usize = 32 << 20;
@@ -75,6 +78,8 @@ async fn read(
             if bytes.first() == Some(&BATCH) {
                 let sent = disk.send((bytes, acknowledgements.clone())).await;
                 sent.map_err(|_| Error::Closed)?;
+            } else if bytes == lantern_protocol::encode(&Padding::PROBE) {
+                acknowledgements.send(Frame::new(&PADDED));
             }
         }
     };

@@ -28,6 +28,8 @@ pub struct Measured {
 enum Event {
     /// The link with this index has opened.
     Up(ValidatorId),
+    /// A step of its padding has arrived.
+    Padded(ValidatorId),
     /// The batch with this number was acknowledged, at this time.
     Acknowledged(u64, Micros),
 }
@@ -58,6 +60,7 @@ pub async fn send(plan: Plan, index: usize, clock: Clock) -> Measured {
             }
             Some(event) = events.recv() => match event {
                 Event::Up(link) => padding.set_link(link, true),
+                Event::Padded(link) => padding.hear(Instant::now(), link),
                 Event::Acknowledged(number, at) => {
                     counts[number as usize] += 1;
                     if counts[number as usize] == plan.quorum() {
@@ -85,6 +88,7 @@ fn dial(plan: &Plan, clock: Clock, sink: &UnboundedSender<Event>) -> Vec<Link> {
             let event = match event {
                 LinkEvent::Up(_) => Event::Up(index),
                 LinkEvent::Received(received) => match decode(&received.bytes) {
+                    Ok(super::receiver::PADDED) => Event::Padded(index),
                     Ok(number) => Event::Acknowledged(number, clock.now()),
                     Err(_) => return,
                 },

@@ -1,0 +1,25 @@
+# U17: A `held` that is too large hides payments
+
+> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+
+## How it showed
+
+A model listed it from the documents of `619b9194`. A subscriber resumed with a `held` that was too large by what it had missed, as one copied from a read is. It got no gap, and not even the receipts that validators still kept.
+
+## The cause
+
+A validator that has credited just that sum vouches at once, and `f + 1` vouches dropped every loss and every unread stretch.
+
+## The fix
+
+A stated sum makes each feed [needed](Z1000-after-a-gap-the-feed-stops.md), so it excuses only stretches that are gone.
+
+**What is left.** Such a sum still hides a true loss. The subscriber sends the same bytes as one that does hold those payments, and validators give the same answers. To tell them apart it would have to show its receipts.
+
+## What it cost
+
+A subscriber that states a sum has every validator's log read from its cursor.
+
+## Tests
+
+In `gateway-rules/tests/gateway/feed.rs`, `a_sum_that_is_too_large_skips_no_receipt_that_is_still_kept`. `a_sum_that_is_too_large_hides_no_loss` is expected to fail.
