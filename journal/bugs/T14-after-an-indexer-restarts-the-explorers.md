@@ -1,11 +1,23 @@
 # T14: After an indexer restarts, the explorer's list seems to have ended
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **Steps.** Page an account to 175 rows in the explorer. Restart the indexer. Press **Show more**
-- **Expected.** The next rows
-- **Got.** Seven presses add nothing, and say nothing, so the list seems to have ended
+A model found it, as a tester of `619b9194`. With 175 rows on show, the indexer was restarted. Seven presses of "Show more" then added nothing, and said nothing.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+## The cause
+
+The indexer began again from the top, and said so. The page ignored that, and dropped the rows that it knew. A new payment among them went to the bottom (Z240).
+
+## The fix
+
+One press passes the rows on show, and puts each new one in its place. A press that finds nothing says so.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+The one marked T14 in `sdk/typescript/test/explorer.test.ts`, in Chromium.

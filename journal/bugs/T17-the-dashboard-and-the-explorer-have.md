@@ -1,6 +1,6 @@
 # T17: The dashboard and the explorer have several small faults
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Partly fixed.**
 
 A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
 
@@ -9,4 +9,4 @@ A model found it, as a tester of `619b9194`. This is its report, with that code'
 - Two payments of one invoice have identical refund buttons. A mistyped amount loses the form. An open invoice's payment offers a refund, and then refuses it.
 - A refund that waits for a halt gives no reason. An invoice whose excess has gone back reads "Partly refunded".
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+The explorer's two wrong totals are mended, and the test marked T17 in `sdk/typescript/test/explorer.test.ts` shows that. The rest is untried, and has no test.

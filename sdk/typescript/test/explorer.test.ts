@@ -164,6 +164,42 @@ test("the first page shows new payments, Back keeps the rows, and a refusal is n
   assert.ok(page.url().endsWith(`#/payment/${alice.address}/7`));
 });
 
+test("T14: after the indexer restarts, one press shows more, and a new payment goes on top", async (t) => {
+  const page = await open(t, `account/${carol.address}`, null, []);
+  let [run, newest] = ["first", 6];
+  await page.route("**/v1/transfers?*", (route) => {
+    const [from, at] = new URL(route.request().url()).searchParams.get("cursor")?.split("-") ?? [];
+    const sequence = from === run ? Number(at) - 1 : newest;
+    const paid = { ...transfer, sequence, amount: `${sequence}00` };
+    const transfers = [{ id: transferId(paid), transfer: paid, issued: 0 }];
+    const restarted = from !== undefined && from !== run;
+    return route.fulfill({ json: { transfers, cursor: `${run}-${sequence}`, more: true, restarted } });
+  });
+  const press = async (amount: string) => {
+    await page.getByRole("button", { name: "Show more" }).click();
+    await page.locator(".sum", { hasText: amount }).waitFor();
+  };
+  await page.reload();
+  await press("5.00");
+  [run, newest] = ["second", 7];
+  await press("4.00");
+  const shown = (await page.locator(".sum").allInnerTexts()).join();
+  assert.deepEqual(shown.match(/\d\.00/g), ["7.00", "6.00", "5.00", "4.00"]);
+});
+
+test("T17: the totals are those of the list on show", async (t) => {
+  const page = await open(t, `account/${carol.address}`, null, [{ ...transfer, sender: carol.address }]);
+  await page.getByLabel("Direction").selectOption("out");
+  await page.locator(".figure", { hasText: "Sent" }).waitFor();
+  assert.doesNotMatch(await page.locator(".figures").innerText(), /Received/);
+
+  const json = { code: "invalid", detail: "since is after until", retry: false };
+  await page.route("**/v1/transfers?*", (route) => route.fulfill({ status: 400, json }));
+  await page.getByLabel("From").fill("2027-01-01");
+  await page.getByText("refused this search").waitFor();
+  assert.equal(await page.locator(".figure").count(), 0);
+});
+
 test("a pasted receipt leads to its payment, unless it was altered", () => {
   const ledger = new Ledger();
   const receipt = JSON.stringify(ledger.submit(signTransfer(network, alice, transfer)), null, 2);

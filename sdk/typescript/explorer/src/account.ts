@@ -1,6 +1,6 @@
 // An account's statement, between two days.
 
-import { parseAddress, type Address } from "../../src/address.ts";
+import { parseAddress } from "../../src/address.ts";
 import type { Search } from "../../src/history.ts";
 import { baseOf, upkeepOf } from "../../src/lane.ts";
 import type { Transfer } from "../../src/transfer.ts";
@@ -35,11 +35,12 @@ export async function accountPage(site: Site, name: string): Promise<HTMLElement
     const given = filters.flatMap(([key, value]) => (value === undefined ? [] : `${key}=${value}`));
     download.href = `v1/accounts/${account}/statement.csv?${given.join("&")}`;
 
+    figures.replaceChildren();
     const isUnfiltered = given.length === 0;
     const list = paymentList(site, search, (rows, isAll) => {
       // An answer for filters that have since changed must not set the sums.
       if (list.element.parentNode !== results) return;
-      figures.replaceChildren(...sums(site, account, rows, isAll, isUnfiltered ? opening : undefined));
+      figures.replaceChildren(...sums(site, search, rows, isAll, isUnfiltered ? opening : undefined));
     });
     results.replaceChildren(list.element);
     return list.loaded;
@@ -83,7 +84,7 @@ function midnight(date: string, days: number): number | undefined {
 /** A balance is shown only if every payment is listed, since anything less would be a wrong one. */
 function sums(
   { network }: Site,
-  account: Address,
+  { account, direction }: Search,
   rows: Row[],
   isAll: boolean,
   opening?: bigint,
@@ -95,10 +96,9 @@ function sums(
   const sent = total("sender");
   const scope = isAll ? "" : `, in the ${rows.length} shown`;
 
-  const shown = [
-    figure(`Received${scope}`, ...money(network, received)),
-    figure(`Sent${scope}`, ...money(network, sent)),
-  ];
+  const shown: HTMLElement[] = [];
+  if (direction !== "out") shown.push(figure(`Received${scope}`, ...money(network, received)));
+  if (direction !== "in") shown.push(figure(`Sent${scope}`, ...money(network, sent)));
   if (opening) shown.unshift(figure("Opened with", ...money(network, opening)));
   const aside = leftBehind(transfers.filter(({ sender }) => sender === account));
   const balance = (opening ?? 0n) + received - sent - aside;

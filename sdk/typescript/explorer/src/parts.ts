@@ -16,6 +16,8 @@ const EMPTY_PAGES = 20;
 const INCOMPLETE =
   "This indexer may lack some payments, so this list may not be whole. Reload later, or use another.";
 
+const NONE_YET = "No more payments found so far. Show more searches further back.";
+
 /** What an account's transfers to itself are for, when its wallet makes them unasked. */
 export const UPKEEP = { opening: "New lane", refund: "Hold released", "call-off": "Payment called off" };
 
@@ -48,29 +50,47 @@ export function paymentList(site: Site, search: Search, onPage?: (rows: Row[], i
   const list = h("ul", { className: "history" });
   const status = h("p", { role: "status" });
   const more = h("button", { className: "quiet", type: "button", hidden: true }, "Show more");
-  const rows = new Map<string, Row>();
+  const rows = new Map<string, { row: Row; item: Element }>();
   let cursor: string | undefined;
   let isIncomplete = false;
+  /** The first row on show that the listing has yet to reach. */
+  let next: Element | null = null;
 
+  /** Shows `row` in its place, and says whether that is at the end. */
+  const place = (row: Row): boolean => {
+    const shown = rows.get(row.id)?.item;
+    if (shown) {
+      next = shown.nextElementSibling;
+      return false;
+    }
+    const item = list.insertBefore(h("li", {}, rowLink(site, row, search.account)), next);
+    rows.set(row.id, { row, item });
+    return next === null;
+  };
   const fetchPage = async () => {
+    // After a restart the indexer lists from the top again, so the rows on show must first be passed.
+    const most = EMPTY_PAGES + rows.size / PAGE;
     for (let tries = 1; ; tries++) {
       const page = await site.indexer.list({ limit: PAGE, ...search, cursor });
       cursor = page.cursor;
+      if (page.restarted) [next, isIncomplete] = [list.firstElementChild, false];
       isIncomplete ||= page.incomplete === true;
-      if (page.transfers.length > 0 || !page.more || tries === EMPTY_PAGES) return page;
+      const hasGrown = page.transfers.map(place).includes(true);
+      if (hasGrown || !page.more || tries >= most) return { hasMore: page.more, hasGrown };
     }
   };
   const extend = async () => {
     more.disabled = true;
     try {
-      const page = await fetchPage();
-      const fresh = page.transfers.filter(({ id }) => !rows.has(id));
-      for (const row of fresh) rows.set(row.id, row);
-      list.append(...fresh.map((row) => h("li", {}, rowLink(site, row, search.account))));
-      more.hidden = !page.more;
-      const isAll = !page.more && !isIncomplete;
-      status.textContent = isIncomplete ? INCOMPLETE : rows.size === 0 && isAll ? "No payments." : "";
-      onPage?.([...rows.values()], isAll);
+      const { hasMore, hasGrown } = await fetchPage();
+      more.hidden = !hasMore;
+      const isAll = !hasMore && !isIncomplete;
+      const end = hasMore && !hasGrown ? NONE_YET : rows.size === 0 ? "No payments." : "";
+      status.textContent = isIncomplete ? INCOMPLETE : end;
+      onPage?.(
+        Array.from(rows.values(), ({ row }) => row),
+        isAll,
+      );
     } catch (error) {
       more.hidden = false;
       status.textContent = describe(error);
