@@ -1,15 +1,23 @@
 # Z1021: One refused start makes a ClickHouse history unusable
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-An operator adds a shard, and names it twice by mistake. The indexer refuses, rightly. It then also refuses the corrected list, and the old one: "the database has 3 shards".
-No command undoes that. By reading, it takes a third database or an edit to `notes`.
+A model found it, as a tester of `619b9194`. An operator named a new shard twice. The indexer refused that list, and then the corrected one and the old one too.
 
-- **Promise:** N126, R6.
-- **Cause:** `crates/indexer/src/store/clickhouse.rs:179` writes the new count on every shard, before line 183 finds the repeat. Line 150 then believes that count.
-- **Script:** `z1021_shard_named_twice.py`. **Control:** no refused start.
-- **Fix:** tell new shards apart first, by a random note, and only then write any count.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1021_shard_named_twice.py) shows it. CI does not play that.
+It wrote the new count of shards before it found the repeat. A list of only cold shards did the same.
+
+## The fix
+
+Both are refused before any count is written.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_refused_list_of_shards_changes_nothing` in `crates/indexer/tests/indexer/reopening.rs`.

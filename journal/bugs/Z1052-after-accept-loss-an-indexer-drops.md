@@ -1,18 +1,25 @@
 # Z1052: After `--accept-loss`, an indexer drops a confirmed payment in silence, and later reports damage again and again
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** The runbook for lost disks gives up a payment, and its slot is used again. The indexer takes the new receipt for a repeat. The payee's statement is 200 without the 6.00 that a quorum shows, and the status says complete.
-At a later checkpoint (`MODE=later`) it says "the stored debits differ". It checks, finds every row sound, and says so again. Statements get 503. The runbook does not mention indexers, though they hold the very receipts that were lost.
+A model found it, as a tester of `619b9194`. Operators accepted the loss of a payment, and its slot was used again. The payee's statement lacked the new payment, and the status said complete. From the next checkpoint on, the indexer found damage, surveyed, and found it again.
 
-**Promise.** D71, D95, N119, D117. W39 admits the second spending, but no wrong answer about it.
+## The cause
 
-**Cause.** The intake knows a transfer by its slot alone (crates/indexer/src/ledger.rs:221), and nothing can choose between two sound receipts.
+The intake knows a transfer by its slot alone, so it took the rival for a repeat.
 
-Control: the old receipt is delivered first.
+## The fix
 
-**The tester's idea for a fix.** Raise an alarm at a rival receipt. Add a step, or a command, that delivers an indexer's receipts before payments resume.
+Repeats are looked up in the database. A rival is noted there, and from then on every answer says that it is incomplete, and why. Keeping both was rejected: the audit's sums could never agree.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1052_indexer_after_accepted_loss.py) shows it.
+At most 256 repeats wait at a time, so that a restart at full load does not search for 300,000. A rival that is lost in such a crowd shows only at the next audit, as damage.
+
+## What it cost
+
+Searches for repeats, for at most a tenth of the time.
+
+## Tests
+
+`a_rival_of_a_stored_transfer_ends_its_claim…` in `crates/indexer/tests/indexer/candour.rs`.

@@ -1,17 +1,23 @@
 # Z1055: One bad bit in `network/state` makes an indexer give an opening balance of 0
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** A bit is flipped in a chunk's first address. `/v1/accounts/…/opening` answers 200 with `"balance":"0"` for an account that began with 12.50. It needs damage in a chunk's first few bytes.
+A model found it, as a tester of `619b9194`. With a bit flipped in a chunk's first address, `/opening` gave 0 for an account that began with 12.50.
 
-**Promise.** D95 (damage gets 503, never an altered answer).
+## The cause
 
-**Cause.** The search reads each chunk's first 32 bytes with no check of its hash, and so looks in the wrong chunk (crates/indexer/src/genesis.rs, `opening`).
+The search went by each chunk's first bytes, unverified, and so ended in the wrong chunk.
 
-Control: no damage.
+## The fix
 
-**The tester's idea for a fix.** Before saying 0, verify the neighbouring chunks too.
+The chunks on both sides of where it ended are verified.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/z1055_damaged_genesis_chunk_gives_zero.sh) shows it.
+## What it cost
+
+Such a request hashes two chunks, where it hashed one.
+
+## Tests
+
+`a_damaged_chunk_gives_an_error…` in `crates/indexer/src/genesis.rs`.

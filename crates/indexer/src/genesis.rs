@@ -37,16 +37,24 @@ impl GenesisState {
         let manifest = self.manifest()?;
 
         // Chunks are in order of address, and each begins with its first.
-        let mut candidates = &manifest[..];
-        while candidates.len() > 1 {
-            let (earlier, later) = candidates.split_at(candidates.len() / 2);
+        let (mut low, mut high) = (0_usize, manifest.len());
+        while high - low > 1 {
+            let middle = low.midpoint(high);
             let mut first = Address::default();
-            File::open(self.path(later[0]))?.read_exact(&mut first.0)?;
-            candidates = if address < first { earlier } else { later };
+            File::open(self.path(manifest[middle]))?.read_exact(&mut first.0)?;
+            (low, high) = if address < first {
+                (low, middle)
+            } else {
+                (middle, high)
+            };
         }
-        let Some(&name) = candidates.first() else {
+        let Some(&name) = manifest.get(low) else {
             return Ok(Opening::default());
         };
+        // The search was right if this chunk and the next are sound.
+        if let Some(&next) = manifest.get(high) {
+            self.blob(next)?;
+        }
 
         let chunk = self.blob(name)?;
         let accounts = decode_chunk(&chunk).map_err(io::Error::other)?;
@@ -76,5 +84,48 @@ impl GenesisState {
             return Err(io::Error::other(format!("the blob {name} is damaged")));
         }
         Ok(bytes)
+    }
+}
+
+/// Bug Z1055.
+#[test]
+fn a_damaged_chunk_gives_an_error_and_never_another_balance() {
+    let folder = tempfile::tempdir().unwrap();
+    let put =
+        &mut |name, bytes: &[u8]| fs::write(folder.path().join(format!("{name}")), bytes).unwrap();
+    let mut writer = lantern_protocol::ChunkWriter::new(2);
+    let addresses = Vec::from_iter((100..110).map(|byte| Address([byte; 32])));
+    for &address in &addresses {
+        writer.push(
+            &Account {
+                address,
+                balance: 7,
+                ..Account::default()
+            },
+            put,
+        );
+    }
+    let state = GenesisState {
+        folder: folder.path().into(),
+        manifest: writer.finish(put).manifest,
+    };
+    let balances = || {
+        Vec::from_iter(
+            addresses
+                .iter()
+                .flat_map(|it| state.opening(*it))
+                .map(|it| it.balance),
+        )
+    };
+    assert_eq!(balances(), [7; 10]);
+
+    for name in state.manifest().unwrap() {
+        let sound = state.blob(name).unwrap();
+        for byte in [0, 255] {
+            put(name, &[&[byte], &sound[1..]].concat());
+            let given = balances();
+            assert!(given.len() < 10 && !given.contains(&0), "{given:?}");
+        }
+        put(name, &sound);
     }
 }

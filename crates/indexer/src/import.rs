@@ -10,7 +10,7 @@ use crate::{
     audit::Checkpoints, blocking::blocking, intake::Intake, position, shared::Lacking as _,
 };
 use futures_util::{StreamExt as _, stream};
-use lantern_protocol::{Entry, Millis};
+use lantern_protocol::{Digest, Entry, Millis};
 use lantern_vault::{Hour, Parcel, ParcelName, Vault, VaultError};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,8 +38,10 @@ pub struct Import {
     vault: Vault,
     /// The parcels that have been read, of the hours that are not finished.
     read: BTreeMap<Hour, BTreeSet<ParcelName>>,
-    /// The hours that are over, and of which every parcel has been read.
-    finished: BTreeSet<Hour>,
+    /// The hours that are over, and of which every parcel has been read, each with a hash of its listing.
+    finished: BTreeMap<Hour, Digest>,
+    /// Those that have yet to be listed again in this round.
+    to_list_again: Vec<Hour>,
     /// When each damaged parcel was found so, and when it is to be read again.
     damaged: BTreeMap<ParcelName, (Instant, Instant)>,
 }
@@ -58,7 +60,8 @@ impl Import {
             checkpoints,
             vault,
             read: BTreeMap::new(),
-            finished: BTreeSet::new(),
+            finished: BTreeMap::new(),
+            to_list_again: Vec::new(),
             damaged: BTreeMap::new(),
         }
     }
@@ -81,7 +84,8 @@ impl Import {
         if earlier.is_empty() {
             tracing::warn!("a vault holds nothing of this network");
         }
-        earlier.retain(|hour| !self.finished.contains(hour));
+        self.reopen_if_changed().await;
+        earlier.retain(|hour| !self.finished.contains_key(hour));
         let likely = earlier.split_off(earlier.partition_point(|hour| *hour < since));
 
         for hour in likely {
@@ -94,6 +98,19 @@ impl Import {
             }
         }
         Ok(())
+    }
+
+    /// Lists one finished hour again. An old hour gains parcels when the vault is copied back from a backup.
+    async fn reopen_if_changed(&mut self) {
+        if self.to_list_again.is_empty() {
+            self.to_list_again.extend(self.finished.keys().cloned());
+        }
+        if let Some(hour) = self.to_list_again.pop()
+            && let Ok(names) = self.vault.parcels(&hour).await
+            && self.finished.get(&hour) != Some(&hash_of(&names))
+        {
+            self.finished.remove(&hour);
+        }
     }
 
     /// Takes in the parcels of `hour` that are unread, while there are holes. Returns how many it has read.
@@ -110,6 +127,7 @@ impl Import {
                 return 0;
             }
         };
+        let listing = hash_of(&unread);
         let read = self.read.entry(hour.clone()).or_default();
         unread.retain(|name| !read.contains(name));
 
@@ -134,10 +152,15 @@ impl Import {
         let count = read.len() - before;
         if is_over && count == wanted {
             self.read.remove(&hour);
-            self.finished.insert(hour);
+            self.finished.insert(hour, listing);
         }
         count
     }
+}
+
+fn hash_of(names: &[ParcelName]) -> Digest {
+    let lines = BTreeSet::from_iter(names.iter().map(|name| format!("{name}\n")));
+    Digest::of(&[String::from_iter(lines).as_bytes()])
 }
 
 /// Takes in each entry of a parcel that verifies.

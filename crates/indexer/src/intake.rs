@@ -36,6 +36,9 @@ const ROOM_POLL: Duration = Duration::from_millis(20);
 /// How many entries' ids are remembered. At full load that is half an hour, which is longer than a feed lists them.
 const MAX_KNOWN: usize = 1 << 18;
 
+/// How many repeats may wait to be [compared](crate::rivals) with what is stored.
+const MAX_REPEATS: usize = 256;
+
 pub struct Intake {
     shared: Arc<Shared>,
     state: Mutex<State>,
@@ -57,6 +60,8 @@ struct State {
     /// The entries that have been taken in lately, whether or not they held anything new.
     known: HashSet<EntryId>,
     known_in_order: VecDeque<EntryId>,
+    /// Some certified transfers whose slots were held already.
+    repeats: Vec<Transfer>,
 }
 
 /// What the writer takes.
@@ -81,6 +86,7 @@ impl Intake {
             cursors,
             known: HashSet::new(),
             known_in_order: VecDeque::new(),
+            repeats: Vec::new(),
         };
         Self {
             shared,
@@ -174,7 +180,11 @@ impl Intake {
         }
         let transfers = entry.transfers();
         let is_new = |&leaf: &usize| state.ledger.insert(transfers[leaf].slot());
-        let new: Vec<_> = certified.into_iter().flatten().filter(is_new).collect();
+        let (new, old): (Vec<_>, Vec<_>) = certified.into_iter().flatten().partition(is_new);
+        if !state.known.contains(&id) {
+            let repeats = old.into_iter().take(MAX_REPEATS - state.repeats.len());
+            state.repeats.extend(repeats.map(|leaf| transfers[leaf]));
+        }
         state.remember(id);
         self.missing.store(state.ledger.missing(), Relaxed);
 
@@ -185,6 +195,10 @@ impl Intake {
             state.queue.push((entry, new));
         }
         Ok(count)
+    }
+
+    pub fn take_repeats(&self) -> Vec<Transfer> {
+        std::mem::take(&mut self.state.lock().repeats)
     }
 
     /// Waits until all that has been added is in the database.

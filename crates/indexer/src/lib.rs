@@ -37,6 +37,7 @@ mod miss;
 mod position;
 mod proof;
 mod repair;
+mod rivals;
 mod row;
 mod search;
 mod server;

@@ -197,7 +197,7 @@ pub async fn scrub(intake: &Arc<Intake>, through: &AtomicU64) -> Result<Infallib
     }
 }
 
-async fn rest_after(began: Instant) {
+pub async fn rest_after(began: Instant) {
     sleep((began.elapsed() * SCRUB_RESTS).min(LONGEST_REST)).await;
 }
 

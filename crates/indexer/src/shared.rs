@@ -15,7 +15,7 @@ use futures_util::{
 };
 use lantern_net::NetworkFolder;
 use lantern_protocol::{
-    Address, Network,
+    Address, Network, Slot,
     history::{Holes, IndexerStatus, Order},
 };
 use parking_lot::Mutex;
@@ -80,6 +80,8 @@ pub struct Shared {
     pub genesis: GenesisState,
     pub metrics: Metrics,
     pub alarm: Alarm,
+    /// A slot that has [two receipts](crate::rivals).
+    pub rival: Mutex<Option<Slot>>,
     pub term: Term,
     /// Absent until the database has been opened.
     pub view: Mutex<Option<View>>,
@@ -97,6 +99,7 @@ impl Shared {
             genesis: GenesisState::new(&config.network, &folder.network),
             metrics: Metrics::default(),
             alarm: Alarm::default(),
+            rival: Mutex::default(),
             term: Term::default(),
             view: Mutex::default(),
             intake: Mutex::default(),
@@ -115,7 +118,12 @@ impl Shared {
     /// The database as far as its last commit, for an answer that is given now.
     pub fn view(&self) -> Option<View> {
         let mut view = self.view.lock().clone()?;
-        view.doubt = if let Some(damage) = self.alarm.damage() {
+        let rival = *self.rival.lock();
+        view.doubt = if let Some(Slot { sender, sequence }) = rival {
+            Some(format!(
+                "the network has given up the transfer in {sender}/{sequence}, and certified another; fill an empty database"
+            ))
+        } else if let Some(damage) = self.alarm.damage() {
             Some(format!("it is mending damage: {}", damage.why))
         } else if view.reach.has_holes || self.missing() > 0 {
             Some("it lacks transfers of a checkpoint, and /v1/holes names them".into())
@@ -159,7 +167,9 @@ impl Shared {
             settled: settled.get(self.network().faults()).copied(),
             following: settled.len() as u16,
             missing: self.missing(),
-            complete: status.complete.filter(|_| damage.is_none()),
+            complete: status
+                .complete
+                .filter(|_| damage.is_none() && self.rival.lock().is_none()),
             damage,
             incomplete,
             ..status

@@ -17,6 +17,7 @@ use crate::{
     mend::{Survey, look_out, review, scrub},
     position::{self, PER_MILLISECOND, Position, Window},
     repair::Repair,
+    rivals::{self, look_for_rivals},
     shared::{Reach, Shared, View},
     store::{Aside, Commit, Head, Store, StoreError},
 };
@@ -137,6 +138,7 @@ async fn session(
             Err(error) = scrub(&intake, &scrubbed) => return Err(error),
             Err(error) = look_out(&intake) => return Err(error),
             Err(error) = review(&intake) => return Err(error),
+            Err(error) = look_for_rivals(&intake) => return Err(error),
             () = shared.alarm.raised() => {}
         }
         sleep(shared.alarm.pause()).await;
@@ -178,6 +180,7 @@ impl<'a> Loader<'a> {
         let open = || Store::open(&shared.config, network.id(), &shared.term);
         let store = Arc::new(shared.insist(open).await?);
 
+        *shared.rival.lock() = read(shared, &store, rivals::NOTE).await?;
         let saved: Option<Damage> = read(shared, &store, Damage::NOTE).await?;
         let has_new_damage = saved != shared.alarm.damage();
         shared.alarm.recall(saved.clone());

@@ -166,7 +166,15 @@ impl ClickHouse {
             shards.push(shard);
         }
 
-        let lease = Lease::take(&shards[0], term).await?;
+        // A list that is refused must leave no count behind, or the corrected one would be refused too.
+        if shards.iter().all(|shard| shard.is_cold) {
+            return Err(StoreError::Unusable(
+                "every ClickHouse shard is marked #cold, so none can be written".into(),
+            ));
+        }
+        let lease = Lease::take(&shards[0], term, label.salt).await?;
+        check_distinct(&shards).await?;
+
         if has_lost_one {
             // Once the shard has its number again, nothing else remembers this.
             let damage = Some(Damage::new("a shard has lost its disk"));
@@ -177,18 +185,6 @@ impl ClickHouse {
             tables::upgrade(shard).await?;
             set_note(shard, Label::NOTE, &label.to_bytes()).await?;
             set_note(shard, PLACE_NOTE, &encode(&(number, urls.len() as u32))).await?;
-        }
-
-        for (shard, number) in shards.iter().zip(0_u32..) {
-            if note(shard, PLACE_NOTE).await? != Some(encode(&(number, urls.len() as u32))) {
-                return Err(named_twice());
-            }
-        }
-
-        if shards.iter().all(|shard| shard.is_cold) {
-            return Err(StoreError::Unusable(
-                "every ClickHouse shard is marked #cold, so none can be written".into(),
-            ));
         }
 
         let bytes = note(&shards[0], Stock::NOTE).await?.unwrap_or_default();
@@ -789,6 +785,20 @@ fn sample_of_keys(keys: &[KeyRow], missed: &BTreeSet<KeyRow>) -> Vec<KeyRow> {
     let again = missed.iter().filter(|key| keys.binary_search(key).is_ok());
     let drawn = keys.sample(&mut rand::rng(), KEYS_IN_A_SAMPLE);
     again.chain(drawn).copied().collect()
+}
+
+/// Two URLs may lead to one database. Only a note that is written through both can tell.
+async fn check_distinct(shards: &[Shard]) -> Result<()> {
+    const NOTE: &str = "probe";
+    for (shard, number) in shards.iter().zip(0_u32..) {
+        set_note(shard, NOTE, &encode(&number)).await?;
+    }
+    for (shard, number) in shards.iter().zip(0_u32..) {
+        if note(shard, NOTE).await? != Some(encode(&number)) {
+            return Err(named_twice());
+        }
+    }
+    Ok(())
 }
 
 fn named_twice() -> StoreError {

@@ -2,12 +2,13 @@
 
 use crate::{
     indexer::{Indexer, http, new_database, query},
-    world::{Conduct, World, wallet},
+    world::{Conduct, ISSUED, World, wallet},
 };
 use lantern_client::Error;
 use lantern_indexer::Database;
 use lantern_protocol::{
-    history::{Order, Search},
+    Transfer,
+    history::{IndexerStatus, Order, Search},
     wire::Phase,
 };
 use std::fs;
@@ -198,4 +199,38 @@ async fn a_cursor_misses_nothing_over_a_restore_even_if_the_clock_was_ahead() {
         assert!(page.records.iter().any(|record| record.transfer == newest));
         assert_eq!(page.restarted, was_ahead);
     }
+}
+
+/// Bug Z1052.
+#[tokio::test]
+async fn a_rival_of_a_stored_transfer_ends_its_claim_to_be_whole_and_a_repeat_does_not() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    let paid = world.pay(10);
+    let list = |transfers, issued| {
+        let entry = world.certify(transfers, issued, &[]);
+        for feed in &mut world.script.lock().feeds {
+            feed.entries.push((entry.id(&world.network), entry.clone()));
+        }
+    };
+    list(paid[..5].to_vec(), ISSUED + 1);
+    world.checkpoint();
+    indexer.proved_complete(&world).await;
+    indexer.is_whole(&world).await;
+
+    list(
+        vec![
+            paid[6],
+            Transfer {
+                amount: 600,
+                ..paid[7]
+            },
+        ],
+        ISSUED + 2,
+    );
+    let slot = format!("{}/0", paid[7].sender);
+    let names_it = |status: &IndexerStatus| status.incomplete.iter().any(|why| why.contains(&slot));
+    assert_eq!(indexer.wait_for("a doubt", names_it).await.complete, None);
+    let statement = format!("accounts/{}/statement.csv", paid[7].recipient);
+    assert_eq!(indexer.fetch(&statement).await.status(), 503);
 }

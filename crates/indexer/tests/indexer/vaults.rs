@@ -132,3 +132,18 @@ async fn a_parcel_among_odd_names_is_read_past_its_damage_and_again_once_it_is_p
     assert_lacks(&indexer, 0).await;
     indexer.assert_exact(&world).await;
 }
+
+/// Bug Z1029.
+#[tokio::test]
+async fn a_parcel_that_reaches_an_old_hour_late_is_read() {
+    let world = World::new().await;
+    let (database, missed) = away(&world).await;
+    let long_ago = 1_000_000_000_000;
+    put(&world, &missed[..2], 0, long_ago).await;
+    let indexer = with_the_vault(&world, database);
+    assert_lacks(&indexer, 39).await;
+
+    put(&world, &missed[2..], 2, long_ago).await;
+    assert_lacks(&indexer, 0).await;
+    indexer.assert_exact(&world).await;
+}

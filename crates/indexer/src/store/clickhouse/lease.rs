@@ -4,8 +4,9 @@
 //! needs no clock but its own to tell. A holder that was only paused finds out before its next insert. An insert that
 //! was already on its way lands at positions which the new holder has set aside.
 
-use super::{block::Block, shard::Shard};
-use crate::store::{Result, StoreError};
+use super::{block::Block, note, shard::Shard};
+use crate::store::{Label, Result, Salt, StoreError};
+use lantern_protocol::decode;
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
@@ -24,12 +25,14 @@ pub struct Term(AtomicU64);
 pub struct Lease {
     shard: Shard,
     term: u64,
+    /// Names the database in which the term counts.
+    salt: Salt,
     /// Stops the beats when dropped.
     _beating: JoinSet<()>,
 }
 
 impl Lease {
-    pub async fn take(shard: &Shard, ours: &Term) -> Result<Self> {
+    pub async fn take(shard: &Shard, ours: &Term, salt: Salt) -> Result<Self> {
         let (last, beat) = holder(shard).await?;
         if last != 0 && last != ours.0.load(Relaxed) {
             for _ in 0..MISSED_BEATS {
@@ -57,13 +60,19 @@ impl Lease {
         Ok(Self {
             shard: shard.clone(),
             term,
+            salt,
             _beating: beating,
         })
     }
 
-    /// Fails if another indexer has taken the lease.
+    /// Fails if another indexer has taken the lease, or if a backup has taken the place of this database.
     pub async fn check(&self) -> Result<()> {
         let (term, _) = holder(&self.shard).await?;
+        let label = note(&self.shard, Label::NOTE).await?.unwrap_or_default();
+        if decode(&label).is_ok_and(|label: Label| label.salt != self.salt) {
+            let name = self.shard.name();
+            return Err(StoreError::Lost(format!("{name} has been replaced")));
+        }
         if term > self.term {
             return Err(StoreError::Unusable(taken(&self.shard)));
         }
