@@ -1,20 +1,24 @@
 # O9: A full file system ends the process under load, where the guide says that it waits
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** Another program fills the file system for 10 s. A nearly idle validator says `full`, and votes again by itself. Under load it exits with 1, and the unit does not restart it.
-So one guide's two sentences are each true by chance. Nothing was lost.
+A model found it, as a tester of `619b9194`. Another program filled the file system for 10 s. Under load the validator exited with 1, and its unit did not restart it.
 
-**Promise.** docs/operating.md "If the file system itself is full, it waits until you free some space". B7 and R1: it never comes back once the fault has ended.
+## The cause
 
-**Cause.** The pruner looks every 100 ms (crates/node/src/pruner.rs:25). A write before that gets `ENOSPC`, which halts (crates/store/src/error.rs:54-56). deploy/lantern-validator.service has `Restart=on-abnormal`.
+A write that came before the pruner's next look got `ENOSPC`, which ended the process.
 
-**Repeated** 3 of 4 with one try in a run, and 3 of 3 with five.
+## The fix
 
-Control: with 20 MiB left, it goes on.
+A write that finds no room is tried again every 200 ms: the log, a blob, the checkpoint, or a step of a start. No vote leaves meanwhile, and `/ready` says `full`. Each try writes all of its bytes again, as a start would, so nothing rests on pages that the kernel may have dropped.
+The tester's idea was an exit code for the unit to retry. That would reload the ledger every few seconds, and help only under systemd.
 
-**The tester's idea for a fix.** Exit with a code of its own for a full disk, and have the unit retry that. Or take the sentence out.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o9-full-file-system.sh) shows it.
+It still exits if its witness cannot be written, which is in memory, or at a limit on the size of its files, which no waiting lifts. So does a start that cannot make the store's folder or an anchored store's `home`.
+
+## Tests
+
+`a_validator_waits_for_room_on_a_full_file_system_and_gives_no_vote_meanwhile`.

@@ -1,13 +1,23 @@
 # Z1091: Naming a healthy vault on a full log stops votes, after `/ready` has said `voting`
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**New; 619b9194 does not have it. The CHANGELOG admits part:** "may not vote until it has copied that, so go one at a time". Breaks B7 and N122.
-Two validators get a vault, one at a time, and each is `voting` before the next. The vault never refuses, and is three times as fast as the log grows. About 12 s later both are `full`, for 40 s. Payments stop for 15 s, until the voting reserve opens. This release makes every operator choose, so many may do this together.
+A model found it, while testing the fixes that followed `619b9194`. Two validators with full logs were given a vault that was three times as fast as the log grew. Both became `full`, and payments stopped for 15 s.
 
-Cause: `Progress::pass` releases nothing until the copier passes the *current* checkpoint, so the whole log counts as needed until all is copied. By arithmetic, not measured: a default budget is pruned to 224/256 and stops votes at 225/256, so the vault would have to be about 200 times as fast as the log. A lost bookmark should do the same (not run).
-Script: `z1091_naming_a_vault_stops_votes.py`.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1091_naming_a_vault_stops_votes.py) shows it. CI does not play that.
+A record can hold the batch of a much later one, and only a checkpoint said which were no longer needed. A start knows only the last checkpoint, so nothing was pruned until the whole log was copied.
+
+## The fix
+
+At a start, the copier reads its backlog backwards, and notes the oldest record that each segment and all later ones need. It copies a segment at a time, and releases the log as it goes. In the tester's script, the longest pause in payments fell to 0.1 s.
+
+## What it cost
+
+The backlog is read twice. By arithmetic, a default budget has 68 MB to spare meanwhile, so near the full load a validator still stops voting until that reading ends. That was not measured.
+
+## Tests
+
+`a_backlog_is_released_as_it_is_copied_but_for_the_batches_that_later_certificates_need`.

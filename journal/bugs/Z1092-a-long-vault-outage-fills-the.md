@@ -1,17 +1,28 @@
 # Z1092: A long vault outage fills the file system; the validator exits, and never starts again, even with the vault back
 
-> 2027-01-09, `619b9194`. Rank 1. **Open.**
+> 2027-01-09, `619b9194`. Rank 1. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**New; 619b9194 does not have it.** Breaks D27, R1, operating's "Its disk budget never ends the process", and history's "resumes by itself once the vault has caught up".
-One validator of four has a vault, which goes away. Its file system is a quarter larger than its budget (the guide asks for a seventh). The others go on paying. It settles beyond its budget, and then goes on appending until 0 bytes are free. It exits with `the disk is full at log/bookmark.draft`.
-With the vault back, each start exits in the same way. The guide says to free space and delete nothing in the store, but the volume holds nothing else.
-Seen with budgets of 1, 2 and 8 MiB, and a checkpoint every 3 s. At a real size the last 1/32 of the disk would take far more checkpoints to fill; that was not measured. On a roomy file system, a budget of 1 MiB held 3.4 MiB after 30 s, and was growing.
+A model found it, while testing the fixes that followed `619b9194`. One validator of four had a vault, which went away. It settled beyond its budget until its file system was full, and exited. With the vault back, each start exited too. This came with [the fix of K3](K3-every-indexer-is-down.md).
 
-Cause, by reading: `DiskBudget::judge` goes `OverBudget` once `Full` has lasted a turn. It logs "no checkpoint has come", though checkpoints come and are installed: they now free nothing. At `Full` against the file system, each install still appends records. And the copier must write a new bookmark, at the start and before it releases anything, so a full disk cannot be pruned.
-Cure: do not go over budget for bytes that only the vault needs; bound what installs append; write the bookmark in place.
-Script: `z1092_vault_outage_fills_the_file_system.py`.
+## The cause
 
-One fix was tried, and failed: a full validator whose vault is behind built and fetched no checkpoint, and went over its budget only if the others needed it. That passed in the simulator, but the script still filled the disk, so it was left out. Why is not known.
-K3's fix stays, since that bug lost receipts for good, and this loses nothing: the validator starts once its file system is enlarged, by its own message. [Its script](../../check/open-bugs/validators/z1092_vault_outage_fills_the_file_system.py) shows it.
+A full validator went beyond its budget to help make a checkpoint, and installed each one that came. None freed anything, and each added records. The copier then had to write a new bookmark before anything could be pruned, and that took room.
+
+## The fix
+
+- A full validator whose vault is behind builds and fetches no checkpoint. It goes beyond its budget only if payments wait for it, and only after a turn.
+- The disk is measured as a ledger is loaded, and not some time later.
+- A bookmark that finds no room is written after the pruning, and opening a store takes no room. So a validator starts on a full file system, copies, prunes and goes on. [O9](O9-a-full-file-system-ends-the.md) has the rest of that.
+
+An earlier try had only the first point, and went beyond the budget whenever the validator seemed *indispensable*. It passed in the simulator, and the script still filled the disk. With the other two points added it survived, but still took 31/32 of the file system.
+By reading, one of four seems indispensable as soon as any peer asks for a checkpoint, which under load they do all the time. So it now counts the peers that say that they vote.
+
+## What it cost
+
+After a crash between such a pruning and its bookmark, the validator reports records as missed that are in the vault.
+
+## Tests
+
+`a_validator_that_its_vault_has_filled_starts_with_no_room_and_prunes_what_it_then_copies`, on real processes. `a_late_vault_takes_it_over_budget_only_if_payments_wait_for_it` and `while_its_full_disk_waits_for_a_vault_it_takes_no_checkpoint` test the rules.

@@ -1,14 +1,23 @@
 # Z1094: Z1045 is back at the first start after the upgrade, or when `--config` is spelt another way
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**619b9194 has it too** (Z1045). Breaks N123, and history's "Once a validator has copied to a folder, it counts that as away".
-A store that has copied to its vault starts while that is not mounted. Parcels go under the mount point, `vault_failing` and `vault_missed` stay 0, and a new indexer lacks 357 of 3,351 transfers.
-With `path`, the store is this build's, `vault` is relative, and the start gives `--config` a full path: 419 of 3,124 are lacking.
+A model found it, while testing the fixes that followed `619b9194`. A validator started while its vault was not mounted, and wrote parcels under the mount point. A new indexer lacked 357 of 3,351 transfers.
 
-Cause: the only evidence is `copied-to`, compared as text. A store of 619b9194 has none, though its bookmark shows that it has copied.
-Script: `z1094_unmounted_vault_after_upgrade.py [path]`. $LANTERN_BASE_BIN is the folder of 619b9194.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1094_unmounted_vault_after_upgrade.py) shows it. CI does not play that.
+The only sign that it had copied before was the file `copied-to`, which was compared as text. A store of `619b9194` has none.
+
+## The fix
+
+The file holds the folder's canonical path. It is written, empty, with the first bookmark. So a store that has a bookmark and no such file counts as having copied. The file is now synced, since a power cut could have emptied it.
+
+## What it cost
+
+An operator who names a new folder in the same restart as the upgrade must make the network's folder in it, as the error says.
+
+## Tests
+
+`an_unmounted_vault_is_noticed_under_another_spelling_and_after_an_upgrade`.

@@ -4,14 +4,12 @@
 //! need not be: a wrong address fails the handshake. `state/` holds the blobs of the opening balances.
 //! `rosters.json`, if it is there, holds the rosters that had opened when it was fetched. Each proves itself.
 
-use crate::{Dialer, parse_json, parse_toml};
+use crate::{Dialer, make_folder, parse_json, parse_toml, replace_file};
 use lantern_protocol::{Genesis, Network, Rosters, SecretKey, ValidatorId, api::RosterList};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
     fs,
-    io::Write as _,
-    os::unix::fs::{MetadataExt as _, fchown},
     path::{Path, PathBuf},
 };
 
@@ -67,25 +65,8 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
     write(path, &(text + "\n"))
 }
 
-/// Replaces the file in one step, so that a kill or a power cut leaves the old one or the new.
 fn write(path: &Path, text: &str) -> Result<(), FileError> {
-    let replace = || {
-        // A link stays a link.
-        let path = fs::canonicalize(path).unwrap_or_else(|_| path.into());
-        let mut draft = path.clone().into_os_string();
-        draft.push(".draft");
-        let mut file = fs::File::create(&draft)?;
-        if let Ok(old) = fs::metadata(&path) {
-            // Only root can give a file away, and must: the service that reads it runs as another user.
-            _ = fchown(&file, Some(old.uid()), None);
-            _ = fchown(&file, None, Some(old.gid()));
-            file.set_permissions(old.permissions())?;
-        }
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)
-    };
-    replace().map_err(|error| FileError::new(path, error))
+    replace_file(path, text.as_bytes()).map_err(|error| FileError::new(path, error))
 }
 
 fn read(path: &Path) -> Result<String, FileError> {
@@ -192,7 +173,7 @@ impl NetworkFolder {
 
     /// Writes the genesis and the addresses to the folder at `path`, which is made if it is missing.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
+        make_folder(path).map_err(|error| FileError::new(path, error))?;
         write_json(&path.join(GENESIS), self.network.genesis())?;
         self.save_peers(path)
     }
@@ -220,6 +201,7 @@ impl NetworkFolder {
 /// Bug Y13. Only root can set this up, and for others it shows that the file is still written.
 #[test]
 fn a_file_that_root_replaces_keeps_its_owner() {
+    use std::os::unix::fs::{MetadataExt as _, fchown};
     let file = tempfile::NamedTempFile::new().unwrap();
     _ = fchown(&file, Some(65534), Some(65534));
     let owner = || fs::metadata(&file).map(|it| (it.uid(), it.gid())).unwrap();

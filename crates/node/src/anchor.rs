@@ -139,7 +139,7 @@ impl Line {
                 }
                 Step::Claim(record, next) => {
                     writer::append(log, &record);
-                    log.sync()?;
+                    crate::disk::with_room(&hub, || log.sync());
                     swap = Some(next);
                 }
                 Step::Hold(held) => {

@@ -29,8 +29,9 @@ pub(crate) fn mark(config: &Config, log_bytes: u64, is_overdue: bool) -> Result<
         .store
         .join(if is_archive { ARCHIVE } else { ORDINARY });
     if !marker.exists() {
-        File::create(marker)?.sync_all()?;
-        File::open(&config.store)?.sync_all()?;
+        let made = File::create(&marker).and_then(|file| file.sync_all());
+        made.and_then(|()| File::open(&config.store)?.sync_all())
+            .map_err(|error| lantern_store::Error::of(&marker, error))?;
     }
     check(config)
 }

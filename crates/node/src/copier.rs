@@ -6,25 +6,26 @@
 //! Nothing is pruned until it is copied. If the vault is away for longer, the log fills the disk budget, and the validator
 //! stops voting. Receipts that its log never held, or that are damaged there, are reported.
 
+mod progress;
+
+pub(crate) use progress::Progress;
+
 use crate::{
     Config, Error,
     disk::{Storage, or_halt},
-    hub::spawn,
+    hub::{halt, spawn},
     metrics::VaultMetrics,
 };
+use lantern_net::replace_file;
 use lantern_protocol::{Network, ValidatorId, decode};
-use lantern_validator_rules::{Disk as _, LogIndex, Record, read_entry};
+use lantern_store::Error as StoreError;
+use lantern_validator_rules::{Disk as _, LogIndex, Record, Snapshot, read_entry};
 use lantern_vault::{Access, Parcel, Vault, VaultError};
-use parking_lot::Mutex;
 use std::{
-    collections::VecDeque,
     convert::Infallible,
     fs,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread::JoinHandle,
     time::Duration,
 };
@@ -42,7 +43,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A write that takes this long counts as failing. It is still waited for, since each new one would hang another thread.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The file in the store that names the vault, once that has had a parcel.
+/// The file in the store that names the vault that has had a parcel, or is empty if none has. A store that has a bookmark
+/// and lacks this is taken to have copied to the vault in its settings.
 const MARKER: &str = "copied-to";
 
 /// The vault that a validator copies to.
@@ -61,84 +63,41 @@ impl Destination {
     }
 }
 
-/// What the copier and the pruner tell each other.
-pub(crate) struct Progress {
-    /// The rules need no record before this.
-    permitted: AtomicU64,
-    /// Nor does the vault need any before this. With no vault, that is all of them.
-    released: AtomicU64,
-    /// The `keep_from` and `covered` of each checkpoint that the copier has yet to pass. A record may hold the batch of a much
-    /// later one, so only these say what is no longer needed.
-    awaited: Mutex<VecDeque<(u64, u64)>>,
-}
-
-impl Default for Progress {
-    fn default() -> Self {
-        Self {
-            permitted: 0.into(),
-            released: u64::MAX.into(),
-            awaited: Mutex::default(),
-        }
-    }
-}
-
-impl Progress {
-    /// Says that neither the rules, nor any record from `covered` on, need those before `keep_from`.
-    pub fn permit(&self, keep_from: u64, covered: u64) {
-        if self.permitted.swap(keep_from, Relaxed) != keep_from {
-            let mut awaited = self.awaited.lock();
-            awaited.retain(|&(earlier, _)| earlier > self.released.load(Relaxed));
-            awaited.push_back((keep_from, covered));
-        }
-    }
-
-    pub fn permitted(&self) -> u64 {
-        self.permitted.load(Relaxed)
-    }
-
-    /// The records before this may be pruned.
-    pub fn keep_from(&self) -> u64 {
-        self.permitted().min(self.released.load(Relaxed))
-    }
-
-    /// The first record that the vault needs, once all before `copied` are there.
-    fn pass(&self, copied: u64) -> u64 {
-        let mut awaited = self.awaited.lock();
-        let passed = awaited.partition_point(|&(_, covered)| covered <= copied);
-        let passed = awaited.drain(..passed).map(|(keep_from, _)| keep_from);
-        passed.fold(self.released.load(Relaxed), u64::max)
-    }
-}
-
 pub(crate) struct Copier {
     stop: oneshot::Sender<()>,
     thread: JoinHandle<()>,
 }
 
 impl Copier {
-    /// Starts one, if there is a vault. `jump` is the record that stands for the last checkpoint that was fetched.
+    /// Starts one, if there is a vault.
     pub fn start(
         storage: Arc<Storage>,
         progress: Arc<Progress>,
-        jump: Option<u64>,
+        snapshot: Option<&Snapshot>,
     ) -> Option<Self> {
         let destination = storage.hub.destination.get()?.clone();
         let mut copying = Copying {
-            storage,
+            storage: storage.clone(),
             destination,
-            progress,
+            progress: progress.clone(),
             copied: 0,
-            jump,
+            jump: snapshot.and_then(Snapshot::jump),
+            copied_to: fs::read_to_string(storage.hub.config.store.join(MARKER)).ok(),
+            is_marker_due: false,
+            is_bookmark_due: true,
         };
         copying.find_place();
+        let (keep_from, covered) = snapshot.map_or((0, 0), |it| (it.keep_from, it.covered));
+        let backlog = copying.copied..covered;
 
         let (stop, stopped) = oneshot::channel();
         let thread = spawn("copier", move || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().build().expect("a runtime can be made");
             runtime.block_on(async {
+                let survey = progress.survey(&storage, backlog, keep_from);
                 tokio::select! {
-                    _ = copying.run() => {}
+                    _ = futures_util::future::join(survey, copying.run()) => {}
                     _ = stopped => {}
                 }
             });
@@ -161,8 +120,14 @@ struct Copying {
     progress: Arc<Progress>,
     /// The records before this are copied, or are reported.
     copied: u64,
-    /// This one is reported at the start. On a quiet network, its segment may stay open for days.
+    /// The record that stands for the last checkpoint that was fetched. It is reported at the start, since on a quiet
+    /// network its segment may stay open for days.
     jump: Option<u64>,
+    /// What the [`MARKER`] says.
+    copied_to: Option<String>,
+    /// Whether each has changed since it was saved.
+    is_marker_due: bool,
+    is_bookmark_due: bool,
 }
 
 impl Copying {
@@ -175,10 +140,12 @@ impl Copying {
         if saved.is_none() && held.start > 0 {
             tracing::warn!("the vault gets only what the log still holds");
         }
+        if self.copied_to.is_none() && saved.as_ref().is_none_or(|needs| needs.end == 0) {
+            self.mark(String::new());
+        }
         let needs = saved.unwrap_or(held.start..held.start);
         self.progress.released.store(needs.start, Relaxed);
         self.copied = needs.end.max(held.start);
-        or_halt(log.set_bookmark(needs.start..self.copied));
         self.advance(self.copied);
 
         // Records can have been pruned while the settings named no vault.
@@ -188,11 +155,32 @@ impl Copying {
 
     fn advance(&mut self, copied: u64) {
         let released = self.progress.pass(copied);
-        if (released, copied) != (self.progress.released.load(Relaxed), self.copied) {
-            or_halt(self.storage.log.set_bookmark(released..copied));
-            self.progress.released.store(released, Relaxed);
-            self.copied = copied;
+        let before = (self.progress.released.load(Relaxed), self.copied);
+        self.is_bookmark_due |= (released, copied) != before;
+        self.copied = copied;
+        match self.save(released) {
+            // Only pruning may make room for it. If we crash first, the next start reports as missed what was not.
+            Ok(()) | Err(StoreError::Full(_)) => self.progress.released.store(released, Relaxed),
+            Err(error) => halt(error),
         }
+    }
+
+    fn mark(&mut self, place: String) {
+        self.is_marker_due |= self.copied_to.as_ref() != Some(&place);
+        self.copied_to = Some(place);
+    }
+
+    fn save(&mut self, released: u64) -> Result<(), StoreError> {
+        if let Some(place) = self.copied_to.as_ref().filter(|_| self.is_marker_due) {
+            let marker = self.storage.hub.config.store.join(MARKER);
+            replace_file(&marker, place.as_bytes()).map_err(|it| StoreError::of(&marker, it))?;
+            self.is_marker_due = false;
+        }
+        if self.is_bookmark_due {
+            self.storage.log.set_bookmark(released..self.copied)?;
+            self.is_bookmark_due = false;
+        }
+        Ok(())
     }
 
     async fn run(&mut self) -> Infallible {
@@ -204,9 +192,9 @@ impl Copying {
             self.advance(from);
 
             // What a checkpoint covers is copied even if its segment is open.
-            let until = match self.progress.awaited.lock().is_empty() {
-                true => log.closed_until(),
-                false => log.held().end,
+            let until = match self.progress.is_awaited() {
+                true => log.held().end,
+                false => log.closed_until(),
             };
             if from >= until {
                 metrics.backlog.set(0);
@@ -214,6 +202,8 @@ impl Copying {
                 continue;
             }
 
+            // A segment at a time, so that each can be pruned while the next is copied.
+            let until = until.min(log.segment_of(from).end);
             let has_worked = watch(metrics, || log.bytes_from(from), self.copy(from, until)).await;
             // Even a quick copy gives way, so that a stop is seen.
             sleep(if has_worked { Duration::ZERO } else { PAUSE }).await;
@@ -243,19 +233,16 @@ impl Copying {
         Ok(())
     }
 
-    async fn put(&self, parcel: Parcel, from: u64) -> Result<(), VaultError> {
-        let (Destination { vault, me }, hub) = (&self.destination, &self.storage.hub);
-        let marker = hub.config.store.join(MARKER);
-        let address = hub.config.vault().map(ToString::to_string);
-        let is_first = fs::read_to_string(&marker).ok() != address;
-        if !is_first {
+    async fn put(&mut self, parcel: Parcel, from: u64) -> Result<(), VaultError> {
+        let Destination { vault, me } = &self.destination;
+        let place = vault.place().await?;
+        if self.copied_to.as_ref().is_none_or(|known| *known == place) {
             vault.check_is_mounted().await?;
         }
-        vault.put(parcel, *me, from, hub.now().wall).await?;
-        if is_first {
-            let written = fs::write(&marker, address.unwrap_or_default());
-            or_halt(written.map_err(|error| lantern_store::Error::of(&marker, error)));
-        }
+        vault
+            .put(parcel, *me, from, self.storage.hub.now().wall)
+            .await?;
+        self.mark(place);
         Ok(())
     }
 
@@ -315,7 +302,7 @@ async fn watch(
 #[tokio::test(start_paused = true)]
 async fn a_vault_that_hangs_counts_as_failing_until_it_answers() {
     let hub = crate::verify::tests::hub();
-    let (metrics, backlog) = (&hub.metrics.vault, AtomicU64::new(1));
+    let (metrics, backlog) = (&hub.metrics.vault, std::sync::atomic::AtomicU64::new(1));
     let copy = async {
         backlog.store(2, Relaxed);
         sleep(3 * PATIENCE).await;

@@ -1,12 +1,18 @@
 //! The store, as the rules see it. A disk that fails stops the process: after a failed sync, nobody knows
-//! what it holds.
+//! what it holds. One that is full is waited for.
 
 use crate::hub::{Hub, halt};
 use lantern_protocol::{Digest, encode};
 use lantern_store::{Error, LogReader, Store};
 use lantern_validator_rules::{Disk, Snapshot, Threads};
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+/// How often a write that found no room is tried again.
+const ROOM_RETRY: Duration = Duration::from_millis(200);
 
 /// The disk, as opened for one load of the ledger. Installing a checkpoint reloads the ledger, and
 /// makes a new one of these with the next `load` number.
@@ -19,6 +25,33 @@ pub(crate) struct Storage {
 
 pub(crate) fn or_halt<T>(outcome: Result<T, Error>) -> T {
     outcome.unwrap_or_else(|error| halt(error))
+}
+
+/// Repeats `write` until the file system has room for it, or the process is told to stop. The pruner and the copier never
+/// wait so, since they may be the ones to make that room.
+pub(crate) fn with_room<T>(hub: &Hub, mut write: impl FnMut() -> Result<T, Error>) -> T {
+    let mut outcome = write();
+    if let Err(Error::Full(path)) = &outcome {
+        tracing::error!(path = %path.display(), "the disk is full; no votes until there is room");
+        hub.waiting_for_room.fetch_add(1, Relaxed);
+        while matches!(outcome, Err(Error::Full(_))) && !hub.verified.is_closed() {
+            std::thread::sleep(ROOM_RETRY);
+            outcome = write();
+        }
+        hub.waiting_for_room.fetch_sub(1, Relaxed);
+    }
+    or_halt(outcome)
+}
+
+/// The same for a `step` of a start, which can fail in other ways too.
+pub(crate) fn start_with_room<T>(
+    hub: &Hub,
+    mut step: impl FnMut() -> Result<T, crate::Error>,
+) -> Result<T, crate::Error> {
+    with_room(hub, || match step() {
+        Err(crate::Error::Store(full @ Error::Full(_))) => Err(full),
+        outcome => Ok(outcome),
+    })
 }
 
 /// Restores the store's small files from their spares, if need be, and renews those.
@@ -66,11 +99,11 @@ impl Disk for Storage {
     }
 
     fn put_blob(&self, name: &Digest, bytes: &[u8]) {
-        or_halt(self.store.blobs().put(name, bytes));
+        with_room(&self.hub, || self.store.blobs().put(name, bytes));
     }
 
     fn sync_blobs(&self) {
-        or_halt(self.store.blobs().sync());
+        with_room(&self.hub, || self.store.blobs().sync());
     }
 
     fn retain_blobs(&self, keep: &[Digest]) {
@@ -82,11 +115,37 @@ impl Disk for Storage {
     }
 
     fn set_snapshot(&self, snapshot: &Snapshot) {
-        or_halt(self.store.set_snapshot(&encode(snapshot)));
+        with_room(&self.hub, || self.store.set_snapshot(&encode(snapshot)));
         // Damage that this cannot mend is for the next load to find.
         match mend(&self.store) {
             Err(Error::Damaged { .. }) => {}
             outcome => or_halt(outcome),
         }
+    }
+}
+
+#[cfg(test)]
+impl Storage {
+    /// A new store in `folder`, and its log.
+    pub fn for_test(
+        hub: Hub,
+        folder: &std::path::Path,
+        segment_bytes: u32,
+    ) -> (Arc<Self>, lantern_store::Log) {
+        let setup = lantern_store::Setup {
+            folder: folder.join("store"),
+            owner: Digest::default(),
+            genesis_state: folder.join("state"),
+            segment_bytes,
+        };
+        let store = Store::create(setup).unwrap();
+        let log = store.open_log().unwrap();
+        let storage = Self {
+            hub: hub.into(),
+            load: 0,
+            store: store.into(),
+            log: log.reader().clone(),
+        };
+        (storage.into(), log)
     }
 }

@@ -37,6 +37,7 @@ pub(crate) struct Pruner {
 struct Watch {
     rule: DiskBudget,
     pressure: DiskPressure,
+    awaits_vault: bool,
     warned_at: Option<Instant>,
     warned_of_vault_at: Option<Instant>,
 }
@@ -101,19 +102,18 @@ impl Pruner {
             ..Told::default()
         });
         snapshot.inspect(|it| told.progress.permit(it.keep_from, it.covered));
-        let copier = Copier::start(
-            storage.clone(),
-            told.progress.clone(),
-            snapshot.and_then(Snapshot::jump),
-        );
+        let copier = Copier::start(storage.clone(), told.progress.clone(), snapshot);
         let heard = told.clone();
+        let mut watch = Watch {
+            rule: DiskBudget::new(storage.hub.network.parameters()),
+            pressure: DiskPressure::Normal,
+            awaits_vault: false,
+            warned_at: None,
+            warned_of_vault_at: None,
+        };
+        // A ledger that has just been loaded takes its disk for empty.
+        keep_to_budget(&storage, &heard, &mut watch);
         let thread = spawn("pruner", move || {
-            let mut watch = Watch {
-                rule: DiskBudget::new(storage.hub.network.parameters()),
-                pressure: DiskPressure::Normal,
-                warned_at: None,
-                warned_of_vault_at: None,
-            };
             let period = storage
                 .hub
                 .config
@@ -202,6 +202,8 @@ pub(crate) fn would_first_prune(
 }
 
 fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
+    // In this order, a checkpoint that comes meanwhile cannot pass for a vault that is behind.
+    let permitted = told.progress.permitted();
     let keep_from = told.progress.keep_from();
     // This is read first, so that what comes meanwhile may be counted twice, and is never missed.
     let appended = told.appended.load(Acquire);
@@ -232,26 +234,32 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
     told.prune(storage, usage.reserved(), budget, usage.available);
     told.looked_at.store(appended, Relaxed);
 
+    let for_rules = log.bytes_from(permitted);
+    let for_vault = usage.needed_log.saturating_sub(for_rules);
     let demand = DiskDemand {
         keep_from,
         refused: told.wanted.swap(0, Relaxed),
         is_indispensable: told.is_indispensable.load(Relaxed),
         is_downloading: status.is_some_and(|status| status.fetching.is_some()),
+        is_vault_behind: for_vault > 0,
     };
     let verdict = watch.rule.judge(hub.now().steady, budget, &usage, &demand);
     let mut pressure = watch.pressure;
+    let tell = |input| {
+        let work = Work::Disk(storage.load, input);
+        hub.verified.push(Lane::OWN, Duration::ZERO, work);
+    };
     if let Some((new, reserve)) = verdict.change {
         pressure = new;
-        let work = Work::Disk(storage.load, Input::DiskPressure(new, reserve));
-        hub.verified.push(Lane::OWN, Duration::ZERO, work);
+        tell(Input::DiskPressure(new, reserve));
+    }
+    let awaits_vault = pressure == DiskPressure::Full && demand.is_vault_behind;
+    if std::mem::replace(&mut watch.awaits_vault, awaits_vault) != awaits_vault {
+        tell(Input::AwaitingVault(awaits_vault));
     }
     (hub.is_short_of_room).store(pressure >= DiskPressure::High, Relaxed);
     told.ceiling.store(appended + verdict.room, Relaxed);
-    let for_rules = log.bytes_from(told.progress.permitted());
-    watch.report_vault(
-        usage.needed_log.saturating_sub(for_rules),
-        budget.min(usage.available),
-    );
+    watch.report_vault(for_vault, budget.min(usage.available));
     watch.report(pressure, &usage, budget);
 }
 
@@ -259,7 +267,6 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
 #[test]
 fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
     use crate::{verify::tests::hub, writer::Writer};
-    use lantern_store::{Setup, Store};
     use lantern_validator_rules::{Identity, Record, Restore, Testimony};
     const BUDGET: u64 = 1 << 20;
 
@@ -267,14 +274,7 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
         let mut hub = hub();
         hub.config.disk_budget_mib = std::num::NonZeroU32::MIN;
         let folder = tempfile::TempDir::new().unwrap();
-        let store = Store::create(Setup {
-            folder: folder.path().join("store"),
-            owner: lantern_protocol::Digest::default(),
-            genesis_state: folder.path().join("state"),
-            segment_bytes: 1 << 16,
-        })
-        .unwrap();
-        let mut log = store.open_log().unwrap();
+        let (storage, mut log) = Storage::for_test(hub, folder.path(), 1 << 16);
         for _ in 0..15 {
             log.append(|bytes| bytes.extend([0; 1 << 16]));
             log.sync().unwrap();
@@ -282,7 +282,7 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
         let told = Arc::new(Told::default());
         told.progress.permit(log.end(), log.end());
         let identity = Identity {
-            network: hub.network.clone(),
+            network: storage.hub.network.clone(),
             me: 0,
             key: crate::verify::tests::key(0),
             entropy: [0; 32],
@@ -290,12 +290,6 @@ fn old_records_go_before_a_burst_is_written_and_not_before_a_trickle() {
             memory_bytes: 0,
         };
         let (witness, _) = Restore::new(identity, None).consult(Testimony::Nothing, false);
-        let storage = Arc::new(Storage {
-            hub: hub.into(),
-            load: 0,
-            store: store.into(),
-            log: log.reader().clone(),
-        });
 
         let writer = Writer::start(log, witness, storage.clone(), told.clone());
         for _ in 0..records {

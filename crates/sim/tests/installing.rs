@@ -141,6 +141,21 @@ fn with_a_full_disk_it_takes_in_nothing_until_it_has_installed_a_checkpoint() {
     pay(&mut cluster, &[3, 0, 1]);
 }
 
+/// Z1092. Each would add to a log that cannot be pruned.
+#[test]
+fn while_its_full_disk_waits_for_a_vault_it_takes_no_checkpoint() {
+    let mut cluster = cluster(200);
+    (0..3).for_each(|_| pay(&mut cluster, &ALL));
+    cluster.cramp(3, DiskPressure::Full);
+    cluster.await_vault(3, true);
+    cluster.run(8 * TURN);
+    make_checkpoints(&mut cluster, &OTHERS, 3);
+    assert_eq!(cluster.validator(3).status().checkpoint, 0);
+
+    cluster.await_vault(3, false);
+    assert!(cluster.run_until(20_000, |cluster| cluster.count(3, Event::Installed) > 0));
+}
+
 #[test]
 fn one_peer_that_has_pruned_does_not_make_a_restart_fetch_a_checkpoint() {
     let mut cluster = cluster(1_000);

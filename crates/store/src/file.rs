@@ -56,10 +56,15 @@ pub(crate) fn put(path: &Path, draft: &Path, bytes: &[u8]) -> Result<File, Error
 
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<File, Error> {
     let mut file = patiently(|| File::create(path)).at(path)?;
-    file.write_all(bytes)
+    let written = file
+        .write_all(bytes)
         .and_then(|()| file.sync_data())
-        .at(path)?;
-    Ok(file)
+        .at(path);
+    if let Err(Error::Full(_)) = written {
+        // Or each try would keep whatever room had been freed for it.
+        gone(fs::remove_file(path)).at(path)?;
+    }
+    written.map(|()| file)
 }
 
 /// Durably replaces the file at `path` with [`checked`] `bytes`.
@@ -99,8 +104,11 @@ pub(crate) fn mend(path: &Path) -> Result<bool, Error> {
         }
     };
     let was_damaged = rewrite(path)?;
-    rewrite(&draft(path))?;
-    Ok(was_damaged)
+    match rewrite(&draft(path)) {
+        // A spare can wait until there is room.
+        Ok(_) | Err(Error::Full(_)) => Ok(was_damaged),
+        Err(error) => Err(error),
+    }
 }
 
 pub(crate) fn sync_folder(path: &Path) -> Result<(), Error> {

@@ -8,6 +8,8 @@
 //! budget*: at once if the others are too few to go on without it, and otherwise if no checkpoint comes in a turn. On a file system
 //! that is no larger than the budget, it stops early enough to leave room for that. No budget ever ends the process.
 //!
+//! No checkpoint frees what only a vault still needs. One that is full of that waits for the vault, unless the others need it.
+//!
 //! A burst can come between two looks at the disk. So each look also limits what may be appended. The rules refuse an entry that
 //! would pass that limit, and it then counts as if it had been logged.
 
@@ -57,6 +59,8 @@ pub struct DiskDemand {
     pub is_indispensable: bool,
     /// Whether it is downloading a checkpoint.
     pub is_downloading: bool,
+    /// Whether some of the log is kept only for a vault.
+    pub is_vault_behind: bool,
 }
 
 /// What the rules are to be told.
@@ -125,7 +129,8 @@ impl DiskBudget {
         self.spent_since =
             (pressure == DiskPressure::Full).then(|| self.spent_since.unwrap_or(now));
         let patience = self.turn * turns_before_going_over(demand);
-        if self.spent_since.is_some_and(|since| now > since + patience) {
+        let may_help = demand.is_indispensable || !demand.is_vault_behind;
+        if may_help && self.spent_since.is_some_and(|since| now > since + patience) {
             pressure = pressure_within(available, needed).max(DiskPressure::OverBudget);
         }
 
@@ -237,6 +242,31 @@ mod tests {
         // With room to spare, the whole budget is used.
         let is_high = |pressure, _| pressure >= DiskPressure::High;
         assert!(first(BUDGET, 2 * BUDGET, false, is_high) > BUDGET / 16 * 15);
+    }
+
+    /// Z1092.
+    #[test]
+    fn a_late_vault_takes_it_over_budget_only_if_the_others_need_it() {
+        let pressure = |is_vault_behind, is_indispensable| {
+            let demand = DiskDemand {
+                is_vault_behind,
+                is_indispensable,
+                ..DiskDemand::default()
+            };
+            let usage = DiskUsage {
+                needed_log: 1_000,
+                available: 2_000,
+                ..DiskUsage::default()
+            };
+            let mut rule = DiskBudget::new(&Parameters::default());
+            for now in [0, 100 * rule.turn] {
+                rule.judge(now, 1_000, &usage, &demand);
+            }
+            rule.levels.0
+        };
+        assert_eq!(pressure(true, false), DiskPressure::Full);
+        assert_eq!(pressure(true, true), DiskPressure::OverBudget);
+        assert_eq!(pressure(false, false), DiskPressure::OverBudget);
     }
 
     #[test]

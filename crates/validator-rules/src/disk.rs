@@ -156,9 +156,7 @@ pub(super) fn read_entry_with(
     batch_in: impl FnOnce(LogIndex) -> Result<Arc<Batch>, Gone>,
 ) -> Result<Option<Entry>, Gone> {
     let bytes = disk.record(index.0).ok_or(Gone)?;
-
-    // Decoding a batch hashes it, so pass over `Voted` records by their tag.
-    if bytes.first() == Some(&0) {
+    if is_vote(&bytes) {
         return Ok(None);
     }
 
@@ -170,6 +168,20 @@ pub(super) fn read_entry_with(
         Record::Extends(extension) => Some(read_extended(disk, index, *extension)?.0.into()),
         _ => None,
     })
+}
+
+/// The oldest other record that it takes to read the entry in the one at `index`, which has these `bytes`.
+pub fn earlier_record_needed(disk: &dyn Disk, index: LogIndex, bytes: &[u8]) -> Option<LogIndex> {
+    match (!is_vote(bytes)).then(|| decode(bytes))?.ok()? {
+        Record::Certified(batch_record, _) => Some(batch_record),
+        Record::Extends(extension) => Some(read_extended(disk, index, *extension).ok()?.1),
+        _ => None,
+    }
+}
+
+/// Decoding a batch hashes it, so `Voted` records are passed over by their tag.
+fn is_vote(record: &[u8]) -> bool {
+    record.first() == Some(&0)
 }
 
 /// The whole receipt whose record at `index` is `extension`, and the oldest record that it takes to read that.

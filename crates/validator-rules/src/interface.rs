@@ -45,6 +45,9 @@ pub enum Input {
     /// The log may grow by no more than this for the next input. What does not fit is refused, and
     /// [named](super::Validator::wanted_room). A driver whose budget is far from spent need never send this.
     Room(u64),
+    /// Whether the disk is full, and a vault has yet to copy what the last checkpoint freed. Another would only take room,
+    /// so none is built or fetched meanwhile. A driver with no vault need never send this.
+    AwaitingVault(bool),
     /// How long gateways' messages now wait between arriving and being handled. A driver with no queue need
     /// never send this.
     Queue(Millis),

@@ -50,7 +50,9 @@ pub use anchoring::{Anchoring, Held, Step};
 pub use budget::{DiskBudget, DiskDemand, DiskUsage, DiskVerdict};
 pub use caller::{Caller, Connection, Source};
 pub use continuity::{Continuity, RowVersions};
-pub use disk::{Disk, DiskPressure, Snapshot, Threads, VotingReserve, read_entry};
+pub use disk::{
+    Disk, DiskPressure, Snapshot, Threads, VotingReserve, earlier_record_needed, read_entry,
+};
 pub use event::Event;
 pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};
@@ -152,6 +154,7 @@ impl Machine for Validator {
                 self.replica.set_disk_pressure(pressure);
                 self.replica.set_voting_reserve(reserve);
             }
+            Input::AwaitingVault(awaits) => self.checkpoints.awaits_vault = awaits,
             Input::Queue(delay) => self.replica.set_queue_delay(Duration(delay)),
             Input::Unread(answers) => self.net.set_unread(answers),
             Input::Linked(peers) => self.net.set_linked(peers),

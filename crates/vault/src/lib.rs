@@ -142,6 +142,17 @@ impl Vault {
         })
     }
 
+    /// Names the vault, however the path to its folder is spelt.
+    pub async fn place(&self) -> Result<String, VaultError> {
+        Ok(match self.backend.clone() {
+            Backend::Folder(folder) => {
+                let folder = blocking(|| folder.canonicalize().unwrap_or(folder)).await?;
+                folder.display().to_string()
+            }
+            Backend::Bucket(bucket) => bucket.to_string(),
+        })
+    }
+
     /// For one who has put parcels here before. A volume that is not mounted leaves a folder, but not the network's within it.
     pub async fn check_is_mounted(&self) -> Result<(), VaultError> {
         let Backend::Folder(folder) = &self.backend else {

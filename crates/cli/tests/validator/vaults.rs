@@ -2,6 +2,7 @@
 
 use crate::{
     cluster::{ALL, Cluster, eventually},
+    faults::start_with_faults,
     indexing::{RUNS, assert_filled_from, pay_runs},
 };
 use lantern_indexer::VaultAddress;
@@ -22,6 +23,12 @@ async fn with_a_vault() -> (Cluster, PathBuf) {
     cluster.restart(&[3]).await;
     let folder = cluster.path(3, "vault");
     (cluster, folder)
+}
+
+fn set_budget(cluster: &Cluster, mib: u32) {
+    let mut config = cluster.config(3);
+    config.disk_budget_mib = NonZeroU32::new(mib).unwrap();
+    config.save(&cluster.path(3, "validator.toml")).unwrap();
 }
 
 async fn logged(cluster: &Cluster, words: &str) {
@@ -57,11 +64,6 @@ async fn receipts_outlast_pruning_in_a_vault_that_was_briefly_away_while_its_val
 #[tokio::test]
 async fn a_validator_whose_vault_stays_away_stops_voting_and_loses_no_receipt() {
     let (mut cluster, folder) = with_a_vault().await;
-    let set_budget = |cluster: &Cluster, mib| {
-        let mut config = cluster.config(3);
-        config.disk_budget_mib = NonZeroU32::new(mib).unwrap();
-        config.save(&cluster.path(3, "validator.toml")).unwrap();
-    };
     set_budget(&cluster, 16);
     cluster.restart(&[3]).await;
     pay_runs(&cluster, 0..RUNS).await;
@@ -100,6 +102,61 @@ async fn nothing_is_written_under_the_mount_point_of_a_vault_that_is_not_mounted
     assert_eq!(cluster.metric(3, "vault_failing").await, 1.0);
 
     // This fails unless the mount point is empty.
+    fs::rename(&volume, &folder).unwrap();
+    logged(&cluster, "the vault works again").await;
+}
+
+/// Z1092 and O9. Room comes only from its own pruning.
+#[tokio::test]
+async fn a_validator_that_its_vault_has_filled_starts_with_no_room_and_prunes_what_it_then_copies()
+{
+    let (mut cluster, folder) = with_a_vault().await;
+    set_budget(&cluster, 4);
+    cluster.restart(&[3]).await;
+    pay_runs(&cluster, 0..10).await;
+
+    cluster.kill(&[3]);
+    set_budget(&cluster, 1);
+    fs::write(cluster.path(3, "no-room"), "").unwrap();
+    fs::create_dir(&folder).unwrap();
+    start_with_faults(&mut cluster, 3);
+    let first = cluster.path(3, "store/log/00000000000000000000.log");
+    eventually("pruning", async || {
+        assert_eq!(cluster.exit(3), None);
+        (!first.exists()).then_some(())
+    })
+    .await;
+    fs::remove_file(cluster.path(3, "no-room")).unwrap();
+    cluster.pay(&ALL, &cluster.run(2, 0..1, 1)).await;
+}
+
+/// Z1094. First the path is spelt another way, and then the store has no marker, as `619b9194` left it.
+#[tokio::test]
+async fn an_unmounted_vault_is_noticed_under_another_spelling_and_after_an_upgrade() {
+    let (mut cluster, folder) = with_a_vault().await;
+    fs::create_dir(&folder).unwrap();
+    pay_runs(&cluster, 0..2).await;
+    let marker = cluster.path(3, "store/copied-to");
+    eventually("a parcel", async || fs::read(&marker).ok()?.pop()).await;
+    caught_up(&cluster).await;
+    cluster.kill(&[3]);
+    let volume = cluster.path(3, "volume");
+    fs::rename(&folder, &volume).unwrap();
+    fs::create_dir(&folder).unwrap();
+
+    let mut config = cluster.config(3);
+    config.vault = Some(VaultAddress::folder("../3/vault"));
+    config.save(&cluster.path(3, "validator.toml")).unwrap();
+    for runs in [2..4, 4..6] {
+        cluster.restart(&[3]).await;
+        pay_runs(&cluster, runs).await;
+        eventually("a failure", async || {
+            assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+            (cluster.metric(3, "vault_failing").await == 1.0).then_some(())
+        })
+        .await;
+        fs::remove_file(&marker).ok();
+    }
     fs::rename(&volume, &folder).unwrap();
     logged(&cluster, "the vault works again").await;
 }

@@ -67,6 +67,11 @@ impl LogReader {
         self.layout.read().open
     }
 
+    /// The indexes in the segment that has `index`.
+    pub fn segment_of(&self, index: u64) -> Range<u64> {
+        self.layout.read().around(index)
+    }
+
     /// What was last saved with [`Self::set_bookmark`], unless that is lost.
     pub fn bookmark(&self) -> Result<Option<Range<u64>>, Error> {
         let bytes = match file::read_checked(&self.folder.join(BOOKMARK)) {

@@ -81,9 +81,13 @@ impl Checkpoints {
             self.tries.on_lapse(&ended.checkpoint);
         }
 
+        // One can begin just after a load, before the driver has looked at the disk.
+        (self.download).take_if(|download| self.awaits_vault && !download.is_complete());
+
         // The disk holds the snapshot and one more state. A candidate makes way once its signatures have had time to come.
         let has_room = matches!(self.stage, Stage::Idle) && self.new_candidate(replica).is_none();
         if has_room
+            && !self.awaits_vault
             && !self.is_bound_to_install()
             && let Some(download) =
                 self.next_download(replica, net, follower, room, is_rejoin_stalled)

@@ -77,6 +77,8 @@ pub(super) struct Checkpoints {
     /// For how long one has been due with a quorum in reach, up to `counted_until`.
     due_for: Duration,
     counted_until: Instant,
+    /// See [`Input::AwaitingVault`](crate::Input::AwaitingVault).
+    pub awaits_vault: bool,
 }
 
 /// What other components must know.
@@ -206,7 +208,7 @@ impl Checkpoints {
         Readiness {
             is_due,
             is_worth_the_work: is_due || growth >= log_share(replica, TAKE_CUT_AT_LOG_PERCENT),
-            is_busy: is_overrunning || self.is_bound_to_install(),
+            is_busy: is_overrunning || self.is_bound_to_install() || self.awaits_vault,
         }
     }
 
@@ -247,7 +249,7 @@ impl Checkpoints {
         else {
             return;
         };
-        if self.is_bound_to_install() {
+        if self.is_bound_to_install() || self.awaits_vault {
             return;
         }
         self.candidate = None;
