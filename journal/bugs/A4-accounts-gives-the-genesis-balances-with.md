@@ -1,15 +1,23 @@
 # A4: `/accounts` gives the genesis balances, with status 200, while a validator recovers
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** A validator showed a payee with 50.00. It comes back with an empty disk. While `/ready` says `recovering`, `/accounts` answers 200 with the genesis ledger.
-  The payee is absent, the balances add up to the supply, and nothing in the answer marks it as old.
-- **Promise.** R3 (after such a start, no list or balance denies what it showed before), P10, and operating.md ("Until then it neither votes nor answers").
-- **Cause.** `crates/node/src/admin.rs:158` refuses only while the ledger loads.
-- **Repeats.** 3 of 3.
-- **Control.** With its own disk, the list has the payee.
-- **The tester's idea for a fix.** Answer 503 while the phase is `Recovering` or `Doubting`.
+A model found it, as a tester of `619b9194`. A validator that had shown a payee's balance came back with an empty disk. While it recovered, `/accounts` gave the genesis.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/a4-accounts-while-recovering.py) shows it.
+## The cause
+
+That page was refused only while the ledger loaded.
+
+## The fix
+
+It answers 503 while the validator recovers or doubts its disk, and a list that is under way then is broken off.
+
+## What it cost
+
+A validator that has rebooted with no anchor shows no balances until it has heard from its peers, or its operator has run `lantern trust`.
+
+## Tests
+
+`a_recovering_validator_gives_no_balances_is_no_voting_peer_and_is_remembered`.

@@ -1,15 +1,23 @@
 # A7: `/ready` says `voting` while a slow clock makes the validator refuse every batch
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** The clock is set 30 s back. Twenty seconds later a fresh batch gets `Early`. `/ready` is 200 with `voting`, and `lantern_validator_voting` is 1.
-- **Promise.** D32 (`/ready` is 200 only while it votes). The same fault with a fence in the future was mended as Z281.
-- **Cause.** `crates/node/src/admin.rs:114` looks only at the fence. The rules know their peers' clocks (`replica/clocks.rs`), and do not pass that on.
-- **Repeats.** 3 of 3.
-- **Control.** With the clock left alone, it votes.
-- **The tester's idea for a fix.** Answer 503 when `f + 1` peers' clocks are more than Δ ahead.
-It needs libfaketime.
+A model found it, as a tester of `619b9194`. A clock was set 30 s back. Every batch got `Early`, while `/ready` and the gauge said that the validator voted.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/a7-ready-on-a-slow-clock.py) shows it.
+## The cause
+
+Each monitor decided for itself whether the validator votes, and none looked at its peers' clocks.
+
+## The fix
+
+The rules now have one [standing](../../crates/validator-rules/src/standing.rs), to which the process [adds](../../crates/node/src/condition.rs) its anchor and its disk. `/ready`, `/status` and the metrics say what that does. It is `slow` if `f + 1` peers are more than Δ ahead, and no `f + 1` are near, so liars alone cannot cause it.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_validator_on_a_slow_clock_is_not_ready_until_that_is_set`.

@@ -1,20 +1,23 @@
 # O20: `lantern status` says "4 of 4 validators vote" when none can
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** After a mass reboot on fast clocks (W65), every `/ready` says `fenced`. `lantern status` says "4 of 4 validators vote … can lose 1 more", and the gateway's `/ready` is 200.
-The gateway learns better from a payment that fails. `status --direct` never does. The runbook itself works: `lantern recover` on each, in turn.
+A model found it, as a tester of `619b9194`. After a mass reboot on fast clocks, every `/ready` said `fenced`, and `lantern status` said that the network could lose one more.
 
-**Promise.** D94 (one that cannot vote is never a failure to spare), D81.
+## The cause
 
-**Cause.** Only the admin port knows of the fence (crates/node/src/admin.rs:102-105, 133). The status on the wire says `Voting`.
+Only the admin port knew of the fence.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: on right clocks, it pays.
+The rules now have one [standing](../../crates/validator-rules/src/standing.rs), to which the process [adds](../../crates/node/src/condition.rs) its anchor and its disk. The status on the wire comes from that too. A fenced validator gives the phase `full`, which older gateways already take for one that answers and does not vote. A new phase would have needed a new version of the wire.
 
-**The tester's idea for a fix.** Report a fenced validator as not voting on the wire too.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o20-status-counts-fenced-validators.sh) shows it.
+`lantern status` cannot tell a fenced validator from a full one. It says `refusing`, and names `/ready`.
+
+## Tests
+
+`validators_whose_fences_are_an_hour_ahead_tell_nobody_that_they_vote`.

@@ -1,17 +1,23 @@
 # Z1048: `QuorumAtRisk` counts peers that cannot vote
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** Two of four are `recovering`, and payments have stopped. A healthy validator has `lantern_validator_peers` 3, so `QuorumAtRisk` is not even pending. An operator with no gateway hears nothing.
+A model found it, as a tester of `619b9194`. Two of four were `recovering`, and payments had stopped. The alert was not even pending.
 
-**Promise.** D94 (a validator that cannot vote is never counted as a failure to spare).
+## The cause
 
-**Cause.** deploy/alerts.yml uses `lantern_validator_peers`, which is "Peers that have answered lately" (crates/node/src/metrics.rs).
+It counted the peers that answer.
 
-It needs `prometheus` and `$LANTERN_SRC`. Control: with those two down, it is raised.
+## The fix
 
-**The tester's idea for a fix.** Export the peers that vote, and alert on that.
+Peers already tell each other their phases and clocks every 5 s. `lantern_validator_voting_peers` counts those that vote, and the alert uses that.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/z1048_quorum_alert_counts_non_voters.sh) shows it.
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_recovering_validator_gives_no_balances_is_no_voting_peer_and_is_remembered`, and a case in `alerts.test.yml`.

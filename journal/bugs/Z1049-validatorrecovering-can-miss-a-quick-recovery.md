@@ -1,18 +1,23 @@
 # Z1049: `ValidatorRecovering` can miss a quick recovery
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** A validator starts on an empty disk, and votes 7 s later. If that falls between two scrapes, no alert fires, and the operator never learns that the disk was lost.
-With the starts staggered, 2 recoveries of 10 were missed. Two earlier runs, in step with the scrapes, missed 5 of 5 and 0 of 5.
+A model found it, as a tester of `619b9194`. A recovery of 7 s fell between two scrapes, and no alert fired.
 
-**Promise.** D94.
+## The cause
 
-**Cause.** The gauge is 1 only during the phase `Recovering` (crates/node/src/metrics.rs, `describe`). The shipped scrape is every 10 s.
+The gauge was 1 only during the recovery.
 
-It needs `prometheus` and `$LANTERN_SRC`. Control: with a peer paused for 30 s, it fires.
+## The fix
 
-**The tester's idea for a fix.** Export the time of the last recovery, and alert on that.
+`lantern_validator_recovery_time_seconds` says when the process last recovered, and the alert fires for 15 minutes from then.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/z1049_recovery_raises_no_alert.sh) shows it. CI does not play that.
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_recovering_validator_gives_no_balances_is_no_voting_peer_and_is_remembered`, and a case in `alerts.test.yml`.

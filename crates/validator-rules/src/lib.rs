@@ -15,7 +15,7 @@
 //! | `follow` | Follows every peer's feed, and trusts none (P9). |
 //! | `net` | Sends, once the log is durable (P2), and through a gateway if need be (P5). |
 //! | `interface` | The inputs and effects: what a process or a simulator must do to run a validator. |
-//! | `jobs`, `room`, `budget`, `fetching` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. Whom to ask for what. |
+//! | `jobs`, `room`, `budget`, `fetching`, `standing` | Work for other threads. What fits in the log. The disk's policy, which a driver applies to what it measures. Whom to ask for what. Whether it votes. |
 //! | `replica` | Holds the safety core, and the indexes that must stay in step with it. |
 //! | `caller`, `disk`, `event`, `memory`, `tuning`, `weight`, `witness` | Plain types, estimates of their size, every timeout and cap, and what shows that a disk is whole. |
 
@@ -42,6 +42,7 @@ mod room;
 mod roster;
 mod sealing;
 mod serve;
+mod standing;
 mod tuning;
 mod weight;
 mod witness;
@@ -62,6 +63,7 @@ pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoverySta
 pub use rejoin::Handover;
 pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};
+pub use standing::Standing;
 pub use tuning::{
     follow::{poll_interval, push_interval},
     intake::FEW as LEAST_HAND_OVER,
@@ -117,6 +119,7 @@ pub struct Validator {
     sealer: Sealer,
     rostering: roster::Rostering,
     room: room::Room,
+    voting_peers: standing::VotingPeers,
 }
 
 impl Machine for Validator {
@@ -193,6 +196,7 @@ impl Validator {
             sealer: Sealer::default(),
             rostering: roster::Rostering::default(),
             room: room::Room::default(),
+            voting_peers: standing::VotingPeers::default(),
             net,
             replica,
         }
@@ -302,7 +306,10 @@ impl Validator {
                 }
             }
             Reply::Rosters(page) => self.rostering.on_page(replica, net, peer, *page),
-            Reply::Status(status) => self.rejoin.on_status(replica, net, peer, id, &status),
+            Reply::Status(status) => {
+                self.voting_peers.on_status(replica, peer, &status);
+                self.rejoin.on_status(replica, net, peer, id, &status)
+            }
             Reply::Spell(spell) => self.rejoin.on_spell(replica, net, peer, id, spell),
             Reply::Blob(bytes) => {
                 checkpoints.on_blob(replica, net, follower, peer, id, Some(bytes))
@@ -440,17 +447,14 @@ impl Validator {
         self.replica.safety().ledger().locator()
     }
 
-    /// How things stand, for an operator. Once told that this validator votes, one may go on to wipe another. So that is
-    /// not said while a crash could still undo it, and leave both recovering.
-    pub fn durable_status(&self) -> Status {
-        let mut status = self.status();
-        let safety = self.replica.safety();
-        if status.phase == Phase::Voting
-            && (!safety.has_joined_durably() || safety.is_calling_roll())
-        {
-            status.phase = Phase::Joining;
-        }
-        status
+    /// Whether it votes, and if not, why.
+    pub fn standing(&self) -> Standing {
+        Standing::of(&self.replica)
+    }
+
+    /// How many peers have lately said that they vote.
+    pub fn voting_peers(&self) -> usize {
+        self.voting_peers.count(self.replica.now().steady)
     }
 
     /// How things stand.

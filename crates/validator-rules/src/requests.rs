@@ -1,8 +1,8 @@
 //! Who may ask a validator what, and which component answers.
 
 use crate::{
-    Event, Job, Source, Validator, caller::Return, jobs::Lookup, net::Relayed, reads::Wanted,
-    rejoin::ReportRequest, replica::Finding, serve,
+    Event, Job, Source, Standing, Validator, caller::Return, jobs::Lookup, net::Relayed,
+    reads::Wanted, rejoin::ReportRequest, replica::Finding, serve,
 };
 use lantern_protocol::{
     Read, Slot, ValidatorId,
@@ -191,9 +191,13 @@ impl Validator {
             }
             Request::Status => {
                 let mut status = self.status();
-                if self.rejects_batches() == Some(RequestError::Busy) {
-                    status.phase = Phase::Full;
-                }
+                status.phase = match self.standing() {
+                    // A peer asks for reports by this, and those are given before the first vote.
+                    Standing::In(Phase::Joining) if peer.is_some() => status.phase,
+                    // The caller sees the clock, and knows better whether its own batches would be too early.
+                    Standing::SlowClock if self.rejects_batches().is_none() => Phase::Voting,
+                    standing => standing.phase(),
+                };
                 (self.net).reply_at_once(&self.replica, to, Reply::Status(status));
             }
 

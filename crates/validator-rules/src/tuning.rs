@@ -474,6 +474,9 @@ pub mod rejoin {
     /// How often peers are asked for the time. A step of our own clock shows at once, against the steady one.
     pub const CLOCK_INTERVAL: Duration = Duration(5_000);
 
+    /// Each of those answers also says whether the peer votes. That is believed until two more have been missed.
+    pub const PEERS_WORD_LASTS: Duration = Duration(3 * CLOCK_INTERVAL.0);
+
     /// How long peers have to report to a validator whose operator has set `trust_disk`. They may yet make up for that word
     /// being wrong. Without it, a doubt waits for them however long they take.
     pub const TRUSTED_DISK_WAIT: Duration = Duration(3_000);

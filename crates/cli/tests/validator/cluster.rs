@@ -260,6 +260,11 @@ impl Cluster {
 
     /// A page of the admin port, if it answers 200.
     pub async fn get(&self, id: ValidatorId, path: &str) -> Option<Vec<u8>> {
+        self.get_with(id, path, 200).await
+    }
+
+    /// The same, if it answers with this `code`.
+    pub async fn get_with(&self, id: ValidatorId, path: &str, code: u16) -> Option<Vec<u8>> {
         let mut socket = tokio::net::TcpStream::connect(self.config(id).admin)
             .await
             .ok()?;
@@ -275,7 +280,7 @@ impl Cluster {
             .position(|window| window == b"\r\n\r\n")?
             + 4;
         response
-            .starts_with(b"HTTP/1.0 200")
+            .starts_with(format!("HTTP/1.0 {code}").as_bytes())
             .then(|| response.split_off(body))
     }
 

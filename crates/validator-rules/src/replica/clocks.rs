@@ -80,6 +80,12 @@ impl PeerClocks {
         Now { wall, ..ours }
     }
 
+    /// Whether an honest peer's clock is more than Δ ahead of `ours`, and none is known to be near it.
+    pub(super) fn show_slow(&self, network: &Network, ours: Now) -> bool {
+        self.floor > Some(offset(ours.wall, ours.steady) + skew(network))
+            && !self.show_not_slow(network, ours)
+    }
+
     /// Whether an honest peer's clock was less than Δ ahead of `ours`, at that moment.
     pub(super) fn show_not_slow(&self, network: &Network, ours: Now) -> bool {
         let limit = offset(ours.wall, ours.steady) + skew(network);

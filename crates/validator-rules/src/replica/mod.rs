@@ -238,6 +238,10 @@ impl Replica {
         self.peer_clocks.are_known()
     }
 
+    pub fn is_clock_slow(&self) -> bool {
+        self.peer_clocks.show_slow(&self.network, self.now)
+    }
+
     /// Whether our peers confirm that a reading of our clock was not slow.
     pub fn is_confirmed(&self, reading: Now) -> bool {
         self.peer_clocks.show_not_slow(&self.network, reading)

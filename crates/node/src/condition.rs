@@ -1,0 +1,65 @@
+//! Whether this process votes, and if not, why. `/ready`, `/status`, `/accounts` and the metrics all say what this does.
+
+use crate::{hub::Hub, trouble::Trouble};
+use lantern_protocol::wire::Phase;
+use lantern_validator_rules::Standing;
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Anchor(Trouble),
+    /// A write has found the file system full.
+    NoRoom,
+    Stuck,
+    Loading,
+    /// Nothing but the rules decides.
+    Rules(Standing),
+}
+
+impl Condition {
+    pub fn of(hub: &Hub) -> Self {
+        let trouble = hub.anchor_trouble.lock().clone();
+        match trouble {
+            _ if hub.waits_for_room() => Self::NoRoom,
+            Some(trouble) => Self::Anchor(trouble),
+            None if hub.is_stuck() => Self::Stuck,
+            None => hub.standing.lock().map_or(Self::Loading, Self::Rules),
+        }
+    }
+
+    pub fn votes(&self) -> bool {
+        *self == Self::Rules(Standing::In(Phase::Voting))
+    }
+
+    /// The phase to show, if the rules were `last` in that one.
+    pub fn phase(&self, last: Phase) -> Phase {
+        match self {
+            Self::Rules(standing) => standing.phase(),
+            _ if last != Phase::Voting => last,
+            Self::NoRoom => Phase::Full,
+            Self::Anchor(_) | Self::Stuck | Self::Loading => Phase::Joining,
+        }
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(match self {
+            Self::Anchor(trouble) => return trouble.fmt(out),
+            Self::Stuck => "stuck",
+            Self::Loading => "loading",
+            Self::NoRoom | Self::Rules(Standing::In(Phase::Full)) => "full",
+            Self::Rules(Standing::In(Phase::Voting)) => "voting",
+            Self::Rules(Standing::In(Phase::Joining)) => "joining",
+            Self::Rules(Standing::In(Phase::Recovering)) => "recovering",
+            Self::Rules(Standing::In(Phase::Doubting)) => Phase::DOUBT_EXPLAINED,
+            Self::Rules(Standing::Fenced) => {
+                "fenced: its fence is ahead of its clock, so it refuses every batch. If the clock is right, stop it, run \
+                 `lantern recover`, and start it"
+            }
+            Self::Rules(Standing::SlowClock) => {
+                "slow: its clock is behind its peers', so it refuses their batches as early. Set the clock"
+            }
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! Whether a validator votes, and if not, why. Whatever is said of that, to an operator or a gateway, comes from here.
+
+use crate::{replica::Replica, tuning::rejoin::PEERS_WORD_LASTS};
+use lantern_protocol::{
+    ValidatorId,
+    wire::{Phase, Status},
+};
+use lantern_safety::{Duration, Instant};
+use std::collections::BTreeMap;
+
+/// Whether a fresh batch would get a vote, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// As the phase says.
+    In(Phase),
+    /// Every batch is either behind its fence or too early, as after it has joined among clocks that were all fast.
+    Fenced,
+    /// Its peers' clocks are so far ahead that their batches are too early.
+    SlowClock,
+}
+
+impl Standing {
+    pub(crate) fn of(replica: &Replica) -> Self {
+        let safety = replica.safety();
+        let skew = Duration(replica.network().parameters().skew_ms);
+        if safety.is_doubting() {
+            Self::In(Phase::Doubting)
+        } else if !replica.is_voting() {
+            Self::In(safety.phase())
+        } else if !safety.has_joined_durably() || safety.is_calling_roll() {
+            // Once told that it votes, an operator may go on to wipe another. A crash must not then leave both recovering.
+            Self::In(Phase::Joining)
+        } else if replica.is_clock_slow() {
+            Self::SlowClock
+        } else if safety.fence() >= replica.now().wall + skew {
+            Self::Fenced
+        } else if replica.rejects_batches().is_some() {
+            Self::In(Phase::Full)
+        } else {
+            Self::In(Phase::Voting)
+        }
+    }
+
+    /// The wire has one phase for all that answer, and refuse batches.
+    pub fn phase(self) -> Phase {
+        match self {
+            Self::In(phase) => phase,
+            Self::Fenced | Self::SlowClock => Phase::Full,
+        }
+    }
+}
+
+/// When each peer that says that it votes last said so.
+#[derive(Debug, Default)]
+pub(crate) struct VotingPeers(BTreeMap<ValidatorId, Instant>);
+
+impl VotingPeers {
+    pub fn on_status(&mut self, replica: &Replica, peer: ValidatorId, status: &Status) {
+        let skew = replica.network().parameters().skew_ms;
+        let is_on_time = status.clock.saturating_add(skew) >= replica.now().wall.0;
+        match status.phase == Phase::Voting && is_on_time {
+            true => self.0.insert(peer, replica.now().steady),
+            false => self.0.remove(&peer),
+        };
+    }
+
+    pub fn count(&self, now: Instant) -> usize {
+        let is_fresh = |at: &&Instant| now < **at + PEERS_WORD_LASTS;
+        self.0.values().filter(is_fresh).count()
+    }
+}
