@@ -1,20 +1,23 @@
 # O13: A command run as root succeeds, and the validator then says "the disk failed"
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** `lantern init`, or `lantern recover` on a damaged store, is run without `runuser`. It exits with 0, and leaves files that root owns.
-The service exits with "the disk failed at …: Permission denied; check the disk". For that line the guide says "If in any doubt, replace it".
+A model found it, as a tester of `619b9194`. `init` or `recover` was run as root, and left files that the service could not open. The service then advised checking the disk.
 
-**Promise.** D91 (its last line says what to do).
+## The cause
 
-**Cause.** No command compares its user with the owner of the key or the store. crates/store/src/error.rs:57 takes any other error for a failing disk.
+No command compared its user with the store's, and every other error counted as a failing disk.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: as the service's user, it votes.
+Root cannot lock a store whose label is another user's, nor make one for another user's key. A lack of permission has its own message.
 
-**The tester's idea for a fix.** Refuse to write to a store as a user that does not own the key. Give `EACCES` its own message.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o13-a-command-run-as-root.sh) shows it.
+A validator that runs as root on another user's store must be given that store.
+
+## Tests
+
+`root_writes_nothing_in_the_store_of_another_user`.

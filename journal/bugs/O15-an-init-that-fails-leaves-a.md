@@ -1,20 +1,23 @@
 # O15: An `init` that fails leaves a store that counts as lost, so a new network may never start
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** The key has the mode 400, so `init` cannot add the anchor. It has made the store by then. A second `init` says "just start". The start says "run `lantern anchor enrol`".
-After those the validator is `recovering`. With two of four like that, the network never starts. The guide says "`lantern init` once, ever".
+A model found it, as a tester of `619b9194`. `init` could not add the anchor to a key of mode 400. A second `init` was refused, and the start recovered. With two of four like that, the network never started.
 
-**Promise.** N17 (a new network starts with nobody's help).
+## The cause
 
-**Cause.** crates/node/src/process.rs:35-40 makes the store before the key is written, and writes `Founded` last.
+It made the store first, and wrote the record that it is new last.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: with the mode 600, the network starts.
+It opens the witness and writes the key before it fills the store. If filling fails, it removes what it made. So it can be run again.
 
-**The tester's idea for a fix.** Write the key's line first. Make the store under another name, and rename it when it is whole.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o15-init-that-fails.sh) shows it.
+Nothing. An `init` that is killed while it fills the store leaves one that recovers, since nothing then tells that from a damaged one.
+
+## Tests
+
+`an_init_that_fails_can_be_run_again`.

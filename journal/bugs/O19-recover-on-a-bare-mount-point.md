@@ -14,6 +14,8 @@ A start must make a missing store, and `recover` took any store.
 
 It refuses a store that began empty and has never voted, since there it would change nothing.
 
+The unit does not start until any volume that `/etc/fstab` names for the store is mounted.
+
 If that store has finished its recovery, `recover` still marks it. It is then just like one that replaced a lost disk, and whose backup has been restored. The witness exposes the older store if it is mounted before the next reboot.
 
 ## What it cost

@@ -1,20 +1,23 @@
 # O4: A validator that has encrypted its key cannot go back
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** The old build says "this is not a key file". No command decrypts a key, and `encrypt-key` says to replace the plain backups.
-The steps for going back do not mention it. Nor do they mention `vault`, which the changelog says to set, and which the old build refuses.
+A model found it, as a tester of `619b9194`. `8cf3c353` takes an encrypted key for no key file, and the guide says to replace the plain backups.
 
-**Promise.** N36, D77.
+## The cause
 
-**Cause.** crates/cli/src/validator.rs has only `encrypt-key`, which refuses an empty passphrase (crates/cli/src/options.rs:380). docs/operating.md:211.
+No command undid `encrypt-key`.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: with a plain key it votes.
+`lantern validator decrypt-key` does, and the steps for going back name it.
 
-**The tester's idea for a fix.** Add `decrypt-key`, and name it and `vault` in the steps.
+## What it cost
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+One more command.
+
+## Tests
+
+`a_decrypted_key_is_the_file_that_it_was_before`.

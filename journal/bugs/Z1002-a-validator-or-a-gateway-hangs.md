@@ -1,14 +1,24 @@
 # Z1002: A validator or a gateway hangs when its own logging blocks
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Standard error is a pipe whose reader has stalled, as with a paused journald or log shipper. Once that is full, the validator's next line ("proposed a cut") blocks the rules' thread.
-  It says `stuck`, and never votes until the reader returns. With one other validator down, payments stop. The script fills the pipe itself, in place of 64 KB of lines.
-- **Promise.** N20 ("One that cannot write a line of its own logging goes on"), B7, R6.
-- **Cause.** `crates/cli/src/output.rs:48` writes to `stderr` on the calling thread. Only a write that *fails* is handled.
-- **Control.** The reader reads: 4,479 payments, and no stall.
-- **The tester's idea for a fix.** Log through a bounded queue and a thread of its own, and drop lines when that is full. `halt` must not wait for it for ever.
+A model found it, as a tester of `619b9194`. Standard error was a pipe whose reader had stalled. The next line blocked the rules, and with one other validator down, payments stopped.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1002_blocked_log_stops_a_validator.py) shows it.
+## The cause
+
+Each line was written by the thread that logged it.
+
+## The fix
+
+All four servers [log through a thread of their own](../../crates/net/src/logging.rs). Beyond 1 MiB of backlog, lines are dropped, and a later line says how many. A process that ends waits up to 5 s for its last lines.
+`tracing-appender` was not used, since it flushes only when its guard is dropped, and a validator halts from any thread.
+
+## What it cost
+
+A line waits up to 10 ms for that thread, unless there is a backlog. A kill loses the backlog.
+
+## Tests
+
+`a_log_that_nothing_reads_stops_nothing`.

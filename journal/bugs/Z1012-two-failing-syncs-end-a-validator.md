@@ -1,12 +1,23 @@
 # Z1012: Two failing syncs end a validator with no reason
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Of the 22 syncs that were failed in a start with no store, two end it with only "error: Input/output error (os error 5)". No path or advice is given.
-- **Promise.** D28 ("which says so"), D91 ("its last line says what to do").
-- **Cause.** `crates/node/src/archive.rs:32-33` passes on a bare `io::Error`. **The tester's idea for a fix.** `lantern_store::Error::of`.
-- **Control.** With its store, all ten say "the disk failed".
+A model found it, as a tester of `619b9194`. Two of the syncs in a start with no store ended the process with only "Input/output error".
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1012_failed_sync_gives_no_reason.py) shows it.
+## The cause
+
+Marking a store as an archive, or as none, passed on a bare error.
+
+## The fix
+
+It names the file, and says that the disk failed, like every other write to the store.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_sync_that_fails_in_a_new_store_says_that_the_disk_failed`.

@@ -1,15 +1,23 @@
 # Z1022: Files that commands have saved are gone after a power cut
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-Each command exits with 0, and the power is cut a second later. These are gone: `pay --receipt`'s file, `sign`'s `signed.json`, `join`'s folder, the `short-keys.json` that an offline till needs,
-and `wallet restore`'s mark `restored`. The restored key stays. So by reading (`options.rs:212`), that wallet's first payment goes through a gateway, with no warning. `wallet create` is sound.
+A model found it, as a tester of `619b9194`. A power cut a second after a command took a saved receipt, a signed transfer, a joined network's folder, and the mark of a restored wallet.
 
-- **Promise:** R4, N63, N90.
-- **Cause:** `crates/cli/src/options.rs:418`, `:435` and `:475` rename, and never sync the folder. `crates/cli/src/wallet.rs:60` syncs nothing, and comes after the key. `write` in `crates/net/src/folder.rs` is alike.
-- **Script:** `z1022_power_cut_takes_saved_files.py`. **Control:** a sync before the cut.
-- **Fix:** sync the folder after each rename. Write the mark before the key.
+## The cause
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1022_power_cut_takes_saved_files.py) shows it. CI does not play that.
+Each was renamed into a folder that was never synced. The mark was not synced at all, and came after the key.
+
+## The fix
+
+[Each such step](../../crates/net/src/durable.rs) syncs the folders above it, and a new folder's contents are synced before it gets its name. That also covers the blobs of a genesis, and an HSM's wallet. The mark is written before the key.
+
+## What it cost
+
+A few more syncs for each command that saves a file.
+
+## Tests
+
+`what_a_command_saves_is_synced_with_its_folder`.

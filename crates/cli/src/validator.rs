@@ -6,7 +6,7 @@ use lantern_node::{Config, Holding, Loss, Recovered};
 use serde_json::json;
 use std::{
     io::{IsTerminal as _, stdin},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 #[derive(clap::Args)]
@@ -53,6 +53,11 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         passphrase_file: Option<PathBuf>,
     },
+    /// Leave an encrypted key in the clear, for a release that reads no other
+    DecryptKey {
+        /// The key's file
+        key: PathBuf,
+    },
 }
 
 pub async fn init(args: Args, out: Output) -> anyhow::Result<()> {
@@ -71,27 +76,35 @@ pub async fn init(args: Args, out: Output) -> anyhow::Result<()> {
 }
 
 pub async fn run(RunArgs { args, command }: RunArgs, out: Output) -> anyhow::Result<()> {
-    if let Some(Command::Template) = command {
-        return out.template(include_str!("../../../deploy/validator.toml"));
+    match command {
+        Some(Command::Template) => out.template(include_str!("../../../deploy/validator.toml")),
+        Some(Command::EncryptKey {
+            key,
+            passphrase_file,
+        }) => {
+            let passphrase = choose_passphrase(passphrase_file.as_deref())?;
+            set_passphrase(&key, Some(&passphrase), out)
+        }
+        Some(Command::DecryptKey { key }) => set_passphrase(&key, None, out),
+        None => {
+            // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+            Ok(lantern_node::run(args.load()?).await?)
+        }
     }
+}
 
-    if let Some(Command::EncryptKey {
-        key,
-        passphrase_file,
-    }) = command
-    {
-        let passphrase = choose_passphrase(passphrase_file.as_deref())?;
-        let address = KeyFile::encrypt(&key, &passphrase)?.key().address();
-        let prose = format!(
-            "The key of {address} is encrypted. Replace its backups, which are as they were."
-        );
-        out.print(&json!({ "key": address }), prose);
-        return Ok(());
-    }
-
-    // Keep freed memory. Giving it back splits huge pages, and a validator soon needs it again.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    Ok(lantern_node::run(args.load()?).await?)
+fn set_passphrase(key: &Path, passphrase: Option<&str>, out: Output) -> anyhow::Result<()> {
+    let address = KeyFile::set_passphrase(key, passphrase)?.key().address();
+    let state = match passphrase {
+        Some(_) => "encrypted. Replace its backups, which are as they were",
+        None => "no longer encrypted",
+    };
+    out.print(
+        &json!({ "key": address }),
+        format_args!("The key of {address} is {state}."),
+    );
+    Ok(())
 }
 
 pub fn recover(RecoverArgs { args, accept_loss }: RecoverArgs, out: Output) -> anyhow::Result<()> {

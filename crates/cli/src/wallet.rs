@@ -7,7 +7,11 @@ use crate::{
 use anyhow::{Context as _, Result, ensure};
 use lantern_client::{Error, KeyFile, Phrase};
 use serde_json::json;
-use std::io::{IsTerminal as _, read_to_string, stdin};
+use std::{
+    fs::DirBuilder,
+    io::{IsTerminal as _, read_to_string, stdin},
+    os::unix::fs::DirBuilderExt as _,
+};
 use zeroize::Zeroizing;
 
 const RESTORE_WARNING: &str = "\
@@ -46,7 +50,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     match args {
         Args::Create(setup) => {
             let phrase = Phrase::generate();
-            show(&setup.create(&phrase)?, &phrase, out);
+            show(&setup.create(&phrase, false)?, &phrase, out);
         }
         Args::Restore(setup) => {
             let prompt = || rpassword::prompt_password("Recovery phrase: ");
@@ -55,9 +59,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             } else {
                 read_to_string(stdin())
             }?);
-            let address = setup.create(&Phrase::parse(&words)?)?.address();
-            let mark = setup.wallet.folder().join(RESTORED);
-            std::fs::write(&mark, "").with_context(|| cannot_write(&mark))?;
+            let address = setup.create(&Phrase::parse(&words)?, true)?.address();
             let value = json!({ "address": address, "warning": RESTORE_WARNING });
             out.print(&value, format!("Restored {address}\n\n{RESTORE_WARNING}"));
         }
@@ -76,12 +78,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 impl Setup {
-    fn create(&self, phrase: &Phrase) -> Result<KeyFile> {
+    fn create(&self, phrase: &Phrase, is_restored: bool) -> Result<KeyFile> {
         let folder = self.wallet.folder();
         ensure!(self.wallet.key_file().is_err(), Error::WalletExists(folder));
         let passphrase = (!self.test)
             .then(|| choose_passphrase(self.wallet.passphrase_file.as_deref()))
             .transpose()?;
+        // The mark comes first, so that no crash leaves a restored key without it.
+        if is_restored {
+            let mark = folder.join(RESTORED);
+            let made = DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&folder);
+            made.and_then(|()| lantern_net::replace_file(&mark, b""))
+                .with_context(|| cannot_write(&mark))?;
+        }
         Ok(KeyFile::create(
             &folder,
             phrase,

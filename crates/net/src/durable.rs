@@ -32,6 +32,14 @@ pub fn make_folder(path: &Path) -> io::Result<()> {
     sync_name(path)
 }
 
+/// Makes all that is in the file or the folder at `path` last.
+pub fn sync_contents(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_contents(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
+}
+
 /// Makes the name `path` last, with those of the folders above it, which may be just as new.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(Path::new(".").join(path))?;

@@ -146,18 +146,24 @@ impl NetworkFolder {
             parse_json(read(path)?.as_bytes()).map_err(|error| FileError::new(path, error))?;
         let network = Network::new(genesis).map_err(|error| FileError::new(path, error))?;
         if !network.thaws() {
-            network.follow(&Self::load_rosters(folder, &network)?);
+            network.follow(&Self::load_rosters(folder, &network));
         }
         Ok(network)
     }
 
-    /// Reads and verifies the rosters that are saved in `folder`.
-    pub fn load_rosters(folder: &Path, network: &Network) -> Result<Rosters, FileError> {
+    /// Reads and verifies the rosters that are saved in `folder`. They are only a copy, so a damaged one counts as none.
+    pub fn load_rosters(folder: &Path, network: &Network) -> Rosters {
         let path = &folder.join(ROSTERS);
-        let list: RosterList = read_json_if_there(path)?.unwrap_or_default();
-        let mut rosters = Rosters::new(network);
-        (rosters.extend(network, list.rosters)).map_err(|error| FileError::new(path, error))?;
-        Ok(rosters)
+        let load = || {
+            let list: RosterList = read_json_if_there(path)?.unwrap_or_default();
+            let mut rosters = Rosters::new(network);
+            (rosters.extend(network, list.rosters)).map_err(|error| FileError::new(path, error))?;
+            Ok(rosters)
+        };
+        load().unwrap_or_else(|error: FileError| {
+            tracing::warn!(%error, "going on without the saved rosters; `lantern roster fetch` replaces them");
+            Rosters::new(network)
+        })
     }
 
     /// Replaces the addresses in `folder`.

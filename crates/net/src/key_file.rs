@@ -138,15 +138,15 @@ impl KeyFile {
         write().map_err(|error| FileError::new(path, error))
     }
 
-    /// Puts the file at `path` under a new `passphrase`, whole or not at all. It keeps its owner and its anchor.
-    pub fn encrypt(path: &Path, passphrase: &str) -> Result<Self, FileError> {
+    /// Puts the file at `path` under a new `passphrase` or none, whole or not at all. It keeps its owner and its anchor.
+    pub fn set_passphrase(path: &Path, passphrase: Option<&str>) -> Result<Self, FileError> {
         let key = Self::load(path)?;
         let write = || -> io::Result<()> {
             let path = path.canonicalize()?;
             let (folder, old) = (path.with_file_name(""), path.metadata()?);
             let draft = tempfile::NamedTempFile::new_in(&folder)?;
             fchown(&draft, Some(old.uid()), None)?;
-            key.write(draft.as_file(), Some(passphrase))?;
+            key.write(draft.as_file(), passphrase)?;
             draft.persist(path)?;
             File::open(folder)?.sync_all()
         };

@@ -116,7 +116,7 @@ impl Files {
         identity: Option<&SecretKey>,
     ) -> Result<Vec<Dialer>, Error> {
         let network = &self.identity.network;
-        let mut rosters = NetworkFolder::load_rosters(&config.network, network)?;
+        let mut rosters = NetworkFolder::load_rosters(&config.network, network);
         rosters.learn_all(Salvage::new(config, store).rosters());
         let seats = network.validators().filter(|it| *it != self.identity.me);
         Ok(Vec::from_iter(seats.map(|seat| {

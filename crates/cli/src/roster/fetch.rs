@@ -15,7 +15,7 @@ use std::fmt::Write as _;
 pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
     let path = &options.network;
     let mut folder = options.load()?;
-    let mut rosters = NetworkFolder::load_rosters(path, &folder.network)?;
+    let mut rosters = NetworkFolder::load_rosters(path, &folder.network);
     let survey = Survey::take(&folder).await?;
     rosters.learn_all(survey.rosters.open().to_vec());
 

@@ -154,6 +154,27 @@ fn a_passphrase_is_its_words_however_its_file_was_saved() {
     }
 }
 
+/// Bug O4.
+#[test]
+fn a_decrypted_key_is_the_file_that_it_was_before() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let key = folder.path().join("key");
+    lantern_net::KeyFile::generate(false).create(&key).unwrap();
+    fs::write(folder.path().join("words"), "open sesame").unwrap();
+    let run = |command: &str| {
+        let mut lantern = std::process::Command::new(env!("CARGO_BIN_EXE_lantern"));
+        lantern.args(command.split(' ')).current_dir(&folder);
+        Outcome::of(lantern.env("LANTERN_KEY_PASSPHRASE_FILE", "words")).ok();
+        fs::read(&key).unwrap()
+    };
+    let plain = fs::read(&key).unwrap();
+    assert_ne!(
+        run("validator encrypt-key key --passphrase-file words"),
+        plain
+    );
+    assert_eq!(run("validator decrypt-key key"), plain);
+}
+
 /// Bugs O2 and Y10.
 #[test]
 fn no_command_quotes_a_secret_from_a_file_in_the_wrong_place() {

@@ -24,6 +24,9 @@ async fn a_store_of_version_5_opens_whole() {
     copy.arg("-R").args([&old.join("store"), &config.store]);
     assert!(copy.status().unwrap().success());
 
+    // One that doubts its disk shows no balances.
+    assert!(cluster.lantern(0, "trust").status.success());
+
     // It has no peer to get anything from. The second start reads what the first has added.
     for _ in 0..2 {
         cluster.start(0, "");
@@ -38,4 +41,21 @@ async fn a_store_of_version_5_opens_whole() {
     assert!(!cluster.log(0).contains("recover"));
     let label = fs::read(config.store.join("label")).unwrap();
     assert_ne!(label, fs::read(old.join("store/label")).unwrap());
+}
+
+/// O14. Only a network that was founded before thawing reads the file at a start.
+#[test]
+fn damaged_rosters_keep_nobody_from_a_networks_genesis() {
+    let folder = tempfile::TempDir::new().unwrap();
+    fs::write(
+        folder.path().join("genesis.json"),
+        include_str!("store-5/genesis.json"),
+    )
+    .unwrap();
+    fs::write(folder.path().join("rosters.json"), "{\"rosters\": [{").unwrap();
+    assert!(
+        !lantern_net::NetworkFolder::load_genesis(folder.path())
+            .unwrap()
+            .thaws()
+    );
 }
