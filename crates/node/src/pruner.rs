@@ -9,7 +9,9 @@ use crate::{
     pruning::Told,
 };
 use lantern_protocol::wire::MAX_FRAME;
-use lantern_validator_rules::{DiskBudget, DiskDemand, DiskPressure, DiskUsage, Input, Snapshot};
+use lantern_validator_rules::{
+    DiskBudget, DiskDemand, DiskPressure, DiskUsage, Input, Snapshot, Validator,
+};
 use std::{
     sync::{
         Arc,
@@ -162,9 +164,14 @@ impl Pruner {
         snapshot.inspect(|it| self.told.progress.permit(it.keep_from, it.covered));
     }
 
-    /// Says whether the others are too few to make a checkpoint without this validator.
-    pub fn set_indispensable(&self, is_indispensable: bool) {
-        self.told.is_indispensable.store(is_indispensable, Relaxed);
+    /// Notes whether the others need `validator`.
+    pub fn note_need(&self, validator: &Validator) {
+        self.told
+            .is_indispensable
+            .store(validator.is_indispensable(), Relaxed);
+        self.told
+            .do_payments_wait
+            .store(validator.do_payments_wait(), Relaxed);
     }
 
     pub fn finish(self) {
@@ -242,6 +249,7 @@ fn keep_to_budget(storage: &Storage, told: &Told, watch: &mut Watch) {
         is_indispensable: told.is_indispensable.load(Relaxed),
         is_downloading: status.is_some_and(|status| status.fetching.is_some()),
         is_vault_behind: for_vault > 0,
+        do_payments_wait: told.do_payments_wait.load(Relaxed),
     };
     let verdict = watch.rule.judge(hub.now().steady, budget, &usage, &demand);
     let mut pressure = watch.pressure;

@@ -21,6 +21,7 @@ use std::{
 pub(crate) struct Told {
     pub progress: Arc<Progress>,
     pub is_indispensable: AtomicBool,
+    pub do_payments_wait: AtomicBool,
     /// All the bytes that they have appended, what that was at the last look, and what it may come to.
     pub appended: AtomicU64,
     pub looked_at: AtomicU64,

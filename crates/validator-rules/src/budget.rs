@@ -8,7 +8,7 @@
 //! budget*: at once if the others are too few to go on without it, and otherwise if no checkpoint comes in a turn. On a file system
 //! that is no larger than the budget, it stops early enough to leave room for that. No budget ever ends the process.
 //!
-//! No checkpoint frees what only a vault still needs. One that is full of that waits for the vault, unless the others need it.
+//! No checkpoint frees what only a vault still needs. One that is full of that waits for the vault, unless payments need it.
 //!
 //! A burst can come between two looks at the disk. So each look also limits what may be appended. The rules refuse an entry that
 //! would pass that limit, and it then counts as if it had been logged.
@@ -61,6 +61,8 @@ pub struct DiskDemand {
     pub is_downloading: bool,
     /// Whether some of the log is kept only for a vault.
     pub is_vault_behind: bool,
+    /// Whether payments wait for it, and not only a checkpoint.
+    pub do_payments_wait: bool,
 }
 
 /// What the rules are to be told.
@@ -129,7 +131,7 @@ impl DiskBudget {
         self.spent_since =
             (pressure == DiskPressure::Full).then(|| self.spent_since.unwrap_or(now));
         let patience = self.turn * turns_before_going_over(demand);
-        let may_help = demand.is_indispensable || !demand.is_vault_behind;
+        let may_help = demand.do_payments_wait || !demand.is_vault_behind;
         if may_help && self.spent_since.is_some_and(|since| now > since + patience) {
             pressure = pressure_within(available, needed).max(DiskPressure::OverBudget);
         }
@@ -167,6 +169,8 @@ impl DiskBudget {
 /// seem able, but Byzantine ones can answer and never sign.
 fn turns_before_going_over(demand: &DiskDemand) -> u64 {
     match (demand.is_indispensable, demand.is_downloading) {
+        // Just after a load it has heard from nobody, and so seems to be needed.
+        _ if demand.is_vault_behind => 1,
         (true, _) => 0,
         (false, false) => 1,
         (false, true) => TURNS_FOR_A_DOWNLOAD,
@@ -246,11 +250,13 @@ mod tests {
 
     /// Z1092.
     #[test]
-    fn a_late_vault_takes_it_over_budget_only_if_the_others_need_it() {
-        let pressure = |is_vault_behind, is_indispensable| {
+    fn a_late_vault_takes_it_over_budget_only_if_payments_wait_for_it() {
+        let pressure = |is_vault_behind, do_payments_wait| {
             let demand = DiskDemand {
                 is_vault_behind,
-                is_indispensable,
+                do_payments_wait,
+                // Under load, peers ask for checkpoints all the time.
+                is_indispensable: true,
                 ..DiskDemand::default()
             };
             let usage = DiskUsage {

@@ -395,6 +395,12 @@ impl Validator {
             || self.replica.is_voting_reserve_wanted()
     }
 
+    /// Whether it seems that no payment can be made without it.
+    pub fn do_payments_wait(&self) -> bool {
+        self.voting_peers() < self.replica.network().quorum()
+            || self.replica.is_voting_reserve_wanted()
+    }
+
     /// How many bytes it has refused an entry for lack of, since the last [`Input::Room`]. A driver must count them as spent.
     pub fn wanted_room(&self) -> Option<u64> {
         self.room.wanted()
