@@ -1,7 +1,10 @@
 //! The draft that the operator approves. It is a file in the store's folder, so only whoever may write there can approve,
 //! and the admin port still only reads.
 
-use crate::{Config, Error, hub::Hub};
+use crate::{
+    Config, Error,
+    hub::{Hub, halt},
+};
 use lantern_net::{FileError, read_json_if_there, write_json};
 use lantern_protocol::{Roster, Verified, Verify as _};
 use std::{fs, io::ErrorKind, path::PathBuf, sync::Weak, time::Duration};
@@ -18,8 +21,7 @@ fn path(config: &Config) -> Result<PathBuf, Error> {
 
 /// Has the validator back `draft` in place of any other, whether it runs now or starts later.
 pub fn approve(config: &Config, draft: &Roster) -> Result<(), Error> {
-    write_json(&path(config)?, draft)?;
-    Ok(fs::File::open(&config.store)?.sync_all()?)
+    Ok(write_json(&path(config)?, draft)?)
 }
 
 /// Has the validator back no draft. Returns whether one was approved.
@@ -31,6 +33,15 @@ pub fn revoke(config: &Config) -> Result<bool, Error> {
     }
     fs::File::open(&config.store)?.sync_all()?;
     Ok(true)
+}
+
+/// Drops the approval on a disk that has gone back. It may have been revoked since, and a roster cannot be undone.
+pub(crate) fn void(config: &Config) {
+    if revoke(config).unwrap_or_else(|error| halt(error)) {
+        tracing::warn!(
+            "an old disk's approval of a roster does not count; approve the draft again if you still do"
+        );
+    }
 }
 
 fn read(hub: &Hub) -> Result<Option<Verified<Roster>>, Error> {

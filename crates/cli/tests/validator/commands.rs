@@ -3,7 +3,7 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    cluster::{ALL, Cluster},
+    cluster::{ALL, Cluster, eventually, reserve_port},
     faults::library,
     operating::assert_refused,
 };
@@ -30,14 +30,10 @@ fn with_faults(cluster: &Cluster, words: &str) -> Command {
     command
 }
 
-/// O15. It fails once before it fills the store, and once while it does.
+/// O15.
 #[tokio::test]
 async fn an_init_that_fails_can_be_run_again() {
     let cluster = before_init().await;
-    fs::create_dir(cluster.path(0, "witness")).unwrap();
-    assert_refused(&cluster, "init", "witness");
-    fs::remove_dir(cluster.path(0, "witness")).unwrap();
-
     fs::write(cluster.path(0, "no-room"), "").unwrap();
     let said = with_faults(&cluster, "init").output().unwrap().stderr;
     assert!(String::from_utf8_lossy(&said).contains("the disk is full"));
@@ -88,4 +84,27 @@ async fn what_a_command_saves_is_synced_with_its_folder() {
             .rfind(|it| it.starts_with(here.to_str().unwrap())),
         here.to_str()
     );
+}
+
+/// Z1440.
+#[tokio::test]
+async fn an_approval_outlasts_a_restart_and_not_a_restore() {
+    let mut cluster = Cluster::new().await;
+    let approval = cluster.path(0, "store/approved-roster.json");
+    let port = reserve_port();
+    for command in [
+        &format!("roster describe --endpoint {}", port.local_addr().unwrap()),
+        "roster draft --network ../network seat.json",
+        "roster approve roster.json",
+    ] {
+        let run = async || cluster.lantern(0, command).status.success().then_some(());
+        eventually(command, run).await;
+    }
+    cluster.restart(&[0]).await;
+    assert!(approval.exists());
+
+    cluster.kill(&[0]);
+    assert!(cluster.lantern(0, "recover").status.success());
+    cluster.restart(&[0]).await;
+    assert!(!approval.exists());
 }

@@ -111,12 +111,14 @@ async fn nothing_is_written_under_the_mount_point_of_a_vault_that_is_not_mounted
 async fn a_validator_that_its_vault_has_filled_starts_with_no_room_and_prunes_what_it_then_copies()
 {
     let (mut cluster, folder) = with_a_vault().await;
-    set_budget(&cluster, 4);
+    set_budget(&cluster, 16);
     cluster.restart(&[3]).await;
-    pay_runs(&cluster, 0..10).await;
+    pay_runs(&cluster, 0..RUNS).await;
+    let may_prune = async || (cluster.status(3).await.checkpoint > 2_000).then_some(());
+    eventually("a checkpoint", may_prune).await;
 
     cluster.kill(&[3]);
-    set_budget(&cluster, 1);
+    set_budget(&cluster, 2);
     fs::write(cluster.path(3, "no-room"), "").unwrap();
     fs::create_dir(&folder).unwrap();
     start_with_faults(&mut cluster, 3);
@@ -127,7 +129,8 @@ async fn a_validator_that_its_vault_has_filled_starts_with_no_room_and_prunes_wh
     })
     .await;
     fs::remove_file(cluster.path(3, "no-room")).unwrap();
-    cluster.pay(&ALL, &cluster.run(2, 0..1, 1)).await;
+    eventually("voting", async || cluster.get(3, "/ready").await).await;
+    assert_filled_from(&cluster, 0, vec![VaultAddress::folder(folder)]).await;
 }
 
 /// Z1094. First the path is spelt another way, and then the store has no marker, as `619b9194` left it.
