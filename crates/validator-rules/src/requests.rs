@@ -192,10 +192,19 @@ impl Validator {
             Request::Status => {
                 let mut status = self.status();
                 status.phase = match self.standing() {
-                    // A peer asks for reports by this, and those are given before the first vote.
-                    Standing::In(Phase::Joining) if peer.is_some() => status.phase,
-                    // The caller sees the clock, and knows better whether its own batches would be too early.
-                    Standing::SlowClock if self.rejects_batches().is_none() => Phase::Voting,
+                    Standing::In(Phase::Joining)
+                        if peer.is_none() && self.replica.safety().is_calling_roll() =>
+                    {
+                        Phase::Joining
+                    }
+                    // Peers ask for reports by this, and those are given before the first vote. And a caller sees the
+                    // clock, so it knows better whether its own batches would be too early.
+                    Standing::In(Phase::Joining) | Standing::SlowClock => {
+                        match self.rejects_batches() {
+                            Some(RequestError::Busy) => Phase::Full,
+                            _ => status.phase,
+                        }
+                    }
                     standing => standing.phase(),
                 };
                 (self.net).reply_at_once(&self.replica, to, Reply::Status(status));
