@@ -32,6 +32,15 @@ impl FromStr for Servers {
             ));
         }
         let (authority, tail) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+        if tail
+            .split('?')
+            .next()
+            .is_some_and(|path| path.contains('@'))
+        {
+            return Err(unusable(
+                "write a `/` in the password as %2F, and an `@` in the database's name as %40",
+            ));
+        }
         let (user, hosts) = authority.split_at(authority.rfind('@').map_or(0, |at| at + 1));
         if hosts.contains(',') && hosts.split(',').any(str::is_empty) {
             return Err(unusable("the URL lists an empty host"));
@@ -148,6 +157,15 @@ mod tests {
             let parsed = format!("postgres://u:hidden@{rest}").parse::<Servers>();
             assert!(!parsed.err().unwrap().to_string().contains("hidden"));
         }
+    }
+
+    /// Bug Z1453.
+    #[test]
+    fn a_password_with_a_slash_is_not_taken_for_the_databases_name() {
+        let name = |url: &str| url.parse().map(|servers: Servers| servers.name());
+        let refusal = name("postgres://u:/hidden@a:1/d").unwrap_err().to_string();
+        assert!(refusal.contains("%2F") && !refusal.contains("hidden"));
+        assert_eq!(name("postgres://u:%2Fhidden@a:1/d").unwrap(), "a:1/d");
     }
 
     #[test]
