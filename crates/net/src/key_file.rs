@@ -41,6 +41,20 @@ struct Text {
 /// An anchor's name, and its id.
 type Enrolment<'a> = (&'a str, Option<&'a str>);
 
+/// A key file's `text` as far as its last other setting, and the comments that follow that.
+fn without_anchor(text: &str) -> (&str, String) {
+    let (mut kept, mut comments) = (text.trim_end(), String::new());
+    while let Some((before, last)) = kept.rsplit_once('\n') {
+        if last.trim_start().starts_with('#') {
+            comments = format!("{last}\n{comments}");
+        } else if !last.trim_start().starts_with("anchor") {
+            break;
+        }
+        kept = before.trim_end();
+    }
+    (kept, comments)
+}
+
 /// The name goes last, where an older build looks for it.
 fn anchor_lines(enrolment: Option<Enrolment>) -> String {
     let (name, id) = enrolment.unzip();
@@ -98,13 +112,12 @@ impl KeyFile {
     pub fn set_anchor(path: &Path, anchor: Option<Enrolment>) -> Result<(), FileError> {
         let write = || -> io::Result<()> {
             let text = Zeroizing::new(fs::read_to_string(path)?);
-            let mut kept = text.trim_end();
-            while let Some((before, last)) = kept.rsplit_once('\n')
-                && last.trim_start().starts_with("anchor")
-            {
-                kept = before.trim_end();
+            let (kept, comments) = without_anchor(&text);
+            let lines = format!("\n{comments}{}", anchor_lines(anchor));
+            let whole = Zeroizing::new(format!("{kept}{lines}"));
+            if crate::parse_toml::<serde::de::IgnoredAny>(&whole).is_err() {
+                return Err(io::Error::other("`anchor` must be its last setting"));
             }
-            let lines = format!("\n{}", anchor_lines(anchor));
             let file = File::options().write(true).open(path)?;
             file.write_all_at(lines.as_bytes(), kept.len() as u64)?;
             file.set_len((kept.len() + lines.len()) as u64)?;
@@ -235,5 +248,21 @@ fn passphrase() -> Result<Option<&'static str>, String> {
         Err(error) => Err(format!(
             "cannot read the file that {PASSPHRASE_FILE} names: {error}"
         )),
+    }
+}
+
+/// Bug Z1449.
+#[test]
+fn a_key_file_that_ends_in_a_comment_can_change_its_anchor() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    KeyFile::generate(true).create(&path).unwrap();
+    KeyFile::set_anchor(&path, Some(("db", None))).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "# backed up").unwrap();
+
+    for anchor in [Some(("db", Some("1d"))), None] {
+        KeyFile::set_anchor(&path, anchor).unwrap();
+        assert_eq!(KeyFile::load(&path).unwrap().enrolment(), anchor);
+        assert!(fs::read_to_string(&path).unwrap().contains("# backed up"));
     }
 }
