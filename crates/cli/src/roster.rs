@@ -92,7 +92,7 @@ async fn describe(args: &validator::Args, endpoint: &str, file: &Path, out: Outp
     let config = args.load()?;
     let folder = NetworkFolder::load(&config.network)?;
     let key = KeyFile::load_for(&config.key, &folder.network)?;
-    let rosters = Survey::take(&folder).await?.rosters;
+    let rosters = Survey::take(&folder, &config.network).await?.rosters;
 
     let descriptor = Descriptor::new(&folder.network, &key, rosters.id(), endpoint)?;
     write_json(file, &descriptor)?;
@@ -108,7 +108,7 @@ async fn describe(args: &validator::Args, endpoint: &str, file: &Path, out: Outp
 
 async fn draft(args: DraftArgs, out: Output) -> Result<()> {
     let folder = args.folder.load()?;
-    let rosters = Survey::take(&folder).await?.rosters;
+    let rosters = Survey::take(&folder, &args.folder.network).await?.rosters;
     let draft = match (args.bound, rosters.next()) {
         (true, Some(next)) => next.roster.clone(),
         (true, None) => bail!("no validator is bound to a draft"),
@@ -212,7 +212,7 @@ async fn approve(file: &Path, args: &validator::Args, out: Output) -> Result<()>
     let draft: Roster = read_short(file, "a draft from `lantern roster draft`")?;
     let config = args.load()?;
     let folder = NetworkFolder::load(&config.network)?;
-    let rosters = Survey::take(&folder).await?.rosters;
+    let rosters = Survey::take(&folder, &config.network).await?.rosters;
 
     let is_open = rosters.open().iter().any(|open| open.roster == draft);
     let value = json!({ "id": draft.id(), "open": is_open });

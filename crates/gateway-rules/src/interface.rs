@@ -54,6 +54,9 @@ pub struct Settings {
     /// Where the driver may find the blobs of the genesis state.
     #[serde(skip)]
     pub genesis_state: Option<std::path::PathBuf>,
+    /// The verified rosters of the network folder, which say where validators may have moved.
+    #[serde(skip)]
+    pub rosters: Vec<lantern_protocol::ProvedRoster>,
 }
 
 impl Settings {
@@ -83,6 +86,7 @@ impl Default for Settings {
             weights: BTreeMap::new(),
             siblings: 0,
             genesis_state: None,
+            rosters: Vec::new(),
         }
     }
 }

@@ -71,6 +71,9 @@ impl Server {
         let settings = Settings {
             weights: weights(&config),
             genesis_state: key.is_some().then(|| NetworkFolder::state(&config.network)),
+            rosters: NetworkFolder::load_rosters(&config.network, &network)
+                .open()
+                .to_vec(),
             ..config.tuning.clone()
         };
         let engine = Engine::start(

@@ -16,7 +16,7 @@ pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
     let path = &options.network;
     let mut folder = options.load()?;
     let mut rosters = NetworkFolder::load_rosters(path, &folder.network);
-    let survey = Survey::take(&folder).await?;
+    let survey = Survey::take(&folder, path).await?;
     rosters.learn_all(survey.rosters.open().to_vec());
 
     let seats = (0..).take(folder.network.size());
@@ -64,7 +64,7 @@ pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
 async fn find(folder: &NetworkFolder, rosters: &Rosters, seat: ValidatorId) -> Option<String> {
     let listed = folder.peers.validators[usize::from(seat)].as_str();
     let dialer = folder.dialer(seat, None);
-    for place in std::iter::once(listed).chain(rosters.endpoints(seat).take(2)) {
+    for place in std::iter::once(listed).chain(rosters.endpoints(seat)) {
         dialer.move_to(place);
         if dialer.connect().await.is_ok() {
             return Some(place.into());

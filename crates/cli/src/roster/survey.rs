@@ -8,7 +8,7 @@ use lantern_protocol::{
     Network, Rank, Roster, Rosters, ValidatorId,
     wire::{Reply, Request, RosterPage},
 };
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, path::Path, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long validators have to answer, and how long the rest have once a quorum has.
@@ -32,13 +32,16 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub async fn take(folder: &NetworkFolder) -> Result<Self> {
+    /// Asks at the addresses of the `folder` at `path`, and at those of its saved rosters.
+    pub async fn take(folder: &NetworkFolder, path: &Path) -> Result<Self> {
         let rosters = RefCell::new(Rosters::new(&folder.network));
         let mut answers = vec![Answer::Silent; folder.network.size()];
-        ask_the_silent(folder, &rosters, &mut answers).await;
-        // Some may have moved.
-        if rosters.borrow().number() > 0 {
-            ask_the_silent(folder, &rosters, &mut answers).await;
+        let saved = NetworkFolder::load_rosters(path, &folder.network);
+        ask_the_silent(folder, &saved, &rosters, &mut answers).await;
+        // Some may have moved since.
+        let learned = rosters.borrow().clone();
+        if learned.number() > saved.number() {
+            ask_the_silent(folder, &learned, &rosters, &mut answers).await;
         }
 
         ensure!(
@@ -73,9 +76,9 @@ pub async fn shows_approval(
     id: ValidatorId,
     draft: &Roster,
 ) -> bool {
-    let rosters = RefCell::new(rosters.clone());
+    let learned = RefCell::new(rosters.clone());
     let watch = async {
-        while let Ok(Answer::Page(page)) = ask(folder, &rosters, id).await {
+        while let Ok(Answer::Page(page)) = ask(folder, rosters, &learned, id).await {
             if page.approved == Some(draft.id()) || page.rank >= Rank::open(draft.number) {
                 return true;
             }
@@ -88,6 +91,7 @@ pub async fn shows_approval(
 
 async fn ask_the_silent(
     folder: &NetworkFolder,
+    moves: &Rosters,
     rosters: &RefCell<Rosters>,
     answers: &mut [Answer],
 ) {
@@ -95,7 +99,7 @@ async fn ask_the_silent(
         .zip(&*answers)
         .filter(|(_, it)| **it == Answer::Silent);
     let mut asking: FuturesUnordered<_> = silent
-        .map(|(id, _)| async move { (id, ask(folder, rosters, id).await) })
+        .map(|(id, _)| async move { (id, ask(folder, moves, rosters, id).await) })
         .collect();
 
     let mut deadline = Instant::now() + TIMEOUT;
@@ -113,11 +117,12 @@ async fn ask_the_silent(
 
 async fn ask(
     folder: &NetworkFolder,
+    moves: &Rosters,
     rosters: &RefCell<Rosters>,
     id: ValidatorId,
 ) -> Result<Answer> {
     let dialer = folder.dialer(id, None);
-    dialer.follow(&rosters.borrow(), id);
+    dialer.follow(moves, id);
     let connection = dialer.connect().await?;
     if connection.version < Request::Rosters(rosters.borrow().rank()).version() {
         return Ok(Answer::Outdated);
