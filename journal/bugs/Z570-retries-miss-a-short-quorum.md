@@ -1,6 +1,6 @@
 # Z570: An abandoned transfer's retries miss every short spell with a quorum
 
-> 2027-01-08, `1b4869da`. **Partly fixed.**
+> 2027-01-08, `1b4869da`. **Fixed.**
 
 ## How it showed
 
@@ -21,15 +21,15 @@ No money is lost, and whoever holds the transfer can still finish it.
 When something settles after two lock timeouts in which nothing did, a holder ends the backoff of all that ought to settle. A liar cannot make such a standstill while anyone pays, nor end one without a quorum.
 One early try was not enough: a collector passed it over while its own batch from the outage was still unanswered.
 
-If nobody else pays in the spell, nothing shows that the quorum is back, and the bug remains.
+If nobody else pays, nothing would show that the quorum is back. So while a quorum is in reach and nothing settles, a holder tries one account each second. At first it did so with no quorum in reach too, and `finishing_backs_off_when_it_does_not_help` failed.
 
 ## What it cost
 
-After an outage, backed-off transfers are handed over sooner, within the same cap for each period.
+After an outage, backed-off transfers are handed over sooner, within the same cap for each period. While a quorum answers and cannot vote, each holder hands over one more account a second.
 
 ## Tests
 
     scripts/check-promises target/debug/lantern -seed 305 -faulty dark -budget-mib 64 -acts flicker -excuse P8/undecided
 
 That leaves 16 transfers with one validator, and then gives it a quorum for 3 s in every 8. On `1b4869da` eight settled only once the faults had ended, after about 40 s with a quorum. On `f2658f26` six did, so the bug is older than the new finishing.
-CI runs the two tests of short spells in [`slow_rounds.rs`](../../crates/sim/tests/traps/slow_rounds.rs). The one in which nobody pays is expected to fail.
+CI runs the two tests of short spells in [`slow_rounds.rs`](../../crates/sim/tests/traps/slow_rounds.rs).

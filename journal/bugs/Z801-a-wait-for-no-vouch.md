@@ -1,12 +1,23 @@
 # Z801: Unfunded transfers leave validators waiting for no vouch
 
-> 2027-01-08, `e20240ab`. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A gateway sends no vouch that has over eight shortfalls for each transfer. Among 100 validators, 34 honest votes have that many once they refuse 24% of a batch.
-It has already told 33 validators that they may wait, and tells them nothing more. Those that are busy wait 0.8 to 1 s. While `f` are dark, every receipt in the batch needs them.
+## How it showed
 
-Such votes also end the plan, until a batch in which at most an eighth is refused. So bursts cause the wait, and a steady stream has everyone check every signature.
+A model found it by attacking `e20240ab`. Among 100 validators, a quarter of a batch was unfunded. 33 had been told that they might wait for its vouch, and none was sent. By the code, those that are busy then wait about a second.
 
-To send the long vouch anyway would let quick liars fill the gateway's link. A message that ends the wait would mend it, but liars must not be able to bring that on.
+## The cause
 
-`unfunded_transfers_leave_nobody_waiting_for_a_vouch` in `crates/gateway-rules/tests/gateway/vouching.rs` shows the leave and the lack of a vouch. The length of the wait was read from the code, and not measured.
+A gateway sends no vouch with over eight shortfalls for each transfer, or quick liars could fill its link. Honest votes can be that long too.
+
+## The fix
+
+Those who may be waiting get the long vouch, unless its votes average over twice the shortest. Among `f + 1`, that is no longer than an honest one. A message that only ends the wait would need a new version of the wire: validators refuse a batch whose vouch is short.
+
+## What it cost
+
+For such a batch, up to `f` validators are sent a long vouch. Compact links write equal shortfalls once. Quick liars with far longer votes put it off until enough honest ones have voted.
+
+## Tests
+
+`unfunded_transfers_leave_nobody_waiting_for_a_vouch` in `gateway-rules/tests/gateway/vouching.rs` was expected to fail, and now passes.

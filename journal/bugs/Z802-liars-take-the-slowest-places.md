@@ -1,10 +1,23 @@
 # Z802: Liars can take the slowest validators' leave to wait
 
-> 2027-01-08, `e20240ab`. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A gateway gives a few places to the slowest of those whose votes made a receipt within the last second. One prompt vote on a batch of one transfer is enough for that.
-A liar that votes late on the rest then seems slower than a starved validator, which every large batch still needs. Among four, one liar takes the only place. Among 100, it takes six.
+## How it showed
 
-The starved validator then waits only when the plan spares it, and can set the network's rate as in [Z590](Z590-a-starved-validator-sets-the-rate.md). It might help to rank validators by how many transfers waited for their votes.
+A model found it by attacking `e20240ab`. A liar voted promptly on batches of one, and late on the rest. It got the slowest validator's leave to wait for vouches, so a starved one that every large batch needed could [set the rate](Z590-a-starved-validator-sets-the-rate.md).
 
-`a_liar_cannot_take_the_slowest_validators_place` in `crates/gateway-rules/tests/gateway/vouching.rs` shows who gets the place. The loss of rate was not measured.
+## The cause
+
+Validators were ranked by the time of all their votes, even those that came too late to matter.
+
+## The fix
+
+They are ranked by how long a transfer has waited for their vote, on average over about the last thousand. A vote that is in no receipt counts as no wait.
+
+## What it cost
+
+Each certificate visits every validator. The rate beside a starved validator was not measured again.
+
+## Tests
+
+`a_liar_cannot_take_the_slowest_validators_place` in `gateway-rules/tests/gateway/vouching.rs` was expected to fail, and now passes.

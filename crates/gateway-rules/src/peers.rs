@@ -59,6 +59,8 @@ struct Peer {
     /// a receipt last held its vote.
     obstructed: Option<Instant>,
     helped: Option<Instant>,
+    /// As in [`Helper`].
+    waited_for_us: u64,
     /// When it was last offered a relay.
     relayed: Option<Instant>,
     relay_limit: RelayLimit,
@@ -70,8 +72,8 @@ pub struct Helper {
     pub id: ValidatorId,
     /// The least that has been seen.
     pub round_trip: Duration,
-    /// How much longer than that its votes have lately taken.
-    pub usual_wait: Duration,
+    /// How much longer than that a transfer has lately waited for its vote, on average.
+    pub waited_for_us: u64,
 }
 
 pub struct Peers {
@@ -202,11 +204,10 @@ impl Peers {
             .filter(|(_, peer)| helps(peer))
             .filter_map(|(id, peer)| {
                 let round_trip = peer.least_round_trip?;
-                let usual_wait = peer.vote_time? - round_trip;
                 Some(Helper {
                     id,
                     round_trip,
-                    usual_wait,
+                    waited_for_us: peer.waited_for_us,
                 })
             })
             .collect()
@@ -342,10 +343,22 @@ impl Peers {
         }
     }
 
-    /// Notes that `votes` have made receipts.
-    pub fn certified(&mut self, now: Instant, votes: &[Vote]) {
-        for vote in votes {
-            let peer = &mut self.peers[usize::from(vote.voter)];
+    /// Notes that so many `receipts` were made of these `votes`, each with the time that it took. A vote that came too late
+    /// for them kept nobody waiting.
+    pub fn certified(
+        &mut self,
+        now: Instant,
+        receipts: u64,
+        votes: impl Iterator<Item = (ValidatorId, Duration)>,
+    ) {
+        let span = tuning::WAITS_AVERAGED + receipts;
+        for peer in &mut self.peers {
+            peer.waited_for_us = peer.waited_for_us * tuning::WAITS_AVERAGED / span;
+        }
+        for (voter, took) in votes {
+            let peer = &mut self.peers[usize::from(voter)];
+            let wait = took - peer.least_round_trip.unwrap_or_default();
+            peer.waited_for_us += 1_000 * wait.0 * receipts / span;
             (peer.obstructed, peer.helped) = (None, Some(now));
         }
     }

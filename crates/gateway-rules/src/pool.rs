@@ -588,7 +588,9 @@ impl Pool {
                 runs.repeats += length.min((run.end - first) as usize);
             }
 
-            sender.add_sending(first + length as u64);
+            for (ahead, pooled) in (0..).zip(sender.transfers.range_mut(..length)) {
+                pooled.sendings.add_behind(ahead);
+            }
             sender.sent = Some(SentRun {
                 round,
                 end: first + length as u64,
@@ -649,18 +651,28 @@ impl Pool {
         }
     }
 
+    /// Whether the sender will be told why, if its run falls short once more.
+    pub fn needs_reason(&self, context: &Context, sender: Lane) -> bool {
+        let stall = self.senders.get(&sender).and_then(|it| it.stall.as_ref());
+        stall.is_some_and(|stall| stall.has_lasted(context, context.settings.refused_hold_ms))
+    }
+
     /// Discounts the sendings that were refused outright in `round`, whose batch has these `transfers`.
     pub fn count_refusals(&mut self, round: RequestId, transfers: &[Transfer], failed: &FailedRun) {
         let Some(sender) = self.senders.get_mut(&failed.slot.lane()) else {
             return;
         };
         let is_latest = sender.sent.is_some_and(|run| run.round == round);
-        for transfer in &transfers[failed.refused.clone()] {
+        for (ahead, transfer) in (0..).zip(&transfers[failed.refused.clone()]) {
             if let Ok(index) = sender.find(transfer.sequence)
                 && let pooled = &mut sender.transfers[index]
                 && pooled.signed.transfer == *transfer
             {
-                pooled.sendings.refuse(is_latest && failed.is_unlocked);
+                let never_fitted =
+                    failed.follows_a_gap && !pooled.sendings.went_behind_more_than(ahead);
+                pooled
+                    .sendings
+                    .refuse(is_latest && (failed.is_unlocked || never_fitted));
             }
         }
     }

@@ -18,7 +18,7 @@ use super::{
     context::{Context, RequestId},
     relay,
     tally::Tally,
-    tuning::{flow::LONGEST_SPAN, round as tuning},
+    tuning::{flow::LONGEST_SPAN, peers::PROMPT, round as tuning},
     verdict::Verdict,
     vouching::Vouching,
 };
@@ -37,16 +37,19 @@ pub struct FailedRun {
     /// How many of its transfers are covered, and how many are not.
     pub covered: usize,
     pub uncovered: usize,
-    /// The leaves that a quorum of votes refused, and none accepted.
+    /// The leaves that a quorum of votes refused.
     pub refused: Range<usize>,
     /// Whether those votes also show that their voters have no lock on the rest of the run.
     pub is_unlocked: bool,
+    /// Whether they show that their voters have accepted no run that began at `slot`, or later.
+    pub follows_a_gap: bool,
     /// Whether a quorum replied.
     pub had_quorum: bool,
     pub verdict: Verdict,
 }
 
 /// What is left of a run.
+#[derive(Clone)]
 struct OpenRun {
     first_leaf: usize,
     uncovered: Range<usize>,
@@ -70,11 +73,13 @@ pub struct Round {
     /// The time between batches when it left.
     pub interval: Duration,
     open: Vec<OpenRun>,
+    /// Runs that cannot be covered, and go back once the last votes have shown whether a quorum refuses them.
+    unexplained: Vec<OpenRun>,
     /// How many of the open runs are waiting.
     waiting: usize,
     awaited: Vec<Awaited>,
     /// How long each vote took to come.
-    vote_times: BTreeMap<ValidatorId, Duration>,
+    pub vote_times: BTreeMap<ValidatorId, Duration>,
     /// How long its receipts would have taken if validators had no queues.
     pub network_delay: Duration,
     /// When it was last sent to anyone, before a quorum had replied. Stragglers' time counts from here. After an outage,
@@ -131,6 +136,7 @@ impl Round {
             issued: now,
             interval,
             open: tally.runs().iter().map(open).collect(),
+            unexplained: Vec::new(),
             waiting: tally.runs().len(),
             tally,
             awaited: context.network.validators().map(awaited).collect(),
@@ -315,28 +321,70 @@ impl Round {
     }
 
     /// Sends back the waiting runs that can no longer be covered, or `all` of them.
-    pub fn give_up(&mut self, context: &Context, all: bool) -> Vec<FailedRun> {
+    ///
+    /// One liar's vote in favour leaves the first quorum short of a quorum of refusals. So a run whose sender `needs_reason`
+    /// is kept for [`Self::take_explained`], if later votes may make one.
+    pub fn give_up(
+        &mut self,
+        context: &Context,
+        all: bool,
+        needs_reason: impl Fn(Lane) -> bool,
+    ) -> Vec<FailedRun> {
         let possible_votes = self.possible_votes(context);
-        let mut failed = Vec::new();
+        let mut ended = Vec::new();
         for run in self.open.iter_mut().filter(|run| run.is_waiting) {
-            let leaf = run.uncovered.start;
-            if all || !self.tally.can_cover(leaf, possible_votes) {
+            if all || !self.tally.can_cover(run.uncovered.start, possible_votes) {
                 run.is_waiting = false;
-                let signed = self.batch.get(leaf);
-                failed.push(FailedRun {
-                    slot: signed.transfer.slot(),
-                    leaf,
-                    covered: leaf - run.first_leaf,
-                    uncovered: run.uncovered.len(),
-                    refused: self.tally.refused_outright(run.uncovered.clone()),
-                    is_unlocked: self.tally.is_unlocked(leaf),
-                    had_quorum: self.quorum_at.is_some(),
-                    verdict: Verdict::new(&context.network, &self.tally, leaf, signed),
-                });
+                ended.push(run.clone());
             }
         }
-        self.waiting -= failed.len();
-        failed
+        self.waiting -= ended.len();
+
+        let (kept, ended): (Vec<_>, Vec<_>) = ended.into_iter().partition(|run| {
+            self.may_be_explained(context, run, possible_votes)
+                && needs_reason(self.batch.batch.transfers()[run.first_leaf].lane())
+        });
+        self.unexplained.extend(kept);
+        ended.iter().map(|run| self.failure(context, run)).collect()
+    }
+
+    /// Sends back the runs that were kept for more votes, and need wait no longer.
+    pub fn take_explained(&mut self, context: &Context) -> Vec<FailedRun> {
+        if self.unexplained.is_empty() {
+            return Vec::new();
+        }
+        let possible_votes = self.possible_votes(context);
+        let (kept, ended): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.unexplained).into_iter())
+            .partition(|run| self.may_be_explained(context, run, possible_votes));
+        self.unexplained = kept;
+        ended.iter().map(|run| self.failure(context, run)).collect()
+    }
+
+    /// Whether over `f` have refused `run`, and a quorum has not, but soon may.
+    fn may_be_explained(&self, context: &Context, run: &OpenRun, possible_votes: usize) -> bool {
+        let (refused, quorum) = (
+            self.tally.refused(run.uncovered.start),
+            context.network.quorum(),
+        );
+        (context.network.faults() + 1..quorum).contains(&refused)
+            && refused + possible_votes - self.tally.votes() >= quorum
+            && self.quorum_at.is_some_and(|at| context.now < at + PROMPT)
+    }
+
+    fn failure(&self, context: &Context, run: &OpenRun) -> FailedRun {
+        let leaf = run.uncovered.start;
+        let signed = self.batch.get(leaf);
+        FailedRun {
+            slot: signed.transfer.slot(),
+            leaf,
+            covered: leaf - run.first_leaf,
+            uncovered: run.uncovered.len(),
+            refused: self.tally.refused_outright(run.uncovered.clone()),
+            is_unlocked: self.tally.is_unlocked(leaf),
+            follows_a_gap: self.tally.follows_a_gap(leaf),
+            had_quorum: self.quorum_at.is_some(),
+            verdict: Verdict::new(&context.network, &self.tally, leaf, signed),
+        }
     }
 
     /// The first open slot of each waiting run, and how many places in the window that run takes now.
@@ -436,6 +484,11 @@ impl Round {
     /// Whether any run has neither been covered nor gone back to the pool.
     pub fn is_waiting(&self) -> bool {
         self.waiting > 0
+    }
+
+    /// Whether a sender still waits for [`Self::take_explained`].
+    pub fn owes_reasons(&self) -> bool {
+        !self.unexplained.is_empty()
     }
 
     /// How long its last receipts took.

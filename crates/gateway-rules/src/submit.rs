@@ -324,7 +324,8 @@ impl Submit {
             let was_waiting = round.is_waiting();
             if let Some(gained) = round.count(context) {
                 self.give_receipts(context, round, &gained);
-                let hopeless = round.give_up(context, false);
+                let hopeless =
+                    round.give_up(context, false, |it| self.pool.needs_reason(context, it));
                 self.send_back(context, round, hopeless);
                 round.places().for_each(|(slot, places)| {
                     self.pool
@@ -345,12 +346,15 @@ impl Submit {
         let is_crowded = rounds.len() > tuning::MAX_ROUNDS / 2;
         rounds.retain(|_, round| {
             if round.is_overdue(context, are_few) {
-                let overdue = round.give_up(context, true);
+                let overdue =
+                    round.give_up(context, true, |it| self.pool.needs_reason(context, it));
                 self.send_back(context, round, overdue);
                 self.measure(context, round);
             }
+            let explained = round.take_explained(context);
+            self.send_back(context, round, explained);
             round.resend(context, self.flow.round_trip());
-            !round.is_over(context) && (round.is_waiting() || !is_crowded)
+            round.owes_reasons() || (!round.is_over(context) && (round.is_waiting() || !is_crowded))
         });
         self.rounds = rounds;
     }
@@ -363,7 +367,10 @@ impl Submit {
 
         let certificate = round.tally.certificate(gained.iter().copied());
         round.time_network(context, &certificate);
-        context.peers.certified(context.now, &certificate.votes);
+        let votes = (certificate.votes.iter()).map(|it| (it.voter, round.vote_times[&it.voter]));
+        context
+            .peers
+            .certified(context.now, gained.len() as u64, votes);
 
         let batch = &round.batch.batch;
         let builder = LazyCell::new(|| InclusionBuilder::new(batch));

@@ -63,19 +63,25 @@ impl Tally {
         self.refused[leaf].into()
     }
 
-    /// Those of one run's `leaves` that a quorum of votes refuse, and none covers.
+    /// Those of one run's `leaves` that a quorum of votes refuse. The rest may be liars', whatever they say.
     pub fn refused_outright(&self, leaves: Range<usize>) -> Range<usize> {
-        let is_refused = |leaf: &usize| self.refused(*leaf) >= self.quorum.max(self.votes());
+        let is_refused = |leaf: &usize| self.refused(*leaf) >= self.quorum;
         leaves.clone().find(is_refused).unwrap_or(leaves.end)..leaves.end
     }
 
-    /// Whether all of a quorum's votes stop at `leaf` for lack of money, or of the recipient's account. Those are never
+    /// Whether a quorum's votes stop at `leaf` for lack of money, or of the recipient's account. Those are never
     /// taken back, so a validator that had once accepted the transfer would not say that.
     pub fn is_unlocked(&self, leaf: usize) -> bool {
         let lacks = |(_, why): &(_, &VoteRefusal)| {
             matches!(why, VoteRefusal::Unfunded { .. } | VoteRefusal::Unopened)
         };
-        self.refusals(leaf).filter(lacks).count() >= self.quorum.max(self.votes())
+        self.refusals(leaf).filter(lacks).count() >= self.quorum
+    }
+
+    /// Whether a quorum's votes refuse the run that begins at `leaf`, since its predecessor has not settled.
+    pub fn follows_a_gap(&self, leaf: usize) -> bool {
+        let is_gap = |(_, why): &(_, &VoteRefusal)| matches!(why, VoteRefusal::Gap { .. });
+        self.refusals(leaf).filter(is_gap).count() >= self.quorum
     }
 
     pub fn is_covered(&self, leaf: usize) -> bool {
@@ -120,6 +126,18 @@ impl Tally {
         let shortfalls: usize = vouch.iter().map(|vote| vote.shortfalls.len()).sum();
         (shortfalls <= tuning::VOUCH_SHORTFALLS * self.refused.len())
             .then(|| self.gather(vouch.iter().copied()).votes)
+    }
+
+    /// The `count` shortest votes however long, unless they average twice the very shortest. With over `f`, that is no longer
+    /// than an honest one, so liars alone cannot make this long.
+    pub fn long_vouch(&self, count: usize) -> Option<Vec<Vote>> {
+        let votes = (self.votes.len() >= count).then(|| self.shortest_first())?;
+        let shortfalls: usize = votes[..count]
+            .iter()
+            .map(|vote| vote.shortfalls.len())
+            .sum();
+        (shortfalls <= 2 * count * votes[0].shortfalls.len())
+            .then(|| self.gather(votes.into_iter().take(count)).votes)
     }
 
     /// A small certificate that covers `leaves`, all of which are covered.

@@ -299,6 +299,9 @@ pub mod peers {
     /// wait until the link lost packets. So they must reach back to before the backlog.
     pub const DELAY_SAMPLES: usize = 128;
 
+    /// Over about how many transfers the wait for each validator is averaged. A batch of one then counts for little.
+    pub const WAITS_AVERAGED: u64 = 1_024;
+
     /// A validator that has said nothing through several polls is unreachable, whatever its link claims.
     pub const SILENT_AFTER: Duration = Duration(4_000);
 

@@ -23,6 +23,7 @@ pub struct Vouching {
     id: RequestId,
     is_worth_it: bool,
     spared: Vec<ValidatorId>,
+    slowest: Vec<ValidatorId>,
     /// Whose votes the first vouch held.
     pub vouchers: Vec<ValidatorId>,
 }
@@ -32,7 +33,7 @@ impl Vouching {
     pub fn plan(context: &mut Context, id: RequestId, signatures: usize) -> Self {
         let (faults, most) = (context.network.faults(), context.network.most_spared());
         let is_worth_it = signatures >= tuning::WORTH_VOUCHING * (faults + 1);
-        let mut spared = Vec::new();
+        let (mut spared, mut slowest) = (Vec::new(), Vec::new());
         if is_worth_it && signatures >= tuning::WORTH_SPARING {
             let helpers = context.peers.helpers(context.now);
             let chosen = choose(helpers, faults, most, context.meter.batches);
@@ -41,11 +42,13 @@ impl Vouching {
                 context.ask_again(id, vec![helper.id], Request::MayWait(round_trip));
             }
             spared.extend(chosen[0].iter().map(|helper| helper.id));
+            slowest.extend(chosen[1].iter().map(|helper| helper.id));
         }
         Self {
             id,
             is_worth_it,
             spared,
+            slowest,
             vouchers: Vec::new(),
         }
     }
@@ -56,11 +59,17 @@ impl Vouching {
 
     /// Shows `f + 1` votes, if it can, `to` some who have yet to reply. Any that has not begun on the batch need
     /// not check its signatures, so the slowest validator that a quorum needs does not set the network's rate.
-    pub fn vouch(&mut self, context: &mut Context, tally: &Tally, to: Vec<ValidatorId>) {
+    pub fn vouch(&mut self, context: &mut Context, tally: &Tally, mut to: Vec<ValidatorId>) {
         let count = context.network.faults() + 1;
-        if self.is_worth_it
-            && let Some(votes) = tally.vouch(count)
-        {
+        if !self.is_worth_it {
+            return;
+        }
+        let votes = tally.vouch(count).or_else(|| {
+            // Only those who may be waiting for it are worth so many bytes.
+            to.retain(|it| self.is_spared(*it) || self.slowest.contains(it));
+            tally.long_vouch(count).filter(|_| !to.is_empty())
+        });
+        if let Some(votes) = votes {
             if self.vouchers.is_empty() {
                 self.vouchers = votes.iter().map(|vote| vote.voter).collect();
             }
@@ -81,7 +90,7 @@ fn choose(mut helpers: Vec<Helper>, places: usize, most: usize, turn: u64) -> [V
     let is_near = |it: &Helper| 2 * (it.round_trip.0 + 1) < median;
     let is_room_for_near = helpers.iter().filter(|it| is_near(it)).count() <= most;
 
-    helpers.sort_by_key(|it| (is_room_for_near && is_near(it), Reverse(it.usual_wait)));
+    helpers.sort_by_key(|it| (is_room_for_near && is_near(it), Reverse(it.waited_for_us)));
     let slowest = helpers.drain(..places - most).collect();
     helpers.sort_unstable_by_key(|it| it.id);
     let (near, far): (Vec<_>, _) = helpers.into_iter().partition(is_near);
@@ -109,7 +118,7 @@ fn near_validators_are_always_spared_and_over_all_regions_each_is_spared_alike()
         let helper = |id: ValidatorId| Helper {
             id,
             round_trip: Duration(round_trips[usize::from(id % 4)]),
-            usual_wait: Duration(id.into()),
+            waited_for_us: id.into(),
         };
         for turn in 0..250 {
             let [spared, slowest] = choose((0..67).map(helper).collect(), 33, 27, turn);

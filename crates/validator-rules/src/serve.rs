@@ -113,6 +113,17 @@ pub(super) fn on_unseen(
     }
 }
 
+/// Whether an unsettled `slot` may have a receipt that we will soon learn of. Each quorum has an honest voter of every receipt,
+/// so none then denies one. As in a read, a frozen account gets one try.
+fn may_be_certified(replica: &Replica, slot: Slot) -> bool {
+    let (lane, overdue) = (slot.lane(), replica.overdue());
+    let has_had_its_try = replica.is_frozen(&lane)
+        && overdue.contest(&lane) == replica.contest(&lane)
+        && !overdue.is_newly_frozen(&lane);
+    let is_live = replica.safety().locks().has(slot) && replica.live_locks(&lane).next().is_some();
+    (is_live && !has_had_its_try) || replica.safety().parked().get(slot).is_some()
+}
+
 pub(super) fn on_receipt(
     replica: &Replica,
     net: &mut Net,
@@ -121,7 +132,10 @@ pub(super) fn on_receipt(
 ) -> Result<(), RequestError> {
     let safety = replica.safety();
     if slot.sequence >= safety.ledger().next(&slot.lane()) {
-        return Err(RequestError::Unsettled);
+        return Err(match may_be_certified(replica, slot) {
+            true => RequestError::Busy,
+            false => RequestError::Unsettled,
+        });
     }
 
     let record = replica

@@ -350,6 +350,9 @@ pub mod finish {
     /// The same for a frozen account, whose lock will probably never settle.
     pub const MAX_RETRY_FROZEN: Duration = Duration(600_000);
 
+    /// While nothing settles, a holder tries one account at least this often. Nothing else would show that a quorum is back.
+    pub const PROBE_AFTER: Duration = Duration(1_000);
+
     /// A collector waits this long for its region's holders to share a batch. Most stuck transfers have a holder in every
     /// region, and reads wait for them, so the farthest holders are left for its next batch.
     pub const GATHER_DELAY: Duration = Duration(40);
@@ -436,7 +439,8 @@ pub mod reads {
     use super::Duration;
 
     /// How long reads wait for the first try of an account that has just been frozen: two periods of finishing, and two
-    /// round trips across the world. Each new freeze can delay its recipient's reads by this much.
+    /// round trips across the world. Each new freeze can delay its recipient's reads by this much. It counts only while
+    /// collectors get a quorum's votes.
     pub const FIRST_TRY_OF_FROZEN: Duration = Duration(1_000);
 
     /// A read's results are at least this far apart, since each costs a tree, and liars can make each cover a little more.

@@ -117,6 +117,14 @@ pub struct Stall {
     charged: Option<(Client, usize)>,
 }
 
+impl Stall {
+    /// In a backlog, the payment that this one waits for may still be in some queue. So time counts only from the backlog's end.
+    pub fn has_lasted(&self, context: &Context, millis: u64) -> bool {
+        let calm_since = (self.since).max(context.siblings.backlog_at().unwrap_or_default());
+        context.now >= calm_since + Duration(millis)
+    }
+}
+
 /// What is known of a sender that a second client has come to wait for, or whose receipts have skipped a slot. A hostile
 /// gateway that the wallet tried earlier has all that the wallet ever signed, and may have put replays ahead.
 pub struct Contest {
@@ -231,7 +239,7 @@ impl Sender {
                 .any(|ticket| context.siblings.owner_of(ticket).is_some())
     }
 
-    /// Validators may have been sent its transfers before the sequence `end`.
+    /// A sibling may have sent validators its transfers before the sequence `end`.
     pub fn add_sending(&mut self, end: u64) {
         (self.transfers.iter_mut())
             .take_while(|pooled| pooled.sequence() < end)
@@ -326,16 +334,13 @@ impl Sender {
             return Some(stall.failure.clone());
         }
 
-        // In a backlog, the payment that this one waits for may still be in some queue. So time counts only
-        // from the backlog's end.
         let hold = match stall.failure.code {
             Code::Pending => context.settings.pending_hold_ms,
             _ => context.settings.refused_hold_ms,
         };
-        let calm_since = stall
-            .since
-            .max(context.siblings.backlog_at().unwrap_or_default());
-        (now >= calm_since + Duration(hold)).then(|| stall.failure.clone())
+        stall
+            .has_lasted(context, hold)
+            .then(|| stall.failure.clone())
     }
 
     /// Its first transfer has gone, so its failures no longer count.

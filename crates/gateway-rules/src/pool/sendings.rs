@@ -1,8 +1,8 @@
 //! Whether some validator may hold a transfer.
 //!
 //! A validator that has locked a transfer has it certified by itself, and a rival could split the votes for ever. So each
-//! transfer has a count of the times that it has left the gateway. Only a refusal lowers that: by a quorum of votes with none in
-//! favour, or by a sibling that keeps such a count too. A refusal says nothing of a later sending. The count
+//! transfer has a count of the times that it has left the gateway. Only a refusal lowers that: by a quorum of votes,
+//! or by a sibling that keeps such a count too. A refusal says nothing of a later sending. The count
 //! [outlasts](super::let_go) the transfer's stay in the pool.
 //!
 //! Every answer without a receipt goes through [`Sendings::answer`].
@@ -14,12 +14,25 @@ use lantern_protocol::api::Code;
 pub struct Sendings {
     made: u32,
     refused: u32,
+    /// The most transfers that have gone ahead of it in a run.
+    most_ahead: u16,
 }
 
 impl Sendings {
-    /// It has gone in a batch, or a sibling may have put it in one.
+    /// A sibling may have put it in a batch, behind any others.
     pub fn add(&mut self) {
+        self.add_behind(u16::MAX);
+    }
+
+    /// It has gone in a batch, with so many `ahead` of it in its run.
+    pub fn add_behind(&mut self, ahead: u16) {
         self.made = self.made.saturating_add(1);
+        self.most_ahead = self.most_ahead.max(ahead);
+    }
+
+    /// If so, a validator may have locked it in that longer run, and still refuse the shorter one for its gap.
+    pub fn went_behind_more_than(self, ahead: u16) -> bool {
+        self.most_ahead > ahead
     }
 
     /// One of its sendings was refused. If that was the latest, and `shows_no_lock`, the earlier ones left none either.

@@ -1,7 +1,7 @@
 //! A gateway that has sent one transfer for a slot hands it to whoever brings another, and does not split the votes.
 
 use crate::{backlog::set_links, scripted::Role, world::World};
-use lantern_gateway_rules::{Input, Settings};
+use lantern_gateway_rules::{Gateway, Input, Settings};
 use lantern_protocol::{Equivocation, SignedTransfer, Verify, api::Code, wire::Request};
 
 fn was_sent(world: &World, signed: &SignedTransfer) -> bool {
@@ -72,6 +72,17 @@ fn a_full_memory_forgets_the_transfer_that_was_let_go_longest_ago() {
     let answers = [retried, oldest, next]
         .map(|signed| world.gateways[0].crowded_out(signed.transfer.slot()).code);
     assert_eq!(answers, [Code::Pending, Code::Overloaded, Code::Pending]);
+
+    // Only the forgotten one's rival is forwarded, which is Z1581.
+    world.cast(0..4, Role::Honest);
+    set_links(&mut world, 1..2, 0..4, false);
+    set_links(&mut world, 0..1, 0..4, true);
+    world.run(15_000);
+    let [of_oldest, of_next] = [2, 3].map(|from| world.transfer(from, 0, 6, 1));
+    world.submit(0, 2, vec![of_oldest, of_next]);
+    world.run(5_000);
+    assert!(was_sent(&world, &of_oldest));
+    assert_returned(&world, [next, of_next]);
 }
 
 #[test]
@@ -287,4 +298,48 @@ fn a_paid_transfer_is_not_called_a_conflict_while_its_receipt_cannot_be_looked_f
     world.run(2_000);
     assert_eq!(world.confirmed[0].0, paid.transfer);
     assert_eq!(world.codes(), [Code::Pending, Code::Conflict]);
+}
+
+/// Bug Z1400. The liar's vote always comes before the last honest one.
+#[test]
+fn a_liar_that_votes_for_an_unfunded_transfer_does_not_make_it_keep_its_slot() {
+    let mut world = World::new(4, 20);
+    world.cast(0..1, Role::SignsAnything);
+    world.round_trips[3] = 300;
+    let [unfunded, sound] = [u64::MAX / 2, 1].map(|amount| world.transfer(1, 0, 2, amount));
+    world.submit(0, 1, vec![unfunded]);
+    assert_eq!(await_answer(&mut world), Code::InsufficientFunds);
+
+    world.submit(0, 1, vec![sound]);
+    world.run(1_000);
+    assert_eq!(world.confirmed[0].0, sound.transfer);
+}
+
+/// Bug Z1402. It has never gone behind its predecessor, so whoever refuses it for that gap has never locked it.
+#[test]
+fn after_an_outage_a_transfer_that_lacks_its_predecessor_is_told_so() {
+    let mut world = World::new(4, 20);
+    let [early, other] = [2, 3].map(|to| world.transfer(1, 1, to, 1));
+    world.cast(2..4, Role::Dark);
+    world.submit(0, 1, vec![early]);
+    assert_eq!(await_answer(&mut world), Code::Pending);
+    world.cast(2..4, Role::Honest);
+    world.submit(0, 1, vec![early]);
+    assert_eq!(await_answer(&mut world), Code::MissingPredecessor);
+
+    world.submit(0, 1, vec![world.transfer(1, 0, 2, 1), other]);
+    world.run(1_000);
+    assert_eq!(world.confirmed[1].0, other.transfer);
+}
+
+/// Bug Z1581.
+#[test]
+#[should_panic(expected = "the rival was forwarded")]
+fn a_restart_does_not_free_the_slot() {
+    let (mut world, [_, rival]) = outage();
+    world.gateways[0] = Gateway::new(world.network.clone(), Settings::default(), 3);
+    world.cast(0..4, Role::Honest);
+    world.submit(0, 2, vec![rival]);
+    world.run(5_000);
+    assert!(!was_sent(&world, &rival), "the rival was forwarded");
 }

@@ -57,9 +57,8 @@ fn the_slowest_validator_may_wait_for_every_vouch() {
     }
 }
 
-/// Z801 is open. Honest votes that refuse so much are too long for a vouch.
+/// Z801. Honest votes that refuse so much are too long for a vouch.
 #[test]
-#[should_panic(expected = "wait for a vouch that is never sent")]
 fn unfunded_transfers_leave_nobody_waiting_for_a_vouch() {
     let mut world = World::new(100, 100);
     world.cast(0..33, Role::Dark);
@@ -76,9 +75,8 @@ fn unfunded_transfers_leave_nobody_waiting_for_a_vouch() {
     );
 }
 
-/// Z802 is open. The liar votes in time on small batches alone, so every large one still needs the starved validator.
+/// Z802. The liar votes in time on small batches alone, so every large one still needs the starved validator.
 #[test]
-#[should_panic(expected = "the starved validator has no leave")]
 fn a_liar_cannot_take_the_slowest_validators_place() {
     let mut world = World::new(4, 100);
     world.laggard = (2, 500);

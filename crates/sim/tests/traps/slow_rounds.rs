@@ -165,7 +165,6 @@ fn a_short_spell_with_a_quorum_finishes_what_has_backed_off() {
 
 /// Bug Z570.
 #[test]
-#[should_panic(expected = "it missed the spell")]
 fn a_short_spell_in_which_nobody_pays_does_so_too() {
     finishes_in_a_short_spell(false);
 }

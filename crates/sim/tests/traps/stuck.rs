@@ -150,3 +150,41 @@ fn one_long_run_cannot_swell_a_collectors_batch_though_its_window_has_grown() {
         }
     }
 }
+
+/// Bug Z1580.
+#[test]
+fn a_voter_does_not_call_a_slot_unsettled_while_its_lock_may_be_certified() {
+    use lantern_protocol::wire::{Reply, Request, RequestError};
+    let mut cluster = cluster();
+    let [paid, unsent] = [0, 1].map(|it| cluster.founding.transfer(ALICE, it, SHOP, 10));
+    let look_up = |cluster: &mut Cluster, signed: SignedTransfer| {
+        cluster
+            .ask(0, Request::Receipt(signed.transfer.slot()))
+            .unwrap()
+    };
+    scatter(&mut cluster);
+    pocket(&mut cluster, &[paid], &[0, 1]);
+    assert_eq!(
+        look_up(&mut cluster, paid),
+        Reply::Rejected(RequestError::Busy)
+    );
+    assert_eq!(
+        look_up(&mut cluster, unsent),
+        Reply::Rejected(RequestError::Unsettled)
+    );
+
+    cluster.heal();
+    settles(&mut cluster, HONEST, SHOP, 10);
+    assert!(matches!(look_up(&mut cluster, paid), Reply::Receipt(_)));
+
+    // Split votes never settle, and must not leave a lookup with no answer.
+    let rivals = [SHOP, RIVAL].map(|to| cluster.founding.transfer(BOB, 0, to, 10));
+    for (voter, rival) in (0..).zip(rivals) {
+        cluster.vote(voter, &cluster.batch(&[rival])).unwrap();
+    }
+    cluster.run(5_000);
+    assert_eq!(
+        look_up(&mut cluster, rivals[0]),
+        Reply::Rejected(RequestError::Unsettled)
+    );
+}

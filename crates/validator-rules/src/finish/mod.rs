@@ -23,8 +23,8 @@ use super::{
     replica::{Line, Replica},
     tuning::{
         finish::{
-            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD, SLOW_ROUND,
-            TRANSFERS_PER_PERIOD,
+            LOOKS_PER_TRANSFER, MAX_COLLECTED, MAX_RETRY, MAX_RETRY_FROZEN, PERIOD, PROBE_AFTER,
+            SLOW_ROUND, TRANSFERS_PER_PERIOD,
         },
         intake::FEW,
     },
@@ -52,6 +52,8 @@ pub(super) struct Period {
 #[derive(Debug)]
 pub(super) struct Finisher {
     period: u64,
+    /// When we last handed over anything that ought to settle, or looked for something.
+    tried_at: Instant,
     pacing: Pacing,
     rota: Rota,
     collector: Collector,
@@ -62,6 +64,7 @@ impl Finisher {
     pub fn new(hasher: &Hasher) -> Self {
         Self {
             period: 0,
+            tried_at: Instant::ZERO,
             pacing: Pacing::new(hasher),
             rota: Rota::default(),
             collector: Collector::default(),
@@ -110,6 +113,7 @@ impl Finisher {
         for slot in awaited {
             replica.hurry(Source::GATEWAYS, slot);
         }
+        self.probe(replica, net);
         replica.line_up();
 
         let with_room = |collector| {
@@ -128,6 +132,9 @@ impl Finisher {
         let lines = [Line::Awaited, Line::Usual];
         let mut stuck = self.try_lines(replica, &lines, most);
         let ought_to_settle = !stuck.is_empty();
+        if ought_to_settle {
+            self.tried_at = replica.now().steady;
+        }
         let room = (most.saturating_sub(stuck.len())).min(frozen_per_period(replica));
         stuck.extend(self.try_lines(replica, &[Line::Hopeless], room));
         if stuck.is_empty() {
@@ -155,6 +162,19 @@ impl Finisher {
                 self.rota
                     .expect_certificate(collector, replica.now().steady);
             }
+        }
+    }
+
+    /// While a quorum is in reach and nothing settles, brings one try forward. If that succeeds, the rest follow.
+    fn probe(&mut self, replica: &mut Replica, net: &Net) {
+        let (network, now) = (replica.network(), replica.now().steady);
+        let peers = (network.validators()).filter(|&id| id != replica.me() && net.reaches(id, now));
+        if now >= self.tried_at + PROBE_AFTER
+            && self.pacing.is_standstill(now)
+            && peers.count() + 1 >= network.quorum()
+        {
+            self.tried_at = now;
+            replica.overdue_mut().wake_one(now, now + MAX_RETRY);
         }
     }
 
@@ -210,7 +230,12 @@ impl Finisher {
         } else {
             line.min(Line::Usual)
         };
-        let longest = if is_frozen {
+        if stuck.is_empty() {
+            replica.overdue_mut().end_first_try(&sender);
+        }
+        let longest = if replica.overdue().is_newly_frozen(&sender) {
+            self.pacing.retry_after(0, MAX_RETRY)
+        } else if is_frozen {
             MAX_RETRY_FROZEN
         } else {
             MAX_RETRY

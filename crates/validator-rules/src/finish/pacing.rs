@@ -99,8 +99,14 @@ impl Pacing {
         if transfers == self.settled.0 {
             return false;
         }
-        let (_, before) = std::mem::replace(&mut self.settled, (transfers, now));
-        now >= before + self.lock_timeout() * 2
+        let was_standstill = self.is_standstill(now);
+        self.settled = (transfers, now);
+        was_standstill
+    }
+
+    /// Whether nothing has settled for two lock timeouts.
+    pub fn is_standstill(&self, now: Instant) -> bool {
+        now >= self.settled.1 + self.lock_timeout() * 2
     }
 
     /// The wait after an account has had so many `tries`. It grows in proportion to the timeout.

@@ -365,8 +365,10 @@ impl Reading {
         match &mut self.round_one {
             RoundOne::Anchoring(_) | RoundOne::Arrived | RoundOne::Replied => return,
             RoundOne::Waiting(pass, accounts) => {
+                let is_list = matches!(self.wanted, Wanted::List(_));
                 while let Some(&account) = accounts.last() {
-                    let Some(Waited { has_skipped }) = waits.wait(replica, *pass, account) else {
+                    let Some(Waited { has_skipped }) = waits.wait(replica, *pass, account, is_list)
+                    else {
                         return;
                     };
                     if has_skipped {
@@ -396,7 +398,7 @@ impl Reading {
 
         let mut waiting = Vec::new();
         for (query, index) in self.read.queries.iter().zip(0..) {
-            match waits.wait(replica, pass, query.account) {
+            match waits.wait(replica, pass, query.account, false) {
                 Some(Waited { has_skipped }) => {
                     self.skipped.extend(has_skipped.then_some(query.account))
                 }

@@ -32,6 +32,8 @@ struct Awaited {
     slot: Slot,
     pass: Pass,
     found_at: Instant,
+    /// The same, by the time for which finishing has worked.
+    finishing_time: Duration,
     /// Whether the finisher has been told of it.
     is_reported: bool,
 }
@@ -179,6 +181,7 @@ impl Waits {
                 slot,
                 pass: self.last,
                 found_at: replica.now().steady,
+                finishing_time: replica.overdue().finishing_time(),
                 is_reported: false,
             });
             if let Some(through) = replica.overdue().through(&slot.lane()) {
@@ -188,36 +191,55 @@ impl Waits {
     }
 
     /// Goes on with the wait for one account of a pass, until it ends or meets a lock that may yet settle.
-    pub fn wait(&mut self, replica: &mut Replica, pass: Pass, account: Address) -> Option<Waited> {
+    ///
+    /// What `is_list` shows the locks that it passes over, so it need not sit out an outage for their first tries. It leaves them for reads.
+    pub fn wait(
+        &mut self,
+        replica: &mut Replica,
+        pass: Pass,
+        account: Address,
+        is_list: bool,
+    ) -> Option<Waited> {
         let Some(wait) = self.accounts.get_mut(&account) else {
             return Some(Waited { has_skipped: false });
         };
-        while let Some(&Awaited { slot, found_at, .. }) =
-            wait.locks.front().filter(|first| first.pass <= pass)
+        let mut left = 0;
+        while let Some(&Awaited {
+            slot,
+            found_at,
+            finishing_time,
+            ..
+        }) = wait.locks.get(left).filter(|first| first.pass <= pass)
         {
             if replica.safety().locks().has(slot) {
                 // A frozen sender must be indexed as such by the time that the reader asks what was skipped.
                 if replica.index_if_frozen(slot.lane()) {
                     // A rival that nobody accepted must not hide a payment. One try shows whether that is so.
-                    let is_worth_a_try = replica.overdue().is_newly_frozen(&slot.lane())
-                        && replica.now().steady < found_at + FIRST_TRY_OF_FROZEN
+                    let frozen_at = replica.overdue().newly_frozen_at(&slot.lane());
+                    let is_worth_a_try = replica.overdue().finishing_time()
+                        < finishing_time + FIRST_TRY_OF_FROZEN
                         && replica.live_locks(&slot.lane()).next().is_some();
-                    if is_worth_a_try {
-                        return None;
+                    if let Some(frozen_at) = frozen_at.filter(|_| is_worth_a_try) {
+                        let lists_until = found_at.min(frozen_at) + FIRST_TRY_OF_FROZEN;
+                        if !is_list || replica.now().steady < lists_until {
+                            return None;
+                        }
+                        left += 1;
+                        continue;
                     }
                     wait.skipped_through = self.last;
                 } else if may_be_certified(replica, &slot.lane()) {
                     return None;
                 }
             }
-            wait.locks.pop_front();
+            wait.locks.remove(left);
             if wait.locks.len().is_multiple_of(Locks::GROUP) {
                 let next = wait.locks.iter().map(|one| one.slot.lane());
                 replica.safety().locks().prefetch(next);
             }
         }
         Some(Waited {
-            has_skipped: pass <= wait.skipped_through,
+            has_skipped: left > 0 || pass <= wait.skipped_through,
         })
     }
 

@@ -19,6 +19,7 @@ mod contests;
 mod delay;
 mod dropped;
 mod feed;
+mod finishing_time;
 mod gate;
 mod hints;
 mod history;
@@ -313,7 +314,7 @@ impl Replica {
 
     /// Forgets the batches and the undo steps that nobody can need any more.
     pub fn forget_old(&mut self) {
-        self.overdue.end_first_tries(self.now.steady);
+        self.overdue.end_first_tries();
         self.sweep_leftovers();
         self.indexes.caches.history.forget_old(self.now.steady);
         for slot in self.batches.forget(self.now.steady) {

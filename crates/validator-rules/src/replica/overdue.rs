@@ -10,6 +10,7 @@
 
 use super::{
     candidates,
+    finishing_time::FinishingTime,
     turns::{Queue, Turns},
 };
 use crate::{
@@ -96,8 +97,9 @@ pub(crate) struct Overdue {
     /// The sender's contest, the recipient, and the sender.
     rows: BTreeSet<(Contest, Address, Lane)>,
     frozen: usize,
-    /// The accounts that were lately indexed as frozen, each with the time by which its first try should be over.
-    newly_frozen: BTreeMap<Lane, Instant>,
+    /// The accounts that were lately indexed as frozen, each with when, and the `time` by which its first try should be over.
+    newly_frozen: BTreeMap<Lane, (Instant, Duration)>,
+    pub(super) time: FinishingTime,
     failed_at: Option<Instant>,
 }
 
@@ -110,6 +112,7 @@ impl Overdue {
             rows: BTreeSet::new(),
             frozen: 0,
             newly_frozen: BTreeMap::new(),
+            time: FinishingTime::default(),
             failed_at: None,
         }
     }
@@ -155,7 +158,8 @@ impl Overdue {
             if !account.is_frozen() {
                 // Every validator may hold the same lock, whatever else its sender has signed.
                 account.due = Some(now);
-                self.newly_frozen.insert(sender, now + FIRST_TRY_OF_FROZEN);
+                self.newly_frozen
+                    .insert(sender, (now, self.time.elapsed + FIRST_TRY_OF_FROZEN));
             } else if account.line != Line::Hopeless {
                 account.due.get_or_insert(now);
             }
@@ -213,6 +217,11 @@ impl Overdue {
         self.newly_frozen.contains_key(sender)
     }
 
+    /// When such an account was indexed as frozen.
+    pub fn newly_frozen_at(&self, sender: &Lane) -> Option<Instant> {
+        self.newly_frozen.get(sender).map(|&(at, _)| at)
+    }
+
     /// Each such account, with each recipient of its locks.
     pub fn newly_frozen(&self) -> impl Iterator<Item = (Slot, &Address)> {
         let accounts =
@@ -223,8 +232,20 @@ impl Overdue {
         })
     }
 
-    pub(super) fn end_first_tries(&mut self, now: Instant) {
-        self.newly_frozen.retain(|_, until| now < *until);
+    /// For how long collectors have had a quorum's votes.
+    pub fn finishing_time(&self) -> Duration {
+        self.time.elapsed
+    }
+
+    /// The account has nothing that a try could settle.
+    pub fn end_first_try(&mut self, sender: &Lane) {
+        self.newly_frozen.remove(sender);
+    }
+
+    pub(super) fn end_first_tries(&mut self) {
+        self.newly_frozen.retain(|sender, (_, until)| {
+            self.time.elapsed < *until && self.accounts.contains_key(sender)
+        });
     }
 
     pub fn tries(&self, sender: &Lane) -> u32 {
@@ -312,6 +333,15 @@ impl Overdue {
         for (sender, line, due) in woken.collect::<Vec<_>>() {
             self.accounts.get_mut(&sender).expect("it is overdue").tries = 1;
             self.reschedule(sender, line, due);
+        }
+    }
+
+    /// Makes due `now` the first account that is due `by` a time and ought to settle.
+    pub fn wake_one(&mut self, now: Instant, by: Instant) {
+        let resting = self.resting.range(..=(by, LAST_LANE));
+        let mut lines = resting.map(|(_, sender)| (*sender, self.accounts[sender].line));
+        if let Some((sender, line)) = lines.find(|(_, line)| *line != Line::Hopeless) {
+            self.reschedule(sender, line, now);
         }
     }
 

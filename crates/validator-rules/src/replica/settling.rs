@@ -22,6 +22,12 @@ use std::sync::Arc;
 impl Replica {
     /// Settles a batch that was sent for a vote. If we have forgotten the batch, the feeds will bring it back.
     pub fn on_certificate(&mut self, from: Source, certificate: Certificate) {
+        if matches!(from, Source::Validator(_))
+            && certificate.votes.len() >= self.network().quorum()
+        {
+            let issued = lantern_safety::WallTime(certificate.header.issued);
+            (self.overdue.time).on_certificate(self.now.steady, self.now.wall, issued);
+        }
         let Some(seen) = self.batches.get(&certificate.header) else {
             return;
         };
