@@ -12,9 +12,9 @@ A quorum of denials ended the lookup, after 100 ms for the rest. A transfer that
 
 ## The fix
 
-While a validator that was heard in the last minute has not answered, a client waits up to 5 s for it, and then gets `unavailable`, or `pending` for a transfer. A liar could keep that up, so each slot gets one such minute in an hour. The pool does not wait, since it needs to know only that the slot is settled.
+While a validator that was heard in the last minute has not answered, a client waits up to 5 s for it, and then gets `unavailable`, or `pending` for a transfer. A liar could keep that up, so each slot gets one such minute in an hour. At first a transfer waited as long, and three of the simulator's seeds broke P5. It now waits 10 s. The pool does not wait, since it needs to know only that the slot is settled.
 
-**What is left.** An archive that has been silent for over a minute, or since the gateway started, is taken for dark, and the answer is 410. A gateway cannot tell the two apart. If it waited for all, one dark validator would leave every such transfer pending for ever.
+**What is left.** An archive that has been silent for over a minute, or since the gateway started, is taken for dark, and the answer is 410. A transfer that is sent again gets that after 10 s. A gateway cannot tell the two apart. If it waited for all, one dark validator would leave every such transfer pending for ever.
 
 ## What it cost
 

@@ -236,23 +236,27 @@ impl Lookups {
                 return true;
             };
 
-            if result == Err(Code::ReceiptExpired) && lookup.is_in_doubt(context, &mut self.doubted)
+            if result == Err(Code::ReceiptExpired)
+                && let Some(since) = lookup.doubted_since(context, &mut self.doubted)
             {
+                let goes_on = context.now < since + tuning::TRANSFERS_PATIENCE;
+                let is_done = |asker: &mut Asker| match asker {
+                    Asker::Pool { .. } => true,
+                    Asker::Unpooled(..) => !goes_on,
+                    Asker::Caller(_) => false,
+                };
                 let askers = &mut self
                     .wanted
                     .get_mut(&lookup.slot)
                     .expect("it is open")
                     .askers;
-                if askers
-                    .extract_if(.., |it| matches!(it, Asker::Pool { .. }))
-                    .count()
-                    > 0
-                {
+                let done = Vec::from_iter(askers.extract_if(.., is_done));
+                if !done.is_empty() {
                     found.push(EndedLookup {
                         slot: lookup.slot,
                         result,
-                        goes_on: true,
-                        askers: Vec::new(),
+                        goes_on,
+                        askers: done,
                     });
                     return true;
                 }
@@ -264,10 +268,6 @@ impl Lookups {
             }
 
             let askers = self.wanted.remove(&lookup.slot).unwrap_or_default().askers;
-            self.callers -= askers
-                .iter()
-                .filter(|asker| !matches!(asker, Asker::Pool { .. }))
-                .count();
             found.push(EndedLookup {
                 slot: lookup.slot,
                 result,
@@ -277,6 +277,10 @@ impl Lookups {
             false
         });
 
+        let answered = found.iter().flat_map(|ended| &ended.askers);
+        self.callers -= answered
+            .filter(|asker| !matches!(asker, Asker::Pool { .. }))
+            .count();
         self.take_calls(context);
         while self.open.len() < tuning::MAX_OPEN
             && let Some(slot) = self.next_slot()
@@ -331,19 +335,19 @@ impl Lookup {
         self.unsettled.contains(&validator) || self.not_kept.contains(&validator)
     }
 
-    /// Whether a validator that has not answered is still to be waited for.
-    fn is_in_doubt(
+    /// Since when a validator that has not answered has been waited for, if it still is.
+    fn doubted_since(
         &self,
         context: &Context,
         doubted: &mut LruCache<Slot, Instant, ahash::RandomState>,
-    ) -> bool {
+    ) -> Option<Instant> {
         let is_recent = |time: Instant| context.now < time + tuning::ARCHIVE_PATIENCE;
         let mut silent = context
             .network
             .validators()
             .filter(|&it| !self.has_answered(it));
         if !silent.any(|it| context.peers.heard_at(it).is_some_and(is_recent)) {
-            return false;
+            return None;
         }
         // A doubt from long ago was another absence's.
         let earlier = doubted
@@ -351,7 +355,7 @@ impl Lookup {
             .filter(|&at| context.now < at + tuning::DOUBT_LASTS);
         let since = earlier.unwrap_or(context.now);
         doubted.insert(self.slot, since);
-        is_recent(since)
+        is_recent(since).then_some(since)
     }
 
     /// Returns the result, if the lookup has ended. Otherwise asks more validators, once those

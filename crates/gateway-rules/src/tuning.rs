@@ -505,6 +505,9 @@ pub mod lookups {
     /// without its word. A liar can put that answer off by as much, for each slot.
     pub const ARCHIVE_PATIENCE: Duration = Duration(60_000);
 
+    /// A transfer that is sent again waits only this long, since its sender must have an outcome in bounded time (P5).
+    pub const TRANSFERS_PATIENCE: Duration = Duration(10_000);
+
     /// A slot is granted that patience once in this time.
     pub const DOUBT_LASTS: Duration = Duration(3_600_000);
 

@@ -67,3 +67,14 @@ fn an_archive_that_is_long_away_does_not_make_its_receipts_expired() {
     let answer = look_up(&mut world, paid);
     assert_ne!(answer, Err(Code::ReceiptExpired), "it is called expired");
 }
+
+#[test]
+fn a_transfer_that_is_sent_again_has_its_outcome_well_within_the_bound() {
+    let (mut world, paid) = archived();
+    world.cast(3..4, Role::Hoarder);
+    for _ in 0..2 {
+        world.submit(0, 1, vec![paid]);
+        world.run(6_000);
+    }
+    assert_eq!(world.codes(), [Code::Pending, Code::ReceiptExpired]);
+}
