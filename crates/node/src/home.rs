@@ -36,6 +36,9 @@ pub(crate) fn mark(store: &Path) -> Result<(), Error> {
 fn is_own(path: &Path) -> Result<Option<bool>, Error> {
     match fs::read(path).and_then(|held| Ok(held == identity(&fs::metadata(path)?))) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        is_own => is_own.map(Some).map_err(|error| Error::of(path, error)),
+        is_own => match is_own.map_err(|error| Error::of(path, error)) {
+            Err(error) if error.is_unreadable() => Ok(Some(false)),
+            is_own => is_own.map(Some),
+        },
     }
 }

@@ -461,3 +461,15 @@ fn a_log_that_is_cut_anywhere_keeps_all_before_and_sets_aside_all_after() {
         assert_eq!(log.reader().read(0..20).unwrap(), records(0..20));
     }
 }
+
+/// Z1404. Reading a process's memory from 0 fails as a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_bookmark_on_a_bad_sector_is_lost_and_can_be_set_again() {
+    let disk = Disk::new(1);
+    let log = disk.store().open_log().unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", disk.path("store/log/bookmark")).unwrap();
+    assert_eq!(log.reader().bookmark().unwrap(), None);
+    log.reader().set_bookmark(1..2).unwrap();
+    assert_eq!(log.reader().bookmark().unwrap(), Some(1..2));
+}

@@ -144,6 +144,63 @@ async fn damage_below_the_checkpoint_does_not_cost_a_validator_its_log() {
     assert!(cluster.log(0).contains("the log is kept"));
 }
 
+/// Z1403 and Z1445. No segment fills, and one peer is down.
+#[tokio::test]
+async fn a_bad_bit_below_the_checkpoint_of_a_short_log_takes_no_recovery() {
+    let mut cluster = Cluster::with(200_000, |_| {}).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, 0).await;
+    let (_, paid) = cluster.pay_until_checkpoint(&ALL, paid).await;
+    cluster.kill(&[0, 3]);
+    flip(&segments(&cluster.path(0, "store/log"))[0], |_| 3);
+    cluster.start(0, "");
+    assert_ne!(cluster.status(0).await.phase, Phase::Recovering);
+    cluster.pay(&[0, 1, 2], &cluster.run(2, 0..1, 1)).await;
+    cluster.assert_settled(&[0, 1, 2], paid + 1).await;
+}
+
+/// Z1448. The guide's own lines are run twice, and the first time are killed in `tar`.
+#[tokio::test]
+async fn the_guides_backup_is_whole_after_one_that_was_interrupted() {
+    let mut cluster = Cluster::with(u64::MAX, |config| {
+        config.disk_budget_mib = NonZeroU32::new(4).unwrap()
+    })
+    .await;
+    let guide = include_str!("../../../../docs/operating.md");
+    let block = guide
+        .split("\n\n")
+        .find(|it| it.contains("cp -al"))
+        .unwrap();
+    let home = cluster.path(0, "").display().to_string();
+    let block = block
+        .replace("/var/lib/lantern", &home)
+        .replace("/mnt/backups", &home);
+    let shell = |lines: &str| {
+        let mut shell = std::process::Command::new("sh");
+        shell
+            .args(["-c", lines])
+            .current_dir(&home)
+            .status()
+            .unwrap()
+            .success()
+    };
+    assert!(!shell(&format!("tar() {{ exit 9; }}\n{block}")));
+    for start in [0, 1_000, 2_000] {
+        cluster
+            .pay(&ALL, &cluster.run(1, start..start + 1_000, 1))
+            .await;
+    }
+    cluster.assert_settled(&ALL, 3_000).await;
+    // Its vote on this shows that all before is on the disk.
+    cluster.pay(&ALL, &cluster.run(2, 0..1, 1)).await;
+    assert!(shell(&block));
+
+    cluster.kill(&ALL);
+    assert!(shell(
+        "rm -r store && mkdir store && tar -xf store.tar -C store"
+    ));
+    assert!(json(&cluster, 0, "recover")["ledger"]["settled"].as_u64() >= Some(3_000));
+}
+
 #[tokio::test]
 async fn any_harm_to_any_file_leaves_the_whole_ledger_or_says_what_is_lost() {
     let (mut cluster, paid) = with_a_history().await;

@@ -44,6 +44,7 @@ fn driver<'a>(hub: &'a Arc<Hub>, links: &'a Links, folder: &tempfile::TempDir) -
         anchor: None,
         jobs: Jobs::start(storage.clone()),
         pruner,
+        covered: 0,
         next_tick: Instant::now(),
         next_locator: Instant::now(),
         answers_room: None,

@@ -75,7 +75,7 @@ impl LogReader {
     /// What was last saved with [`Self::set_bookmark`], unless that is lost.
     pub fn bookmark(&self) -> Result<Option<Range<u64>>, Error> {
         let bytes = match file::read_checked(&self.folder.join(BOOKMARK)) {
-            Err(Error::Damaged { .. }) => return Ok(None),
+            Err(error) if error.is_unreadable() => return Ok(None),
             bytes => bytes?,
         };
         // An earlier build saved only the place.
