@@ -110,13 +110,3 @@ gateway() { # [binary]
   PID[g]=$!
 }
 pay() { "${PAYER:-$NEW}" pay "$BOB" "${1:-1}" --wallet alice "${@:2}"; }
-
-prometheus_on() { # N: the shipped settings and rules, on the validator's own machine. It needs $LANTERN_SRC.
-  command -v prometheus >/dev/null || cannot "no prometheus in PATH"
-  cp "${LANTERN_SRC:-}"/deploy/{prometheus.yml,alerts.yml} "$W/h$1/" || cannot "set LANTERN_SRC"
-  root_on "$1" prometheus --config.file=prometheus.yml --storage.tsdb.path=tsdb --web.listen-address="$(addr "$1"):17090" >>prometheus.log 2>&1 &
-  within 30 curl -sf "$(addr "$1"):17090/-/ready" || cannot "Prometheus does not start"
-}
-query() { curl -s "$(addr "$1"):17090/api/v1/query" --data-urlencode "query=$2"; }
-# The validator's alerts that are pending or firing.
-alerts() { query "$1" 'ALERTS{job="lantern-validator"}' | jq -r '[.data.result[].metric.alertname] | join(" ")'; }

@@ -143,10 +143,6 @@ class Node:
         status, body = call(self.admin, "/status")
         return json.loads(body) if status == 200 else {}
 
-    def ledger(self):
-        status, body = call(self.admin, "/accounts")
-        return sorted(body[i : i + 64] for i in range(0, len(body), 64)) if status == 200 else None
-
 
 class Postgres:
     def __init__(self, net, name, port):
