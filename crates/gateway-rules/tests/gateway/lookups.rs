@@ -38,8 +38,8 @@ fn while_an_archive_restarts_the_answer_is_not_final_and_once_it_has_long_gone_i
     let (mut world, paid) = archived();
     world.cast(3..4, Role::Dark);
     set_links(&mut world, 0..1, 3..4, false);
-    assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
     world.submit(0, 1, vec![paid]);
+    assert_eq!(look_up(&mut world, paid), Err(Code::Unavailable));
     world.run(60_000);
     assert_eq!(world.codes(), [Code::Pending]);
 
