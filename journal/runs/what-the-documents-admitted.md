@@ -40,7 +40,7 @@ A model read the documents and this journal, and listed each way to fail that th
 | U18 | Every reader of every account is told that its undecided list is incomplete, perhaps for ever. | One frozen sender with many rivals, and over `f` validators that have since recovered, or are away. |
 | U19 | An older indexer names about 2⁴⁰ holes that never existed, and an older `lantern audit` fails falsely. An old shop answers a thawed customer's receipt with 503. | Any account thaws before those are upgraded. |
 | U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
-| U21 | An indexer answers with no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
+| U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
 | U22 | The merchant's `/health` stays well while payouts are deadlocked for ever. | A true deadlock of the hot account. |
 | Z420 (rest) | A payout goes to a frozen account with no second key, against D129. Python's `pay` never asks at all. | No quorum answers in 3 s, which strangers can cause. |
 | U23 | Stuck payments are flagged as blocked, though they settle. | A liar shows an old opening of the owner's. |

@@ -1,7 +1,7 @@
 //! An indexer never answers as if it knew more than it does.
 
 use crate::{
-    indexer::{Indexer, http, new_database, query},
+    indexer::{Indexer, eventually, http, new_database, query},
     world::{Conduct, ISSUED, World, wallet},
 };
 use lantern_client::Error;
@@ -199,6 +199,23 @@ async fn a_cursor_misses_nothing_over_a_restore_even_if_the_clock_was_ahead() {
         assert!(page.records.iter().any(|record| record.transfer == newest));
         assert_eq!(page.restarted, was_ahead);
     }
+}
+
+/// Bug U21.
+#[tokio::test]
+async fn a_statement_has_what_settled_just_before_it_or_is_refused() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    let statement = format!("accounts/{}/statement.csv", wallet(0));
+    indexer.is_whole(&world).await;
+    let paid = world.pay(1)[0].id().to_string();
+    let given = async || indexer.fetch(&statement).await.error_for_status().ok();
+    let text = eventually("a statement", given).await.text().await.unwrap();
+    assert!(text.contains(&paid), "{text}");
+
+    set_conduct(&world, [Conduct::Silent; 4]);
+    world.pay(1);
+    assert_eq!(indexer.fetch(&statement).await.status(), 503);
 }
 
 /// Bug Z1052.
