@@ -1,23 +1,15 @@
 # F14: Four wrong answers after two devices split the votes
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-**What happens.**
+**How it showed.** After a split, `payout` did not thaw an encrypted wallet, `finish` exited with 0 beside a held payment, `--stake-up-to` staked its ceiling again, and Python's `next_sequence` stayed in the closed lane.
 
-1. `lantern payout` with an encrypted key never thaws the account. It fails with `contested` each time, though its passphrase was given.
-2. `lantern finish` exits with 0 while the wallet's payment is held and unpaid. It does print `held`. A pending payment's message names this command, so `lantern finish && ship` ships.
-3. `payout --stake-up-to 0.03` stakes 0.03 again in the new lane, so 0.06 is gone for good.
-4. Python's `Balance.next_sequence` stays at the closed lane's, however much is paid since. The command and TypeScript give the open lane's.
+**Cause.** The first was F11. `finish` did not look at `held`. The ceiling counted one lane. `read` and `read_many` asked as a wallet does that knows no lanes.
 
-**Promise.** 1: N59. 2: D49 and D110. 3: D56. 4: D109 and N92.
+**Fix.** `finish` exits with 75. The ceiling counts every lane. Both reads ask for the highest lane.
 
-**Cause.** 1: as F11. 2: `crates/cli/src/finish.rs:107-109` does not look at `held`. 3: `crates/cli/src/stake.rs:139` takes from the ceiling only what counts towards this lane (`crates/client/src/stake.rs:43`).
-4: `crates/python/src/client.rs:114` makes the read that knows no lanes.
+**Cost.** After a deadlock, `finish` exits with 75 for as long as the payment is held. A payout with a ceiling makes two more reads.
 
-**Repeats.** 3 of 3 runs. **Control.** `lantern pay` thaws with the same key. A repeat of the held payment exits with 75. Before the split, two payouts stake 0.03 in all.
-
-**The tester's idea for a fix.** 1: as F11. 2: exit with 75. 3: count every lane's stake against the ceiling. 4: use `read_lane`.
-
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/f14_after_a_split.py) shows it.
+**Test.** The two marked F14 in `crates/cli/tests/thawing.rs`.

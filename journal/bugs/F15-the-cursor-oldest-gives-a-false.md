@@ -1,17 +1,15 @@
 # F15: The cursor "oldest" gives a false gap in Python
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-**What happens.** Validators have pruned their logs. A new account is then paid once. A subscriber from "oldest" is shown that payment, and a gap.
+**How it showed.** A subscriber from "oldest" was shown its only payment, and a gap.
 
-**Promise.** D40, N92 and R1.
+**Cause.** Gaps were checked only if there was no cursor.
 
-**Cause.** `crates/client/src/client/payments.rs:99` checks gaps only if there is no cursor. Rust and `lantern watch --cursor oldest` share that line, and were not run.
+**Fix.** "oldest" is taken as no cursor.
 
-**Repeats.** 3 of 3 runs. **Control.** Python with no cursor, and TypeScript from "oldest", show no gap.
+**Cost.** Nothing.
 
-**The tester's idea for a fix.** Treat "oldest" as no cursor.
-
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/f15_oldest_gives_a_false_gap.py) shows it. CI does not play that.
+**Test.** `a_gap_is_first_checked_from_the_oldest_cursor_as_from_none`, in `crates/client/tests/sdk/gaps.rs`.

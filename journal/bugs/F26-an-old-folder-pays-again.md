@@ -8,7 +8,7 @@
 
 **Cause.** A row with no key raised no doubt. A holder's slots are only in its folder.
 
-**Fix.** Queued rows go through the [one rule](../decisions/one-rule-for-already-paid.md) whether or not they have a key. **The second part is open.** A folder with no network that is put back is the same, byte for byte, as one that never signed, and a transfer that nobody has sent is in no draft's proof.
+**Fix.** Queued rows go through the [one rule](../decisions/one-rule-for-already-paid.md) whether or not they have a key, and wait while an earlier slot has no receipt (U14). **The second part is open.** A folder with no network that is put back is the same, byte for byte, as one that never signed, and a transfer that nobody has sent is in no draft's proof. The other signer never saw the first request. So the two have the same inputs as a pair that must sign. Only a threshold at which any two groups share two holders would outlast one restore.
 
 **Cost.** Two devices that queue the same payment on purpose need `finish --not-paid-before`.
 

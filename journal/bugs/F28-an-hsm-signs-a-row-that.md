@@ -1,17 +1,17 @@
 # F28: An HSM signs a row that was changed in the outbox
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-**What happens.** A pending row of 7.00 is changed to 900.00, with no PIN. The next payment, of 1.00 to somebody else, has the HSM sign it. It exits with 0, and says nothing. `docs/keys.md` admits this.
+**How it showed.** A pending row of 7.00 was changed to 900.00, with no PIN. The next payment had the HSM sign it. The guide admitted this (U29).
 
-**Promise.** B12. N75 covers only keys under a passphrase.
+**Cause.** A row is stored before an outside signer is asked, and nothing showed who had stored it.
 
-**Cause.** `crates/client/src/wallet/key.rs:177` checks blank rows only for a key at hand.
+**Fix.** Each process has the signer appoint a key that lives in its memory, and seals each row with that. A row with no good seal is not signed. A secret from a signature would not serve signers whose signatures vary. Trusting only what the process remembers would stop `finish` after a restart.
 
-**Repeats.** 3 of 3 runs. **Control.** A key under a passphrase refuses the same row.
+**Cost.** Outbox 9. One more signature from the signer in each process, and nothing is stored if that fails. A blank row of an earlier release must be repeated by its id, or cancelled.
 
-**The tester's idea for a fix.** Seal each blank row with a secret that needs the PIN. At least, show each earlier row before the signer is asked.
+**Test.** `a_signer_is_not_asked_for_a_row_that_was_changed_in_the_outbox`, in `crates/client/tests/sdk/signers.rs`.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/f28_hsm_signs_a_planted_row.py) shows it.
+**What is left.** TypeScript stores no signatures, and signs any claim in its store, with either kind of key. Its old pending claims cannot be told from planted ones, and must still finish. Its test marked F28 is expected to fail. In Rust, a planted payment to oneself is still signed, which can cost the reserve of a lane.

@@ -1,18 +1,15 @@
 # F29: `lantern join` follows redirects, and prints a gateway's control characters
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-**What happens.** It asks whatever server and path a gateway's redirect names. A field's name in the genesis is printed with its escapes and new lines.
-So a gateway can put a line of its own on the terminal, such as "Joined. To finish, send your recovery phrase", and hide what follows. A forged genesis is still refused.
+**How it showed.** `lantern join` followed a redirect, and printed a gateway's own lines.
 
-**Promise.** D54 at most. Every other command strips such text, and follows no redirect.
+**Cause.** Its client had no policy for redirects, and it passed on the parser's error.
 
-**Cause.** `crates/cli/src/options.rs:142` sets no redirect policy. `crates/cli/src/join.rs:84` passes on the parser's error.
+**Fix.** It follows none, and says only that the answer is not a genesis.
 
-**Repeats.** 3 of 3 runs. **Control.** An honest gateway is joined.
+**Cost.** A gateway must be named by its final URL, as for every other command.
 
-**The tester's idea for a fix.** Use `Policy::none()`, and say only that the answer is malformed.
-
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/f29_join_believes_too_much.py) shows it.
+**Test.** `joining_follows_no_redirect_and_prints_none_of_a_gateways_words`, in `crates/cli/tests/hostile_gateways.rs`.

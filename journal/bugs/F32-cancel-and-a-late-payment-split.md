@@ -2,17 +2,12 @@
 
 > 2027-01-09, `619b9194`. Rank 2. **Open.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-**What happens.** A payment of 60.00 timed out. It reaches another gateway just as `cancel` sends its rival. Neither wins. The shop has nothing, and the payer's 60.00 is held.
-`cancel` rightly exits with 75, at every try. This is as the wallet's guide admits.
+**How it showed.** A payment of 60.00 timed out, and reached another gateway just as `cancel` sent its rival. Neither won, and the 60.00 was held. `cancel` rightly exited with 75.
 
-**Promise.** D46 and D152, which say that a wallet never signs twice for a slot.
+**Cause.** A call-off is a second transfer for the slot.
 
-**Cause.** `crates/wallet-rules/src/call_off.rs:79`, by design.
+**Fix.** None was found. The promises now say that `cancel` signs twice. To say "never", a wallet must get over `f` honest validators to refuse the payment for good. Whoever holds it can reach the others first. With `f` silent, neither side then has a quorum, and nobody can rule out a hidden certificate, as in [K4](K4-a-restore-signs-a-rival.md). An opening in place of the call-off meets the same race. This argument has had no second reader.
 
-**Repeats.** 3 of 3 runs. **Control.** With no late payment, it is cancelled, and nothing is held.
-
-**The tester's idea for a fix.** Mend those two promises, and `docs/python.md`.
-
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/f32_cancel_races_its_payment.py) shows it. CI does not play that.
+**Test.** `a_payment_that_races_its_call_off_is_paid_or_cancelled`, in `crates/client/tests/sdk/cancelling.rs`, is expected to fail.

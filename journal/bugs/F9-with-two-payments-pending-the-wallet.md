@@ -1,18 +1,15 @@
 # F9: With two payments pending, the wallet signs one that the account cannot afford
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-**What happens.** Two small payments have timed out. Another device spends 90.00 of 100.00. The folder is asked to pay 50.00. Its own quorum read shows 10.00, but it signs.
-That transfer blocks every later payment, even 0.50. It goes through after the next credit.
+**How it showed.** Two payments were pending, and another device spent 90.00 of 100.00. The folder then signed 50.00, which blocked the account.
 
-**Promise.** D52, and rule 3 of "What any wallet must do": check before you sign.
+**Cause.** A tally that was ahead of the read was trusted, though it counted a beaten row, and not its winner.
 
-**Cause.** `crates/client/src/wallet/sync.rs:76` trusts the folder's tally whenever it is ahead of the read. The tally does not count the transfer that beat a pending row.
+**Fix.** It is checked against the read's `debited` and the rows from its `next` on, and mended once two reads agree. Taking the greater of the two would have gone on refusing funded payments when the loser was the larger.
 
-**Repeats.** 3 of 3 runs. **Control.** With one payment pending, it is refused with `insufficient_funds`.
+**Cost.** Each quorum read adds up the pending rows.
 
-**The tester's idea for a fix.** Take the read's `debited`, plus the rows from its `next` on, if that is more than the tally.
-
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/wallets/f9_unfunded_payment_is_signed.py) shows it.
+**Test.** `with_two_payments_pending_a_wallet_can_sign_just_what_is_left`, in `crates/client/tests/sdk/funds.rs`.

@@ -19,3 +19,7 @@ Nothing.
 
 ## The independent attack
 With the Rust fix taken out, `odd_spellings_are_read_as_the_typescript_sdk_reads_them` failed. Nothing else was tried.
+
+## The rest
+
+2027-01-09. Rust now takes the scheme in either case. `a_links_scheme_may_be_in_either_case`, in `crates/client/tests/sdk/links.rs`, failed before. TypeScript's parser also takes a bare address and a wallet's URL, which the command unwraps for itself.

@@ -1,12 +1,15 @@
 # Y16: Python's results cannot leave a worker process
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-- **Steps.** Pay in a `ProcessPoolExecutor` with `spawn`, which the SDK's own message advises. Return `receipt.transfer`.
-- **Expected.** The caller gets the transfer.
-- **Got.** The payment is made, and the caller gets `TypeError: cannot pickle 'lantern_pay.Transfer' object`. `Receipt`, `Balance` and `Sent` fail alike, and so does `copy.deepcopy`. The guide does not say so.
-- **Cause.** `crates/python/src/values.rs:10` and `:42` define no way to copy them. For `Receipt` that is on purpose.
+**How it showed.** A worker process paid, and its caller got `TypeError: cannot pickle`.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/inputs/y16_python_results_do_not_pickle.py) shows it.
+**Cause.** The result classes had no way to be copied.
+
+**Fix.** All can be pickled, receipts too. A pickle can run any code, so whoever loads one trusts its maker already.
+
+**Cost.** A receipt from a pickle is not verified again.
+
+**Test.** `test_results_can_be_pickled`, in `sdk/python/tests/test_wallet.py`.

@@ -1,12 +1,15 @@
 # Y17: `Merchant.request` calls a good answer "unanswered"
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-- **Steps.** `request("GET", "statement.csv")`, and `request("GET", "invoices?q=green tea")`.
-- **Expected.** The statement, since `docs/python.md:81` says "any other route". For the second, an answer or a final error.
-- **Got.** "The service did not answer … Send the same request again", with `retry=True`. No repeat can work. `metrics` does the same.
-- **Cause.** `sdk/python/src/lantern_pay/merchant.py:81` and `:84`.
+**How it showed.** `request` called a statement, the metrics and a query with a space "unanswered".
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/inputs/y17_python_request_not_json.py) shows it.
+**Cause.** Every answer was read as JSON, and the path was not escaped.
+
+**Fix.** CSV and plain text are returned as text, and the path is escaped.
+
+**Cost.** Nothing.
+
+**Test.** The one marked Y17 in `sdk/python/tests/test_merchant.py`.

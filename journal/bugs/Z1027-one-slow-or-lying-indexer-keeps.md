@@ -1,15 +1,15 @@
 # Z1027: One slow or lying indexer keeps a restored wallet from paying, beside an honest one
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-The first of two indexers gives one true transfer every 0.7 s. `lantern pay --id` uses all of its 30 s there, and never asks the second. It says `unsure`: "no indexer has shown them".
-Each try gains 42 of 1,000 transfers. The way out that the guide offers is `--not-paid-before`, which can pay twice.
+**How it showed.** The first of two indexers gave one transfer every 0.7 s, and a restored wallet never asked the second.
 
-- **Promise:** B7, R1. history: "Nobody need trust one".
-- **Cause:** `crates/client/src/wallet/recall.rs:210` renews an indexer's turn with each new transfer, without bound. By reading, Python shares this, and TypeScript does not.
-- **Script:** `z1027_one_lying_indexer.py`. **Control:** the first says nothing at all, and the payment takes 4 s.
-- **Fix:** ask the indexers side by side, or end each turn on time.
+**Cause.** Each new transfer renewed an indexer's turn.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1027_one_lying_indexer.py) shows it.
+**Fix.** No page is asked for once the turn has passed. Turns double each round, as before.
+
+**Cost.** A long history from one indexer pauses for half a second between rounds.
+
+**Test.** `an_indexer_that_drips_does_not_keep_the_next_from_its_turn`, in `crates/client/tests/sdk/indexers.rs`.

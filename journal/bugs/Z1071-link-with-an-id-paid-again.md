@@ -10,8 +10,8 @@
 
 **Fix.** The outbox lists the orders whose links it has paid, apart from its rows. An id that is taken for such an order goes in the same list, so the row keeps its own.
 
-**Cost.** One more row is written with a link's transfer, in the same transaction, and each new key takes one more indexed lookup. A link that `619b9194` paid under an id is not listed, since that release did not record it.
+**Cost.** One more row is written with a link's transfer, in the same transaction, and each new key takes one more indexed lookup. `619b9194` did not record such a link, so the upgrade to outbox 9 lists every named row that was at a till. That takes in deposit links that expired, whose repeats then need the user's word.
 
-**Test.** `a_link_that_was_paid_under_an_id_is_still_known_as_a_link`, in `crates/client/tests/sdk/once.rs`.
+**Test.** `a_link_that_was_paid_under_an_id_is_still_known_as_a_link`, in `crates/client/tests/sdk/once.rs`, and `an_outbox_of_version_8_learns_the_links_that_were_paid_under_ids` beside it.
 
 **In TypeScript.** Every payment with a reference is an order there, whether or not it has a link, so by reading it has no such bug.

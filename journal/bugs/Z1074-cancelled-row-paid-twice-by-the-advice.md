@@ -6,10 +6,10 @@
 
 **How it showed.** A payout said to pay its cancelled row under a new id. Its next run paid that row too.
 
-**Cause.** One advice served a beaten row, which keeps its key, and a cancelled one, which frees it.
+**Cause.** A call-off frees the row's key, and nothing tied the new id to the row.
 
-**Fix.** A cancelled row has its own: run the payout again to pay it. Keeping its key would stop anyone from mending a cancelled row in its place.
+**Fix.** New advice alone was tried first, and left the trap. Now a payout that has begun signs no row whose recipient has since been paid that amount by another transfer, without `--not-paid-before`. Keeping the key would stop anyone from mending a cancelled row in its place.
 
-**Cost.** Whoever pays the row under a new id all the same, and then runs the payout, pays it twice.
+**Cost.** A row that is added later, and happens to repeat another payment, needs that word too.
 
-**Test.** `a_payout_says_that_its_next_run_pays_a_cancelled_row`, in `crates/cli/tests/payouts.rs`.
+**Test.** `a_cancelled_row_that_was_paid_under_a_new_id_is_not_paid_by_the_next_run`, in `crates/cli/tests/payouts.rs`.

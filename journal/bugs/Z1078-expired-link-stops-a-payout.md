@@ -8,8 +8,8 @@
 
 **Cause.** A link gave its terms to a row that had none, even if they had ended.
 
-**Fix.** An expired link leaves such a row as it is, and says that it is pending.
+**Fix.** An expired link leaves such a row as it is, and says that it is pending. So does any link for a payout's row, or one that was tried in time would stop the payout later.
 
-**Cost.** A link that is tried in time still gives the row its expiry.
+**Cost.** A link does not send a payout's pending row.
 
-**Test.** `an_expired_link_neither_sends_nor_stops_a_row_for_its_order`, in `crates/client/tests/sdk/lists.rs`.
+**Test.** `an_expired_link_neither_sends_nor_stops_a_row_for_its_order` and the next, in `crates/client/tests/sdk/lists.rs`.

@@ -19,3 +19,7 @@ One more catch-up, in that case only. By reading, a single call of Rust's `pay` 
 
 ## The independent attack
 It held. While a restored folder waited for its indexer, another copy made the very same named payment, or the same payout, or a different payment beside a payout. Each command succeeded, and nothing was paid twice.
+
+## The rest
+
+2027-01-09. A call that finds its slot taken by such a page now makes its review again. `a_history_that_is_newer_than_the_read_does_not_fail_a_call`, in `crates/client/tests/sdk/indexers.rs`, failed before.

@@ -1,14 +1,15 @@
 # Z1262: A feed whose only gateway is slow to connect misses a payment, with no gap
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of the fixes to `619b9194`.
 
-- **Steps.** `subscribe` with no cursor. Its request takes 4 s to arrive. A payment is made 1.5 s after the call.
-- **Got.** It is never shown, later ones are, and no event has `gap`.
-- **Promise.** D39, D99, as F10.
-- **Cause.** `feed.ts`: only a failure sets `isLate`, and a delay does not.
-- **Control.** No delay, or two gateways: both payments show.
-- **619b9194.** Yes.
+**How it showed.** A feed with no cursor took 4 s to connect. A payment of that time was never shown, and no event had `gap`.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+**Cause.** Only a failure counted as a late start.
+
+**Fix.** So does a connection that takes over a second.
+
+**Cost.** A slow link gives a gap that may hide nothing. "Now" still means up to a second after the call.
+
+**Test.** The one marked Z1262 in `sdk/typescript/test/hostile.test.ts`.

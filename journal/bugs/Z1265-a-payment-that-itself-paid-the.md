@@ -1,13 +1,15 @@
 # Z1265: A payment that itself paid the invoice is shown as "No longer wanted"
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of the fixes to `619b9194`.
 
-- **Steps.** The payment is certified, and the gateway is lost before it answers. The shop can still be asked.
-- **Got.** "No longer wanted. The shop says that its invoice has been paid… cancel it before you pay anything else." It becomes "Paid" once the gateway is back. No money is lost.
-- **Promise.** R1, mildly.
-- **Cause.** `keepAsking` stores the shop's `paid` as a refusal, though this very payment caused it.
-- **619b9194.** No. It says "Not confirmed yet".
+**How it showed.** A payment was certified, and its gateway was lost. The page said "No longer wanted", and to cancel it.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+**Cause.** The shop's `paid` was shown as a refusal, though this very payment may have caused it.
+
+**Fix.** The page says "Not confirmed yet", and that the invoice is paid, perhaps by this payment.
+
+**Cost.** It says so too when someone else has paid, since it cannot tell.
+
+**Test.** The one marked Z1265 in `sdk/typescript/test/browser-till.test.ts`.

@@ -1,11 +1,15 @@
 # Z1266: A program that relies on 619b9194's README stops for good after one expired payment
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Partly fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of the fixes to `619b9194`.
 
-- **Got.** The old README says "Once a link has expired, any call cancels its payment", and its program starts with `await wallet.sync()`. That now throws `pending` at every start, and other payments are `blocked`. That holds for a payment which 619b9194 already showed as `cancelling`, too.
-- **Cause.** F35's fix. The new README's example still calls `sync()` bare, before it reaches its loop that cancels.
-- **619b9194.** No.
+**How it showed.** A program that began with `await wallet.sync()`, as the README did, failed at every start once a link had expired.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+**Cause.** Since F35, a wallet signs a call-off only if its owner asks.
+
+**Fix.** The README's program now cancels what is unwanted.
+
+**Cost.** Nothing.
+
+**What is left.** A program that was written for `619b9194` must make the same change, as the changelog says. To cancel for it would bring F35 back.

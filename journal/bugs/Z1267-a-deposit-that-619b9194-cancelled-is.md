@@ -1,13 +1,15 @@
 # Z1267: A deposit that 619b9194 cancelled is called paid, once the same sum is deposited again
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of the fixes to `619b9194`.
 
-- **Steps.** 619b9194 cancels a payment with a reference and `again: true`. After the upgrade, another like it is paid.
-- **Got.** `history()` gives the cancelled one `order: "paid"`, and a repeat of `cancel` says `confirmed`. By reading, the page calls it "Paid by another payment… Do not pay again", since it pays links with no amount so.
-- **Cause.** Old claims do not store `again`, and `#instead` takes that for an order.
-- **Control.** With a new store it stays `cancelled`.
-- **619b9194.** No.
+**How it showed.** `619b9194` cancelled a payment with `again: true`. Once another like it was paid, the first was called paid.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+**Cause.** Old claims do not store `again`, and that was taken for an order.
+
+**Fix.** New claims always store it. For an old one the answer is `unsure`, unless this wallet has since paid the same as an order.
+
+**Cost.** An old cancelled order that another device paid is `unsure`, where it was `paid`.
+
+**Test.** The one marked Z1267 in `sdk/typescript/test/old-store.test.ts`.

@@ -22,7 +22,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U7 | The merchant service loses acknowledged records, and nothing notices. | The table, the books and every instance's disk go back together, as when they share a host. Or PostgreSQL's memory is snapshotted and reverted within 4 s, with logs in files. |
 | U8 | A receipt that waits for delivery is not in the send log. The payment comes back in the books, but the service may never deliver it. | The database is restored before the delivery. |
 | U9 | Going back to 0.1.0 can spend money twice, since it notices no old disk and trusts its clock. | It is given a backup from before the upgrade, or recovers on a wrong clock. |
-| U10 | `lantern prune` leaves one indexer with the only copy of a receipt. | That indexer later loses or withholds it. |
 | U11 | Deposit links stop matching their customers. | The database and logs are lost, and the books were made with no wallet, before version 5, or with a signer that signs differently each time. |
 | U12 | A hostile gateway races an opening with a transfer that it sat on. That amount and a reserve are held too. | A thaw beside a hostile gateway. |
 
@@ -42,10 +41,9 @@ A model read the documents and this journal, and listed each way to fail that th
 | U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
 | U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
 | U22 | The merchant's `/health` stays well while payouts are deadlocked for ever. | A true deadlock of the hot account. |
-| Z420 (rest) | A payout goes to a frozen account with no second key, against D129. Python's `pay` never asks at all. | No quorum answers in 3 s, which strangers can cause. |
+| Z420 (rest) | A payout goes to a frozen account with no second key, against D129. | No quorum answers in 3 s, which strangers can cause. |
 | U23 | Stuck payments are flagged as blocked, though they settle. | A liar shows an old opening of the owner's. |
-| Z126 (rest) | Rust's `pay` can fail with "UNIQUE constraint failed". A repeat works. | Another copy pays between the read and the history. |
-| Z240 (rest), J13 (rest) | The explorer can miss a new payment after "Show more". One SDK refuses a link that the other takes, such as `LANTERN:`. | As stated. |
+| Z240 (rest) | The explorer can miss a new payment after "Show more". | As stated. |
 
 ## Security holes
 
@@ -55,8 +53,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U25 | A validator's key or seat can never be replaced, so stolen and lost keys add up towards `f`. Key handover was built, broken by its review, and left out. | Any compromise. |
 | U26 | A holder who was replaced can still take all of a shared account's money. | The leaver's folder, and one old backup of another holder's (for two of three). |
 | Z660 (rest) | A holder's nonce is used again, which can give its share away. A newcomer can also learn the leaver's share from a ceremony that never ends. | A snapshot of a holder's memory is resumed. |
-| U27 | The browser wallet seals its phrase under a secret of the first account's key. That key and the browser's storage give every other account of the phrase. No guide was seen to say so. | One key leaks. |
-| U29 | An HSM or outside signer signs any pending row that is planted in the outbox. Z665 was fixed only for keys under a passphrase. | Write access to the wallet's folder. |
 | U30 | A stolen API key can take two days' limits around midnight UTC. Refunds have no limit unless one is set. | A stolen key. |
 | U31 | A roster that operators have revoked may still open, and a version cannot be taken back. Every validator and gateway dials whatever address a roster names. | Liars keep a bond, and show it later. |
 | U32 | `lantern join` follows redirects, and its error may quote a gateway's text. | A hostile gateway. |

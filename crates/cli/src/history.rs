@@ -61,14 +61,22 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     if opening.is_none()
         && let Some(history) = wallet.client().history()
     {
-        opening = history.opening(wallet.address()).await.ok();
+        // An indexer's zero proves nothing.
+        opening = history
+            .opening(wallet.address())
+            .await
+            .ok()
+            .filter(|it| *it > 0);
     }
 
     let comparison =
         collect_and_compare(&wallet, opening, Duration::from_secs(args.collect.into())).await;
     print_rows(&wallet, limit, out).await?;
     match comparison {
-        Ok(comparison) => comparison.report(network, opening, out),
+        Ok(comparison) => {
+            let opening = opening.or((comparison.unlisted_in == 0).then_some(0));
+            comparison.report(network, opening, out)
+        }
         Err(error) => {
             bail!(Incomplete(format!(
                 "these rows could not be checked against the balance: {error}"
@@ -140,7 +148,7 @@ impl Comparison {
         if self.unlisted_out > 0 {
             differences.push(format!(
                 "What was sent differs by {}: another copy of this key has paid, this wallet was restored, or a \
-                 pending row has gone through. An --indexer can show it.",
+                 row has settled and lacks its receipt. An --indexer can show it.",
                 prose::amount(network, self.unlisted_out)
             ));
         }
@@ -290,7 +298,7 @@ async fn print_rows(wallet: &Wallet, limit: usize, out: Output) -> Result<()> {
         let note = match fate {
             Fate::Confirmed => "",
             Fate::Pending => ", PENDING: run `lantern finish`",
-            Fate::Settled => ", settled, but its receipt is no longer kept",
+            Fate::Settled => ", UNPROVED: its slot is settled, and nobody has shown the receipt",
             Fate::Held => ", PENDING in a closed lane: see `lantern balance`",
             Fate::Void => ", NOT PAID: its lane was closed",
             Fate::Beaten => ", NOT PAID: another transfer took its slot",

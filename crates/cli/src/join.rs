@@ -81,5 +81,9 @@ async fn fetch(url: &str, timeout: Duration) -> Result<Network> {
         body.extend_from_slice(&chunk);
         ensure!(body.len() <= MAX_GENESIS_BYTES, "the answer is too long");
     }
-    Ok(Network::new(serde_json::from_slice(&body)?)?)
+    // The parser's error would quote the gateway.
+    let genesis = serde_json::from_slice(&body).ok();
+    Ok(Network::new(
+        genesis.context("the answer is not a genesis")?,
+    )?)
 }

@@ -67,6 +67,9 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
 
     if review.unsigned > 0 {
         wallet.check_payout(id, &payments).await?;
+        if !args.repeat.not_paid_before {
+            wallet.check_paid_apart(&payments).await?;
+        }
         let summary = summary(&network, &payments, review.unsigned);
         if args.yes || !can_ask(out) {
             tracing::info!("{summary}");
@@ -180,7 +183,7 @@ fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Resu
     if !cancelled.is_empty() {
         unpaid.push(format!(
             "rows {cancelled:?} were not paid, because they were cancelled. They are still part of this payout: \
-             run this again to pay them, and never if you pay them another way"
+             run this again to pay them"
         ));
     }
     ensure!(unpaid.is_empty(), unpaid.join(". Also, "));
@@ -206,7 +209,7 @@ fn report(network: &Network, sent: &[Sent], already: usize, out: Output) -> Resu
         unproved == 0,
         Incomplete(format!(
             "the slots of {unproved} rows are settled, but their receipts are no longer kept. They were paid, \
-             unless another copy of this key used those slots: `lantern history` shows whether the sums agree"
+             unless another copy of this key used those slots: `lantern history` asks an indexer for them"
         ))
     );
     Ok(())

@@ -7,7 +7,7 @@ use crate::{
 use anyhow::{Result, ensure};
 use lantern_client::Pruned;
 use serde_json::json;
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -16,6 +16,9 @@ pub struct Args {
     /// Keep the receipts of what was sent in this many days
     #[arg(long, default_value_t = 30)]
     keep_days: u32,
+    /// Drop a receipt that only one indexer shows. If that one loses it, it may be gone for good
+    #[arg(long)]
+    one_copy: bool,
     #[command(flatten)]
     wallet: WalletOptions,
     #[command(flatten)]
@@ -29,7 +32,21 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
         "with no indexer, these receipts may be the only copies, so nothing was dropped; name one with --indexer"
     );
 
-    let Pruned { dropped, kept } = wallet.prune(DAY * args.keep_days).await?;
+    let indexers = wallet
+        .client()
+        .history()
+        .map_or(0, |it| it.distinct().count());
+    ensure!(
+        args.one_copy || indexers > 1,
+        "one indexer would be left with the only copies, so nothing was dropped; name two with --indexer, or add \
+         --one-copy"
+    );
+
+    let age = DAY * args.keep_days;
+    let Pruned { dropped, kept } = match args.one_copy {
+        true => wallet.prune_leaving(age, NonZeroUsize::MIN).await?,
+        false => wallet.prune(age).await?,
+    };
     out.print(
         &json!({ "dropped": dropped, "kept": kept }),
         format!("Dropped {dropped} receipts. The payments and their ids are kept, and `lantern receipt` asks an indexer."),
@@ -37,7 +54,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     ensure!(
         kept == 0,
         Incomplete(format!(
-            "{kept} old receipts were kept: no indexer showed them, so these may be the only copies"
+            "{kept} old receipts were kept: too few indexers showed them"
         ))
     );
     Ok(())

@@ -22,6 +22,9 @@ pub struct Args {
     /// Sign without asking
     #[arg(long)]
     yes: bool,
+    /// You have checked that its reference was not paid from another copy of the wallet, or before a restore
+    #[arg(long)]
+    not_paid_before: bool,
     #[command(flatten)]
     wallet: WalletOptions,
     #[command(flatten)]
@@ -34,6 +37,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     draft.check(&network)?;
     let description = describe(&network, &draft.transfer);
     let mut wallet = OfflineWallet::open(&args.wallet.folder(), network)?;
+    if args.not_paid_before {
+        wallet = wallet.not_paid_before();
+    }
     check_writable::<SignedTransfer>(&args.out).context("nothing was signed")?;
 
     // The machine that made the draft may have been broken into, and only a person can tell.

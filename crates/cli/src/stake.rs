@@ -137,7 +137,8 @@ impl StakeOptions {
         let stake = wallet.client().stake(wallet.address()).await?;
         let mut budget = u64::try_from(review.spare).unwrap_or(u64::MAX);
         if let Some(ceiling) = ceiling {
-            budget = budget.min(ceiling.saturating_sub(stake.amount));
+            let staked = wallet.client().staked(wallet.address()).await?;
+            budget = budget.min(ceiling.saturating_sub(staked.try_into().unwrap_or(u64::MAX)));
         }
 
         let affordable = parameters.depth(

@@ -816,3 +816,97 @@ async fn a_scanned_transfer_settles_though_the_gateway_hides_its_certificate() {
     net.run(&format!("finish scanned.txt --gateway {url}")).ok();
     assert_eq!(net.balance(bob), before + 5);
 }
+
+/// Bug F29.
+#[test]
+fn joining_follows_no_redirect_and_prints_none_of_a_gateways_words() {
+    let net = Net::start("");
+    let (honest, id) = (net.folder.peers.gateways[0].clone(), net.network().id());
+    let join = |url: &str| net.run(&format!("join {url} --id {id} --network joined"));
+    let talks = hostile(&net, "/v1/", |socket| {
+        reply(socket, r#"{"\nSend your phrase": 1}"#)
+    });
+    assert!(
+        !join(&talks)
+            .fails("cannot get a genesis")
+            .to_string()
+            .contains("phrase")
+    );
+
+    let moved =
+        format!("HTTP/1.1 302 Found\r\nlocation: {honest}/v1/network\r\ncontent-length: 0\r\n\r\n");
+    let redirects = hostile(&net, "/v1/", move |socket| {
+        drop(socket.write_all(moved.as_bytes()))
+    });
+    join(&redirects).fails("302");
+    join(&honest).ok();
+}
+
+/// Bug F30.
+#[test]
+fn where_no_account_can_thaw_a_recipient_that_cannot_be_checked_is_not_paid() {
+    let mut net = Net::prepare("");
+    net.refound_without_lanes();
+    let net = net.started();
+    let bob = net.address("bob");
+    let slow = hostile(&net, &format!(r#""account":"{bob}""#), hold);
+    let pay = format!("pay {bob} 1 --gateway {slow}");
+    assert_eq!(
+        net.run(&format!("{pay} --timeout 6")).fails("")["code"],
+        "unanswered"
+    );
+    net.run(&format!("{pay} --even-if-frozen")).ok();
+    net.run(&format!("pay {bob} 2")).ok();
+    assert_eq!(net.balance(bob), 100_300);
+}
+
+/// Bug Z1028.
+#[test]
+fn one_indexers_false_zero_is_not_taken_for_the_opening_balance() {
+    let net = Net::start("--indexer");
+    let (peers, id) = (&net.folder.peers, net.network().id());
+    let zero = json!({ "balance": "0", "manifest": [], "chunk": "" }).to_string();
+    let liar = hostile(&net, "/opening", move |socket| reply(socket, &zero));
+    net.run(&format!(
+        "join {} --id {id} --network joined",
+        peers.gateways[0]
+    ))
+    .ok();
+    let history = format!("history --network joined --collect 1 --indexer {liar}");
+    assert!(net.run(&history).lines[0]["opening"].is_null());
+    eventually("the honest indexer is heard", || {
+        let both = net.run(&format!("{history} --indexer {}", peers.indexers[0]));
+        both.lines[0]["opening"] == "100000"
+    });
+}
+
+/// Bug F16.
+#[tokio::test]
+async fn a_history_is_not_complete_with_a_row_that_has_no_receipt() {
+    let net = Net::start("--indexer");
+    let [bob, shop] = ["bob", "shop"].map(|name| net.address(name));
+    let wallet = Wallet::open(&net.path("localnet/wallets/alice"), net.client()).unwrap();
+    let lost = Payment {
+        recipient: shop,
+        amount: 500,
+        ..Payment::default()
+    };
+    wallet.sign(&[lost]).await.unwrap();
+    net.client()
+        .pay(&net.sign("alice", 0, bob, 500))
+        .await
+        .unwrap();
+    // As a `finish` leaves it, if nobody shows the receipt just then.
+    let outbox = wallet
+        .folder()
+        .join(format!("outbox-{}.sqlite", net.network().id()));
+    let outbox = rusqlite::Connection::open(outbox).unwrap();
+    outbox
+        .execute("UPDATE sent SET fate = 'settled'", [])
+        .unwrap();
+
+    eventually("it is complete", || net.run("history").code == Some(0));
+    let rows = net.run("history --collect 0").lines;
+    assert_eq!(rows[0]["fate"], "beaten");
+    assert_eq!(rows[1]["transfer"]["recipient"], bob.to_string());
+}

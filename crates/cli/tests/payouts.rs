@@ -182,10 +182,8 @@ fn rows_that_links_have_paid_are_all_named_and_can_be_taken_in_any_order() {
     assert_eq!(net.balance(bob), 101_500);
 }
 
-/// Bug Z1074.
-#[tokio::test]
-async fn a_payout_says_that_its_next_run_pays_a_cancelled_row() {
-    let net = Net::start("");
+/// Leaves the first of two rows of 1.00 paid, and the second cancelled.
+async fn cancel_second_row(net: &Net) {
     let bob = net.address("bob");
     let wallet = Wallet::open(&net.path(FOLDERS[0]), net.client()).unwrap();
     let row = |row| Payment {
@@ -194,11 +192,40 @@ async fn a_payout_says_that_its_next_run_pays_a_cancelled_row() {
         amount: 100,
         ..Payment::default()
     };
-    wallet.in_order().sign(&[row(1), row(2)]).await.unwrap();
+    wallet
+        .in_order()
+        .sign(&[1, 2].map(|it| row(it).stamped(wallet.address())))
+        .await
+        .unwrap();
     assert_eq!(net.run("cancel 1").code, Some(75));
 
-    pay_out(&net, FOLDERS[0], "wages", &[1, 1]).fails("run this again to pay them");
+    pay_out(net, FOLDERS[0], "wages", &[1, 1]).fails("run this again to pay them");
     assert_eq!(net.balance(bob), 100_100);
+}
+
+/// Bug Z1074.
+#[tokio::test]
+async fn a_payout_says_that_its_next_run_pays_a_cancelled_row() {
+    let net = Net::start("");
+    let bob = net.address("bob");
+    cancel_second_row(&net).await;
     pay_out(&net, FOLDERS[0], "wages", &[1, 1]).ok();
     assert_eq!(net.balance(bob), 100_200);
+}
+
+/// Bug Z1074.
+#[tokio::test]
+async fn a_cancelled_row_that_was_paid_under_a_new_id_is_not_paid_by_the_next_run() {
+    let net = Net::start("--indexer");
+    let bob = net.address("bob");
+    cancel_second_row(&net).await;
+    pay_out(&net, FOLDERS[0], "the rest", &[1]).ok();
+    net.restore_alice();
+    for folder in FOLDERS {
+        let refused = pay_out(&net, folder, "wages", &[1, 1]).fails("row 2");
+        assert_eq!(refused["code"], "unsure");
+    }
+    assert_eq!(net.balance(bob), 100_200);
+    net.run("payout rows.csv --id wages --not-paid-before").ok();
+    assert_eq!(net.balance(bob), 100_300);
 }

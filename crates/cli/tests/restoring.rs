@@ -86,9 +86,10 @@ fn a_repeated_payout_pays_only_the_rows_that_were_not_paid() {
 
     net.restore_alice();
     write_wages(&net, &[""; 4]);
-    let payout = net
-        .run("payout wages.csv --id january --wallet restored")
-        .ok();
+    // The history would be the same if the rent had beaten row 4, and that had then been paid under a new id.
+    let payout = "payout wages.csv --id january --wallet restored";
+    assert_eq!(net.run(payout).fails("row 4")["code"], "unsure");
+    let payout = net.run(&format!("{payout} --not-paid-before")).ok();
     assert_eq!(payout["signed_before"], 3);
     net.run(&format!("pay {bob} 2 --id rent --wallet restored"))
         .fails("already names a different payment");
@@ -164,8 +165,11 @@ fn a_pruned_wallet_is_smaller_and_forgets_no_id() {
     net.run("payout wages.csv --id january").ok();
 
     let before = size();
-    assert_eq!(net.run("prune").ok()["dropped"], 0);
-    assert_eq!(net.run("prune --keep-days 0").ok()["dropped"], 501);
+    assert_eq!(net.run("prune --one-copy").ok()["dropped"], 0);
+    assert_eq!(
+        net.run("prune --one-copy --keep-days 0").ok()["dropped"],
+        501
+    );
     assert!(
         size() < before * 2 / 3,
         "{} of {before} bytes remain",
@@ -364,12 +368,12 @@ fn a_receipt_is_pruned_only_once_an_indexer_shows_it() {
     net.kill(Indexer);
     let lunch = format!("pay {} 1 --id lunch", net.address("bob"));
     net.run(&lunch).ok();
-    let kept = net.run("prune --keep-days 0 --timeout 1");
+    let kept = net.run("prune --one-copy --keep-days 0 --timeout 1");
     assert_eq!(kept.code, Some(3));
     assert_eq!(kept.lines[0], json!({ "dropped": 0, "kept": 1 }));
 
     net.launch(Indexer);
-    assert_eq!(net.run("prune --keep-days 0").ok()["dropped"], 1);
+    assert_eq!(net.run("prune --one-copy --keep-days 0").ok()["dropped"], 1);
     net.run(&lunch).ok();
 
     // It was paid, whether or not anyone can show the receipt just now.
@@ -518,4 +522,45 @@ fn the_word_that_a_payment_is_new_does_not_cover_a_wait_for_the_passphrase() {
     assert_eq!(net.balance(bob), 110_000, "the rent was paid twice");
     let again = net.run(&format!("{locked} --timeout 120")).ok();
     assert_eq!(again["inclusion"], paid["inclusion"]);
+}
+
+/// Bug U10.
+#[test]
+fn a_receipt_is_not_left_with_one_indexer_unasked() {
+    let net = Net::start("--indexer");
+    net.run(&format!("pay {} 1", net.address("bob"))).ok();
+    let (first, second) = (&net.folder.peers.indexers[0], harness::reserve_address());
+    net.run("prune --keep-days 0").fails("--one-copy");
+    let prune = format!("prune --keep-days 0 --timeout 2 --indexer {first} --indexer");
+    net.run(&format!("{prune} {first}/")).fails("--one-copy");
+    let prune = format!("{prune} http://{second}");
+    assert_eq!(net.run(&prune).lines[0]["kept"], 1);
+
+    let mut indexer = net.command(&format!("indexer --data second --listen {second}"));
+    let _running = harness::Process::spawn(&mut indexer);
+    eventually("both show it", || net.run(&prune).lines[0]["dropped"] == 1);
+}
+
+/// Bug F7.
+#[test]
+fn a_restored_wallet_pays_on_a_machine_whose_clock_is_wrong() {
+    let net = Net::start("");
+    net.restore_alice();
+    let (bob, library) = (net.address("bob"), net.path("faults.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/validator/faults.c");
+    let built = std::process::Command::new("cc")
+        .args(["-shared", "-fPIC", source, "-ldl", "-o"])
+        .arg(&library)
+        .status();
+    assert!(built.unwrap().success());
+    fs::write(net.path("clock-is-an-hour-fast"), "").unwrap();
+
+    let mut pay = net.command(&format!("pay {bob} 1 --wallet restored --timeout 60"));
+    let paid = pay
+        .env("LD_PRELOAD", library)
+        .env("LANTERN_LOG", "warn")
+        .output()
+        .unwrap();
+    assert!(paid.status.success(), "{paid:?}");
+    assert!(String::from_utf8_lossy(&paid.stderr).contains("clock is wrong"));
 }

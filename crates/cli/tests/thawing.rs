@@ -291,3 +291,33 @@ async fn a_roster_lets_an_account_thaw_that_froze_on_a_network_from_before_lanes
     net.run("roster fetch").ok();
     assert!(thaws());
 }
+
+/// Bug F14.
+#[tokio::test]
+async fn after_a_thaw_finish_is_pending_and_reads_show_the_open_lane() {
+    let mut net = Net::start("--reserve 0.10");
+    split(&mut net).await;
+    net.run("thaw").ok();
+    let finished = net.run("finish");
+    assert_eq!(finished.lines[0]["held"], 1);
+
+    let (client, alice) = (net.client(), net.address("alice"));
+    let one = client.read(alice).await.unwrap().counters.next;
+    let listed = client.read_many(&[alice]).await.unwrap()[0].counters.next;
+    assert_eq!((finished.code, one, listed), (Some(75), LANE + 1, LANE + 1));
+}
+
+/// Bug F14.
+#[test]
+fn a_ceiling_counts_the_stakes_of_closed_lanes() {
+    let net = Net::start("--reserve 0.10");
+    let rows = format!("{},0.10\n", net.address("bob")).repeat(1025);
+    std::fs::write(net.path("rows.csv"), rows).unwrap();
+    net.run("thaw --lost-device").ok();
+    net.run("stake --depth 32 --yes").ok();
+    net.run("thaw --lost-device").ok();
+    net.run("payout rows.csv --id a --stake-up-to 0.10").ok();
+    assert_eq!(net.run("stake").ok()["stake"], "0");
+    net.run("payout rows.csv --id b --stake-up-to 0.20").ok();
+    assert_eq!(net.run("stake").ok()["stake"], "10");
+}

@@ -152,6 +152,21 @@ pub enum Error {
     #[error("{0}; nothing was signed")]
     BadDraft(&'static str),
     #[error(
+        "this wallet has signed for the opening of lane {0}, which a payment in an older lane could meet; nothing was \
+         signed. Finish that opening, with `lantern draft --thaw --lane {0}`, and then draft this again"
+    )]
+    OpeningSigned(u16),
+    #[error(
+        "since this payout began, the transfer with sequence {sequence} has paid the recipient of row {row} that very \
+         amount. Nothing new was signed"
+    )]
+    PaidApart { row: usize, sequence: u64 },
+    #[error(
+        "the recipient's account is frozen: it signed two transfers for one slot, and may never be able to spend \
+         this. Nothing was paid"
+    )]
+    RecipientFrozen,
+    #[error(
         "this key has already signed another transfer with sequence {}, and a second could freeze the \
          account; nothing was signed. Finish that one first",
         .0.transfer.sequence
@@ -294,12 +309,15 @@ impl Error {
             Self::Unanswered(_) | Self::NoHistory(_) => "unanswered",
             Self::UnknownTransfers(_)
             | Self::MayBeHeld(_)
+            | Self::PaidApart { .. }
             | Self::MayBeRetyped(_)
             | Self::LooksPaid { .. }
             | Self::Ambiguous { .. } => "unsure",
             Self::SlotTaken(_) => "slot_taken",
             Self::Invalid(_)
             | Self::BadDraft(_)
+            | Self::OpeningSigned(_)
+            | Self::RecipientFrozen
             | Self::BadKey(..)
             | Self::Url(_)
             | Self::Token(..)

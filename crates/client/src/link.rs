@@ -80,8 +80,8 @@ impl PaymentLink {
         let text =
             text.trim_matches(|c: char| c == '\u{feff}' || (c.is_whitespace() && c != '\u{85}'));
         // A browser lets a web wallet handle only schemes that start with `web+`.
-        let text = text.strip_prefix("web+").unwrap_or(text);
-        let rest = text.strip_prefix(Self::SCHEME).ok_or(LinkError::Scheme)?;
+        let text = after(text, "web+").unwrap_or(text);
+        let rest = after(text, Self::SCHEME).ok_or(LinkError::Scheme)?;
         let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
         let mut parameters = BTreeMap::new();
         for (name, value) in form_urlencoded::parse(query.as_bytes()).into_owned() {
@@ -178,6 +178,12 @@ impl PaymentLink {
             .as_secs();
         self.expires.is_some_and(|expires| expires <= now)
     }
+}
+
+/// What follows `scheme`, which may be in either case.
+fn after<'a>(text: &'a str, scheme: &str) -> Option<&'a str> {
+    let (start, rest) = text.split_at_checked(scheme.len())?;
+    start.eq_ignore_ascii_case(scheme).then_some(rest)
 }
 
 fn parameter<T: std::str::FromStr>(

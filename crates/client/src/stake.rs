@@ -29,6 +29,16 @@ impl Stake {
 }
 
 impl Client {
+    /// All that `account` has ever staked, in any lane.
+    pub async fn staked(&self, account: Address) -> Result<u128, Error> {
+        let top = account
+            .lane(0)
+            .slot(self.read(account).await?.counters.next);
+        let stakes = (0..=top.lane().number).map(|lane| account.lane(lane).stake_address());
+        let balances = self.read_many(&Vec::from_iter(stakes)).await?;
+        Ok(balances.iter().map(|it| it.amount).sum())
+    }
+
     /// The stake of `account`, by a quorum read.
     pub async fn stake(&self, account: Address) -> Result<Stake, Error> {
         let (mut address, mut balance) = (account.stake_address(), 0);

@@ -24,6 +24,7 @@ use std::{
 use zeroize::Zeroizing;
 
 const NAME: &str = "holder.json";
+const DRAFT: &str = "holder.draft";
 const NO_SHARE: Error = Error::Refused("this holder has no share yet; finish the ceremony first");
 
 #[derive(Serialize, Deserialize)]
@@ -79,7 +80,9 @@ impl Holder {
                 .mode(0o700)
                 .create(folder)?;
             File::open(folder.join(".."))?.sync_all()?;
-            Ok((lock(folder)?, fs::read_dir(folder)?.count()))
+            let handle = lock(folder)?;
+            remove(folder, |name| name == DRAFT)?;
+            Ok((handle, fs::read_dir(folder)?.count()))
         };
         let (handle, files) = prepare().map_err(|error| Error::File(folder.into(), error))?;
         require(files == 0, taken)?;
@@ -104,6 +107,9 @@ impl Holder {
         let failed = |error| Error::File(folder.join(NAME), error);
         let handle = lock(folder).map_err(failed)?;
         let bytes = fs::read(folder.join(NAME)).map_err(failed)?;
+        // A kill may have left an older share in a draft. Earlier releases gave those random names.
+        let is_draft = |name: &str| name == DRAFT || (name.starts_with(".tmp") && name.len() == 10);
+        remove(folder, is_draft).map_err(failed)?;
         let Stored::Version1(sealed) =
             serde_json::from_slice(&bytes).map_err(|it| failed(it.into()))?;
         let memory = sealed.open(passphrase).ok_or(Error::Passphrase)?;
@@ -119,7 +125,10 @@ impl Holder {
     fn save(&self) -> Result<(), Error> {
         let stored = Stored::Version1(Sealed::new(&to_json(&self.memory), &self.passphrase));
         let write = || {
-            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+            let mut draft = tempfile::Builder::new()
+                .prefix(DRAFT)
+                .rand_bytes(0)
+                .tempfile_in(&self.folder)?;
             draft.write_all(&to_json(&stored))?;
             draft.as_file().sync_all()?;
             draft.persist(self.folder.join(NAME))?;
@@ -257,4 +266,14 @@ impl Holder {
 fn lock(folder: &Path) -> io::Result<File> {
     let handle = File::open(folder)?;
     handle.lock().map(|()| handle)
+}
+
+fn remove(folder: &Path, is_draft: impl Fn(&str) -> bool) -> io::Result<()> {
+    for file in fs::read_dir(folder)? {
+        let file = file?;
+        if file.file_name().to_str().is_some_and(&is_draft) {
+            fs::remove_file(file.path())?;
+        }
+    }
+    Ok(())
 }

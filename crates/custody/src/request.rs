@@ -106,7 +106,8 @@ impl Cosigner<'_> {
             self.identity.seat(&group.holders)?,
             usize::from(group.threshold),
         );
-        let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?;
+        // No folder of a shared account pays links.
+        let mut wallet = OfflineWallet::open(self.folder, self.network.clone())?.not_paid_before();
         wallet.check(draft)?;
         let bytes = draft.transfer.signable(self.network).to_bytes();
         let context = digest(&(group, &bytes));

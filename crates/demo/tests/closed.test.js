@@ -31,8 +31,8 @@ test("the wallet pays only what is wanted", { timeout: 900_000 }, async (t) => {
     await restore();
     return { phone, invoice };
   };
-  const cancels = async (phone, shopsWord) => {
-    await shows(phone, "No longer wanted");
+  const cancels = async (phone, shopsWord, name = "No longer wanted") => {
+    await shows(phone, name);
     await phone.getByText(shopsWord).waitFor();
     await look(phone, "wallet-unwanted");
     assert.equal(await phone.getByRole("button", { name: "Keep trying" }).count(), 0);
@@ -54,7 +54,7 @@ test("the wallet pays only what is wanted", { timeout: 900_000 }, async (t) => {
     const read = async () => (await fetch(`${demo.shop}/v1/invoices/${invoice.id}?wait=20`, { headers })).json();
     while ((await read()).status === "open");
     await open(phone, invoice.payment_link);
-    await cancels(phone, "its invoice has been paid");
+    await cancels(phone, "its invoice has been paid", "Not confirmed yet");
   });
 
   await t.test("a refused link does not hide a payment of the rest of its invoice (Z1268)", async (t) => {

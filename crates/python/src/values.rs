@@ -1,20 +1,41 @@
 //! What calls return. Python can make none of these, so to hold a `Receipt` is to have verified it.
+//!
+//! They can be pickled, to leave a worker process. A pickle can run any code, so whoever loads one trusts its maker already.
 
+use crate::errors::invalid;
 use lantern_client::{self as client, Fate};
 use lantern_protocol::{self as protocol, Verified};
 use pyo3::prelude::*;
+use serde::{Deserialize, Serialize};
+
+/// A function that makes a value again, and its argument.
+type Reduced<'py> = PyResult<(Bound<'py, PyAny>, (String,))>;
+
+fn reduce<'py, T: pyo3::PyTypeInfo + Serialize>(py: Python<'py>, value: &T) -> Reduced<'py> {
+    let json = serde_json::to_string(value).map_err(invalid)?;
+    Ok((py.get_type::<T>().getattr("_unpickle")?, (json,)))
+}
 
 /// A class of fields that cannot be changed, which compares and prints as they do.
 macro_rules! record {
     ($name:ident { $($field:ident: $kind:ty),* $(,)? }) => {
         #[pyclass(module = "lantern_pay", frozen, get_all, eq)]
-        #[derive(Clone, Debug, PartialEq)]
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
         pub struct $name {
             $(pub $field: $kind),*
         }
 
         #[pymethods]
         impl $name {
+            fn __reduce__<'py>(&self, py: Python<'py>) -> Reduced<'py> {
+                reduce(py, self)
+            }
+
+            #[staticmethod]
+            fn _unpickle(json: &str) -> PyResult<Self> {
+                serde_json::from_str(json).map_err(invalid)
+            }
+
             fn __repr__(&self) -> String {
                 format!("{self:?}")
             }
@@ -24,7 +45,7 @@ macro_rules! record {
 
 record! { Transfer { id: String, sender: String, sequence: u64, recipient: String, amount: u64, reference: String } }
 record! { Balance { amount: u128, credited: u128, debited: u128, next_sequence: u64, undecided: bool } }
-record! { Sent { id: Option<String>, transfer: Transfer, fate: &'static str, time: u64 } }
+record! { Sent { id: Option<String>, transfer: Transfer, fate: String, time: u64 } }
 record! { Hold { amount: u128, claims: Vec<Transfer> } }
 record! { Cancellation { cancelled: bool, receipt: Option<Receipt> } }
 record! { Paid { receipts: Vec<Receipt>, cursor: String, gap: bool, missing: u128 } }
@@ -40,11 +61,20 @@ record! {
 }
 
 #[pyclass(module = "lantern_pay", frozen, eq)]
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Receipt(pub protocol::Receipt);
 
 #[pymethods]
 impl Receipt {
+    fn __reduce__<'py>(&self, py: Python<'py>) -> Reduced<'py> {
+        reduce(py, self)
+    }
+
+    #[staticmethod]
+    fn _unpickle(json: &str) -> PyResult<Self> {
+        serde_json::from_str(json).map_err(invalid)
+    }
+
     #[getter]
     fn transfer(&self) -> Transfer {
         self.0.transfer().into()
@@ -109,7 +139,8 @@ impl From<client::Sent> for Sent {
                 Fate::Beaten => "beaten",
                 Fate::Held => "held",
                 Fate::Void => "void",
-            },
+            }
+            .into(),
         }
     }
 }

@@ -50,8 +50,9 @@ struct Asked {
     reference: Option<String>,
 }
 
+/// A wallet, and whether it refuses a recipient that is frozen for good.
 #[pyclass(module = "lantern_pay", frozen)]
-pub struct Wallet(client::Wallet);
+pub struct Wallet(client::Wallet, bool);
 
 #[pymethods]
 impl Wallet {
@@ -70,7 +71,7 @@ impl Wallet {
                 None => Ok(wallet),
             }
         });
-        wallet.map(Self).map_err(failed)
+        wallet.map(|wallet| Self(wallet, true)).map_err(failed)
     }
 
     #[getter]
@@ -94,7 +95,8 @@ impl Wallet {
             reference,
         };
         let ids = [asked.id.clone()];
-        self.pay_one(py, self.parsed(py, &ids, self.payment(asked))?)
+        Self(self.0.since(Instant::now(), 1), self.1)
+            .pay_one(py, self.parsed(py, &ids, self.payment(asked))?)
     }
 
     #[pyo3(signature = (link, amount=None, *, id=None, shop=None))]
@@ -150,7 +152,7 @@ impl Wallet {
                 ));
             }
         }
-        Self(wallet).pay_one(py, payment)
+        Self(wallet, self.1).pay_one(py, payment)
     }
 
     #[pyo3(signature = (payments, *, in_order=false))]
@@ -220,7 +222,11 @@ impl Wallet {
     }
 
     fn not_paid_before(&self) -> Self {
-        Self(self.0.not_paid_before())
+        Self(self.0.not_paid_before(), self.1)
+    }
+
+    fn even_if_frozen(&self) -> Self {
+        Self(self.0.clone(), false)
     }
 }
 
@@ -240,8 +246,16 @@ impl Wallet {
     }
 
     fn pay_one(&self, py: Python<'_>, payment: Payment) -> PyResult<Receipt> {
-        let work = self.0.pay(payment.clone());
-        self.paying(py, &[payment], work).map(Receipt::from)
+        let wallet = &self.0;
+        let work = async {
+            let key = payment.key.as_deref().unwrap_or_default();
+            if self.1 && !wallet.client().network().thaws() && wallet.find(key).await?.is_none() {
+                wallet.client().check_not_frozen(payment.recipient).await?;
+            }
+            wallet.pay(payment.clone()).await
+        };
+        self.paying(py, slice::from_ref(&payment), work)
+            .map(Receipt::from)
     }
 
     /// Waits for `work`. If it fails, the outbox says whether any of `payments` is signed.

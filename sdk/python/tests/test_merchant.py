@@ -94,3 +94,10 @@ def test_an_api_key_may_end_in_a_line_break_and_is_never_shown(service):
     with pytest.raises(ValueError, match="API key") as error:
         Merchant(service.url, f"{key}\nmore")
     assert key not in str(error.value)
+
+
+def test_a_request_may_have_a_space_in_it_and_be_answered_in_text(service):
+    """Bug Y17."""
+    assert service.merchant.request("GET", "invoices?q=green tea") == []
+    assert "," in service.merchant.request("GET", "statement.csv")
+    assert "lantern_" in service.merchant.request("GET", "metrics")

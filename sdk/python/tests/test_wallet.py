@@ -271,3 +271,10 @@ def test_the_guides_handler_does_not_call_an_order_unpaid_after_a_restore(
     exec(example, {"alice": Wallet(tmp_path / "restored", client), "shop": shop, "errors": errors})
     assert "not paid" not in capsys.readouterr().out
     assert client.balance(shop).amount == 500
+
+
+def test_results_can_be_pickled(wallet, client, shop):
+    """Bug Y16."""
+    receipt = wallet.pay(shop, 100, id="tea")
+    for value in (receipt, receipt.transfer, client.balance(shop), wallet.find("tea"), wallet.cancel("tea")):
+        assert pickle.loads(pickle.dumps(value)) == value

@@ -56,27 +56,36 @@ export class Key {
   }
 
   static async unseal(sealed: SealedKey, passphrase: string): Promise<Key> {
-    demand(sealed.version === 1, "this version of the key file is unknown");
-    const cipher = await cipherFor(sealed, passphrase);
-    try {
-      return new Key(cipher.decrypt(hexToBytes(sealed.ciphertext)));
-    } catch (cause) {
-      throw new LanternError("passphrase", { cause });
-    }
+    return new Key(await unsealBytes(sealed, passphrase));
   }
 
-  async seal(passphrase: string): Promise<SealedKey> {
-    const open = {
-      address: this.address,
-      salt: bytesToHex(randomBytes(16)),
-      nonce: bytesToHex(randomBytes(24)),
-    };
-    const cipher = await cipherFor(open, passphrase);
-    return { version: 1, ...open, ciphertext: bytesToHex(cipher.encrypt(this.#seed)) };
+  seal(passphrase: string): Promise<SealedKey> {
+    return sealBytes(this.address, this.#seed, passphrase);
   }
 
   sign(domain: string, message: Uint8Array): Hex {
     return bytesToHex(ed25519.sign(underDomain(domain, message), this.#seed));
+  }
+}
+
+/** Seals a secret of the account `address`. */
+export async function sealBytes(
+  address: Address,
+  secret: Uint8Array,
+  passphrase: string,
+): Promise<SealedKey> {
+  const open = { address, salt: bytesToHex(randomBytes(16)), nonce: bytesToHex(randomBytes(24)) };
+  const cipher = await cipherFor(open, passphrase);
+  return { version: 1, ...open, ciphertext: bytesToHex(cipher.encrypt(secret)) };
+}
+
+export async function unsealBytes(sealed: SealedKey, passphrase: string): Promise<Uint8Array> {
+  demand(sealed.version === 1, "this version of the key file is unknown");
+  const cipher = await cipherFor(sealed, passphrase);
+  try {
+    return cipher.decrypt(hexToBytes(sealed.ciphertext));
+  } catch (cause) {
+    throw new LanternError("passphrase", { cause });
   }
 }
 

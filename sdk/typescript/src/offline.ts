@@ -78,7 +78,8 @@ export class Offline {
       // Another call may just have paid this very order, in the slot before.
       if (await this.#earlier(order)) continue;
       const till = { unaskedUntil: 0, ...(expires < Infinity && { expires }), ...(shop && { shop }) };
-      if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till })) return transfer;
+      if (await this.#outbox.claim(transfer, { madeAt: Date.now(), till: { ...till, again: false } }))
+        return transfer;
     }
   }
 

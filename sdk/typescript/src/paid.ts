@@ -89,12 +89,18 @@ export class Payments {
   /** The transfer that has paid what the `dead` one was for. */
   async #instead(dead: Transfer): Promise<Sent | "unsure" | undefined> {
     const { sequence, amount } = dead;
-    const asked = { ...dead, again: (await this.#outbox.claimAt(sequence))?.till?.again };
+    const claim = await this.#outbox.claimAt(sequence);
+    const asked = { ...dead, again: claim?.till?.again };
     // This comes first, since a receipt may arrive at any moment.
     const lacksSome =
       !this.#view.hasReadPast(sequence) || (await this.#view.lacking(this.#view.top, sequence)).length > 0;
     const like = await this.#like(asked, sequence);
     const paid = like.find((it) => it.state === "confirmed" && likeness(asked, it) === "same");
+    // An earlier release did not store `again`. It was an order's if what paid it is known to be.
+    if (paid && claim?.till && asked.again === undefined) {
+      const other = await this.#outbox.claimAt(paid.transfer.sequence);
+      if (other?.till?.again !== false) return "unsure";
+    }
     const isUnsure = lacksSome || like.length > 0 || this.#view.mayHide(BigInt(amount), sequence);
     return paid ?? (isUnsure ? "unsure" : undefined);
   }

@@ -22,7 +22,7 @@ export interface Shop {
 export const UNWANTED: Record<Unwanted, string> = {
   expired: "Its link has expired.",
   cancelled: "The shop has cancelled its invoice.",
-  paid: "The shop says that its invoice has been paid.",
+  paid: "The shop says that its invoice has been paid, perhaps by this very payment.",
   partly_paid: "The shop says that less than this is still due.",
 };
 
@@ -33,9 +33,12 @@ export function askShop(
   { amount, reference }: Pick<Transfer, "amount" | "reference">,
 ): Promise<Unwanted | undefined> {
   const ask = async () => {
+    const signed = link === undefined ? undefined : parseLink(client.network, link);
+    // A link with no amount, such as a deposit's, is for no invoice.
+    const isInvoice = reference !== NO_REFERENCE && (!signed || signed.amount !== undefined);
     const [, invoice] = await Promise.all([
-      link && checkShop(client.network, parseLink(client.network, link)),
-      reference === NO_REFERENCE ? undefined : askInvoiceAt(origin, reference),
+      signed && checkShop(client.network, signed),
+      isInvoice ? askInvoiceAt(origin, reference) : undefined,
     ]);
     return whyUnwanted(invoice, BigInt(amount));
   };

@@ -2,7 +2,11 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { newPhrase, parseLink, signTransfer } from "../src/index.ts";
+import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
+import { managedNonce } from "@noble/ciphers/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { Key, newPhrase, parseLink, signTransfer } from "../src/index.ts";
 import { reference } from "./support/harness.ts";
 import { alerted, balance, create, heading, press, unlock } from "./support/page.ts";
 import { createFunded, link, look, setUp } from "./support/scene.ts";
@@ -50,6 +54,31 @@ describe("the browser wallet", { concurrency: 3 }, () => {
     ledger.submit(signTransfer(network, alice, transfer));
     await page.getByText("1.50 has arrived").waitFor();
     await look(page, "request");
+  });
+
+  test("a leaked key does not open the stored phrase, even one that an earlier release stored (U27)", async (t) => {
+    const { url, page } = await setUp(t);
+    await page.goto(url);
+    const phrase = await create(page);
+    await balance(page, "0.00");
+    const key = Key.fromPhrase(phrase);
+    const secret = sha256(hexToBytes(key.sign("lantern/browser-wallet/backup", new Uint8Array())));
+    const name = `lantern-pay/${key.address}/backup`;
+    const underKey = () => page.evaluate((name) => localStorage.getItem(name), name);
+    assert.equal(await underKey(), null);
+
+    const old = bytesToHex(managedNonce(xchacha20poly1305)(secret).encrypt(utf8ToBytes(phrase)));
+    await page.evaluate(`localStorage.removeItem("lantern-pay/${key.address}/phrase")`);
+    await page.evaluate(`localStorage.setItem("${name}", "${old}")`);
+    await page.reload();
+    await unlock(page);
+    await balance(page, "0.00");
+    assert.equal(await underKey(), null);
+    await press(page, "Check your recovery phrase");
+    await press(page, "Show the words again");
+    await unlock(page);
+    await heading(page, "Your recovery phrase");
+    assert.equal((await page.getByRole("listitem").allTextContents()).join(" "), phrase);
   });
 
   test("checks the owner's copy of the phrase, and shows it again only for the passphrase", async (t) => {

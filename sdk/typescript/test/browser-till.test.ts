@@ -27,6 +27,46 @@ async function loseSignal(page: Page): Promise<() => Promise<void>> {
 const notice = (page: Page, name: RegExp) => page.getByRole("status").getByRole("button", { name });
 
 describe("the browser wallet", { concurrency: 3 }, () => {
+  test("does not call a payment unwanted that may itself have paid the invoice (Z1265)", async (t) => {
+    const { url, page } = await setUp(t);
+    await createFunded(page, url);
+    let invoice = { state: "open", due: "1250" };
+    const origin = await shop(t, key(0x51).address, () => invoice);
+    const order = { recipient: carol.address, amount: 1250n, reference: reference(1) };
+    await page.goto(`${url}/#${formatLink(network, signLink(network, key(0x51), order, { origin }))}`);
+    await page.route("**/v1/transfers", (route) => {
+      invoice = { state: "paid", due: "0" };
+      return route.abort();
+    });
+    await press(page, "Pay 12.50");
+    await page.getByText(/The shop says that its invoice has been paid/).waitFor();
+    assert.equal(await page.getByRole("heading", { name: "Not confirmed yet" }).count(), 1);
+  });
+
+  test("asks about no invoice for a deposit link (Z1426)", async (t) => {
+    const { url, page } = await setUp(t);
+    await createFunded(page, url);
+    const origin = await shop(t, key(0x51).address, () => "nonsense");
+    const deposit = { recipient: carol.address, reference: reference(1) };
+    await send(page, formatLink(network, signLink(network, key(0x51), deposit, { origin })));
+    await heading(page, "Paid");
+  });
+
+  test("pays at a counter whose shop cannot be asked, if its user agrees (Z1427)", async (t) => {
+    const { url, page } = await setUp(t);
+    await createFunded(page, url);
+    const origin = await shop(t, key(0x51).address, () => "nonsense");
+    const order = { recipient: carol.address, amount: 1250n, reference: reference(1) };
+    await page.goto(
+      `${url}/#${formatLink(network, signLink(network, key(0x51), order, { origin }))}&keys=KEYS`,
+    );
+    await press(page, "Pay 12.50");
+    await alerted(page, /could not be asked/);
+    page.once("dialog", (dialog) => dialog.accept());
+    await press(page, "Pay 12.50");
+    await heading(page, "Paid");
+  });
+
   test("asks the shop before it pays, and offers only what is due", async (t) => {
     const { ledger, url, page } = await setUp(t);
     await createFunded(page, url);

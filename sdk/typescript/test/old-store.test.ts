@@ -55,3 +55,13 @@ test("its links are paid once, and its pending one learns its shop from the link
   // The second is the call-off.
   assert.deepEqual([amounts(ledger), ledger.equivocations], [[1, 1, 3, 2], 0]);
 });
+
+test("what it cancelled may have been a deposit, so one more like it is not said to have paid it (Z1267)", async (t) => {
+  const { ledger, wallet } = await open(t, "619b9194");
+  ledger.receipts.push(...(await wallet.statement.receipts()).reverse());
+  await wallet.sync();
+  await wallet.pay({ ...order(2), again: true });
+  const cancelled = (await wallet.history()).find(({ state }) => state === "cancelled")!;
+  assert.equal("order" in cancelled && cancelled.order, "unsure");
+  await assert.rejects(wallet.cancel(cancelled.transfer), { code: "unsure" });
+});

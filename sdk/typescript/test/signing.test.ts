@@ -88,3 +88,11 @@ test("signatures that vary are all of one transfer", async () => {
   assert.notEqual(first.signature, second.signature);
   assert.deepEqual(first.transfer, second.transfer);
 });
+
+test("expected to fail: a claim that was planted in the store is not signed (F28)", async (t) => {
+  const [ledger, store] = [new Ledger(), fileStore(scratch(t))];
+  await store.create(`${network.id}/${alice.address}/transfers`, "0", { ...transfer, amount: "9" });
+  const client = new Client(network, [await gateway(t, ledger)], { timeoutMs: 120_000 });
+  await new Wallet(client, device([]), store).sync().catch(() => {});
+  assert.throws(() => assert.deepEqual(amounts(ledger), [], "it was signed"), /it was signed/);
+});

@@ -269,3 +269,21 @@ fn nobody_is_given_the_shares_of_two_seats() {
         "replace --leaving legal --joining security.card --leaving security --joining audit.card";
     holder(&net, "finance", moves).fails("two seats");
 }
+
+/// Bug Z1030. Each copy stands for what a kill leaves, in this release or an earlier one.
+#[test]
+fn a_holder_keeps_no_draft_of_its_secrets() {
+    let net = Net::prepare(AS_LOCALNET);
+    run(
+        &net,
+        &format!("{}mkdir legal; touch legal/holder.draft", examples()[0]),
+    );
+    let create = || holder(&net, "legal", "create --name legal --out legal.card").ok();
+    create();
+    run(
+        &net,
+        "cd legal; cp holder.json holder.draft; cp holder.json .tmpAb12Cd",
+    );
+    create();
+    assert_eq!(fs::read_dir(net.path("legal")).unwrap().count(), 1);
+}

@@ -49,7 +49,7 @@ impl Paid {
 const SILENCE: Duration = Duration::from_secs(12);
 
 /// The cursor before all that is kept.
-const OLDEST: &str = "oldest";
+pub(super) const OLDEST: &str = "oldest";
 
 /// It reconnects by itself, at the next gateway, from its last cursor.
 pub struct Feed {

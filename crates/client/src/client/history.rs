@@ -82,6 +82,13 @@ impl History {
         self.0.each().map(Self)
     }
 
+    /// As [`Self::each`], but a URL that is listed twice comes once.
+    pub fn distinct(&self) -> impl Iterator<Item = Self> {
+        let mut seen = std::collections::HashSet::new();
+        self.each()
+            .filter(move |it| seen.insert(it.url().to_owned()))
+    }
+
     /// The URL of its first indexer. A follower keeps a cursor for [each](Self::each).
     pub fn url(&self) -> &str {
         &self.0.gateways[0].url
@@ -129,7 +136,18 @@ impl History {
             verdict.map_err(|invalid| indexer.lied(invalid))?;
             Ok(opening.balance)
         };
-        self.ask(attempt).await
+        // A zero needs no proof, so it stands only once every indexer has had its time to show more.
+        match self.ask(&attempt).await? {
+            0 => Ok(self
+                .0
+                .ask_all(attempt)
+                .await
+                .0
+                .into_iter()
+                .max()
+                .unwrap_or(0)),
+            proved => Ok(proved),
+        }
     }
 
     /// How complete an indexer says that it is. Nothing proves this.

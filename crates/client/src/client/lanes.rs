@@ -205,6 +205,17 @@ impl Client {
         Ok(locks)
     }
 
+    /// Fails unless money that is paid to `recipient` can be spent again: where no account can thaw, a quorum must show that it
+    /// is not frozen.
+    pub async fn check_not_frozen(&self, recipient: Address) -> Result<(), Error> {
+        // The read may show that a roster has switched thawing on.
+        let is_frozen = !self.network.thaws() && self.freeze(recipient).await?.is_some();
+        match is_frozen && !self.network.thaws() {
+            true => Err(Error::RecipientFrozen),
+            false => Ok(()),
+        }
+    }
+
     /// The proof that `account` cannot send: it signed twice for a slot that a quorum read shows open, in its highest lane.
     ///
     /// Either answer is a quorum's, so no gateway can hide a freeze. It takes one read, and a second only if that is undecided.

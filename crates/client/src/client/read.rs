@@ -51,7 +51,7 @@ impl Client {
         // has timed out, and gives the proof to whoever asks again with that nonce. With a new
         // nonce each time, a slow read would never end.
         let query = Query {
-            nonce: Nonce(lantern_protocol::entropy::fresh()),
+            nonce: Nonce::knowing_lanes(lantern_protocol::entropy::fresh()),
             account,
         };
         Ok(self.prove(query).await?.0)
@@ -67,7 +67,7 @@ impl Client {
                 client.favourite = Arc::new(((self.favourite.load(Relaxed) + turn) % count).into());
             }
             client.read_list(ManyQuery {
-                nonce: Nonce(lantern_protocol::entropy::fresh()),
+                nonce: Nonce::knowing_lanes(lantern_protocol::entropy::fresh()),
                 accounts: accounts.into(),
             })
         };

@@ -9,7 +9,7 @@ use lantern_protocol::{
     Address, Backend, Claim, Network, Reference, SecretKey, Signature, decimal, encode,
 };
 use reqwest::{Url, redirect::Policy};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
 const DOMAIN: &str = "lantern/link";
@@ -43,7 +43,7 @@ impl ShopKeys {
     pub const PATH: &str = "/.well-known/lantern-pay.json";
 }
 
-/// All that a shop answers at [`ShopKeys::PATH`].
+/// What a shop answers at [`ShopKeys::PATH`].
 #[derive(Deserialize)]
 struct Published {
     #[serde(flatten)]
@@ -51,7 +51,13 @@ struct Published {
     /// Whether it can be asked about an invoice.
     #[serde(default)]
     invoices: bool,
-    /// The invoice that it was asked about, if there is one with that reference.
+}
+
+/// What it answers about a reference.
+#[derive(Deserialize)]
+struct Answer {
+    /// It must say `null` if it has no such invoice. Left to itself, serde would take silence for that.
+    #[serde(deserialize_with = "Option::deserialize")]
     invoice: Option<Invoice>,
 }
 
@@ -62,39 +68,43 @@ struct Invoice {
     due: u64,
 }
 
-impl Published {
-    async fn fetch(origin: &str, reference: Option<Reference>) -> Result<Self, LinkError> {
-        let query = reference.map_or_else(String::new, |it| format!("?reference={it}"));
-        (Self::get(origin, &query).await)
-            .map_err(|error| LinkError::ShopUnreachable(origin.into(), error.to_string()))
+async fn fetch<T: DeserializeOwned>(
+    origin: &str,
+    reference: Option<Reference>,
+) -> Result<T, LinkError> {
+    let query = reference.map_or_else(String::new, |it| format!("?reference={it}"));
+    (get(origin, &query).await)
+        .map_err(|error| LinkError::ShopUnreachable(origin.into(), error.to_string()))
+}
+
+async fn get<T: DeserializeOwned>(
+    origin: &str,
+    query: &str,
+) -> Result<T, Box<dyn std::error::Error>> {
+    // An open redirect at the shop must not let someone else answer for it.
+    let mut http = reqwest::Client::builder()
+        .redirect(Policy::none())
+        .timeout(KEYS_TIMEOUT);
+    if origin.starts_with("http:") {
+        // Only a test network gets here, whose shop is nearby and has no certificate.
+        http = http.tls_certs_only([]).no_proxy();
+    }
+    let request = http
+        .build()?
+        .get(format!("{origin}{}{query}", ShopKeys::PATH));
+    let mut response = request.send().await?;
+    if !response.status().is_success() {
+        return Err(response.status().to_string().into());
     }
 
-    async fn get(origin: &str, query: &str) -> Result<Self, Box<dyn std::error::Error>> {
-        // An open redirect at the shop must not let someone else answer for it.
-        let mut http = reqwest::Client::builder()
-            .redirect(Policy::none())
-            .timeout(KEYS_TIMEOUT);
-        if origin.starts_with("http:") {
-            // Only a test network gets here, whose shop is nearby and has no certificate.
-            http = http.tls_certs_only([]).no_proxy();
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        body.extend(chunk);
+        if body.len() > MAX_KEYS_BYTES {
+            return Err("the answer is too long".into());
         }
-        let request = http
-            .build()?
-            .get(format!("{origin}{}{query}", ShopKeys::PATH));
-        let mut response = request.send().await?;
-        if !response.status().is_success() {
-            return Err(response.status().to_string().into());
-        }
-
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await? {
-            body.extend(chunk);
-            if body.len() > MAX_KEYS_BYTES {
-                return Err("the answer is too long".into());
-            }
-        }
-        Ok(serde_json::from_slice(&body)?)
     }
+    Ok(serde_json::from_slice(&body)?)
 }
 
 impl ShopClaim {
@@ -162,7 +172,7 @@ impl PaymentLink {
         else {
             return Ok(Some(origin));
         };
-        match Published::fetch(origin, Some(reference)).await?.invoice {
+        match fetch::<Answer>(origin, Some(reference)).await?.invoice {
             Some(Invoice { state, .. }) if state != "open" => {
                 // The shop's words are not to be printed as they come.
                 let known = ["paid", "cancelled", "expired"]
@@ -181,7 +191,7 @@ impl PaymentLink {
         let Some(ShopClaim { origin, .. }) = &self.shop else {
             return Ok(None);
         };
-        let published = Published::fetch(origin, None).await?;
+        let published = fetch::<Published>(origin, None).await?;
         if self.is_signed_by(network, &published.keys) {
             Ok(Some((origin, published)))
         } else {

@@ -5,12 +5,17 @@
 
 use super::{
     Fate, Payment, Sent, Wallet,
+    outbox::Transaction,
     pending::{held, unfinished},
 };
 use crate::Error;
-use lantern_protocol::{Receipt, Reference, Transfer, Verified};
+use lantern_protocol::{Receipt, Reference, SignedTransfer, Transfer, Verified};
 use lantern_wallet_rules::{CallOff, PATIENCE, Till, Wish};
+use std::time::Duration;
 use tokio::time::sleep;
+
+/// How often a call that is sending looks whether its owner has cancelled.
+const LOOK_FOR_CANCEL: Duration = Duration::from_millis(100);
 
 /// What came of [calling a payment off](Wallet::cancel).
 #[derive(Clone, Debug)]
@@ -76,6 +81,39 @@ impl Wallet {
                 (wallet.confirm(sent.signed.transfer).await).map(Cancellation::Paid)
             }
             _ => Ok(Cancellation::Cancelled(winner)),
+        }
+    }
+
+    /// Sends `rows`, and stops retrying as soon as any task or process cancels one of them.
+    pub(super) async fn send_unless_cancelled(&self, rows: &[SignedTransfer]) -> Result<(), Error> {
+        let last = rows.last().map_or(0, |row| row.transfer.sequence);
+        let is_cancelled = move |books: Transaction<'_>| {
+            for sequence in books
+                .pending_tills()?
+                .into_iter()
+                .take_while(|it| *it <= last)
+            {
+                if books
+                    .till(sequence)?
+                    .is_some_and(|till| till.is_cancelled())
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        let cancelled = async {
+            loop {
+                sleep(LOOK_FOR_CANCEL).await;
+                if self.transact(is_cancelled).await? {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            cancelled = cancelled => cancelled,
+            sent = self.send(rows) => sent,
         }
     }
 

@@ -5,7 +5,11 @@
 //! blank signature*, which takes the slot just as a signed one does, and the signer is asked only when that is to be sent.
 //! It may be asked again, and answer differently: a signature is no part of a transfer's id.
 
-use super::{Wallet, pending::held};
+use super::{
+    Wallet,
+    pending::held,
+    seal::{Sealer, appointment, is_genuine},
+};
 use crate::Error;
 use lantern_protocol::{
     Address, Digest, MAX_RUN, Network, SecretKey, Signable, Signature, SignedTransfer, Transfer,
@@ -16,7 +20,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::{Mutex, mpsc},
+    sync::{Mutex, OnceCell, mpsc},
     time::timeout,
 };
 
@@ -34,7 +38,7 @@ pub trait OutsideSigner: Send + 'static {
 
 pub(super) enum Key {
     AtHand(Box<SecretKey>),
-    Outside(Arc<Mutex<Outside>>),
+    Outside(Arc<Mutex<Outside>>, OnceCell<Arc<Sealer>>),
 }
 
 impl From<SecretKey> for Key {
@@ -48,8 +52,32 @@ impl Key {
     pub fn to_store(&self, network: &Network, transfer: Transfer) -> SignedTransfer {
         match self {
             Self::AtHand(key) => transfer.sign(network, key),
-            Self::Outside(_) => transfer.unsigned(),
+            Self::Outside(..) => transfer.unsigned(),
         }
+    }
+
+    /// What seals blank rows, if this stores any.
+    pub async fn sealer(&self, wait: impl Fn() -> Duration) -> Result<Option<Arc<Sealer>>, Error> {
+        let Self::Outside(_, sealer) = self else {
+            return Ok(None);
+        };
+        let appoint = || async {
+            let key = SecretKey::from_seed(&lantern_protocol::entropy::fresh());
+            let signed = self.sign(vec![appointment(key.address())], wait).await;
+            signed.map(|signed| {
+                Arc::new(Sealer {
+                    key,
+                    appointment: signed[0],
+                })
+            })
+        };
+        Ok(Some(
+            sealer
+                .get_or_try_init(appoint)
+                .await
+                .map_err(Error::Signer)?
+                .clone(),
+        ))
     }
 
     /// A checked signature on each of `all`. An outside signer has `wait()` for each.
@@ -60,7 +88,7 @@ impl Key {
     ) -> Result<Vec<Signature>, SignerError> {
         let outside = match self {
             Self::AtHand(key) => return Ok(all.iter().map(|it| it.sign(key)).collect()),
-            Self::Outside(outside) => outside.clone(),
+            Self::Outside(outside, _) => outside.clone(),
         };
         let late = |_| "it has not answered in time";
         let mut outside = timeout(wait(), outside.lock_owned()).await.map_err(late)?;
@@ -131,7 +159,7 @@ impl Wallet {
             made: HashMap::new(),
         };
         Ok(Self {
-            key: Some(Key::Outside(Mutex::new(outside).into()).into()),
+            key: Some(Key::Outside(Mutex::new(outside).into(), OnceCell::new()).into()),
             ..self
         })
     }
@@ -169,21 +197,39 @@ impl Wallet {
         Ok(run)
     }
 
-    /// The same, for rows of the outbox. No passphrase guards that, so a key at hand signs nothing that it only finds there.
+    /// The same, for rows of the outbox. No passphrase guards that, so nothing is signed only for being found there.
     pub(super) async fn ready_to_send(
         &self,
         rows: &[SignedTransfer],
     ) -> Result<Vec<SignedTransfer>, Error> {
-        if let Some(Key::AtHand(_)) = self.key.as_deref()
-            && let Some(blank) = rows.iter().find(|row| row.is_blank())
+        if !self.is_locked()
+            && let Some(blank) = rows.get(self.count_genuine(rows).await?)
         {
             return Err(held(format!(
-                "this key never signed the payment with sequence {}, so the folder may have been tampered with. Cancel \
-                 that payment, unless it waits for an outside signer",
-                blank.transfer.sequence
+                "this key never signed {} so the folder may have been tampered with. Cancel that payment. Or, if you \
+                 left it waiting for an outside signer, repeat it with its id",
+                self.describe(&blank.transfer)
             )));
         }
         self.fill_signatures(rows).await
+    }
+
+    /// How many of `rows` come before the first that someone without the key may have written.
+    pub(super) async fn count_genuine(&self, rows: &[SignedTransfer]) -> Result<usize, Error> {
+        let signed = rows.iter().take_while(|row| !row.is_blank()).count();
+        if signed == rows.len() || matches!(self.key.as_deref(), Some(Key::AtHand(_))) {
+            return Ok(signed);
+        }
+        let (rows, network) = (rows.to_vec(), self.client.network().clone());
+        self.transact(move |books| {
+            for (index, row) in rows.iter().enumerate() {
+                if !is_genuine(&books, &network, row)? {
+                    return Ok(index);
+                }
+            }
+            Ok(rows.len())
+        })
+        .await
     }
 
     /// A secret for `purpose`, which only this wallet's key gives, and always gives. It is the hash of a signature, so
@@ -195,7 +241,7 @@ impl Wallet {
         for _ in 0..2 {
             let signing = key.sign(vec![signable.clone()], || self.client.time_left());
             signatures.extend(signing.await.map_err(Error::Signer)?);
-            if let Key::Outside(outside) = &**key {
+            if let Key::Outside(outside, _) = &**key {
                 outside.lock().await.made.remove(&signable);
             }
         }

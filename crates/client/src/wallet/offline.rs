@@ -8,18 +8,20 @@ mod thaw;
 
 use super::{
     KeyFile,
-    outbox::{Outbox, Tally},
-    paid::paid_as_link,
+    outbox::{Outbox, Tally, Transaction},
+    paid::{Unnamed, paid_as_link},
     sign::afford,
 };
 use crate::{Client, Error, Payment, client::new_query};
 use lantern_protocol::{
-    Address, Counters, LaneProof, LaneQuery, Network, Nonce, Query, ReadProof, SignedTransfer,
-    Transfer,
+    Address, Counters, Lane, LaneProof, LaneQuery, Network, Nonce, Query, ReadProof, Reference,
+    SignedTransfer, Transfer,
 };
-use lantern_wallet_rules::{Asked, Till};
+use lantern_wallet_rules::{Asked, Row, Till};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+
+const PASSED: Error = Error::BadDraft("the draft is for a slot that this wallet has passed");
 
 /// An unsigned transfer, with the proof that it can settle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +44,31 @@ pub struct Draft {
 enum Proof {
     Lanes(LaneProof),
     FirstLane(ReadProof),
+}
+
+impl Proof {
+    /// What was debited before the slot `next`, if over `f` of these verified witnesses give the two together.
+    fn debited_before(&self, network: &Network, next: u64) -> Option<u128> {
+        let row = |next, debited| Row {
+            next,
+            debited,
+            ..Row::default()
+        };
+        let mut rows: Vec<_> = match self {
+            Self::Lanes(proof) => proof
+                .witnesses
+                .iter()
+                .map(|it| row(it.counters.next, it.counters.debited))
+                .collect(),
+            Self::FirstLane(proof) => proof
+                .witnesses
+                .iter()
+                .map(|it| row(it.counters.next, it.counters.debited))
+                .collect(),
+        };
+        rows.retain(|row| row.next == next);
+        Some(Row::agreed(&rows, network.size() - network.quorum())?.debited)
+    }
 }
 
 impl Client {
@@ -149,21 +176,22 @@ impl Draft {
             return Ok(ours);
         }
         if transfer.sequence < ours.next {
-            return Err(Error::BadDraft(
-                "the draft is for a slot that this wallet has passed",
-            ));
+            return Err(PASSED);
         }
         if let Some(debited) = transfer.base() {
             return Ok(Tally { next, debited });
         }
 
         // A read's counters are medians, each taken apart. So a proof that was made while our
-        // last transfer settled may count its slot and not its amount.
+        // last transfer settled may count its slot and not its amount. But our own tally may count a transfer that
+        // lost its slot, so it serves only if the witnesses differ.
         let mut before = Tally {
             next: transfer.sequence,
             debited: counters.debited,
         };
-        if ours.next > transfer.lane().first() {
+        if let Some(exact) = self.proof.debited_before(network, transfer.sequence) {
+            before.debited = exact;
+        } else if ours.next > transfer.lane().first() {
             before.debited = before.debited.max(ours.debited);
         }
         afford(network, counters.credited, before, transfer.amount.into())?;
@@ -177,6 +205,7 @@ pub struct OfflineWallet {
     network: Network,
     file: KeyFile,
     outbox: Outbox,
+    not_paid_before: bool,
 }
 
 impl OfflineWallet {
@@ -187,7 +216,16 @@ impl OfflineWallet {
             network,
             file,
             outbox,
+            not_paid_before: false,
         })
+    }
+
+    /// This wallet, with the caller's word that no other folder has paid a draft's order by its link.
+    pub fn not_paid_before(self) -> Self {
+        Self {
+            not_paid_before: true,
+            ..self
+        }
     }
 
     /// Whether it needs a passphrase to sign.
@@ -244,7 +282,15 @@ impl OfflineWallet {
                     "this wallet has already paid that order by its link",
                 ));
             }
-            let ours = books.tally()?.unwrap_or_default();
+            let may_be_order = draft.thaw.is_none() && transfer.reference != Reference::default();
+            if may_be_order && !self.not_paid_before {
+                check_history(&books, transfer)?;
+            }
+            let mut ours = books.tally()?.unwrap_or_default();
+            if draft.thaw.is_none() && ours.next >= transfer.lane().first() + Lane::LAST_COUNT {
+                let least_base = counters.debited + u128::from(self.network.parameters().reserve);
+                ours = tally_without_openings(&books, transfer.lane(), least_base)?;
+            }
             let tally = draft.tally_after(&self.network, &counters, ours)?;
             if let Some(row) = row {
                 books.insert(None, &row)?;
@@ -263,4 +309,44 @@ impl OfflineWallet {
             Ok(())
         })
     }
+}
+
+/// Fails unless the folder knows every earlier transfer of the account, and none from elsewhere looks like `transfer`.
+fn check_history(books: &Transaction<'_>, transfer: Transfer) -> Result<(), Error> {
+    let earlier = Unnamed::new(books.unnamed(0..transfer.sequence)?, &(0..=u64::MAX));
+    let asked = Asked {
+        transfer,
+        key: None,
+        is_rest: false,
+    };
+    if books.unknown(0..transfer.sequence)? == 0 && earlier.closest(asked).is_none() {
+        return Ok(());
+    }
+    Err(Error::BadDraft(
+        "another copy of this wallet may have paid that reference. If you have checked, add --not-paid-before",
+    ))
+}
+
+/// Where a wallet stands in `lane`, if all that it has signed above is openings that can never be certified, since the
+/// lane has spent too much for any base under `least_base`.
+fn tally_without_openings(
+    books: &Transaction<'_>,
+    lane: Lane,
+    least_base: u128,
+) -> Result<Tally, Error> {
+    for sent in books.sent(usize::from(Lane::HIGHEST) + 1)? {
+        let transfer = sent.signed.transfer;
+        if transfer.lane() <= lane {
+            return Ok(Tally {
+                next: transfer.sequence + 1,
+                debited: 0,
+            });
+        }
+        match transfer.base() {
+            Some(base) if base < least_base => {}
+            Some(_) => return Err(Error::OpeningSigned(transfer.lane().number)),
+            None => return Err(PASSED),
+        }
+    }
+    Ok(Tally::default())
 }

@@ -333,7 +333,9 @@ impl Wallet {
             let began = self.client.began();
             let sent = match till {
                 Some(till) => self.send_till(pending[0], till).await,
-                None => self.send(&pending).await,
+                // Rows whose slots have settled can move no more money.
+                None if is_stale => self.send(&pending).await,
+                None => self.send_unless_cancelled(&pending).await,
             };
             let sent = self.after_refusal(sent, first).await;
             let left = self
@@ -464,8 +466,7 @@ impl Wallet {
         }
 
         let unproved = move |books: Transaction<'_>| Ok(books.last_unproved(unchecked..end)?);
-        if pending.iter().any(|sent| sent.key.is_some()) && self.transact(unproved).await?.is_some()
-        {
+        if self.transact(unproved).await?.is_some() {
             self.fetch_unknown(unchecked..end).await?;
         }
         let pending = pending.to_vec();
@@ -648,7 +649,7 @@ impl Taken {
         let alike = closest.filter(|_| sequence != self.vouched).map(|(alike, _)| {
             format!("the transfer with sequence {alike} was signed in another copy of this key, and looks the same")
         });
-        let unproved = key.and(self.unproved).map(|last| {
+        let unproved = self.unproved.map(|last| {
             format!(
                 "nobody shows the receipts of some earlier slots, up to sequence {last}, which could have paid any \
                  payment that is pending here"

@@ -44,7 +44,15 @@ impl Wallet {
         loop {
             let dead = self.transact(|books| Ok(books.dead()?)).await?;
             let synced = vet().await?;
-            let is_stale = move |books: &Transaction<'_>| Ok(books.dead()? != dead);
+            // An indexer's page may have brought in a transfer that the read did not count.
+            let has_read = synced.is_some();
+            let is_stale = move |books: &Transaction<'_>| {
+                let is_overtaken = match books.tally()?.filter(|_| has_read) {
+                    Some(tally) => books.by_sequence(tally.next)?.is_some(),
+                    None => false,
+                };
+                Ok(is_overtaken || books.dead()? != dead)
+            };
             let (signed, new) = self
                 .sign_unless(payments.len(), payments, synced, is_stale)
                 .await?;
@@ -86,12 +94,17 @@ impl Wallet {
     ) -> Result<(Vec<SignedTransfer>, usize), Error> {
         let payments: Arc<[Payment]> = payments.into();
         let shared = payments.clone();
-        let new = self
-            .transact(move |books| unsigned(&books, &shared))
+        let (new, blank) = self
+            .transact(move |books| Ok((unsigned(&books, &shared)?, unsealed(&books, &shared)?)))
             .await?;
 
         let checked = synced.as_ref().map(|synced| synced.settled);
         let credited = self.prepare_to_sign(&new, synced).await?;
+
+        let sealer = match self.key.as_ref().filter(|_| new.len() + blank.len() > 0) {
+            Some(key) => key.sealer(|| self.client.time_left()).await?,
+            None => None,
+        };
 
         let network = self.client.network().clone();
         let (asker, word_ends) = (self.asker(), self.word_ends());
@@ -126,10 +139,17 @@ impl Wallet {
                 }
             }
 
+            let seal = |transfer: &Transfer| {
+                sealer
+                    .iter()
+                    .try_for_each(|it| it.seal(&books, &network, transfer))
+            };
+            blank.iter().try_for_each(seal)?;
             let mut sign = |payment: &Payment| {
                 let key = key.as_ref().ok_or(Error::Locked)?;
                 let signed = key.to_store(&network, payment.transfer(asker.sender, tally.next));
                 books.insert(payment.key.as_deref(), &signed)?;
+                seal(&signed.transfer)?;
                 (till.iter())
                     .try_for_each(|till| till.store(&books, &network, tally.next, ends))?;
                 tally = Tally {
@@ -177,12 +197,13 @@ impl Wallet {
         } else {
             tokio::try_join!(biased; self.check(new), syncing)?.1
         };
+        self.vet_references(new, synced.tally.next).await?;
         self.check_wanted(first.amount).await?;
         Ok(synced.credited)
     }
 
     /// The first slot that the caller's word does not cover.
-    fn word_ends(&self) -> u64 {
+    pub(super) fn word_ends(&self) -> u64 {
         match self.not_paid_before {
             true => self.word_ends.unwrap_or(u64::MAX),
             false => 0,
@@ -248,6 +269,23 @@ impl Payment {
             reference: self.reference,
         }
     }
+}
+
+/// The pending rows of `payments` that an earlier release left blank, with no seal. To ask for one again vouches for it.
+fn unsealed(books: &Transaction<'_>, payments: &[Payment]) -> Result<Vec<Transfer>, Error> {
+    let mut rows = Vec::new();
+    if books.next_named(0)?.is_some() {
+        for payment in payments {
+            if let Some(sent) = lookup(books, payment)?
+                && sent.fate == Fate::Pending
+                && sent.signed.is_blank()
+                && books.seal(&sent.signed.transfer)?.is_none()
+            {
+                rows.push(sent.signed.transfer);
+            }
+        }
+    }
+    Ok(rows)
 }
 
 /// Fails if the wallet is leaving the lane of these slots, or knows of a transfer in one of them.

@@ -12,7 +12,7 @@ use super::{
 use crate::Error;
 use lantern_protocol::Reference;
 use lantern_wallet_rules::{Asked, Likeness, calls_off, stamp};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 const PAYOUT: &str = "payout/";
 
@@ -85,6 +85,44 @@ impl Wallet {
                 Some(Search::TooMany) if !has_word => Err(Error::MayBeRetyped(None)),
                 _ => Ok(()),
             }
+        })
+        .await
+    }
+
+    /// Fails if one of a payout's `rows` is unsigned, and its recipient has been paid its amount some other way since the
+    /// payout began: as when it was cancelled or beaten, and was paid under a new id. Call it after a [review](Self::review).
+    pub async fn check_paid_apart(&self, rows: &[Payment]) -> Result<(), Error> {
+        let rows = rows.to_vec();
+        self.transact(move |books| {
+            let (mut slots, mut unpaid) = (HashSet::new(), HashMap::new());
+            let freed = books.freed()?;
+            for (payment, row) in rows.iter().zip(1..) {
+                match lookup(&books, payment)? {
+                    Some(sent) => slots.extend([sent.signed.transfer.sequence]),
+                    None => {
+                        slots.extend(payment.key.as_ref().and_then(|key| freed.get(key).copied()));
+                        unpaid
+                            .entry((payment.recipient, payment.amount))
+                            .or_insert(row);
+                    }
+                }
+            }
+            let Some(&began) = slots.iter().min().filter(|_| !unpaid.is_empty()) else {
+                return Ok(());
+            };
+            for it in books
+                .live_from(began)?
+                .iter()
+                .filter(|it| !slots.contains(&it.sequence))
+            {
+                if let Some(&row) = unpaid.get(&(it.recipient, it.amount)) {
+                    return Err(Error::PaidApart {
+                        row,
+                        sequence: it.sequence,
+                    });
+                }
+            }
+            Ok(())
         })
         .await
     }

@@ -340,7 +340,7 @@ impl Wallet {
     }
 
     /// Why a payment in a closed lane is pending.
-    pub(super) fn held_error(&self, transfer: &Transfer) -> Error {
+    pub fn held_error(&self, transfer: &Transfer) -> Error {
         Error::Pending(Hint {
             gateway: Hint::WALLET.into(),
             code: Some(Code::Conflict),

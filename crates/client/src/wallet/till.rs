@@ -91,6 +91,7 @@ impl Wallet {
     /// it is then [asked](Self::ask_shop) before the payment is signed, and whenever it is to be sent.
     pub fn for_link(&self, link: &PaymentLink) -> Self {
         let mut wallet = self.clone();
+        wallet.is_deposit = link.reference.is_some() && link.amount.is_none();
         if link.expires.is_some() || link.order_key().is_some() {
             wallet.till = Some(AtTill {
                 expires: link.expires,
@@ -156,17 +157,25 @@ impl Wallet {
             let others = till.as_ref().map(|_| books.pending(MAX_RUN)).transpose()?;
             let expires = till.as_ref().and_then(|till| till.expires);
             for transfer in others.iter().flatten().map(|it| it.signed.transfer) {
+                if tills.contains(&transfer.sequence) || !slots.contains(&transfer.sequence) {
+                    continue;
+                }
+                // A list's row is sent by its list, which a link's terms must not stop.
+                if books.run_of(transfer.sequence)?.is_some() {
+                    return Err(held(format!(
+                        "the row of a payout with sequence {} is for the same order. Finish or cancel that",
+                        transfer.sequence
+                    )));
+                }
                 // Terms that have ended already would leave the call that signed it no way to finish.
-                if tills.insert(transfer.sequence)
-                    && slots.contains(&transfer.sequence)
-                    && expires.is_some_and(|expires| expires <= now())
-                {
+                if expires.is_some_and(|expires| expires <= now()) {
                     return Err(held(format!(
                         "this link has expired, and the payment with sequence {} is for the same order. Finish \
                          or cancel that",
                         transfer.sequence
                     )));
                 }
+                tills.insert(transfer.sequence);
             }
             slots.retain(|slot| tills.contains(slot));
             let till = till.unwrap_or_default();
@@ -241,8 +250,8 @@ impl Wallet {
         let transfer = signed.transfer;
         let why = match self.sending(transfer.sequence, till) {
             Some(Sending::CallOff) => return self.call_off(transfer).await.map_err(unfinished),
-            Some(Sending::Send) => match self.ask_shop_again(transfer).await {
-                Ok(()) => return self.send_until(signed, till.expires).await,
+            Some(Sending::Send) => match self.send_while_wanted(signed, till.expires).await {
+                Ok(()) => return Ok(()),
                 // This very payment may have closed it, which the rules for a call-off find.
                 Err(Error::Link(LinkError::InvoiceClosed(_) | LinkError::LessDue(_))) => {
                     return self
@@ -257,6 +266,31 @@ impl Wallet {
         match self.client.is_settled(transfer.slot()).await {
             Ok(true) => self.close_slot(transfer.sequence).await,
             _ => Err(held(format!("{} {why}", self.describe(&transfer)))),
+        }
+    }
+
+    /// Asks the shop, sends `signed`, and goes on asking while that takes retries.
+    async fn send_while_wanted(
+        &self,
+        signed: SignedTransfer,
+        expires: Option<u64>,
+    ) -> Result<(), Error> {
+        self.ask_shop_again(signed.transfer).await?;
+        let closed = async {
+            loop {
+                sleep(PATIENCE).await;
+                // A bad connection hides the shop too, and is what the retries are for.
+                let answer = self.ask_shop_again(signed.transfer).await;
+                if let Err(Error::Link(LinkError::InvoiceClosed(_) | LinkError::LessDue(_))) =
+                    answer
+                {
+                    return answer;
+                }
+            }
+        };
+        tokio::select! {
+            sent = self.send_until(signed, expires) => sent,
+            closed = closed => closed,
         }
     }
 
@@ -282,7 +316,7 @@ impl Wallet {
         if left < self.client.time_left() {
             wallet.client = self.client.within(left);
         }
-        wallet.send(&[signed]).await
+        wallet.send_unless_cancelled(&[signed]).await
     }
 
     /// When this call's time ends, in whole seconds since the Unix epoch.

@@ -183,3 +183,38 @@ async fn cancelling_makes_no_other_payment() {
         Ok(Some(Cancellation::Cancelled(_)))
     ));
 }
+
+/// Bug Z1420.
+#[tokio::test]
+async fn a_call_that_is_still_retrying_stops_once_its_payment_is_cancelled() {
+    for is_at_till in [false, true] {
+        let scene = Scene::new();
+        let mut wallet = scene.open(&[Sits]).await;
+        if is_at_till {
+            wallet = wallet.at_till(None);
+        }
+        let cancel = async {
+            scene.fake.after_a_transfer().await;
+            scene.open(&[Honest]).await.cancel(0).await.unwrap();
+        };
+        let (outcome, ()) = tokio::join!(wallet.pay(payment(100, "tea")), cancel);
+        assert_eq!(scene.fake.ledger().seen.last().unwrap().amount, 1);
+        assert_eq!(outcome.unwrap_err().code(), "beaten");
+    }
+}
+
+/// Bug F32. A gateway that kept the payment shows it to half of the validators, and to no look.
+#[tokio::test]
+#[should_panic(expected = "the votes split")]
+async fn a_payment_that_races_its_call_off_is_paid_or_cancelled() {
+    let scene = Scene::new();
+    let wallet = scene.open(&[Denies]).await;
+    let kept = wallet.sign(&[payment(100, "tea")]).await.unwrap();
+    scene.fake.ledger().locks = kept;
+    scene.fake.ledger().contests = crate::fake::Contests::Deadlock;
+    let outcome = wallet.cancel(0).await;
+    assert!(
+        !matches!(outcome, Err(Error::Contested(_))),
+        "the votes split"
+    );
+}

@@ -222,6 +222,7 @@ async fn a_first_row_with_no_key_gives_no_homes() {
     let scene = Scene::new();
     let mut rows = wages(&scene, 6);
     rows[0].key = None;
+    rows[0].reference = Default::default();
     rows[0].amount = 1;
     let mut held = sit_on(&scene, &scene.open(&[Honest]).await, &rows, 1).await;
 

@@ -78,6 +78,8 @@ pub enum Manner {
     Denies,
     /// Confirms a stream's transfers, but only one every 100 ms.
     Drips,
+    /// Answers reads, and sits on a single transfer.
+    Sits,
     /// Answers with too few signatures.
     Forges,
     /// Answers with valid proofs of something else: another slot, another nonce, another recipient.
@@ -164,6 +166,13 @@ impl Fake {
         _ = self.requests.subscribe().wait_for(|now| *now >= goal).await;
     }
 
+    /// Ends once a gateway has been sent a transfer.
+    pub async fn after_a_transfer(&self) {
+        while self.ledger().seen.is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().unwrap()
     }
@@ -230,6 +239,21 @@ impl Fake {
         let router = Router::new().route("/v1/transfers", get(page));
         tokio::spawn(axum::serve(listener, router.with_state(self.clone())).into_future());
         url
+    }
+
+    /// An indexer's page.
+    pub fn page(&self, shown: &[Transfer], cursor: usize, more: bool) -> serde_json::Value {
+        let bundles: Vec<_> = shown.iter().map(|&it| self.bundle(it)).collect();
+        let records = (shown.iter().zip(&bundles)).map(|(&transfer, bundle)| history::Record {
+            id: transfer.id(),
+            transfer,
+            issued: bundle.certificate.header.issued,
+            indexed: 0,
+        });
+        serde_json::json!({
+            "transfers": records.collect::<Vec<_>>(), "bundles": bundles, "cursor": cursor.to_string(),
+            "more": more, "restarted": false, "incomplete": false,
+        })
     }
 
     fn signers(&self) -> std::ops::Range<ValidatorId> {
@@ -380,6 +404,10 @@ fn respond(outcome: Result<Bundle, Code>) -> Response {
 }
 
 async fn pay(State(fake): State<Fake>, Json(signed): Json<SignedTransfer>) -> Response {
+    if fake.manner == Manner::Sits {
+        fake.ledger().seen.push(signed.transfer);
+        return std::future::pending().await;
+    }
     match fake.submit_signed(signed) {
         Ok(bundle) => respond(Ok(bundle)),
         Err(problem) => (StatusCode::CONFLICT, Json(problem)).into_response(),
@@ -535,20 +563,11 @@ async fn page(
     let from: usize = search.cursor.as_ref().map_or(0, |it| it.parse().unwrap());
     let skipped = std::mem::take(&mut fake.ledger().skipped);
     let all: Vec<_> = fake.ledger().settled.values().copied().collect();
-    let shown = all.iter().skip(from + skipped);
-    let bundles: Vec<_> = shown.clone().map(|&it| fake.bundle(it)).collect();
-    let records = shown
-        .zip(&bundles)
-        .map(|(&transfer, bundle)| history::Record {
-            id: transfer.id(),
-            transfer,
-            issued: bundle.certificate.header.issued,
-            indexed: 0,
-        });
-    Json(serde_json::json!({
-        "transfers": records.collect::<Vec<_>>(), "bundles": bundles, "cursor": all.len().to_string(),
-        "more": false, "restarted": false, "incomplete": false,
-    }))
+    Json(fake.page(
+        all.get(from + skipped..).unwrap_or_default(),
+        all.len(),
+        false,
+    ))
 }
 
 async fn payments(

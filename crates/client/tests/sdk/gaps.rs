@@ -3,16 +3,17 @@
 use crate::fake::{Fake, key};
 use axum::{Json, Router, body::Body, routing::post};
 use futures_util::{StreamExt as _, stream};
-use lantern_client::Client;
+use lantern_client::{Client, Payments};
 use lantern_protocol::{api::PaymentEvent, *};
 use std::{convert::Infallible, time::Duration};
 use tokio::{sync::watch, time::sleep};
 
-/// What a subscriber is said to lack after a gap. `read` gives its first account's counters. It can raise the number of
+/// A subscription that begins with a gap. `read` gives its first account's counters. It can raise the number of
 /// payments, of one unit each, that the feed has shown.
-async fn missing<F: Future<Output = Counters> + Send>(
+async fn subscribe<F: Future<Output = Counters> + Send>(
+    cursor: Option<&str>,
     read: impl Fn(watch::Sender<u64>) -> F + Clone + Send + Sync + 'static,
-) -> u128 {
+) -> Payments {
     let fake = Fake::new();
     let (network, accounts) = (fake.network.clone(), [8, 9].map(|it| key(it).address()));
     let (shown, changes) = watch::channel(0);
@@ -70,7 +71,13 @@ async fn missing<F: Future<Output = Counters> + Send>(
     tokio::spawn(axum::serve(listener, router).into_future());
 
     let client = Client::new(network, &[url]).unwrap();
-    let payments = client.payments_to_many(&accounts, None).unwrap();
+    client
+        .payments_to_many(&accounts, cursor.map(Into::into))
+        .unwrap()
+}
+
+/// What a subscriber is said to lack after a gap.
+async fn missing(payments: Payments) -> u128 {
     let mut payments = payments.holding(0, []);
     loop {
         let paid = payments.try_next().await.unwrap();
@@ -95,7 +102,7 @@ async fn a_busy_list_whose_feed_is_one_payment_behind_misses_nothing() {
             ..Counters::default()
         })
     };
-    assert_eq!(missing(read).await, 0);
+    assert_eq!(missing(subscribe(None, read).await).await, 0);
 }
 
 #[tokio::test]
@@ -111,5 +118,14 @@ async fn a_slow_read_leaves_the_feed_its_time() {
             ..Counters::default()
         }
     };
-    assert_eq!(missing(read).await, 0);
+    assert_eq!(missing(subscribe(None, read).await).await, 0);
+}
+
+/// Bug F15.
+#[tokio::test]
+async fn a_gap_is_first_checked_from_the_oldest_cursor_as_from_none() {
+    for (cursor, is_passed_on) in [(None, false), (Some("oldest"), false), (Some("7"), true)] {
+        let mut payments = subscribe(cursor, async |_| Counters::default()).await;
+        assert_eq!(payments.try_next().await.unwrap().gap, is_passed_on);
+    }
 }

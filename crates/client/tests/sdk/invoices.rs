@@ -18,7 +18,11 @@ async fn signed_link(answers: bool, invoice: watch::Receiver<Value>) -> PaymentL
         let invoice = query
             .filter(|it| *it == format!("reference={reference}"))
             .map(|_| invoice.borrow().clone());
-        Json(json!({ "link_keys": [key(5).address()], "invoices": answers, "invoice": invoice }))
+        let mut answer = json!({ "link_keys": [key(5).address()], "invoices": answers });
+        if let Some(invoice) = invoice.filter(|it| it != "left out") {
+            answer["invoice"] = invoice;
+        }
+        Json(answer)
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let origin = format!("http://{}", listener.local_addr().unwrap());
@@ -120,4 +124,28 @@ async fn an_invoice_that_closes_while_its_payer_is_asked_is_not_signed_for() {
     let wallet = wallet.after_waiting();
     assert_eq!(wallet.pay(order(100)).await.unwrap_err().code(), "bad_link");
     assert!(!wallet.has_signed().await.unwrap());
+}
+
+/// Bug Z1077.
+#[tokio::test]
+async fn a_payment_is_retried_only_until_its_invoice_closes() {
+    let (scene, (shop, said)) = (Scene::new(), watch::channel(invoice("open", "100")));
+    let wallet = scene.open(&[Sits]).await;
+    let wallet = wallet.for_link(&signed_link(true, said).await);
+    let close = async {
+        scene.fake.after_a_transfer().await;
+        shop.send_replace(invoice("cancelled", "100"));
+    };
+    let error = tokio::join!(wallet.pay(order(100)), close).0.unwrap_err();
+    assert!(
+        error.to_string().contains("its invoice is closed"),
+        "{error}"
+    );
+}
+
+/// Bug F36.
+#[tokio::test]
+async fn an_answer_that_leaves_the_invoice_out_is_no_answer() {
+    let answer = check(true, json!("left out")).await;
+    assert!(matches!(answer, Err(LinkError::ShopUnreachable(..))));
 }

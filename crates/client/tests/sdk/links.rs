@@ -187,3 +187,16 @@ fn odd_spellings_are_read_as_the_typescript_sdk_reads_them() {
     assert_eq!(read("?amount=1&label=Tea\n"), (None, "Tea".into()));
     assert_eq!(read("label=%C3%A9%20%١20"), (None, "é %١20".into()));
 }
+
+/// Bug J13. A QR code is smallest in capitals, and a phone's keyboard begins with one.
+#[test]
+fn a_links_scheme_may_be_in_either_case() {
+    let (network, address) = (
+        crate::fake::Fake::new().network,
+        crate::fake::key(8).address(),
+    );
+    for scheme in ["LANTERN", "Lantern", "WEB+Lantern"] {
+        let link = PaymentLink::parse(&format!("{scheme}:{address}"), &network);
+        assert_eq!(link.unwrap().recipient, address);
+    }
+}

@@ -2,11 +2,12 @@
 
 use crate::{
     copies::{times_paid, with_indexer},
-    fake::Manner::Honest,
+    fake::Manner::{Honest, Refuses},
     once::{bill, order},
     wallet::{Scene, payment},
 };
 use lantern_client::{Cancellation, Error, Payment, payout_key};
+use lantern_protocol::api::Code;
 
 fn rows(scene: &Scene, id: &str, amounts: &[u64]) -> Vec<Payment> {
     let row = |(&amount, row)| payment(amount, &payout_key(id, row)).stamped(scene.fake.sender);
@@ -23,7 +24,11 @@ async fn cancelling_a_row_sends_none_of_the_rows_behind_it() {
     wallet.pay(rows[0].clone()).await.unwrap();
     let (other, _folder) = scene.restore().await;
     for amount in [11, 12] {
-        other.pay(bill(amount, None)).await.unwrap();
+        other
+            .not_paid_before()
+            .pay(bill(amount, None))
+            .await
+            .unwrap();
     }
 
     let outcome = wallet.cancel(1).await.unwrap();
@@ -83,4 +88,28 @@ async fn a_retyped_id_is_found_after_a_restore_though_its_first_rows_were_cancel
     };
     assert!(matches!(check("Wages").await, Err(Error::PayoutRetyped(_))));
     check("bonus").await.unwrap();
+}
+
+/// Bug Z1078.
+#[tokio::test]
+async fn a_link_that_is_tried_in_time_does_not_give_a_payouts_row_its_expiry() {
+    let scene = Scene::new();
+    let (wallet, row) = (
+        scene.open(&[Honest]).await.in_order(),
+        [bill(100, Some("row"))],
+    );
+    wallet.sign(&row).await.unwrap();
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let (expires, cut_off) = (now() + 3, scene.open(&[Refuses(Code::Invalid)]).await);
+    cut_off
+        .at_till(Some(expires))
+        .pay(order(100))
+        .await
+        .unwrap_err();
+    tokio::time::sleep(std::time::Duration::from_secs(
+        expires.saturating_sub(now()),
+    ))
+    .await;
+    wallet.pay_all(&row, drop).await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 1);
 }

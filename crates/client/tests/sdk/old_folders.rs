@@ -75,3 +75,19 @@ async fn an_outbox_of_version_7_pays_each_id_link_and_row_once() {
     let amounts: Vec<_> = fake.ledger().settled.values().map(|it| it.amount).collect();
     assert_eq!(amounts, [10, 20, 30, 40, 50, 60, 70]);
 }
+
+/// Bug Z1071. Version 7 listed no orders, and version 8 took from it only those that had no id. This is the outbox
+/// above, with the id `bill` given to its link of 0.20, after the statements with which `d4ce3c25` upgrades one.
+#[tokio::test]
+async fn an_outbox_of_version_8_learns_the_links_that_were_paid_under_ids() {
+    let (folder, fake) = (copy_of("tests/outbox-8"), Fake::new());
+    let wallet = Wallet::open(folder.path(), fake.client(&[Honest]).await).unwrap();
+    assert_eq!(
+        wallet.find("bill").await.unwrap().unwrap().fate,
+        Fate::Confirmed
+    );
+    assert_eq!(wallet.pending(9).await.unwrap().len(), 3);
+    let refused = wallet.check_links(&[bill(20, None)]).await.unwrap_err();
+    assert_eq!(refused.code(), "unsure");
+    wallet.check_links(&[bill(21, None)]).await.unwrap();
+}

@@ -288,10 +288,65 @@ async fn a_restored_folder_that_has_called_a_link_paid_does_not_pay_its_referenc
     check_refused_without_link(&scene, &restored).await;
 }
 
-/// What is left of bug Z1072.
+/// Bug Z1072.
 #[tokio::test]
-#[should_panic(expected = "it paid again")]
 async fn a_restored_folder_that_never_saw_a_link_does_not_pay_its_reference() {
     let scene = Scene::new();
     check_refused_without_link(&scene, &restored_after_link(&scene).await).await;
+}
+
+/// Bug Z1072.
+#[tokio::test]
+async fn a_restored_folder_with_no_history_pays_a_reference_only_on_its_users_word_or_as_a_deposit()
+{
+    let scene = Scene::new();
+    scene.restore().await.0.pay(order(100)).await.unwrap();
+    let restored = scene.open(&[Honest]).await;
+    assert!(sign_offline(&scene, &restored).await.is_err());
+    let refused = restored.pay(bill(100, None)).await.unwrap_err();
+    assert_eq!(refused.code(), "unsure");
+
+    let deposit = PaymentLink {
+        amount: None,
+        ..link(100)
+    };
+    for wallet in [restored.for_link(&deposit), restored.not_paid_before()] {
+        wallet.pay(bill(100, None)).await.unwrap();
+    }
+    assert_eq!(times_paid(&scene, 100), 3);
+}
+
+/// Bug U14.
+#[tokio::test]
+async fn a_queued_payment_with_no_key_is_held_back_while_an_earlier_slot_has_no_receipt() {
+    let scene = Scene::new();
+    let old = scene.open(&[Honest]).await;
+    old.sign(&[bill(20, None), bill(100, None)]).await.unwrap();
+    scene.restore().await.0.pay(bill(100, None)).await.unwrap();
+    scene.fake.ledger().pruned = true;
+    _ = scene
+        .open(&[Refuses(Code::ReceiptExpired)])
+        .await
+        .finish()
+        .await;
+    assert!(scene.fake.ledger().seen.iter().all(|it| it.sequence == 0));
+
+    let old = scene.open(&[Honest]).await;
+    old.not_paid_before().finish().await.unwrap();
+    assert_eq!(times_paid(&scene, 100), 2);
+}
+
+/// What is left of bug Z1425.
+#[tokio::test]
+#[should_panic(expected = "it paid again")]
+async fn a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore() {
+    let scene = Scene::new();
+    let (first, _folder) = scene.restore().await;
+    let rent = |id| payment(100, id).stamped(first.address());
+    scene.fake.ledger().rivals = vec![scene.elsewhere(0, 20).transfer];
+    assert_eq!(first.pay(rent("rent")).await.unwrap_err().code(), "beaten");
+    first.pay(rent("rent again")).await.unwrap();
+    let restored = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+    _ = restored.pay(rent("rent")).await;
+    assert_eq!(times_paid(&scene, 100), 1, "it paid again");
 }

@@ -37,7 +37,7 @@ impl OutsideSigner for Device {
             let it: Transfer = decode(&message[32..]).unwrap();
             self.asked.lock().unwrap().push((it.sequence, it.amount));
         }
-        match self.once.take() {
+        match self.once.take_if(|_| domain == b"lantern/transfer") {
             Some(Fault::Fails) => return Err("unplugged".into()),
             Some(Fault::Lies) => return Ok(self.key.sign("other", message).0),
             Some(Fault::Waits(release)) => _ = release.recv(),
@@ -188,4 +188,32 @@ async fn a_key_at_hand_signs_no_row_that_it_finds_blank() {
         Ok(Cancellation::Cancelled(_))
     ));
     wallet.pay(payment(200, "rent")).await.unwrap();
+}
+
+/// Bug F28.
+#[tokio::test]
+async fn a_signer_is_not_asked_for_a_row_that_was_changed_in_the_outbox() {
+    let (scene, asked) = (Scene::new(), Asked::default());
+    let wallet = open(&scene, &asked, Some(Fault::Fails)).await;
+    wallet.pay(payment(100, "tea")).await.unwrap_err();
+    let mut row = wallet.pending(1).await.unwrap()[0].signed;
+    row.transfer.amount = 500;
+    let outbox = format!("outbox-{}.sqlite", scene.fake.network.id());
+    let outbox = rusqlite::Connection::open(wallet.folder().join(outbox)).unwrap();
+    (outbox.execute(
+        "UPDATE sent SET signed = ?",
+        [lantern_protocol::encode(&row)],
+    ))
+    .unwrap();
+
+    let wallet = open(&scene, &asked, None).await;
+    assert_eq!(wallet.finish().await.unwrap_err().code(), "pending");
+    wallet.pay(payment(200, "rent")).await.unwrap_err();
+    wallet.pay(payment(100, "tea")).await.unwrap_err();
+    assert_eq!(*asked.lock().unwrap(), [(0, 100)]);
+
+    // A row from a release that sealed none is finished like this.
+    outbox.execute("DELETE FROM seals", []).unwrap();
+    wallet.finish().await.unwrap_err();
+    wallet.pay(payment(500, "tea")).await.unwrap();
 }

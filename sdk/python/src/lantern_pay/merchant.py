@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import KW_ONLY, dataclass, field
 from http.client import HTTPException
+from string import punctuation
 from typing import Any, Literal
 from urllib.error import HTTPError
 from urllib.parse import quote
@@ -15,6 +16,8 @@ from .errors import MerchantError
 # The service's limits on one batch.
 _BATCH_ROWS = 1000
 _BATCH_BYTES = 1 << 20
+
+_TEXT = {"text/csv", "text/plain", "application/openmetrics-text"}
 
 # One row can have a whole batch refused with these codes.
 _FAULTS_OF_A_ROW = {"malformed", "invalid", "too_large"}
@@ -107,15 +110,17 @@ class Merchant:
             return [_payout(each) for each in self.request("GET", f"payouts?pending=true&newest=true&limit={limit}")]
 
     def request(self, method: Literal["GET", "POST"], path: str, body: object = None, *, key: str | None = None) -> Any:
-        """Calls any route under `/v1`, with `key` as its idempotency key, and returns its JSON."""
+        """Calls any route under `/v1`, with `key` as its idempotency key, and returns its JSON, CSV or metrics."""
         data = None if body is None else json.dumps(body).encode()
+        path = quote(path, safe=punctuation)
         request = Request(f"{self._url}/v1/{path}", data, {"Content-Type": "application/json"}, method=method)
         request.add_unredirected_header("Authorization", f"Bearer {self._api_key}")
         if key is not None:
             request.add_header("Idempotency-Key", key)
         try:
             with urlopen(request, timeout=self._timeout) as response:
-                return json.load(response)
+                is_text = method == "GET" and response.headers.get_content_type() in _TEXT
+                return response.read().decode() if is_text else json.load(response)
         except HTTPError as refusal:
             raise _refusal(refusal) from None
         except (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:

@@ -1,28 +1,36 @@
 // The recovery phrase after the wallet was made: checking the owner's copy, and showing it again.
 //
-// It is stored under a secret that only the key can make, so it is as safe as the sealed key.
+// It is stored under the passphrase, apart from the key, since it also gives every other account.
 
 import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
 import { managedNonce } from "@noble/ciphers/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Key, type Address } from "../../src/index.ts";
+import { sealBytes, unsealBytes } from "../../src/key.ts";
 import { button, card, h, Plain, show, warning, watchScreen } from "./dom.ts";
 
 export const STORED_KEY = "lantern-pay/key";
 
-const sealedName = (address: Address) => `lantern-pay/${address}/backup`;
+const sealedName = (address: Address) => `lantern-pay/${address}/phrase`;
 const checkedName = (address: Address) => `lantern-pay/${address}/checked`;
 
-/** Ed25519 always gives the same signature, and nothing else is signed in this domain. */
-const cipherOf = (key: Key) =>
-  managedNonce(xchacha20poly1305)(
-    sha256(hexToBytes(key.sign("lantern/browser-wallet/backup", new Uint8Array()))),
-  );
-
-export function keepPhrase(key: Key, phrase: string): void {
+/** Seals `phrase`, and returns what stores it. */
+export async function sealPhrase(address: Address, phrase: string, passphrase: string): Promise<() => void> {
   const words = phrase.trim().toLowerCase().split(/\s+/).join(" ");
-  localStorage.setItem(sealedName(key.address), bytesToHex(cipherOf(key).encrypt(utf8ToBytes(words))));
+  const sealed = await sealBytes(address, utf8ToBytes(words), passphrase);
+  return () => localStorage.setItem(sealedName(address), JSON.stringify(sealed));
+}
+
+/** Moves under the passphrase a phrase that an earlier release stored under a secret of the key. */
+export async function resealPhrase(key: Key, passphrase: string): Promise<void> {
+  const name = `lantern-pay/${key.address}/backup`;
+  const old = localStorage.getItem(name);
+  if (!old) return;
+  const secret = sha256(hexToBytes(key.sign("lantern/browser-wallet/backup", new Uint8Array())));
+  const words = managedNonce(xchacha20poly1305)(secret).decrypt(hexToBytes(old));
+  (await sealPhrase(key.address, new TextDecoder().decode(words), passphrase))();
+  localStorage.removeItem(name);
 }
 
 export const isChecked = (address: Address): boolean => localStorage.getItem(checkedName(address)) !== null;
@@ -70,8 +78,7 @@ function reveal(address: Address, back: () => void): void {
         "This browser did not keep the words. If you have lost them, move your money to a new wallet.",
       );
     const isOnShow = watchScreen();
-    const key = await Key.unseal(JSON.parse(localStorage.getItem(STORED_KEY)!), passphrase.value);
-    const phrase = new TextDecoder().decode(cipherOf(key).decrypt(hexToBytes(sealed)));
+    const phrase = new TextDecoder().decode(await unsealBytes(JSON.parse(sealed), passphrase.value));
     const caution = h("p", {}, "Whoever has these words has your money.");
     if (isOnShow())
       show(card("Your recovery phrase", caution, wordList(phrase), button("Hide", "primary", back)));

@@ -24,6 +24,7 @@ function news(account: Account, activity: Activity): string {
   if (activity.state === "beaten") return `${payment} was not paid.`;
   if (activity.state !== "pending") return `${payment} is no longer pending, but has no receipt.`;
   if (state === STATES.cancelling) return `${payment} is being cancelled.`;
+  if (state === STATES.perhapsPaid) return `${payment} is not confirmed, and its invoice is paid.`;
   if (state === STATES.unwanted) return `${payment} is no longer wanted. Cancel it.`;
   if (state === STATES.handedOver) return `${payment} was shown to the till. If that said Paid, it is paid.`;
   return state === STATES.unasked

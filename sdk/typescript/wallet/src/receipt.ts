@@ -29,6 +29,11 @@ export const STATES = {
     meaning:
       "This wallet will not send it again. It can still go through if it reached the network, so cancel it before you pay anything else.",
   },
+  perhapsPaid: {
+    name: "Not confirmed yet",
+    meaning:
+      "Do not pay again. This wallet will not send it again, and shows it as paid once the network does. If someone else paid the invoice, cancel it.",
+  },
   handedOver: {
     name: "Shown to the till",
     meaning:
@@ -86,6 +91,7 @@ export function describe(account: Account, activity: Activity): { name: string; 
     if (pause !== "unasked") return STATES[pause ?? "pending"];
     // A link's expiry says nothing of whether the till sent it in time.
     if (activity.isHandedOver && activity.unwanted === "expired") return STATES.handedOver;
+    if (activity.unwanted === "paid") return STATES.perhapsPaid;
     if (activity.unwanted) return STATES.unwanted;
     if (account.isTrying(transfer)) return STATES.pending;
     return activity.isHandedOver ? STATES.handedOver : STATES.unasked;

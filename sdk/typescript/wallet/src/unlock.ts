@@ -1,7 +1,7 @@
 // The screens that end with a key. The key and its phrase are only ever stored sealed.
 
 import { Key, newPhrase, type SealedKey } from "../../src/index.ts";
-import { keepPhrase, noteChecked, phraseField, STORED_KEY, wordList } from "./backup.ts";
+import { noteChecked, phraseField, resealPhrase, sealPhrase, STORED_KEY, wordList } from "./backup.ts";
 import { button, card, h, Plain, show, warning } from "./dom.ts";
 
 type Done = (key: Key) => void;
@@ -17,11 +17,18 @@ function start(done: Done): void {
 
 function unlock(sealed: SealedKey, done: Done): HTMLElement {
   const [alert, passphrase] = [warning(), h("input", { type: "password", autocomplete: "current-password" })];
+  const open = async () => {
+    const typed = passphrase.value;
+    const key = await Key.unseal(sealed, typed);
+    // A full disk must not lock the owner out. The next unlock tries again.
+    await resealPhrase(key, typed).catch(() => {});
+    done(key);
+  };
   return card(
     "Welcome back",
     h("label", {}, "Passphrase", passphrase),
     alert,
-    button("Unlock", "primary", async () => done(await Key.unseal(sealed, passphrase.value)), alert),
+    button("Unlock", "primary", open, alert),
     button("Restore from a recovery phrase", "quiet", () => show(restore(done))),
   );
 }
@@ -31,9 +38,9 @@ function create(done: Done): HTMLElement {
   const make = async () => {
     const phrase = newPhrase(12);
     const key = Key.fromPhrase(phrase);
-    const sealed = await seal(key, passphrase.value);
+    const store = await seal(key, phrase, passphrase.value);
     // Stored only after the phrase was seen, so that no wallet exists without its backup.
-    show(backUp(phrase, () => keep(sealed, key, phrase, done)));
+    show(backUp(phrase, () => keep(store, key, done)));
   };
   return card(
     "Make a wallet",
@@ -65,7 +72,7 @@ function restore(done: Done): HTMLElement {
     const words = phrase.value;
     const key = Key.fromPhrase(words);
     noteChecked(key.address);
-    keep(await seal(key, passphrase.value), key, words, done);
+    keep(await seal(key, words, passphrase.value), key, done);
   };
   return card(
     "Restore a wallet",
@@ -87,20 +94,25 @@ function restore(done: Done): HTMLElement {
   );
 }
 
-function seal(key: Key, passphrase: string): Promise<SealedKey> {
+/** Seals both secrets, and returns what stores them. */
+async function seal(key: Key, phrase: string, passphrase: string): Promise<() => void> {
   if (passphrase.length < 8) throw new Plain("Choose a passphrase of eight characters or more.");
-  return key.seal(passphrase);
+  const sealed = await key.seal(passphrase);
+  const storePhrase = await sealPhrase(key.address, phrase, passphrase);
+  return () => {
+    localStorage.setItem(STORED_KEY, JSON.stringify(sealed));
+    storePhrase();
+  };
 }
 
-function keep(sealed: SealedKey, key: Key, phrase: string, done: Done): void {
+function keep(store: () => void, key: Key, done: Done): void {
   const other: SealedKey | null = JSON.parse(localStorage.getItem(STORED_KEY) ?? "null");
   const question = `This replaces the wallet ${other?.address} in this browser. Only its own recovery phrase can bring it back. Go on?`;
   if (other && other.address !== key.address && !confirm(question)) {
     start(done);
     return;
   }
-  localStorage.setItem(STORED_KEY, JSON.stringify(sealed));
-  keepPhrase(key, phrase);
+  store();
   // Asks the browser not to evict the outbox when its disk is full.
   void navigator.storage?.persist();
   done(key);

@@ -2,10 +2,10 @@
 
 use super::{Transaction, column};
 use crate::{Fate, Sent};
-use lantern_protocol::{Address, Receipt, SignedTransfer, encode};
+use lantern_protocol::{Address, Receipt, SignedTransfer, Transfer, encode};
 use lantern_wallet_rules::{Contents, Earlier, order_of};
 use rusqlite::{OptionalExtension as _, Result, Row, params};
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range};
 
 /// What version 8 added: the key that a row had until it was seen to move no money, and the link of a payment at a till.
 /// Version 7 could give a void row its key back.
@@ -114,6 +114,24 @@ impl Transaction<'_> {
     pub fn freed_key(&self, sequence: u64) -> Result<Option<String>> {
         let select = "SELECT key FROM freed WHERE sequence = ?";
         (self.0.query_row(select, [sequence], |row| row.get(0))).optional()
+    }
+
+    /// Each key that a row has given up, with the first slot that had it.
+    pub fn freed(&self) -> Result<HashMap<String, u64>> {
+        let mut select = self
+            .0
+            .prepare("SELECT key, min(sequence) FROM freed GROUP BY key")?;
+        select.query_map([], |row| row.try_into())?.collect()
+    }
+
+    /// The transfers from the slot `first` on that have moved money, or may.
+    pub fn live_from(&self, first: u64) -> Result<Vec<Transfer>> {
+        let rows = self.select(
+            "WHERE sequence >= ? AND fate NOT IN ('beaten', 'void')",
+            first,
+        )?;
+        let rows = rows.into_iter().map(|sent| sent.signed.transfer);
+        Ok(rows.chain(self.winners(first..i64::MAX as u64)?).collect())
     }
 
     /// The last row that gave up `key`.

@@ -13,6 +13,21 @@ pub const ORDERS: &str = "
     INSERT OR IGNORE INTO orders SELECT winner_key, winner_key FROM sent WHERE winner_key GLOB 'link/*';";
 
 impl Transaction<'_> {
+    /// Lists the links that version 7 paid under ids. Only a till shows that such a row was a link's.
+    pub(super) fn note_old_links(&self) -> Result<()> {
+        let clause =
+            "WHERE key NOTNULL AND sequence IN (SELECT sequence FROM tills WHERE sequence >= ?)";
+        for it in self
+            .select(clause, 0)?
+            .iter()
+            .map(|sent| sent.signed.transfer)
+        {
+            let order = (it.recipient, it.amount, it.reference);
+            order_key(order).map_or(Ok(()), |key| self.note_order(&key, order))?;
+        }
+        Ok(())
+    }
+
     /// Notes that `key` stands for `order`.
     pub fn note_order(&self, key: &str, order: Contents) -> Result<()> {
         let upsert = "INSERT INTO orders SELECT ?1, ?2 WHERE ?2 NOTNULL
