@@ -82,7 +82,7 @@ impl Host {
     pub fn votes(&self, node: Node) -> bool {
         self.monitor
             .status(node)
-            .is_some_and(|status| status.phase == Phase::Voting)
+            .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
     }
 
     /// What `node` has used so far, if it runs.

@@ -178,7 +178,7 @@ async fn rest(lines: &[Line], give_up: Instant) -> Vec<Option<u64>> {
         let voting = statuses.iter().all(|status| {
             status
                 .as_ref()
-                .is_some_and(|status| status.phase == Phase::Voting)
+                .is_some_and(|status| matches!(status.phase, Phase::Voting | Phase::Full))
         });
         let agreed = voting && progress.windows(2).all(|pair| pair[0] == pair[1]);
         let open = statuses
