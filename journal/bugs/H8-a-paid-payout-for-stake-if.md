@@ -1,15 +1,13 @@
 # H8: A paid payout for stake, if repeated after a thaw, gets 400 `invalid`
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-A payout to `stake_address` is confirmed. A lane opens. The same request, with the same key, gets "This cannot be paid … nothing was signed". It was paid. This is minor: only the service's own stake is affected.
+**How it showed.** A payout to `stake_address` was confirmed, and a lane opened. The same request then got "This cannot be paid".
 
-- **Promise:** D1 (`invalid` for a good request). exchanges: "send the same request again, to any instance and however much later".
-- **Cause:** `crates/merchant/src/vetting.rs:52` checks the terms of a repeat too, and line 158 takes only the present lane's stake address.
-- **Script:** `h8_stake_repeat.py`. Two runs of two.
-- **Control:** `CONTROL=1` opens no lane.
-- **Fix:** answer a known id from the books before any check.
+**Cause.** A repeat's recipient was checked against the present lane's stake. The fix for Z1084 let lane 0's address pass, which is all that the script tried. A later lane's still failed.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/h8_stake_repeat.py) shows it. CI does not play that.
+**Fix.** A request whose id the books have skips that check, and they answer it. It costs one query for a payout to a stake.
+
+**Test.** `a_payout_for_stake_can_be_repeated_after_its_lane_has_closed`, in [`thaws.rs`](../../crates/merchant/tests/service/thaws.rs).

@@ -11,7 +11,7 @@ That setting silenced the missing witness, and the command noted no loss. So res
 ## The fix
 
 A start that finds the command's mark does not rely on the setting. It judges the log as any other machine would.
-Noting a loss at every halt by command was rejected: an emergency stop loses nothing. What U1 leaves open is open here too.
+Noting a loss at every halt by command was rejected: an emergency stop loses nothing. The books note the command too, so it counts from any machine, and also for a log that never had a witness.
 
 ## What it cost
 
@@ -19,4 +19,4 @@ A reserve, if such a machine was halted by command and only rebooted.
 
 ## Test
 
-`resuming_opens_a_lane_if_a_trusted_disk_was_halted_by_command_after_a_boot`, in [`damage.rs`](../../crates/merchant/tests/service/damage.rs).
+`resuming_opens_a_lane_if_a_trusted_disk_was_halted_by_command_after_a_boot` and the one before it, in [`damage.rs`](../../crates/merchant/tests/service/damage.rs).

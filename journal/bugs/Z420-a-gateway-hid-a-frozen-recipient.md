@@ -15,7 +15,8 @@ To ask every gateway for its word would have made each payment wait for the slow
 
 ## What it costs, and what is left
 
-Each payment, and each withdrawal, verifies one more read. That was not measured. A payment still goes ahead if no quorum answers in time, since strangers can slow the reads of any account.
+Each payment, and each withdrawal, verifies one more read. That was not measured. A wallet's payment still goes ahead if no quorum answers in time, since strangers can slow the reads of any account.
+The merchant service takes such a payout, and signs it only once a quorum has answered. Other payouts pass it meanwhile. [`guards.rs`](../../crates/merchant/tests/service/guards.rs) tests that.
 
 ## Tests
 

@@ -20,9 +20,7 @@ A model read the documents and this journal, and listed each way to fail that th
 | U5 | Two merchant instances sign for one slot, and the hot account's money may be held for good. | Both the books and the send log have two primaries. Or a copy of the service runs with its log in files. |
 | U6 | A validator forgets a vote, and does not find out. D29 says that a wrong clock costs only liveness. | Two honest clocks are wrong alike during a recovery, and `f` liars agree. No anchor. |
 | U7 | The merchant service loses acknowledged records, and nothing notices. | The table, the books and every instance's disk go back together, as when they share a host. Or PostgreSQL's memory is snapshotted and reverted within 4 s, with logs in files. |
-| U8 | A receipt that waits for delivery is not in the send log. The payment comes back in the books, but the service may never deliver it. | The database is restored before the delivery. |
 | U9 | Going back to 0.1.0 can spend money twice, since it notices no old disk and trusts its clock. | It is given a backup from before the upgrade, or recovers on a wrong clock. |
-| U11 | Deposit links stop matching their customers. | The database and logs are lost, and the books were made with no wallet, before version 5, or with a signer that signs differently each time. |
 | U12 | A hostile gateway races an opening with a transfer that it sat on. That amount and a reserve are held too. | A thaw beside a hostile gateway. |
 
 ## Wrong answers
@@ -40,8 +38,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U19 | An older indexer names about 2⁴⁰ holes that never existed, and an older `lantern audit` fails falsely. An old shop answers a thawed customer's receipt with 503. | Any account thaws before those are upgraded. |
 | U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
 | U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
-| U22 | The merchant's `/health` stays well while payouts are deadlocked for ever. | A true deadlock of the hot account. |
-| Z420 (rest) | A payout goes to a frozen account with no second key, against D129. | No quorum answers in 3 s, which strangers can cause. |
 | U23 | Stuck payments are flagged as blocked, though they settle. | A liar shows an old opening of the owner's. |
 | Z240 (rest) | The explorer can miss a new payment after "Show more". | As stated. |
 
@@ -53,7 +49,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U25 | A validator's key or seat can never be replaced, so stolen and lost keys add up towards `f`. Key handover was built, broken by its review, and left out. | Any compromise. |
 | U26 | A holder who was replaced can still take all of a shared account's money. | The leaver's folder, and one old backup of another holder's (for two of three). |
 | Z660 (rest) | A holder's nonce is used again, which can give its share away. A newcomer can also learn the leaver's share from a ceremony that never ends. | A snapshot of a holder's memory is resumed. |
-| U30 | A stolen API key can take two days' limits around midnight UTC. Refunds have no limit unless one is set. | A stolen key. |
 | U31 | A roster that operators have revoked may still open, and a version cannot be taken back. Every validator and gateway dials whatever address a roster names. | Liars keep a bond, and show it later. |
 | U32 | `lantern join` follows redirects, and its error may quote a gateway's text. | A hostile gateway. |
 | U33 | Clients choose who they count as, and so escape the limits. | A listed proxy only passes on `X-Forwarded-For`, as nginx does by default. |

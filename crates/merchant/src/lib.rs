@@ -132,7 +132,8 @@ impl Merchant {
         let courier = config.webhook.as_ref().map(Courier::new).transpose()?;
         let network = client.network();
         let keeping = Keeping::of(&config, network, wallet.as_ref().map(Wallet::folder)).await?;
-        let mut salt = Reference(rand::random());
+        let of_settings = config.link_key.as_ref().map(links::LinkKey::salt);
+        let mut salt = of_settings.unwrap_or(Reference(rand::random()));
         if let Some(wallet) = &wallet {
             match wallet.secret_for("deposit links").await {
                 Ok(secret) => salt = payout::hashed_reference(&[&secret.0]),
@@ -185,6 +186,7 @@ impl Merchant {
         tasks.spawn(keep("delivery", self.clone(), undecided::deliver));
         tasks.spawn(keep("handed in", self.clone(), handed_in::deliver));
         tasks.spawn(keep("late refunds", self.clone(), late_refunds::run));
+        tasks.spawn(keep("vetting", self.clone(), vetting::run));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));
         tasks.spawn(keep("closed lanes", self.clone(), treasury::tend));

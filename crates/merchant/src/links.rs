@@ -25,6 +25,11 @@ impl LinkKey {
         Self(lantern_protocol::entropy::fresh())
     }
 
+    /// The salt of deposit links in new books, where the wallet gives none. Unlike a random one, it is in the settings' backup.
+    pub(crate) fn salt(&self) -> lantern_protocol::Reference {
+        crate::payout::hashed_reference(&[b"lantern/deposit salt", &self.0])
+    }
+
     fn key(&self) -> SecretKey {
         SecretKey::from_seed(&self.0)
     }

@@ -228,7 +228,14 @@ impl Payout {
         self.status == PayoutStatus::Signed && self.written_off_at.is_some()
     }
 
-    /// That slot: its own, or else the last that may have paid it.
+    /// Whether it stands for written-off transfers that may have paid a request which is yet to be repeated.
+    pub(crate) fn is_open_line(&self) -> bool {
+        self.kind == PayoutKind::WrittenOff
+            && self.written_off_at.is_some()
+            && self.vouched_as.is_none()
+    }
+
+    /// The slot in doubt: its own, or else the last that may have paid it.
     pub(crate) fn slot_in_doubt(&self) -> Option<u64> {
         let slot = self.sequence.or(self.resolved_below);
         slot.filter(|_| self.is_in_doubt())

@@ -111,6 +111,9 @@ pub struct Entry {
     /// Receipts that were handed in, and could not be delivered at once.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub undelivered: Vec<Undelivered>,
+    /// The marks that were raised (`books/marks.rs`).
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub marks: BTreeMap<String, u128>,
     /// Whether signing was resumed anywhere in a stretch.
     #[serde(skip)]
     pub has_resumed: bool,
@@ -187,7 +190,7 @@ impl Entry {
     pub fn is_empty(&self) -> bool {
         let has_news = self.switch.is_some() || self.instances.is_some() || self.opening.is_some();
         let has_duties = self.refund_late.is_some() || !self.undelivered.is_empty();
-        !self.has_records() && !has_news && !has_duties && !self.is_loss
+        !self.has_records() && !has_news && !has_duties && !self.is_loss && self.marks.is_empty()
     }
 
     /// Whether signing is halted for a loss afterwards, given whether it `was` before.
@@ -220,6 +223,10 @@ impl Entry {
         self.payout_bundles.extend(next.payout_bundles);
         self.signed.extend(next.signed);
         self.undelivered.extend(next.undelivered);
+        for (name, value) in next.marks {
+            let mark = self.marks.entry(name).or_default();
+            *mark = value.max(*mark);
+        }
         self.refund_late = self.refund_late.max(next.refund_late);
         self.switch = next.switch.or(self.switch);
         self.instances = next.instances.or(self.instances);

@@ -2,22 +2,32 @@
 //!
 //! Once signed, a transfer that validators refuse would hold its slot, and so every later payout, for ever.
 
-use crate::{Error, Merchant, Payout, PayoutStatus, books::lane_of, records::check_text};
+use crate::{
+    Error, Merchant, Payout,
+    books::{UNVETTED, UNVETTED_PAGE, lane_of},
+    records::check_text,
+};
 use futures_util::{StreamExt as _, stream};
 use lantern_protocol::{Address, Reference};
 use std::{
     collections::{HashMap, HashSet},
     fmt::Display,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a request waits to learn whether its recipient is frozen. A first read of such an account takes a second.
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How many of a batch's recipients are read at once, if each must be read alone. The rest wait here, where their time does not run.
 const READS_AT_ONCE: usize = 128;
+
+/// The pause between looks for payouts whose recipients are yet to be read.
+const INTERVAL: Duration = Duration::from_millis(500);
 
 /// What is known of a recipient, from reads that began after the request came.
 struct Recipient {
@@ -73,10 +83,7 @@ impl Merchant {
                 }
                 Some(recipient) => recipient.warning,
             };
-            Ok(match warning {
-                Some(warning) => request.held_in(PayoutStatus::AwaitingApproval, warning),
-                None => request,
-            })
+            Ok(request.warned(warning))
         };
         Ok(checked.into_iter().map(|it| it.and_then(judge)).collect())
     }
@@ -137,11 +144,21 @@ impl Merchant {
         })
     }
 
-    /// Why a second key should look at a payout to `recipient`. A request is still taken while no quorum answers.
+    /// Why a payout to `recipient` must wait. A request is still taken while no quorum answers.
     pub(crate) async fn warning_about(&self, recipient: Address) -> Option<&'static str> {
-        let freeze = timeout(FREEZE_TIMEOUT, self.client.freeze(recipient)).await;
-        matches!(freeze, Ok(Ok(Some(_))))
-            .then_some("its recipient's account is frozen, and cannot spend it unless it thaws")
+        let warning = timeout(FREEZE_TIMEOUT, self.await_warning(recipient)).await;
+        warning.unwrap_or(Some(UNVETTED))
+    }
+
+    /// The same, for as long as a read may take.
+    async fn await_warning(&self, recipient: Address) -> Option<&'static str> {
+        match self.client.freeze(recipient).await {
+            Ok(None) => None,
+            Ok(Some(_)) => {
+                Some("its recipient's account is frozen, and cannot spend it unless it thaws")
+            }
+            Err(_) => Some(UNVETTED),
+        }
     }
 
     async fn check_terms(&self, payout: &Payout) -> Result<(), Error> {
@@ -154,8 +171,12 @@ impl Merchant {
             .check_fields()
             .map_err(invalid)?;
         if !payout.recipient.is_point() {
+            self.caught_up(true).await?;
             let lane = account.lane(lane_of(self.books.next_sequence().await?));
-            if payout.recipient != lane.stake_address()
+            // A repeat may name the stake of a lane that has closed since.
+            let is_repeat = !self.books.find::<Payout>(&[payout.id]).await?.is_empty();
+            if !is_repeat
+                && payout.recipient != lane.stake_address()
                 && payout.recipient != self.books.stake_address(lane).await?
             {
                 return Err(invalid(lantern_client::Error::Unspendable(
@@ -178,6 +199,40 @@ impl Merchant {
             return Err(invalid("a `reference` cannot begin as payouts' ids do"));
         }
         Ok(())
+    }
+}
+
+/// Asks again about the recipients of whom no quorum answered in time.
+pub async fn run(merchant: Arc<Merchant>) -> Result<(), Error> {
+    let merchant = &*merchant;
+    let mut after = (0, String::new());
+    loop {
+        let (time, id) = std::mem::take(&mut after);
+        let page: Vec<Payout> = merchant
+            .books
+            .select(UNVETTED_PAGE, &[time.into(), id.into()])
+            .await?;
+        let Some(last) = page.last().filter(|_| *merchant.is_leader.borrow()) else {
+            sleep(INTERVAL).await;
+            continue;
+        };
+        after = (last.created_at, last.id.to_string());
+
+        let mut waiting: HashMap<_, Vec<_>> = HashMap::new();
+        for payout in page {
+            waiting.entry(payout.recipient).or_default().push(payout.id);
+        }
+        let ask = |(recipient, ids): (Address, Vec<Reference>)| async move {
+            let warning = merchant.await_warning(recipient).await;
+            Vec::from_iter(ids.into_iter().map(|id| (id, warning)))
+        };
+        let reads = stream::iter(waiting)
+            .map(ask)
+            .buffer_unordered(READS_AT_ONCE);
+        let mut answers = reads.ready_chunks(READS_AT_ONCE);
+        while let Some(verdicts) = answers.next().await {
+            merchant.books.note_vetted(&verdicts.concat()).await?;
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The reference is a salted hash of the customer's name. Nobody outside can tell whose it is, and books that
 //! were restored from before a link was made give the same link when it is asked for again. The salt
-//! comes from the wallet's key, so books that are made anew do too, unless an outside signer's signatures vary.
+//! comes from the wallet's key, or else from `link_key`, so books that are made anew do too.
 
 use super::{Books, Write, sql};
 use crate::{

@@ -1,7 +1,8 @@
 //! Halting and resuming.
 //!
 //! A send log that has been lost may have held a signature, which a gateway can still use. **So after a loss, signing
-//! resumes only behind the opening of a new lane,** which leaves that transfer nothing to spend.
+//! resumes only behind the opening of a new lane,** which leaves that transfer nothing to spend, **or behind fillers**
+//! (`fillers.rs`), which leave it no slot.
 
 use super::{
     Books,
@@ -15,6 +16,9 @@ use sqlx::AnyConnection;
 
 /// The name under which the books count how often signing has been resumed, among the cursors.
 const RESUMES: &str = "resumes";
+
+/// The name under which they note that the command was run, on any machine, since then.
+pub(super) const COMMANDED: &str = "halted by command";
 
 const MARKED: &str = "`lantern merchant halt` was run.";
 
@@ -38,6 +42,7 @@ impl Books {
         write.halt(reason);
         if let Some(mark) = mark {
             store(&mut write.inner.db, &mark.name(), &true).await?;
+            store(&mut write.inner.db, COMMANDED, &true).await?;
         }
         write.commit_anyway().await
     }
@@ -57,15 +62,16 @@ impl Books {
         {
             return Err(Error::Outdated);
         }
-        if self.network.thaws()
-            && write.inner.may_have_lost_signature().await?
-            && !write.standing().await?.is_keyless()
-        {
-            return Ok(Resuming::MustClose(lane_of(write.treasury.next_sequence)));
+        if write.inner.may_have_lost_signature().await? && !write.standing().await?.is_keyless() {
+            if write.can_leave_lane().await? {
+                return Ok(Resuming::MustClose(lane_of(write.treasury.next_sequence)));
+            }
+            write.begin_filling().await?;
         }
 
         let resumes: u64 = note(&mut write.inner.db, RESUMES).await?;
         store(&mut write.inner.db, RESUMES, &(resumes + 1)).await?;
+        store(&mut write.inner.db, COMMANDED, &false).await?;
         write.treasury.halted = None;
         self.doubt_slot();
         write.inner.end_halt_for_loss().await?;

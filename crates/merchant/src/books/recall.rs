@@ -16,6 +16,8 @@ use super::{
     deposits::revision_row,
     doubts::{AWAITED, COPIED, DOUBTS, LACKING, MENDED, OLD_DISK, REBOOTED, awaited_under},
     following::Place,
+    halts::COMMANDED,
+    lane_notes::note,
     payouts::PayoutWrite,
     refunds::Refunded,
     slots::outbox_row,
@@ -226,7 +228,8 @@ impl Books {
             }
             mended = mended.or(is_mended.then_some(MENDED));
             may_have_moved |= is_mended && log.may_have_moved;
-            let is_marked = has_started && !log.halt_marks().await?.is_empty();
+            let is_marked =
+                note(&mut write.db, COMMANDED).await? || !log.halt_marks().await?.is_empty();
             let at_start = write
                 .doubt_about(log, is_marked)
                 .filter(|_| has_started && !is_mended);
@@ -339,6 +342,9 @@ impl<'a> Write<'a> {
         if let Some((since, is_set)) = stretch.refund_late {
             self.restore_late_refunds(since, is_set).await?;
         }
+        for (name, value) in stretch.marks {
+            self.raise(&name, value).await?;
+        }
         let undelivered = latest(stretch.undelivered, |row| row.id.clone());
         sql::put(&mut self.db, &undelivered).await?;
         self.restore_instances(stretch.instances).await?;
@@ -381,7 +387,9 @@ impl<'a> Write<'a> {
         match log.verdict {
             _ if log.is_copy => Some(COPIED),
             Verdict::Old => Some(OLD_DISK),
-            Verdict::Unknown if log.was_witnessed && !is_vouched_for => Some(REBOOTED),
+            Verdict::Unknown if (log.was_witnessed || is_marked) && !is_vouched_for => {
+                Some(REBOOTED)
+            }
             _ => None,
         }
     }

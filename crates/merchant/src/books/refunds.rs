@@ -105,9 +105,9 @@ impl Books {
             requested_by: Some(requested_by.into()),
             ..Payout::new(id, PayoutKind::Refund, payment.sender, amount, 0)
         };
-        let held = warning.map(|warning| request.held_in(PayoutStatus::AwaitingApproval, warning));
-        let request = held.unwrap_or(request);
-        let refund = write.open(&request, known.as_ref())?;
+        let request = request.warned(warning);
+        let lines = write.written_off_lines().await?;
+        let refund = write.open(&request, known.as_ref(), &lines)?;
         write.commit().await?;
         Ok(refund)
     }

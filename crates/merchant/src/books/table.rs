@@ -24,8 +24,11 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
-const CREATE: &str = "SET LOCAL client_min_messages = warning; SELECT pg_advisory_xact_lock(7371);
-    CREATE TABLE IF NOT EXISTS lantern_send_log (
+/// Which table a bare name means depends on the role and its `search_path`. So a database gets only one of this name.
+const IN_SIGHT: &str = "SELECT count(to_regclass('lantern_send_log'))";
+const ANYWHERE: &str = "SELECT count(*) FROM pg_class WHERE relname = 'lantern_send_log'";
+
+const CREATE: &str = "CREATE TABLE lantern_send_log (
         log TEXT NOT NULL,
         position BIGINT NOT NULL,
         vouched_at BIGINT NOT NULL,
@@ -236,10 +239,19 @@ impl Table {
     pub async fn create(&self) -> Result<(), Error> {
         let create = async {
             let mut db = self.pool.begin().await?;
-            sql::in_time(db.execute(CREATE)).await?;
-            sql::in_time(db.commit()).await
+            sql::in_time(db.execute("SELECT pg_advisory_xact_lock(7371)")).await?;
+            if sql::count(&mut db, ANYWHERE).await? == 0 {
+                sql::in_time(db.execute(CREATE)).await?;
+            }
+            let is_in_sight = sql::count(&mut db, IN_SIGHT).await? > 0;
+            sql::in_time(db.commit()).await.map(|()| is_in_sight)
         };
-        create.await.map_err(Error::Table)
+        match create.await.map_err(Error::Table)? {
+            true => Ok(()),
+            false => Err(Error::TableUnfit(
+                "its database has one in a schema that this role does not use, so connect as the other instances do",
+            )),
+        }
     }
 
     async fn run<R: Record>(

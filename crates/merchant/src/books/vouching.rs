@@ -48,6 +48,15 @@ impl PayoutWrite<'_> {
         let refusal = |why: &str| {
             Error::Invalid(format!("Nothing was recorded: payout {} {why}.", payout.id))
         };
+        let vouched = Payout {
+            vouched_as: Some(word),
+            vouched_by: Some(voucher.into()),
+            ..payout.clone()
+        };
+        if payout.is_open_line() && word == Vouched::Unpaid {
+            self.save(Some(&payout), vouched.clone());
+            return Ok(vouched);
+        }
         let Some(slot) = payout.slot_in_doubt() else {
             let is_paid = payout.status == PayoutStatus::Confirmed;
             if payout.vouched_as.or(is_paid.then_some(Vouched::Paid)) != Some(word) {
@@ -62,11 +71,6 @@ impl PayoutWrite<'_> {
             return Err(Error::CatchingUp);
         }
 
-        let vouched = Payout {
-            vouched_as: Some(word),
-            vouched_by: Some(voucher.into()),
-            ..payout.clone()
-        };
         let after = match word {
             Vouched::Paid => {
                 if !self.unlist(lines, slot, payout.amount) {

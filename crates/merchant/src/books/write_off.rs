@@ -5,7 +5,8 @@
 //! again nor cancelled, until its receipt turns up or an operator vouches for it (`vouching.rs`).
 //!
 //! Another copy of the service may have signed what these books never saw. So that is every payout which is older than the
-//! write-off, and which its sum could have paid.
+//! write-off, and which its sum could have paid. If the books never saw what was signed for some slot, they may have
+//! forgotten its request too. The line is then *open*, and new requests are doubted alike, until a second key closes it.
 
 use super::{
     Books,
@@ -52,6 +53,8 @@ impl Books {
         }
         let mut slots = settled.iter().cloned().flatten();
         let has_gap = slots.any(|slot| slot < next && !holders.contains_key(&slot));
+        let count: u64 = settled.iter().map(|slots| slots.end - slots.start).sum();
+        let has_strangers = (holders.len() as u64) < count;
         let signed: Vec<_> = holders.into_values().filter(Payout::is_pending).collect();
         let is_unproved =
             |payout: &Payout| payout.is_in_doubt() || payout.problem.as_deref() == Some(UNPROVED);
@@ -75,7 +78,8 @@ impl Books {
             return Err(Error::CatchingUp);
         }
 
-        let line = write.list(&settled, network.paid.saturating_sub(write.treasury.spent));
+        let sum = network.paid.saturating_sub(write.treasury.spent);
+        let line = write.list(&settled, sum, has_strangers);
         write.put_in_doubt(&signed, &line).await?;
         // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
         if network.next > write.treasury.remembered_below && !standing.is_keyless() {
@@ -105,7 +109,8 @@ impl PayoutWrite<'_> {
     }
 
     /// Records `sum` as the line that stands for the slots that have `settled`.
-    fn list(&mut self, settled: &[Range<u64>], sum: u128) -> Payout {
+    /// It `is_open` if the books never saw what was signed for some.
+    fn list(&mut self, settled: &[Range<u64>], sum: u128, is_open: bool) -> Payout {
         let name = |slots: &Range<u64>| format!("{} to {}", slots.start, slots.end - 1);
         let slots = settled.iter().map(name).collect::<Vec<_>>().join(", ");
         let (kind, now) = (PayoutKind::WrittenOff, self.inner.now);
@@ -119,6 +124,7 @@ impl PayoutWrite<'_> {
         );
         line.status = PayoutStatus::Confirmed;
         line.confirmed_at = Some(now);
+        line.written_off_at = is_open.then_some(now);
         line.metadata.0.insert(SEQUENCES.into(), slots);
         self.save(None, line.clone());
         line
@@ -160,6 +166,20 @@ impl PayoutWrite<'_> {
         Ok(())
     }
 
+    /// Marks the new `payout`, if one of `lines` is open and may have paid it. Gives it as it then is.
+    pub(super) fn doubt_the_new(&mut self, payout: Payout, lines: &[Payout]) -> Payout {
+        let may_have_paid =
+            |line: &&Payout| line.is_open_line() && slot_that_may_pay(line, &payout).is_some();
+        if let Some(line) = lines
+            .iter()
+            .filter(may_have_paid)
+            .max_by_key(|it| it.position)
+        {
+            self.doubt_by(line, &payout);
+        }
+        self.latest(payout.id).cloned().unwrap_or(payout)
+    }
+
     fn doubt_by(&mut self, line: &Payout, payout: &Payout) {
         if let Some(slot) = slot_that_may_pay(line, payout) {
             // Another payout may hold that slot.
@@ -167,7 +187,7 @@ impl PayoutWrite<'_> {
                 resolved_below: Some(slot),
                 vouched_as: None,
                 vouched_by: None,
-                ..payout.written_off(self.inner.now)
+                ..payout.written_off(line.created_at)
             };
             self.save(Some(payout), doubted);
         }

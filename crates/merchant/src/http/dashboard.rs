@@ -137,6 +137,7 @@ enum Verb {
     MarkPaid,
     MarkAllPaid,
     PayAnyway,
+    CloseLine,
     CancelPayout,
     Halt,
     Resume,
@@ -207,7 +208,9 @@ async fn perform(
             merchant.vouch(caller, &ids, true).await?;
             return Ok("payouts?in_doubt=true".into());
         }
-        Verb::PayAnyway => merchant.resolve_payout(caller, &form.id, false).await?,
+        Verb::PayAnyway | Verb::CloseLine => {
+            merchant.resolve_payout(caller, &form.id, false).await?
+        }
         Verb::CancelPayout => merchant.cancel_payout(caller, &form.id).await?,
         Verb::CancelInvoice => {
             let invoice = merchant.cancel_invoice(caller, &form.id).await?;

@@ -4,9 +4,10 @@ use crate::{
     gateway::Committee,
     shop::{Shop, eventually},
 };
-use lantern_merchant::Merchant;
+use lantern_merchant::{Merchant, records::Amount};
+use lantern_protocol::MAX_RUN;
 use serde_json::json;
-use std::{fs, sync::Arc};
+use std::fs;
 
 impl Shop {
     /// The treasury's state, once it has caught up.
@@ -93,8 +94,9 @@ async fn a_halt_by_command_survives_a_restore_and_ends_when_it_is_resumed() {
 }
 
 /// The books and the log go back. Nothing shows whether a gateway has kept a transfer that was signed meanwhile.
-async fn assert_resuming_is_safe(committee: Arc<Committee>) {
-    let mut shop = Shop::funded_on(committee, 10_000).await;
+#[tokio::test]
+async fn resuming_after_a_loss_opens_a_lane() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
     let backup = shop.back_up().await;
     shop.go_back_to(backup).await;
     shop.lose_outbox();
@@ -121,16 +123,64 @@ async fn assert_resuming_is_safe(committee: Arc<Committee>) {
     assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
 }
 
+/// U1. A gateway may have kept a longest run. The books go back once more after resuming.
 #[tokio::test]
-async fn resuming_after_a_loss_opens_a_lane() {
-    assert_resuming_is_safe(Committee::thawing()).await;
+async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
+    let mut shop = Shop::funded(10_000).await;
+    let backup = shop.back_up().await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let path = shop.withdraw("kept", 200).await;
+    shop.stop().await;
+    shop.lose_witnesses();
+    shop.config.max_in_flight = Some(Amount(2_000));
+    shop.committee.holds_transfers.send_replace(true);
+    shop.start().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    let first = eventually(async || shop.committee.seen.borrow().iter().next().copied()).await;
+    assert_eq!(
+        first.recipient, first.sender,
+        "a payout was signed beside a forgotten transfer"
+    );
+
+    shop.go_back_to(backup).await;
+    shop.committee.holds_transfers.send_replace(false);
+    shop.start().await;
+    assert_eq!(
+        shop.once(&path, "status", "confirmed").await["sequence"],
+        MAX_RUN
+    );
+    assert_eq!(shop.sent(), [200]);
+    shop.assert_balanced().await;
 }
 
-/// U1 is open there.
+/// Z1080.
 #[tokio::test]
-#[should_panic(expected = "it signed in the lane of a forgotten transfer")]
-async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
-    assert_resuming_is_safe(Committee::new("test")).await;
+async fn a_halt_by_command_counts_from_another_machine_and_for_a_log_that_never_had_a_witness() {
+    for is_elsewhere in [true, false] {
+        let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+        shop.config.disk_never_goes_back = true;
+        shop.stop().await;
+        shop.lose_witnesses();
+        let machine = if is_elsewhere {
+            shop.wallet.join("elsewhere")
+        } else {
+            fs::remove_file(shop.send_log("a").join("witnessed")).unwrap();
+            shop.wallet.clone()
+        };
+        fs::create_dir_all(&machine).unwrap();
+        Merchant::halt_books(
+            &shop.config,
+            shop.client.network(),
+            Some(&machine),
+            "By hand.",
+        )
+        .await
+        .unwrap();
+        shop.start().await;
+        shop.insist("/v1/treasury/resume", "k", json!({})).await;
+        shop.paid("later", 200).await;
+        assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
+    }
 }
 
 #[tokio::test]

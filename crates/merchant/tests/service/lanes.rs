@@ -31,6 +31,11 @@ impl Committee {
     }
 
     async fn answer(&self, query: LaneQuery) -> LaneCounters {
+        _ = self
+            .unreadable
+            .subscribe()
+            .wait_for(|it| *it != Some(query.account))
+            .await;
         let ledger: Vec<_> = self.ledger.borrow().values().copied().collect();
         let fresh = counters(&ledger, query);
         if *self.slow_read.borrow() == SlowRead::NextOf(query.lane) {

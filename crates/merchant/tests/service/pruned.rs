@@ -493,3 +493,30 @@ async fn a_payout_that_a_written_off_slot_made_void_is_not_signed_again() {
     eventually(async || shop.get(&path).await.get("sequence")?.as_null()).await;
     assert_in_doubt(&shop, &path).await;
 }
+
+/// U1. The books and the log have both lost the request.
+#[tokio::test]
+async fn a_request_that_first_comes_after_a_write_off_is_not_paid_again() {
+    let (mut shop, approver) = with_an_approver().await;
+    let backup = shop.back_up().await;
+    shop.paid("a", 100).await;
+    shop.go_back_to(backup).await;
+    shop.lose_outbox();
+    prune_first_slot(&shop);
+    shop.client = shop.client.clone().with_timeout(Duration::from_secs(2));
+    shop.start().await;
+    shop.retire_the_absent().await;
+    write_off(&shop).await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+
+    let path = shop.withdraw("a", 100).await;
+    assert_in_doubt(&shop, &path).await;
+    let line = crate::shop::path_of(&shop.get("/v1/payouts?kind=written_off").await[0]);
+    resolve(&shop, &approver, &line, false).await;
+    shop.paid("new", 50).await;
+    assert_eq!(
+        resolve(&shop, &approver, &path, true).await["status"],
+        "confirmed"
+    );
+    assert_eq!(shop.sent(), [100, 50]);
+}

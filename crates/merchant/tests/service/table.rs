@@ -375,3 +375,24 @@ async fn books_that_go_back_under_a_running_service_catch_up_before_they_answer(
     shop.paid("next", 100).await;
     shop.assert_balanced().await;
 }
+
+/// Z1560.
+#[tokio::test]
+async fn a_role_with_its_own_schema_gets_no_second_table() {
+    let Some(mut shop) = Shop::with_a_table().await else {
+        return;
+    };
+    shop.stop().await;
+    let table = shop.config.send_log_table.clone().unwrap();
+    let search = format!(
+        "ALTER DATABASE {} SET search_path = own",
+        table.rsplit('/').next().unwrap()
+    );
+    shop.in_table(&format!("CREATE SCHEMA own; {search}")).await;
+    assert!(matches!(shop.enrol().await, Err(Error::TableUnfit(_))));
+
+    shop.in_table(&format!("{search}, public")).await;
+    assert_eq!(shop.enrol().await.unwrap(), Enrolment::Unchanged);
+    shop.start().await;
+    shop.paid("w", 100).await;
+}

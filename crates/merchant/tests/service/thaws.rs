@@ -136,3 +136,71 @@ async fn depth_is_bought_where_it_outlasts_the_lane() {
         shop.once(&path_of(&payout), "status", "confirmed").await;
     }
 }
+
+/// Opens lane 1, and pays into its own stake. Gives that request.
+async fn stake_in_lane_1(shop: &Shop) -> Value {
+    shop.open_lane(0).await;
+    shop.lane_once(1).await;
+    let terms = json!({"recipient": shop.config.account.lane(1).stake_address(), "amount": "50"});
+    let payout = shop.insist("/v1/payouts", "depth", terms.clone()).await;
+    shop.once(&path_of(&payout), "status", "confirmed").await;
+    terms
+}
+
+/// H8.
+#[tokio::test]
+async fn a_payout_for_stake_can_be_repeated_after_its_lane_has_closed() {
+    let shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    let terms = stake_in_lane_1(&shop).await;
+    shop.open_lane(1).await;
+    shop.lane_once(2).await;
+    assert_eq!(
+        shop.insist("/v1/payouts", "depth", terms.clone()).await["status"],
+        "confirmed"
+    );
+    assert_eq!(
+        shop.insist("/v1/payouts", "new", terms).await["code"],
+        "invalid"
+    );
+}
+
+/// Z1084.
+#[tokio::test]
+async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 100_000).await;
+    shop.paid("first", 100).await;
+    shop.stop().await;
+    let wallet = lantern_client::Wallet::open(&shop.wallet, shop.client.clone()).unwrap();
+    let rival = |number| Transfer {
+        sender: shop.config.account,
+        sequence: 1,
+        recipient: crate::gateway::key(number).address(),
+        amount: 500,
+        reference: Default::default(),
+    };
+    let rivals = [6, 7].map(|number| wallet.sign_unrecorded(rival(number)).unwrap());
+    drop(wallet);
+    shop.committee.locks.send_replace(rivals.into());
+    let base = 600 + shop.committee.network.parameters().reserve;
+    shop.committee.certify(
+        Transfer::opening(shop.config.account.lane(1), base.into()),
+        now(),
+    );
+    shop.start().await;
+    shop.first_hold().await;
+    shop.stop().await;
+    // The opening stands for one of its own, which would have halted nothing.
+    shop.execute("DELETE FROM history_cursors WHERE id = 'loss'")
+        .await;
+    shop.start().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    stake_in_lane_1(&shop).await;
+
+    shop.stop().await;
+    shop.lose_witnesses();
+    shop.start().await;
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    let slot = shop.paid("later", 200).await["sequence"].as_u64().unwrap();
+    assert_eq!(shop.get("/v1/treasury").await["lane"], 1);
+    assert!(slot > shop.config.account.lane(1).first() + lantern_protocol::MAX_RUN as u64);
+}

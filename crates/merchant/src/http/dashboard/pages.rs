@@ -601,6 +601,15 @@ fn payout_actions(
         actions.push(Action::new(Verb::MarkPaid, id, "It was paid", paid));
         actions.push(Action::new(Verb::PayAnyway, id, "It was not paid", unpaid));
     }
+    if payout.is_open_line() && is_second_key {
+        let warning = "New requests are then sent as usual. One that these transfers paid would be paid again.";
+        actions.push(Action::new(
+            Verb::CloseLine,
+            id,
+            "Every old request has been repeated",
+            warning,
+        ));
+    }
     if let Some(twin) = twin {
         if is_second_key {
             let same = format!("Payout {} was this one, so nothing more is sent.", twin.id);

@@ -1,0 +1,104 @@
+//! What must hold a payout back, and what must outlast the books.
+
+use crate::{
+    gateway::{key, now},
+    shop::{Shop, eventually, path_of},
+};
+use lantern_client::{Client, Payment, Wallet};
+use lantern_merchant::records::Amount;
+use serde_json::json;
+use std::time::Duration;
+
+/// Z1561.
+#[tokio::test]
+async fn a_payment_by_hand_that_is_being_cancelled_is_not_sent() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.stop().await;
+    let wallet = |client: Client| Wallet::open(&shop.wallet, client).unwrap();
+    shop.committee.holds_transfers.send_replace(true);
+    let by_hand = {
+        let wallet = wallet(shop.client.clone());
+        let payment = Payment {
+            recipient: key(7).address(),
+            amount: 300,
+            reference: Default::default(),
+            key: None,
+        };
+        tokio::select! {
+            outcome = wallet.pay(payment) => panic!("{outcome:?}"),
+            seen = eventually(async || shop.committee.seen.borrow().iter().next().copied()) => seen,
+        }
+    };
+    let cut_off = Client::new(shop.committee.network.clone(), &["http://127.0.0.1:1"]).unwrap();
+    wallet(cut_off.with_timeout(Duration::from_secs(1)))
+        .cancel(0)
+        .await
+        .unwrap_err();
+
+    shop.start().await;
+    let path = shop.withdraw("w", 100).await;
+    shop.linger().await;
+    assert_eq!(shop.count("/v1/payouts?status=signed").await, 0);
+
+    shop.committee.certify(by_hand, now());
+    shop.committee.holds_transfers.send_replace(false);
+    shop.once(&path, "status", "confirmed").await;
+}
+
+/// U30.
+#[tokio::test]
+async fn the_daily_limit_does_not_start_again_at_midnight() {
+    let mut shop = Shop::funded(10_000).await;
+    shop.config.limits.per_day = Some(Amount(1_000));
+    shop.restart().await;
+    shop.paid("before", 900).await;
+    shop.stop().await;
+    shop.execute("UPDATE treasury SET day = day - 1").await;
+    shop.start().await;
+    let over = shop.withdraw("after", 900).await;
+    assert_eq!(shop.get(&over).await["status"], "awaiting_approval");
+    shop.paid("the rest", 100).await;
+
+    shop.stop().await;
+    let yesterday = now() / 600_000 - 145;
+    shop.execute(&format!(
+        r#"UPDATE treasury SET day = day - 1;
+        UPDATE history_cursors SET cursor = '{{"{yesterday}": 1000}}' WHERE id = 'spent lately'"#
+    ))
+    .await;
+    shop.start().await;
+    shop.paid("a day later", 900).await;
+}
+
+/// Z420.
+#[tokio::test]
+async fn a_payout_is_not_signed_until_a_quorum_has_answered_about_its_recipient() {
+    let shop = Shop::funded(1_000).await;
+    let slow = key(9).address();
+    shop.committee.unreadable.send_replace(Some(slow));
+    let terms = json!({"payment": shop.get("/v1/payments").await[0]["id"], "amount": "300"});
+    let refund = path_of(&shop.insist("/v1/refunds", "r", terms).await);
+    shop.paid("later", 100).await;
+    assert_eq!(shop.sent(), [100]);
+    shop.committee.unreadable.send_replace(None);
+    shop.once(&refund, "status", "confirmed").await;
+}
+
+/// U11.
+#[tokio::test]
+async fn a_service_without_the_key_gives_the_same_deposit_links_from_its_settings_alone() {
+    let mut shop = Shop::keyless().await;
+    let link = async |shop: &Shop| {
+        shop.insist("/v1/deposit-links", "k", json!({"customer": "alice"}))
+            .await["id"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let before = link(&shop).await;
+    shop.go_back_to(shop.new_database().await).await;
+    shop.lose_witnesses();
+    std::fs::remove_dir_all(shop.config.send_logs.as_ref().unwrap()).unwrap();
+    shop.start().await;
+    assert_eq!(link(&shop).await, before);
+}
