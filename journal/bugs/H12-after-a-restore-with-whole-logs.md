@@ -1,18 +1,15 @@
 # H12: After a restore with whole logs, withdrawals are announced as `payout.discovered`, and an approval is lost
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-Two instances, with logs in files. Twenty withdrawals are paid, and a lane opens. The backup is restored, and the instance that did not sign starts first.
-Each withdrawal raises `payout.discovered`, with no customer, as if the key had been used elsewhere. None raises `payout.confirmed`, then or later.
-If the first webhooks had not been taken, the exchange never gets one. A payout that finance had approved now has `approved_by: null`.
+**How it showed.** After a restore, the instance that had not signed started first. Twenty withdrawals raised `payout.discovered`, and one lost its approval.
 
-- **Promise:** D62, D96, R4.
-- **Cause:** `crates/merchant/src/treasury.rs:177` learns from the network while an instance is still awaited. By reading, so does line 188, with no lane, if a run was in flight.
-  The log then only claims the row (`crates/merchant/src/books/recall.rs:634`). That raises no event, and `claimed_by` copies no approval.
-- **Script:** `h12_discovered_with_whole_logs.py`. Three runs of three. `load.py` met it by chance once.
-- **Control:** `CONTROL=1` opens no lane.
-- **Fix:** learn nothing until every instance has checked in. When a claim changes a confirmed payout's kind, raise its event, and copy its approval.
+**Cause.** It learned them from the network while the log with their requests was awaited. That log then only claimed the rows.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/h12_discovered_with_whole_logs.py) shows it.
+**Fix.** Nothing is learned while an instance is awaited. A claim copies the approval, and raises the event of the kind that it gives.
+
+**Cost.** Learning begins later. A discovered payout whose request is repeated now raises `payout.confirmed` or `refund.confirmed` too.
+
+**Test.** `books_that_await_a_log_give_no_totals_and_end_as_they_were`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs).

@@ -1,17 +1,15 @@
 # H3: After a restore, an underpaid invoice's events say that nothing came
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-An invoice gets 400 of 1000, and expires. The database alone is restored, as the guide says. The events are then `invoice.expired` with
-`received: "0"` and no `exception`, and after it `invoice.partial` with `status: "expired"`. By the guide's table the first means "Nothing came", and the second "wait".
-If the first webhooks had not been taken, the shop is never told to refund. If they had, it is now told a false sum.
+**How it showed.** After a restore, an underpaid invoice raised `invoice.expired` with nothing received, and then `invoice.partial`.
 
-- **Promise:** N95, D96, R3.
-- **Cause:** `crates/merchant/src/books/recall.rs:338` expires each invoice and raises its event (line 504), before line 341 brings its payments back.
-- **Script:** `h3_restore_events.py`. Three runs of three.
-- **Control:** `CONTROL=1` only restarts the service.
-- **Fix:** count the payments that were recorded before `expired_at` first, and then expire the invoice.
+**Cause.** A log expired its invoices before it brought their payments back.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/h3_restore_events.py) shows it.
+**Fix.** An invoice expires once it has what it had received then, or before any payment that would complete it. The event carries the logged invoice, so it is right even if the payments are in another log.
+
+**Cost.** None.
+
+**Test.** `a_restore_gives_an_underpaid_invoice_the_same_events`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs).

@@ -1,15 +1,15 @@
 # T12: An earlier refund shortens the one that is offered
 
-> 2027-01-09, `619b9194`. Rank 2. **Partly fixed.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. A paid 10.00, and got 4.00 back for damage. B paid the same invoice, and the dashboard offered to return 6.00.
+**Found by** a model, as a tester of `619b9194`.
 
-The cause and the fix are those of [H1](H1-refund-late-returns-too-little.md), and 10.00 is now offered. That costs two queries on the page of an overpaid invoice.
+**How it showed.** A paid 10.00, and got 4.00 back for damage. B paid the same invoice, and the dashboard offered to return 6.00.
 
-## What is left
+**Cause.** That of [H1](H1-refund-late-returns-too-little.md): an invoice's sums do not say in what order things came.
 
-The list for attention and the checkout page still go by the invoice's sums, which do not say in what order things came. So the invoice leaves that list if someone types 6.00, and the checkout page understates what B is owed.
+**Fix.** The form, the checkout page and the list for attention all ask `owed.rs`.
 
-## Test
+**Cost.** A few queries for an invoice that was overpaid.
 
-[`dashboard.test.js`](../../crates/demo/tests/dashboard.test.js), in Chromium.
+**Test.** [`dashboard.test.js`](../../crates/demo/tests/dashboard.test.js), in Chromium, and `an_earlier_refund_takes_nothing_from_what_a_second_payer_is_owed`, in [`office.rs`](../../crates/merchant/tests/service/office.rs).

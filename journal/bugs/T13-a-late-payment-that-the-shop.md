@@ -1,11 +1,15 @@
 # T13: A late payment that the shop keeps never leaves the list for attention
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-- **Steps.** Keep a late payment and deliver, as `docs/merchants.md` allows
-- **Expected.** It can leave the list for attention
-- **Got.** Only a refund clears it, which invites a colleague to refund shipped goods. Unmatched payments are alike
+**How it showed.** A shop kept a late payment, and delivered. It stayed listed, which invited a colleague to refund it.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+**Cause.** Only a refund cleared the list.
+
+**Fix.** "Keep the money", or `POST …/dismiss`, clears an invoice or an unmatched payment, until more comes. That is logged, and the record's page says so.
+
+**Cost.** One row for each.
+
+**Test.** `money_that_the_shop_keeps_needs_no_attention_until_more_comes`, in [`office.rs`](../../crates/merchant/tests/service/office.rs), and `dashboard.test.js`.

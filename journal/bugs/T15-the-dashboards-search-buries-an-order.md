@@ -1,11 +1,15 @@
 # T15: The dashboard's search buries an order, and finds no refunds
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-- **Steps.** Among 1,208 numbered invoices, search for order `7`. Search refunds for an order that has three
-- **Expected.** That order first. Those refunds
-- **Got.** It is on page 22 of 22, since hidden ids match too. No refund is found
+**How it showed.** Among 1,208 numbered invoices, order `7` was on page 22 of 22. A search of refunds for an order found none.
 
-Nobody has tried to fix it yet. The project has no test of it yet.
+**Cause.** Every text with a 7 matched alike. A refund's order was not among its texts.
+
+**Fix.** The dashboard puts the records of the very order first. Refunds are searched by order, and `order_id` filters them and payments too.
+
+**Cost.** One more query for a search.
+
+**Test.** `a_search_for_an_order_gives_it_first_and_finds_its_refunds`, in [`office.rs`](../../crates/merchant/tests/service/office.rs).

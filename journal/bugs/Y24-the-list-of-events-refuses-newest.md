@@ -1,12 +1,15 @@
 # Y24: The list of events refuses `newest`, against the guide
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-- **Steps.** `GET /v1/events?newest=true&limit=1`
-- **Expected.** The newest event: `docs/merchants.md:247` says that lists take both
-- **Got.** 400, "unknown field `newest`"
-- **Cause.** `crates/merchant/src/http/api.rs:294`
+**How it showed.** `GET /v1/events?newest=true&limit=1` got 400.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/inputs/y24_events_list_options.py) shows it.
+**Cause.** That list had options of its own.
+
+**Fix.** It takes both.
+
+**Cost.** None.
+
+**Test.** `events_are_listed_from_the_newest_and_up_to_a_limit`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs).

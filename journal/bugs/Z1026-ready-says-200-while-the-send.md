@@ -1,15 +1,15 @@
 # Z1026: `/ready` says 200 while the send log's disk hangs
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-Two instances on PostgreSQL. One's syncs hang. For the 60 s that were watched, it answered neither a write nor a read, and its `/ready` was 200 each time. So a load balancer keeps sending it requests.
-The other instance did take over signing.
+**How it showed.** One instance's syncs hung. It answered nothing for a minute, and its `/ready` said 200.
 
-- **Promise:** N104, R1. H16 is a full disk under the database, with another cause.
-- **Cause:** `crates/merchant/src/books.rs:287` skips the log whenever a write holds the lock, however long that has been.
-- **Script:** `z1026_ready_on_a_hung_disk.py`. **Control:** the syncs fail instead.
-- **Fix:** fail `/ready` once one write has held the lock for a few seconds.
+**Cause.** It skipped the log whenever a write held the lock.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1026_ready_on_a_hung_disk.py) shows it. CI does not play that.
+**Fix.** It fails once a single write has held that for 8 s. Timing its own wait for the lock was rejected, since a long queue of quick writes would fail every instance at once.
+
+**Cost.** None.
+
+**Test.** `it_is_not_ready_while_its_send_log_hangs`, in [`monitors.rs`](../../crates/merchant/tests/service/monitors.rs).

@@ -1,15 +1,16 @@
 # Z1033: A slow clock at a start misdates payments for good, and a late payment pays its invoice
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+**Found by** a model, as a tester of `619b9194`.
 
-The service comes back from an outage with its clock an hour slow, as before NTP has run. The clock is then set. A deposit of 500.00 that it recorded meanwhile is now in a period that had been closed and given out,
-under `dated=made` and `dated=recorded` alike, and is not in the period in which it was made. An importer never gets it. An invoice that was paid 4 s late, by its receipt, is `paid` with no exception.
+**How it showed.** The service started with its clock an hour slow. A payment that was 4 s late paid its invoice, and a deposit joined a period that had been given out.
 
-- **Promise:** N102, N95, D149. merchants: "A line is dated by its receipt", and "a past day never changes". The brief does not list wrong clocks, but the guides allow for them elsewhere.
-- **Cause:** `crates/merchant/src/books/payments.rs` dates a payment `issued.min(now)`, in `record_in` and in `count`. A write's `now` may be before earlier writes'.
-- **Script:** `z1033_slow_clock_misdates_payments.py`. **Control:** a right clock.
-- **Fix:** date by `issued` alone, which a quorum has bounded. Never let a write's time fall below the last write's, or below the `issued` that it records.
+**Cause.** A payment was dated by the earlier of its batch and the service's clock.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/services/z1033_slow_clock_misdates_payments.py) shows it. CI does not play that.
+**Fix.** Payments and payouts are dated by their batches alone, and none is recorded before it was made, or [in a closed period](H2-a-period-under-dated-recorded-changes.md).
+A floor at the last write's time would not have done, since that was before the deadline.
+
+**Cost.** A payer whose gateway's clock is fast is late by that much sooner.
+
+**Test.** `a_slow_clock_makes_no_payment_punctual`, in [`periods.rs`](../../crates/merchant/tests/service/periods.rs).

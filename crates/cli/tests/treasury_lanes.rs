@@ -233,6 +233,11 @@ fn a_deadlock_holds_its_run_and_the_treasury_pays_on_with_its_depth() {
         let cancel = exchange.post(&format!("payouts/{held}/cancel"), "k", json!({}));
         assert_eq!(cancel["code"], "not_cancellable");
         exchange.paid("last", 1_000);
+        if !is_restored {
+            let health = exchange.send(|http, url| http.get(format!("{url}/health")));
+            assert!(health.contains("A payout is stuck"), "{health}");
+            exchange.post(&format!("payouts/{held}/dismiss"), "k", json!({}));
+        }
         exchange.assert_paid_and_balanced(1_300);
     }
     assert_eq!(exchange.net.balance(exchange.lane(1).stake_address()), 50);
@@ -370,6 +375,7 @@ fn rival_openings_are_passed_by_a_higher_one_which_holds_the_same_payout() {
         exchange.copy_books("backup.db", "merchant.db");
     }
     exchange.payout_once(&held, "signed");
+    exchange.post(&format!("payouts/{held}/dismiss"), "k", json!({}));
     exchange.assert_paid_and_balanced(500);
 }
 

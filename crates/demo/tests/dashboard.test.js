@@ -194,6 +194,26 @@ test("the dashboard", { timeout: 600_000 }, async (t) => {
   await page.goto(`${url}/dashboard/payments/${second.id}`);
   assert.equal(await page.getByLabel("Amount").inputValue(), "12.50");
 
+  // Money that the shop keeps leaves the list for attention.
+  await page.goto(`${url}/dashboard/invoices/${sale.id}`);
+  await unfold("Keep the money");
+  await press("Yes, keep it");
+  await page.getByText("The shop has chosen to keep it").waitFor();
+  assert.ok((await api("invoices?attention=true")).every(({ id }) => id !== sale.id));
+
+  // An order comes before newer ones that only contain its number.
+  await api("invoices", { description: "Kidnapped", order_id: "10010", amount: "899" });
+  await page.goto(`${url}/dashboard/invoices?q=1001`);
+  assert.match(await page.locator("tbody tr").first().innerText(), /Moby-Dick/);
+
+  // Approving what a colleague has just cancelled says that nothing was done.
+  const withdrawn = await api("payouts", { recipient: address, amount: "6000" });
+  await page.goto(`${url}/dashboard/payouts/${withdrawn.id}`);
+  await unfold("Approve");
+  await api(`payouts/${withdrawn.id}/cancel`, {});
+  await press("Approve and send");
+  await page.getByText("Nothing was done").waitFor();
+
   await press("Log out");
   await page.goto(`${url}/dashboard/invoices`);
   await page.getByLabel("API key").waitFor();

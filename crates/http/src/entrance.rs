@@ -20,7 +20,8 @@ impl Entrance {
         }
     }
 
-    /// Judges each later request by `access`. A WebSocket is closed if its token has gone, or has another index.
+    /// Judges each later request by `access`. A WebSocket or a streamed answer ends if its token has gone, or has
+    /// another index.
     pub fn set_access(&self, access: &Access) {
         self.directory.write().replace(&self.limits, access);
     }

@@ -88,6 +88,9 @@ pub enum Error {
     /// A payout's recipient had to be read, and was not.
     #[error("No quorum has answered about the recipient, so the request was not taken.")]
     RecipientUnread,
+    /// A later receipt has confirmed a payout, and nobody shows its own.
+    #[error("It is paid, but no gateway or indexer has shown its receipt yet.")]
+    ReceiptToCome,
     /// The write that carried the request failed. The log says why, once for all its requests.
     #[error("The service could not write to its database.")]
     WriteFailed,
@@ -168,6 +171,7 @@ impl Error {
             ),
             Self::WriteFailed
             | Self::RecipientUnread
+            | Self::ReceiptToCome
             | Self::Database(_)
             | Self::Client(_)
             | Self::Setup(_)

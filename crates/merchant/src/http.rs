@@ -7,6 +7,7 @@ mod api;
 mod batch;
 mod checkout;
 mod dashboard;
+mod dismissals;
 mod health;
 mod openapi;
 mod payouts;
@@ -116,6 +117,9 @@ fn api() -> OpenApiRouter<Arc<Merchant>> {
         .routes(routes!(payouts::retire))
         .routes(routes!(payouts::write_off))
         .routes(routes!(payouts::open_lane))
+        .routes(routes!(dismissals::dismiss_invoice))
+        .routes(routes!(dismissals::dismiss_payment))
+        .routes(routes!(dismissals::dismiss_payout))
         .routes(routes!(api::events))
         .routes(routes!(api::resend_event))
         .routes(routes!(api::account))

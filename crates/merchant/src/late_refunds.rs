@@ -68,11 +68,7 @@ async fn refund(merchant: &Merchant, id: &str, since: Millis) -> Result<(), Erro
         return Ok(());
     }
     let is_due = |it: &&Payment| {
-        let is_dust = it.amount < merchant.books.dust_below();
-        it.created_at >= since
-            && invoice.is_after_closing(it.made_at)
-            && it.refundable() > 0
-            && !is_dust
+        it.created_at >= since && invoice.is_after_closing(it.made_at) && it.refundable() > 0
     };
     loop {
         let payments: Vec<Payment> = merchant.list(&filter).await?;
@@ -81,7 +77,14 @@ async fn refund(merchant: &Merchant, id: &str, since: Millis) -> Result<(), Erro
         };
         filter.after = Some(last.number.to_string());
         for payment in payments.iter().filter(is_due) {
-            send_back(merchant, id, &payment.id).await?;
+            let is_dust = payment.amount < merchant.books.dust_below()
+                && matches!(
+                    merchant.books.receipt(payment).await,
+                    Err(Error::NotFound(_))
+                );
+            if !is_dust {
+                send_back(merchant, id, &payment.id).await?;
+            }
         }
     }
 }
@@ -101,8 +104,8 @@ async fn send_back(merchant: &Merchant, invoice: &str, payment: &str) -> Result<
     let basis = refund_basis(&payment, Some(&invoice), &forgotten);
     // If this very refund was forgotten, asking for the same amount again claims it.
     forgotten.retain(|it| it.reference != refund_id(&key, payment.slot()));
-    let amount =
-        (merchant.surplus(&invoice, &forgotten).await?).min(payment.refundable().into()) as u64;
+    let amount = (merchant.books.surplus(&invoice, &forgotten).await?)
+        .min(payment.refundable().into()) as u64;
     let order = RefundOrder {
         key: &key,
         payment: &payment.id,

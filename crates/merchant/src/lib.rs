@@ -36,6 +36,7 @@ mod private_file;
 mod proof;
 mod reconcile;
 pub mod records;
+mod redelivery;
 mod reloading;
 mod send_log;
 mod shared_reads;
@@ -186,6 +187,8 @@ impl Merchant {
         tasks.spawn(keep("delivery", self.clone(), undecided::deliver));
         tasks.spawn(keep("handed in", self.clone(), handed_in::deliver));
         tasks.spawn(keep("late refunds", self.clone(), late_refunds::run));
+        tasks.spawn(keep("redelivery", self.clone(), redelivery::run));
+        tasks.spawn(keep("receipts", self.clone(), treasury::fetch_receipts));
         tasks.spawn(keep("vetting", self.clone(), vetting::run));
         tasks.spawn(keep("treasury", self.clone(), treasury::run));
         tasks.spawn(keep("survey", self.clone(), treasury::survey));

@@ -107,6 +107,15 @@ async fn published(merchant: &Merchant, question: Question) -> Result<Published,
     let invoice = match question.reference {
         Some(id) => match merchant.for_the_public(merchant.invoice(&id)).await {
             Err(Error::NotFound(_)) => None,
+            // A deposit link is no invoice, whatever the books may have lost.
+            Err(Error::MayBeForgotten(_) | Error::CatchingUp)
+                if merchant
+                    .for_the_public(merchant.books.get::<crate::records::DepositLink>(&id))
+                    .await
+                    .is_ok() =>
+            {
+                None
+            }
             found => Some(found?.into()),
         },
         None => None,

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Invoice, Merchant, Payout, PayoutKind, Scope, Terms, Vouched,
-    answers::patiently,
+    answers::{Answered, patiently},
     books::{Order, PAGE, RefundOrder, Resuming},
     caller::Caller,
     records::Payment,
@@ -113,6 +113,28 @@ impl Merchant {
         }
         let word = if paid { Vouched::Paid } else { Vouched::Unpaid };
         patiently(|| self.books.vouch(ids, caller.name(), word)).await
+    }
+
+    /// Says that the invoice, payment or payout with `id` needs no more attention, unless it has changed since `basis`.
+    pub(crate) async fn dismiss<R: Answered>(
+        &self,
+        caller: &Caller,
+        id: &str,
+        basis: Option<&str>,
+    ) -> Result<R, Error> {
+        caller.needs(&[if R::IS_PAYOUT {
+            Scope::Operate
+        } else {
+            Scope::Refunds
+        }])?;
+        let record: R = self.look_up(id).await?;
+        if let Some(concern) = record.concern(&self.books).await? {
+            if basis.is_some_and(|basis| basis != concern.figure.to_string()) {
+                return Err(Error::Outdated);
+            }
+            self.books.dismiss(&concern).await?;
+        }
+        Ok(record)
     }
 
     pub(crate) async fn halt_for(&self, caller: &Caller) -> Result<(), Error> {

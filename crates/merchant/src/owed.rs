@@ -1,6 +1,6 @@
 //! What an invoice's payers are owed. The dashboard offers that, and `refund_late` sends the late part of it.
 
-use crate::{Error, Exception, Invoice, Merchant, Payout, PayoutStatus, records::Payment};
+use crate::{Error, Exception, Invoice, Payout, PayoutStatus, books::Books, records::Payment};
 
 /// All that can make less of `payment` owed. More money coming in does not change it, nor a refund's being confirmed.
 ///
@@ -20,7 +20,23 @@ pub fn left_to_refund(payment: &Payment, forgotten: &[Payout]) -> u64 {
     amounts.fold(payment.refundable(), u64::saturating_sub)
 }
 
-impl Merchant {
+impl Books {
+    /// What the payers of `invoice` are owed, and have not been promised.
+    pub(crate) async fn owed(&self, invoice: &Invoice) -> Result<u128, Error> {
+        if invoice.received <= invoice.earnings() {
+            return Ok(0);
+        }
+        let id = [invoice.id.to_string().into()];
+        let mut forgotten = Vec::new();
+        for any in self
+            .select::<Payment>("WHERE invoice = $1 LIMIT 1", &id)
+            .await?
+        {
+            forgotten = self.forgotten_refunds(&any).await?;
+        }
+        self.surplus(invoice, &forgotten).await
+    }
+
     /// What the shop holds of `invoice` beyond what it has earned, and has not yet undertaken to return.
     ///
     /// A refund returns the surplus that there was when it was asked for. The rest of it comes out of the price, as for
@@ -31,13 +47,17 @@ impl Merchant {
         forgotten: &[Payout],
     ) -> Result<u128, Error> {
         let (clause, id) = ("WHERE invoice = $1", [invoice.id.to_string().into()]);
-        let payments: Vec<Payment> = self.books.select(clause, &id).await?;
-        let mut refunds: Vec<Payout> = self.books.select(clause, &id).await?;
+
+        let mut refunds: Vec<Payout> = self.select(clause, &id).await?;
         refunds.retain(|refund| refund.status != PayoutStatus::Cancelled);
         refunds.extend_from_slice(forgotten);
         refunds.sort_by_key(|refund| refund.created_at);
 
         let price = invoice.earnings();
+        if refunds.is_empty() {
+            return Ok(invoice.received.saturating_sub(price));
+        }
+        let payments: Vec<Payment> = self.select(clause, &id).await?;
         let mut returned = 0;
         for refund in refunds {
             // A person may know of a payment before the books do.

@@ -321,6 +321,8 @@ impl Payout {
             payment: request.payment.clone(),
             invoice: request.invoice,
             requested_by: request.requested_by.clone(),
+            approved_by: request.approved_by.clone(),
+            approved_at: request.approved_at,
             key_hash: request.key_hash,
             refundable: request.refundable,
             position: self.position.min(request.position),

@@ -171,6 +171,9 @@ pub struct Received {
     /// The customers whose withdrawals some of them return, by the payment's id.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub returned: std::collections::BTreeMap<String, String>,
+    /// The ids of those that had a reference, and matched nothing. A link that comes later does not make them deposits.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unmatched: BTreeSet<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

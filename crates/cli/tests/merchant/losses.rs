@@ -124,6 +124,17 @@ fn older_books_keep_their_opening_under_new_settings_and_a_search_can_still_be_g
     net.run(&format!("pay {} 250.00", net.address("bob"))).ok();
 
     let shop = set_up(&net, &options);
+    for instance in get(&shop, "treasury")["instances"].as_array().unwrap() {
+        if instance["checked_in"] == false {
+            let id = instance["id"].as_str().unwrap();
+            ask(
+                &shop,
+                &format!("POST /v1/treasury/instances/{id}/retire"),
+                "none",
+                "",
+            );
+        }
+    }
     assert_eq!(opening(&shop), "100000");
     assert_eq!(shop.config.opened_at, None);
 
@@ -170,30 +181,31 @@ fn every_payout_of_a_run_that_is_learned_has_its_receipt() {
     learn_a_run(false);
 }
 
-/// What is left of Z1020.
 #[test]
-#[should_panic(expected = "a confirmed payout has no receipt")]
 fn a_receipt_that_is_withheld_while_its_run_is_learned_is_not_denied() {
     learn_a_run(true);
 }
 
-/// Puts a gateway before the network's, which lacks the receipt of `sequence`.
-async fn withhold(net: &Net, sequence: u64) {
+/// Puts a gateway before the network's, which lacks the receipt of `sequence` while it `lacks` any.
+async fn withhold(net: &Net, sequence: u64, lacks: tokio::sync::watch::Receiver<bool>) {
     let honest = net.folder.peers.gateways[0].clone();
     let relay = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
         let request = reqwest::Client::new().request(method, format!("{honest}{uri}"));
+        let is_withheld = *lacks.borrow() && uri.path().ends_with(&format!("/receipts/{sequence}"));
         async move {
+            if is_withheld {
+                return Err(StatusCode::NOT_FOUND);
+            }
             let answer = request
                 .headers(headers)
                 .body(body)
                 .send()
                 .await
-                .map_err(drop)?;
-            Ok::<_, ()>(http::Response::from(answer))
+                .or(Err(StatusCode::BAD_GATEWAY))?;
+            Ok(http::Response::from(answer))
         }
     };
-    let lacking = format!("/v1/accounts/{{address}}/receipts/{sequence}");
-    let router = axum::Router::new().route(&lacking, axum::routing::get(StatusCode::NOT_FOUND));
+    let router = axum::Router::new();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let path = net.path("localnet/network/peers.toml");
     let mut peers: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
@@ -229,8 +241,13 @@ fn learn_a_run(is_one_withheld: bool) {
     };
     let follower = confirmed(&shop).into_iter().find(follows_another).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
+    let lacks = tokio::sync::watch::Sender::new(true);
     if is_one_withheld {
-        runtime.block_on(withhold(&net, follower["sequence"].as_u64().unwrap() - 1));
+        runtime.block_on(withhold(
+            &net,
+            follower["sequence"].as_u64().unwrap() - 1,
+            lacks.subscribe(),
+        ));
     }
     let settings = toml::to_string(&shop.config).unwrap();
     drop(shop);
@@ -240,6 +257,7 @@ fn learn_a_run(is_one_withheld: bool) {
 
     let shop = Shop::serve(&net);
     for payout in confirmed(&shop) {
+        lacks.send_replace(false);
         let path = receipt(&payout);
         eventually("it answers", || {
             let (status, _) = shop.get(&format!("/v1/{path}"));

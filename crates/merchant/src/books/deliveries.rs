@@ -1,10 +1,18 @@
 //! Receipts that payers handed in, until validators are known to hold them.
 
-use super::{Books, Record, slots::from_base64, sql};
+use super::{
+    Books, Record,
+    lane_notes::{note, store},
+    slots::from_base64,
+    sql,
+};
 use crate::{Error, records::Payment};
 use base64::{Engine as _, prelude::BASE64_STANDARD};
 use lantern_protocol::{Receipt, encode};
 use serde::{Deserialize, Serialize};
+
+/// The name of [`Books::first_lost_slot`] among the cursors.
+const LOST_FROM: &str = "ledger lacks from";
 
 #[derive(Serialize, Deserialize)]
 pub struct Undelivered {
@@ -44,6 +52,20 @@ impl Books {
             .select("WHERE id > $1 ORDER BY id LIMIT 1", &[after.into()])
             .await?;
         Ok(rows.pop())
+    }
+
+    /// The first slot that the books have decided, and that the last read showed free.
+    pub async fn first_lost_slot(&self) -> Result<Option<u64>, Error> {
+        note(&mut *self.readers.acquire().await?, LOST_FROM).await
+    }
+
+    pub async fn note_first_lost_slot(&self, slot: Option<u64>) -> Result<(), Error> {
+        if self.first_lost_slot().await? == slot {
+            return Ok(());
+        }
+        let mut write = self.write().await?;
+        store(&mut write.db, LOST_FROM, &slot).await?;
+        write.commit().await
     }
 
     /// Notes that a quorum holds the payment with `id`.

@@ -9,13 +9,16 @@ use crate::{
     Error,
     payout::hashed_reference,
     records::{DepositLink, HistoryCursor, Kind, Metadata, Payment, Treasury},
-    send_log::LoggedLink,
+    send_log::{Entry, LoggedLink},
 };
 use lantern_protocol::Reference;
 use std::collections::HashMap;
 
 /// What the names begin with under which the books keep links' revisions, among the cursors.
 const REVISION: &str = "link ";
+
+/// What the marks begin with of the payments that a link has claimed after they were recorded.
+const CLAIMED: &str = "claimed ";
 
 /// Picks the payments with a link's reference that are nobody's yet.
 const UNMATCHED: &str =
@@ -26,6 +29,20 @@ pub(super) fn revision_row(link: Reference, revision: u64) -> HistoryCursor {
         id: format!("{REVISION}{link}"),
         cursor: revision.to_string(),
     }
+}
+
+/// The marks that would show that a link has claimed a payment. The two may be in different logs.
+pub(super) fn possible_claims(stretch: &Entry) -> Vec<String> {
+    let unmatched = stretch.received.iter().flat_map(|it| &it.unmatched);
+    let claims = stretch
+        .marks
+        .keys()
+        .filter(|name| name.starts_with(CLAIMED))
+        .cloned();
+    unmatched
+        .map(|id| format!("{CLAIMED}{id}"))
+        .chain(claims)
+        .collect()
 }
 
 /// A request for a customer's link.
@@ -79,6 +96,7 @@ impl Books {
         payments.retain(|payment| payment.refunded == 0 && payment.refunding == 0);
         for payment in &mut payments {
             write.deposit(payment, &mut link);
+            write.raise(&format!("{CLAIMED}{}", payment.id), 1).await?;
         }
 
         sql::put(&mut write.db, &payments).await?;
@@ -110,6 +128,23 @@ impl Write<'_> {
             ))
         };
         Ok(rows.into_iter().filter_map(parse).collect())
+    }
+
+    /// Has links claim again the payments that any of `marks` says they did.
+    pub(super) async fn restore_claims(&mut self, marks: &[String]) -> Result<(), Error> {
+        let marks = sql::find::<HistoryCursor>(&mut self.db, "id", marks).await?;
+        let ids = Vec::from_iter(marks.iter().map(|mark| &mark.id[CLAIMED.len()..]));
+        for mut payment in
+            sql::find::<Payment>(&mut self.db, "customer IS NULL AND id", &ids).await?
+        {
+            let mut links = sql::find(&mut self.db, "id", &[payment.reference]).await?;
+            for link in &mut links {
+                self.deposit(&mut payment, link);
+            }
+            sql::put(&mut self.db, &links).await?;
+            sql::put(&mut self.db, &[payment]).await?;
+        }
+        Ok(())
     }
 
     pub(super) fn deposit(&mut self, payment: &mut Payment, link: &mut DepositLink) {

@@ -32,7 +32,8 @@ impl PayoutWrite<'_> {
         let lane = self.treasury.id.lane(lane_of(self.treasury.next_sequence));
         let stakes = sql::find::<Payout>(db, "recipient", &[lane.stake_address()]).await?;
         let holds: Vec<Held> = note(db, HOLDS).await?;
-        Ok(self.inner.books.network.thaws() && (holds.is_empty() || stakes.is_empty()))
+        Ok(self.inner.books.network.thaws()
+            && (!holds.iter().any(Held::is_contested) || stakes.is_empty()))
     }
 
     /// Gives fillers every slot that a lost log may have signed for.

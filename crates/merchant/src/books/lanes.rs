@@ -40,6 +40,13 @@ pub struct Held {
     pub rivals: Vec<Transfer>,
 }
 
+impl Held {
+    /// Whether it may last. With no rival, the treasury soon finishes it or takes it back.
+    pub(super) fn is_contested(&self) -> bool {
+        !self.rivals.is_empty()
+    }
+}
+
 impl Books {
     /// The slot that the books would sign next.
     pub async fn next_sequence(&self) -> Result<u64, Error> {

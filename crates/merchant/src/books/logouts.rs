@@ -12,14 +12,11 @@ impl Books {
     /// Ends `session` at every instance.
     pub async fn log_out(&self, session: &str, expires: Millis) -> Result<(), Error> {
         let mut write = self.write().await?;
-        let forget = "DELETE FROM history_cursors WHERE id LIKE 'logout %' AND cursor < $1";
-        let now = format!("{:020}", write.now);
+        let forget =
+            "DELETE FROM history_cursors WHERE id LIKE 'logout %' AND ltrim(cursor, '0') < $1";
+        let now = write.now.to_string();
         sql::run::<HistoryCursor>(&mut write.db, forget.into(), &[now.into()]).await?;
-        let row = HistoryCursor {
-            id: name_of(session),
-            cursor: format!("{expires:020}"),
-        };
-        sql::put(&mut write.db, &[row]).await?;
+        write.raise(&name_of(session), expires.into()).await?;
         write.commit().await
     }
 

@@ -40,7 +40,7 @@ pub struct Loss {
 }
 
 impl Loss {
-    async fn read(db: &mut AnyConnection) -> Result<Option<Self>, Error> {
+    pub(super) async fn read(db: &mut AnyConnection) -> Result<Option<Self>, Error> {
         let row = sql::find::<HistoryCursor>(db, "id", &[NAME]).await?.pop();
         Ok(row.and_then(|row| serde_json::from_str(&row.cursor).ok()))
     }
@@ -53,8 +53,14 @@ impl Loss {
 
     /// Whether it may have been shown as paid. One that is held already says that this is not known.
     pub fn may_have_reopened(&self, invoice: &Invoice) -> bool {
-        let is_open = invoice.status == Status::Open && invoice.hold.is_none();
-        is_open && !self.is_reconciled && invoice.created_at <= self.noticed_at
+        self.finds_open(invoice) && invoice.hold.is_none()
+    }
+
+    /// Whether it is open, and older than a loss that may have taken payments of its.
+    pub(super) fn finds_open(&self, invoice: &Invoice) -> bool {
+        invoice.status == Status::Open
+            && !self.is_reconciled
+            && invoice.created_at <= self.noticed_at
     }
 
     /// Whether it may have been shown as cancelled. By resuming, the operator says that it was not.

@@ -1,10 +1,28 @@
 //! Marks: named numbers that only rise. So two logs can bring them back in either order.
 
 use super::{
-    Write,
+    Books, Write,
     lane_notes::{note, store},
 };
 use crate::Error;
+
+impl Books {
+    /// The mark `name`, which begins at zero.
+    pub(super) async fn mark(&self, name: &str) -> Result<u128, Error> {
+        note(&mut *self.readers.acquire().await?, name).await
+    }
+
+    /// Raises it to `value`. Every write that did not see that has then ended.
+    pub(super) async fn raise(&self, name: &str, value: u128) -> Result<(), Error> {
+        if self.shown(|| self.mark(name)).await? >= value {
+            return Ok(());
+        }
+        let mut write = self.write().await?;
+        write.needs_every_log()?;
+        write.raise(name, value).await?;
+        write.commit().await
+    }
+}
 
 impl Write<'_> {
     /// Raises the mark `name` to `value`, in the send log too.

@@ -13,7 +13,7 @@
 use super::{
     Books, Write,
     absences::Watch,
-    deposits::revision_row,
+    deposits::{possible_claims, revision_row},
     doubts::{AWAITED, COPIED, DOUBTS, LACKING, MENDED, OLD_DISK, REBOOTED, awaited_under},
     following::Place,
     halts::COMMANDED,
@@ -60,6 +60,7 @@ pub(super) struct Memory {
     logged: u64,
     pub witnessed: Witnessed,
     pub watch: Watch,
+    pub turns: super::readiness::Turns,
     /// How many times the books have been seen to go back.
     pub lapses: u64,
     /// The latest era that a read has found.
@@ -333,6 +334,7 @@ impl<'a> Write<'a> {
         run: &[SignedTransfer],
     ) -> Result<PayoutWrite<'a>, Error> {
         self.totals.era = self.totals.era.max(stretch.number);
+        let claims = possible_claims(&stretch);
         let invoices = stretch.invoices.iter().map(|invoice| invoice.created_at);
         let payouts = stretch.payouts.iter().map(|payout| payout.created_at);
         self.extend_loss(invoices.chain(payouts).max()).await?;
@@ -348,12 +350,20 @@ impl<'a> Write<'a> {
         let undelivered = latest(stretch.undelivered, |row| row.id.clone());
         sql::put(&mut self.db, &undelivered).await?;
         self.restore_instances(stretch.instances).await?;
-        self.restore_invoices(stretch.invoices).await?;
+        let expiries = self.restore_invoices(stretch.invoices).await?;
         self.restore_links(stretch.links).await?;
         self.store_invoices().await?;
-        self.restore_payments(stretch.received).await?;
+        self.restore_payments(stretch.received, &expiries).await?;
+        self.store_invoices().await?;
+        for mut invoice in
+            sql::find::<Invoice>(&mut self.db, "id", &Vec::from_iter(expiries.keys())).await?
+        {
+            self.expire_again(&expiries[&invoice.id], &mut invoice);
+            self.invoices.push(invoice);
+        }
         self.store_invoices().await?;
 
+        self.restore_claims(&claims).await?;
         let mut write = PayoutWrite::within(self).await?;
         write.restore(stretch.payouts, run).await?;
         let bundles = latest(stretch.payout_bundles, |bundle| bundle.id);
@@ -489,10 +499,23 @@ impl<'a> Write<'a> {
         Ok(sql::put(&mut self.db, &rows).await?)
     }
 
-    /// Brings back each invoice, and its expiry. Its sums come with its payments and refunds.
-    async fn restore_invoices(&mut self, mut logged: Vec<Invoice>) -> Result<(), Error> {
+    /// Expires `invoice`, with the event that it raised when it was as `logged`.
+    pub(super) fn expire_again(&mut self, logged: &Invoice, invoice: &mut Invoice) {
+        if let Some(kind) = logged.expired_at.and_then(|time| invoice.expire(time)) {
+            self.tell(kind, logged);
+        }
+    }
+
+    /// Brings back each invoice. Its sums come with its payments and refunds. Gives those that are yet to expire, as they
+    /// were when they did.
+    async fn restore_invoices(
+        &mut self,
+        mut logged: Vec<Invoice>,
+    ) -> Result<HashMap<Reference, Invoice>, Error> {
         // Another instance's old entry may follow this one's expiry of the same invoice.
+        logged.reverse();
         logged.sort_by_key(|invoice| invoice.expired_at.is_some());
+        let mut expiries = HashMap::new();
         let logged = latest(logged, |invoice| invoice.id);
         let ids: Vec<_> = logged.iter().map(|invoice| invoice.id).collect();
         let found = sql::find::<Invoice>(&mut self.db, "id", &ids).await?;
@@ -510,7 +533,7 @@ impl<'a> Write<'a> {
         let refunds = sql::find::<Payout>(&mut self.db, "invoice", &lacking).await?;
 
         for logged in logged {
-            let mut invoice = known.remove(&logged.id).unwrap_or_else(|| {
+            let invoice = known.remove(&logged.id).unwrap_or_else(|| {
                 // The key may have been used again while nobody knew of this log.
                 let key = logged.idempotency_key.clone();
                 let key = key.filter(|key| taken.insert(key.clone()));
@@ -524,12 +547,12 @@ impl<'a> Write<'a> {
                     ..Invoice::new(logged.terms(), key, logged.created_at)
                 }
             });
-            if let Some(kind) = logged.expired_at.and_then(|time| invoice.expire(time)) {
-                self.tell(kind, &invoice);
+            if logged.expired_at.is_some() && invoice.expired_at.is_none() {
+                expiries.insert(logged.id, logged);
             }
             self.invoices.push(invoice);
         }
-        Ok(())
+        Ok(expiries)
     }
 
     /// Brings back each link, with its latest metadata. Another log may have brought later metadata already.
@@ -631,10 +654,11 @@ impl PayoutWrite<'_> {
             _ => payout,
         };
         let mut logged: Vec<_> = logged.into_iter().map(without_signature).collect();
-        // What nobody asked for matters only for the slot that it holds, unless it is a planned sweep that was cancelled.
+        // What nobody asked for matters only for the slot that it holds, unless it is an automatic sweep, or was cancelled.
         logged.retain(|payout| {
             let is_cancelled = payout.status == PayoutStatus::Cancelled;
-            payout.requested_by.is_some() || payout.sequence.is_some() || is_cancelled
+            let is_sweep = payout.kind == PayoutKind::Sweep && payout.reference == payout.id;
+            payout.requested_by.is_some() || payout.sequence.is_some() || is_cancelled || is_sweep
         });
         logged.sort_by_key(progress);
         let mut logged = latest(logged, |payout| payout.id);
@@ -650,6 +674,7 @@ impl PayoutWrite<'_> {
         let (mut outbox, mut vacated) = (Vec::new(), Vec::new());
         for mut payout in logged {
             let stored = self.latest(payout.id).or(known.get(&payout.id)).cloned();
+            let stored = stored.map(|stored| self.date_as_first(stored, &payout));
             let is_unclaimed = |it: &&Payout| it.sequence.is_some() && it.requested_by.is_none();
             let unclaimed = stored.as_ref().filter(is_unclaimed);
             if let Some(stored) = unclaimed.filter(|_| payout.requested_by.is_some()) {
@@ -712,6 +737,20 @@ impl PayoutWrite<'_> {
             self.advance(&decided).await?;
         }
         Ok(())
+    }
+
+    /// Gives `stored` the times of `logged`, if the books confirmed it again while they lacked that log.
+    fn date_as_first(&mut self, stored: Payout, logged: &Payout) -> Payout {
+        if logged.confirmed_at.is_none() || stored.confirmed_at <= logged.confirmed_at {
+            return stored;
+        }
+        let first = Payout {
+            confirmed_at: logged.confirmed_at,
+            made_at: logged.made_at,
+            ..stored.clone()
+        };
+        self.save(Some(&stored), first.clone());
+        first
     }
 
     /// Frees the slot of `payout`, which `holder` has in the books. Says whether `payout` can have it.

@@ -63,6 +63,12 @@ pub struct Progress {
     pub old: u128,
     /// Where the witnesses stood at the last read that raised a doubt, if all said.
     pub doubt: Option<Marks>,
+    /// When the last read began that showed nothing missing.
+    #[serde(default)]
+    pub whole_at: Millis,
+    /// Whether the last read lacked payments that the books have, as after validators have accepted a loss.
+    #[serde(default)]
+    pub exceeds_ledger: bool,
 }
 
 impl Progress {
@@ -209,6 +215,12 @@ impl Books {
         Ok((totals, progress))
     }
 
+    /// What the reads so far have shown, without waiting for a write.
+    pub async fn last_progress(&self) -> Result<Progress, Error> {
+        let totals = self.totals().await?;
+        progress(&mut *self.readers.acquire().await?, &totals).await
+    }
+
     /// Notes `marks` from a read that began after the opening balance was set.
     pub async fn mark_opening(&self, marks: Marks) -> Result<(), Error> {
         let mut write = self.write().await?;
@@ -250,10 +262,17 @@ impl Books {
 
         // The books cannot truly explain more than was credited. If they seem to, the feed has shown payments
         // that the opening balance already held, and that surplus would hide a later loss.
+        let has_shrunk = Some(comparison.credited) < noted(&mut write.db, CREDITED).await?;
         let totals = &mut write.totals;
         let surplus = comparison.lack.at_most.min(0).unsigned_abs();
         let counted_twice = (before.counted_twice + surplus).min(totals.opening_balance);
-        if counted_twice > totals.counted_twice {
+        // Or else the ledger has gone back.
+        let has_gone_back = surplus > 0 && (has_shrunk || next.exceeds_ledger);
+        next.exceeds_ledger = has_gone_back || counted_twice < before.counted_twice + surplus;
+        if comparison.missing() == 0 {
+            next.whole_at = comparison.began;
+        }
+        if counted_twice > totals.counted_twice && !has_gone_back {
             totals.counted_twice = counted_twice;
             write.entry.opening = Some(Opening::of(totals));
         }

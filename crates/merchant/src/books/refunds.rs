@@ -1,7 +1,7 @@
 //! Asking for refunds, and keeping their sums on payments and invoices.
 
 use super::{
-    Books, Write,
+    Books, Loss, Write,
     payouts::Change,
     returns::{refund_id, returned_sequence},
     sql,
@@ -9,12 +9,12 @@ use super::{
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     owed::{left_to_refund, refund_basis},
-    records::{Amount, Payment},
+    records::{Amount, Payment, Treasury},
 };
 use lantern_client::format_amount;
-use lantern_protocol::{Address, Slot};
+use lantern_protocol::{Address, Reference, Slot, Transfer};
 use sqlx::AnyConnection;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// A request to return some of a payment.
 #[derive(Clone, Copy)]
@@ -120,6 +120,56 @@ impl Books {
     }
 }
 
+impl Write<'_> {
+    /// A loss may have reopened an invoice whose payment was then refunded. Of the `new` payments of such `invoices`, gives
+    /// those of which the books cannot tell that yet, and those that went back in full.
+    pub(super) async fn refunded_before_loss(
+        &mut self,
+        new: &HashSet<Transfer>,
+        invoices: &HashMap<Reference, Invoice>,
+    ) -> Result<(HashSet<Transfer>, HashSet<Transfer>), Error> {
+        let mut suspects = HashSet::new();
+        if !invoices.is_empty()
+            && let Some(loss) = Loss::read(&mut self.db).await?
+        {
+            let is_suspect = |it: &&Transfer| {
+                invoices
+                    .get(&it.reference)
+                    .is_some_and(|it| loss.finds_open(it))
+            };
+            suspects.extend(new.iter().filter(is_suspect).copied());
+        }
+        if suspects.is_empty() {
+            return Ok(Default::default());
+        }
+        let treasury: Treasury = sql::only(&mut self.db).await?;
+        if !self.books.is_surveyed() || treasury.next_sequence < treasury.certified_below {
+            return Ok((suspects, HashSet::new()));
+        }
+
+        let senders = Vec::from_iter(suspects.iter().map(|it| it.sender));
+        let sent = sql::find::<Payout>(&mut self.db, "kind = 'discovered' AND recipient", &senders)
+            .await?;
+        let mut sums = HashMap::<_, u128>::new();
+        for payout in &sent {
+            *sums
+                .entry(slot_returned_by(payout, treasury.id))
+                .or_default() += u128::from(payout.amount);
+        }
+        suspects.retain(|it| sums.get(&Some(it.slot())) >= Some(&it.amount.into()));
+        Ok((HashSet::new(), suspects))
+    }
+}
+
+/// The payment that a discovered `payout` of `account` returns, if it is a refund.
+fn slot_returned_by(payout: &Payout, account: Address) -> Option<Slot> {
+    let sequence = returned_sequence(&payout.transfer(account, payout.sequence?))?;
+    Some(Slot {
+        sender: payout.recipient,
+        sequence,
+    })
+}
+
 async fn forgotten_refunds(
     db: &mut AnyConnection,
     account: Address,
@@ -134,10 +184,7 @@ async fn forgotten_refunds(
     );
     let mut found: Vec<Payout> = sql::select(db, &clause, &[id.into()]).await?;
     for payout in &mut found {
-        let sender = payout.recipient;
-        let returned =
-            (payout.sequence).and_then(|slot| returned_sequence(&payout.transfer(account, slot)));
-        payout.payment = returned.map(|sequence| Payment::id_of(Slot { sender, sequence }));
+        payout.payment = slot_returned_by(payout, account).map(Payment::id_of);
     }
 
     let ids: Vec<_> = found.iter().flat_map(|it| &it.payment).collect();

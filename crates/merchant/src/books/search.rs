@@ -3,7 +3,7 @@
 //! A page starts after a record, never at an offset, so it costs the same however deep it is, and records
 //! that arrive meanwhile shift nothing. The order is that of commits, so whoever follows a list misses nothing.
 
-use super::{Books, HELD, IN_DOUBT, PAGE, PENDING, Record, words::Matcher};
+use super::{Books, Concern, HELD, IN_DOUBT, PAGE, PENDING, Record, undismissed, words::Matcher};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     dates::parse_time,
@@ -30,7 +30,7 @@ pub struct Filter {
     pub status: Option<String>,
     /// Payouts of this kind.
     pub kind: Option<String>,
-    /// Invoices for this order.
+    /// Invoices, payments and refunds of this order.
     pub order_id: Option<String>,
     /// Payments, payouts and deposit links of this customer.
     pub customer: Option<String>,
@@ -42,7 +42,7 @@ pub struct Filter {
     pub from: Option<String>,
     /// Payments made before this day or time.
     pub until: Option<String>,
-    /// Invoices that were underpaid, overpaid or paid late, and payments that match nothing, until that money is refunded.
+    /// Invoices that were underpaid, overpaid or paid late, and payments that match nothing, until they are refunded or dismissed.
     #[serde(default)]
     pub attention: bool,
     /// Invoices that are held open past their deadline.
@@ -73,8 +73,19 @@ pub trait Listed: Record {
     const BY_ID: &[&str];
     /// The columns that words are looked for in.
     const TEXTS: &[&str];
-    /// The condition under which it needs a person's attention.
+    /// The condition under which it may need a person's attention, and the column that a dismissal notes.
     const ATTENTION: &str = "false";
+    const FIGURE: &str = "amount";
+    /// The condition under which it is of the order `{}`.
+    const OF_ORDER: &str = "invoice IN (SELECT id FROM invoices WHERE order_id = {})";
+
+    /// Whether it does need attention.
+    fn concern(
+        &self,
+        _books: &Books,
+    ) -> impl Future<Output = Result<Option<Concern>, Error>> + Send {
+        async { Ok(None) }
+    }
 
     /// Refuses a status that no such record can have.
     fn check_status(_status: &str) -> Result<(), Error> {
@@ -84,14 +95,23 @@ pub trait Listed: Record {
 
 impl Listed for Invoice {
     const FILTERS: &[&str] = &["status", "order_id", "held", "attention"];
-    const ATTENTION: &str = "exception IS NOT NULL AND CAST(received AS NUMERIC) - CAST(refunded AS NUMERIC) \
-        > CASE status WHEN 'paid' THEN CAST(amount AS NUMERIC) ELSE 0 END";
+    // A refund takes nothing from whoever pays after it, which the sums do not show.
+    const ATTENTION: &str = "exception IS NOT NULL AND (CAST(received AS NUMERIC) - CAST(refunded AS NUMERIC) \
+        > CASE status WHEN 'paid' THEN CAST(amount AS NUMERIC) ELSE 0 END \
+        OR EXISTS (SELECT 1 FROM payouts JOIN payments ON payments.invoice = payouts.invoice \
+        WHERE payouts.invoice = invoices.id AND payouts.created_at < payments.made_at))";
+    const FIGURE: &str = "received";
+    const OF_ORDER: &str = "order_id = {}";
     const BY_ID: &[&str] = &[
         "id IN {}",
         "order_id IN {}",
         "id = (SELECT invoice FROM payments WHERE id IN {})",
     ];
     const TEXTS: &[&str] = &["id", "description", "order_id", "metadata"];
+
+    async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
+        books.invoice_concern(self).await
+    }
 
     fn check_status(status: &str) -> Result<(), Error> {
         check_name::<Status>("status", status)
@@ -100,7 +120,14 @@ impl Listed for Invoice {
 
 impl Listed for Payment {
     const IS_NUMBERED: bool = true;
-    const FILTERS: &[&str] = &["customer", "invoice", "from", "until", "attention"];
+    const FILTERS: &[&str] = &[
+        "order_id",
+        "customer",
+        "invoice",
+        "from",
+        "until",
+        "attention",
+    ];
     const ATTENTION: &str = "invoice IS NULL AND customer IS NULL AND refunded <> amount";
     const BY_ID: &[&str] = &[
         "id IN {}",
@@ -115,11 +142,15 @@ impl Listed for Payment {
         "reference",
         "(SELECT order_id FROM invoices WHERE invoices.id = payments.invoice)",
     ];
+
+    async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
+        books.payment_concern(self).await
+    }
 }
 
 impl Listed for Payout {
     const FILTERS: &[&str] = &[
-        "status", "kind", "customer", "invoice", "payment", "pending", "in_doubt",
+        "status", "kind", "order_id", "customer", "invoice", "payment", "pending", "in_doubt",
     ];
     const BY_ID: &[&str] = &[
         "id IN {}",
@@ -128,7 +159,17 @@ impl Listed for Payout {
         "payment IN {}",
         "customer IN {}",
     ];
-    const TEXTS: &[&str] = &["id", "recipient", "customer", "metadata"];
+    const TEXTS: &[&str] = &[
+        "id",
+        "recipient",
+        "customer",
+        "metadata",
+        "(SELECT order_id FROM invoices WHERE invoices.id = payouts.invoice)",
+    ];
+
+    async fn concern(&self, books: &Books) -> Result<Option<Concern>, Error> {
+        books.payout_concern(self).await
+    }
 
     fn check_status(status: &str) -> Result<(), Error> {
         check_name::<PayoutStatus>("status", status)
@@ -212,7 +253,10 @@ impl Conditions {
             if let Some(value) = value {
                 check(column)?;
                 let value = self.bind(value.as_str());
-                self.terms.push(format!("{column} = {value}"));
+                self.terms.push(match column {
+                    "order_id" => R::OF_ORDER.replace("{}", &value),
+                    _ => format!("{column} = {value}"),
+                });
             }
         }
 
@@ -325,13 +369,41 @@ impl Books {
 
     /// One page of the records that `filter` picks.
     pub async fn list<R: Listed>(&self, filter: &Filter) -> Result<Vec<R>, Error> {
+        if !filter.attention {
+            return self.candidates(filter).await;
+        }
+        let limit = filter.limit.unwrap_or(PAGE).min(PAGE);
+        let (mut filter, mut page) = (filter.clone(), Vec::new());
+        while page.len() < limit {
+            filter.limit = Some(limit - page.len());
+            let candidates: Vec<R> = self.candidates(&filter).await?;
+            let Some(last) = candidates.last().map(|last| json!(last)) else {
+                break;
+            };
+            filter.after = match R::IS_NUMBERED {
+                true => Some(last["number"].to_string()),
+                false => last["id"].as_str().map(String::from),
+            };
+            for record in candidates {
+                if record.concern(self).await?.is_some() {
+                    page.push(record);
+                }
+            }
+        }
+        Ok(page)
+    }
+
+    /// The same, but with some that only seem to need attention.
+    async fn candidates<R: Listed>(&self, filter: &Filter) -> Result<Vec<R>, Error> {
         let filter = &filter.in_our_case();
         let mut conditions = Conditions::default();
         conditions.filter::<R>(filter)?;
+        if filter.attention {
+            conditions.terms.push(undismissed(R::TABLE, R::FIGURE));
+        }
         if filter.attention && R::TABLE == Payment::TABLE {
             // Refills and upkeep are meant to match nothing.
-            let cold = self.config.cold.iter().map(|cold| cold.account);
-            for own in cold.chain([self.config.account]) {
+            for own in self.own_accounts() {
                 let own = conditions.bind(own.to_string());
                 conditions.terms.push(format!("sender <> {own}"));
             }

@@ -76,17 +76,22 @@ impl Write<'_> {
             }
             if let Some(bytes) = bundle.clone() {
                 awaited.remove(&id);
+                self.note_short_sale(&payment.id, false).await?;
                 sql::put(&mut self.db, &[StoredBundle { id, bytes }]).await?;
             }
             let invoice = self.invoice_of(payment).await?;
             if self.date_again(payment, &invoice, sighting).await? || bundle.is_some() {
                 has_news = true;
+                // This entry may be copied back before the one that has the payment.
+                self.entry.invoices.push(invoice.clone());
+                let bundle = Some(sighting.source.bundle().unwrap_or(AWAITED.into()));
                 self.entry.received.push(Received {
                     recorded_at: payment.created_at,
                     transfers: vec![(sighting.transfer, invoice.is_after_closing(payment.made_at))],
                     bundle,
                     issued: Some(payment.made_at),
                     returned: Default::default(),
+                    unmatched: Default::default(),
                 });
             }
         }

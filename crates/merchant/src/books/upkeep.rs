@@ -63,10 +63,10 @@ impl Books {
 
     /// Where depth for `lane` is best bought. Lane 0's stake serves every later lane, while no closed one holds anything.
     pub async fn stake_address(&self, lane: Lane) -> Result<Address, Error> {
-        let number = if self.holds().await?.is_empty() {
-            0
-        } else {
+        let number = if self.holds().await?.iter().any(super::Held::is_contested) {
             lane.number
+        } else {
+            0
         };
         Ok(lane.owner.lane(number).stake_address())
     }

@@ -79,7 +79,8 @@ impl Books {
         }
 
         let sum = network.paid.saturating_sub(write.treasury.spent);
-        let line = write.list(&settled, sum, has_strangers);
+        let now = write.inner.recording_time().await?;
+        let line = write.list(&settled, sum, now, has_strangers);
         write.put_in_doubt(&signed, &line).await?;
         // Without its receipt, nothing shows that a transfer which no log remembers was made by hand.
         if network.next > write.treasury.remembered_below && !standing.is_keyless() {
@@ -110,10 +111,16 @@ impl PayoutWrite<'_> {
 
     /// Records `sum` as the line that stands for the slots that have `settled`.
     /// It `is_open` if the books never saw what was signed for some.
-    fn list(&mut self, settled: &[Range<u64>], sum: u128, is_open: bool) -> Payout {
+    fn list(
+        &mut self,
+        settled: &[Range<u64>],
+        sum: u128,
+        now: lantern_protocol::Millis,
+        is_open: bool,
+    ) -> Payout {
         let name = |slots: &Range<u64>| format!("{} to {}", slots.start, slots.end - 1);
         let slots = settled.iter().map(name).collect::<Vec<_>>().join(", ");
-        let (kind, now) = (PayoutKind::WrittenOff, self.inner.now);
+        let kind = PayoutKind::WrittenOff;
         let amount = u64::try_from(sum).unwrap_or(u64::MAX);
         let mut line = Payout::new(
             Payout::id_of(kind, &slots),

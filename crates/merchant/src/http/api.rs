@@ -5,6 +5,7 @@
 use super::{Answer, Body, Key, Options, Service, idempotency_key};
 use crate::{
     Error, Invoice, Merchant, Scope, Status, Terms,
+    answers::patiently,
     books::{Filter, LinkOrder, PAGE},
     now,
     records::{DepositLink, Event, Kind, Metadata, Payment, Totals, check_text},
@@ -296,8 +297,12 @@ pub struct EventPage {
     #[serde(rename = "type")]
     kind: Option<Kind>,
     /// The `number` of the last event of the page before.
+    after: Option<u64>,
+    /// Start with the newest, not the oldest.
     #[serde(default)]
-    after: u64,
+    newest: bool,
+    /// The most to give: up to 1,000, which is the default.
+    limit: Option<usize>,
 }
 
 /// An event, and how its delivery has gone.
@@ -347,7 +352,7 @@ impl From<Event> for Delivery {
 /// Scope: `read`.
 #[utoipa::path(
     get, path = "/events", tag = "Books", params(EventPage),
-    responses((status = 200, description = "Up to 1,000, oldest first", body = Vec<Delivery>)),
+    responses((status = 200, description = "One page", body = Vec<Delivery>)),
 )]
 pub async fn events(
     State(merchant): Service,
@@ -355,14 +360,27 @@ pub async fn events(
     options: Options<EventPage>,
 ) -> Answer<Vec<Delivery>> {
     caller.needs(&[Scope::Read])?;
-    let Query(EventPage { kind, after }) = options?;
+    let Query(EventPage {
+        kind,
+        after,
+        newest,
+        limit,
+    }) = options?;
     // A body begins with its type.
     let pattern = kind.map_or("%".into(), |kind| {
         format!("{{\"type\":{}%", serde_json::json!(kind))
     });
-    let clause = format!("WHERE number > $1 AND body LIKE $2 ORDER BY number LIMIT {PAGE}");
+    let (beyond, after, direction) = match newest {
+        true => ("<", after.unwrap_or(u64::MAX), "DESC"),
+        false => (">", after.unwrap_or(0), "ASC"),
+    };
+    let limit = limit.unwrap_or(PAGE).min(PAGE);
+    let clause = format!(
+        "WHERE number {beyond} $1 AND body LIKE $2 ORDER BY number {direction} LIMIT {limit}"
+    );
     let (books, values) = (&merchant.books, [after.into(), pattern.into()]);
-    let events: Vec<Event> = books.shown(|| books.select(&clause, &values)).await?;
+    let events: Vec<Event> =
+        patiently(|| books.when_whole(false, || books.select(&clause, &values))).await?;
     Ok(Json(events.into_iter().map(Delivery::from).collect()))
 }
 
@@ -400,5 +418,8 @@ pub async fn resend_event(
 )]
 pub async fn account(State(merchant): Service, caller: Key) -> Answer<Totals> {
     caller.needs(&[Scope::Read])?;
-    merchant.books.totals().await.map(Json)
+    let books = &merchant.books;
+    patiently(|| books.when_whole(false, || books.totals()))
+        .await
+        .map(Json)
 }

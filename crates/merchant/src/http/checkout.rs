@@ -38,6 +38,7 @@ struct Card<'a> {
     /// The invoice's status, or, while it is open past its deadline, `closing` or `held`.
     state: &'static str,
     left_ms: u64,
+    owed: u128,
     link: String,
 }
 
@@ -49,7 +50,10 @@ struct Qr {
 }
 
 impl<'a> Card<'a> {
-    fn new(merchant: &'a Merchant, invoice: Invoice) -> Self {
+    async fn new(merchant: &'a Merchant, invoice: Invoice) -> Result<Self, Error> {
+        let owed = merchant
+            .for_the_public(merchant.books.owed(&invoice))
+            .await?;
         let left_ms = invoice.expires_at.saturating_sub(now());
         let state = match invoice.status {
             Status::Open if invoice.hold.is_some() => "held",
@@ -59,13 +63,14 @@ impl<'a> Card<'a> {
             Status::Expired => "expired",
         };
         let link = merchant.payment_link(&invoice).unwrap_or_default();
-        Self {
+        Ok(Self {
             merchant,
             invoice,
             state,
             left_ms,
+            owed,
             link,
-        }
+        })
     }
 
     fn title(&self) -> String {
@@ -134,7 +139,7 @@ pub async fn page(State(merchant): Service, Path(id): Path<String>) -> Result<Re
     match look_up(&merchant, &id).await {
         Ok(invoice) => Ok(Html(
             Page {
-                card: Card::new(&merchant, invoice),
+                card: Card::new(&merchant, invoice).await?,
             }
             .to_string(),
         )
@@ -178,7 +183,7 @@ pub async fn events(
             timeout(Duration::from_millis(pause_ms), changes.changed())
                 .await
                 .ok();
-            let card = Card::new(&merchant, look_up(&merchant, &id).await?);
+            let card = Card::new(&merchant, look_up(&merchant, &id).await?).await?;
             let pause_ms = if card.state == "open" {
                 card.left_ms.min(REFRESH_MS)
             } else {

@@ -10,9 +10,10 @@ mod view;
 
 use super::{Options, Service, statement};
 use crate::{
-    Error, Merchant, Payout,
+    Error, Invoice, Merchant, Payout,
     books::{Filter, RefundOrder},
     error::Problem,
+    records::Payment,
 };
 use axum::{
     Form, Router,
@@ -138,6 +139,9 @@ enum Verb {
     MarkAllPaid,
     PayAnyway,
     CloseLine,
+    KeepInvoice,
+    KeepPayment,
+    AcceptHold,
     CancelPayout,
     Halt,
     Resume,
@@ -212,6 +216,23 @@ async fn perform(
             merchant.resolve_payout(caller, &form.id, false).await?
         }
         Verb::CancelPayout => merchant.cancel_payout(caller, &form.id).await?,
+        Verb::AcceptHold => {
+            merchant
+                .dismiss(caller, &form.id, Some(&form.basis))
+                .await?
+        }
+        Verb::KeepInvoice => {
+            let invoice: Invoice = merchant
+                .dismiss(caller, &form.id, Some(&form.basis))
+                .await?;
+            return Ok(format!("invoices/{}", invoice.id));
+        }
+        Verb::KeepPayment => {
+            let payment: Payment = merchant
+                .dismiss(caller, &form.id, Some(&form.basis))
+                .await?;
+            return Ok(format!("payments/{}", payment.id));
+        }
         Verb::CancelInvoice => {
             let invoice = merchant.cancel_invoice(caller, &form.id).await?;
             return Ok(format!("invoices/{}", invoice.id));

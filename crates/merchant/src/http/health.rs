@@ -3,7 +3,7 @@
 use super::{Key, Service, payouts::TreasuryView};
 use crate::{
     Error, Invoice, Merchant, Payout, Scope,
-    books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, lane_start},
+    books::{HELD, IN_DOUBT, REBOOTED, TreasuryState, lane_start, undismissed},
     now, webhooks,
 };
 use axum::{
@@ -23,9 +23,10 @@ use std::sync::atomic::Ordering::SeqCst;
 const STALE_MS: u64 = 60_000;
 
 /// Picks the payouts that nobody means to wait, and that have a problem or have been due since before `$1`.
-/// One that a closed lane holds, below the slot `$2`, may wait for ever, and nobody can help it.
+/// Of those that a closed lane holds, below the slot `$2`, it picks only those that someone asked for.
 const STUCK: &str = "confirmed_at IS NULL AND status IN ('unsigned', 'awaiting_funds', 'signed') \
-    AND (problem IS NOT NULL OR coalesce(approved_at, created_at) < $1) AND coalesce(sequence, $2) >= $2";
+    AND (problem IS NOT NULL OR coalesce(approved_at, created_at) < $1) \
+    AND (coalesce(sequence, $2) >= $2 OR requested_by IS NOT NULL)";
 
 /// Each gauge that is a count of rows: its name, its help, and its query.
 const COUNTS: [(&str, &str, &str); 6] = [
@@ -105,8 +106,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         .select(&format!("WHERE {IN_DOUBT} LIMIT 1"), &[])
         .await?;
     let open_from = lane_start(standing.treasury.next_sequence);
+    let undismissed = undismissed("payouts", "CAST(sequence + 1 AS TEXT)");
     let is_stuck = async |kind: &str| {
-        let clause = format!("WHERE {STUCK} AND written_off_at IS NULL AND kind {kind} LIMIT 1");
+        let clause = format!(
+            "WHERE {STUCK} AND written_off_at IS NULL AND kind {kind} AND {undismissed} LIMIT 1"
+        );
         let found = books
             .select::<Payout>(&clause, &[stale.into(), open_from.into()])
             .await;
@@ -127,6 +131,11 @@ pub async fn troubles(merchant: &Merchant) -> Result<Vec<Trouble>, Error> {
         (
             totals.missing > 0,
             "Payments are missing from the books.",
+            "account",
+        ),
+        (
+            merchant.exceeds_ledger().await?,
+            "The ledger lacks transfers that the books have.",
             "account",
         ),
         (

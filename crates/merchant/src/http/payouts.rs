@@ -178,7 +178,7 @@ pub async fn payout_receipt(
 ) -> Answer<Receipt> {
     let payout: Payout = merchant.look_up(&id).await?;
     caller.needs(&[Scope::Read, scope_of(&payout)])?;
-    merchant.books.payout_receipt(&payout).await.map(Json)
+    merchant.payout_receipt(&payout).await.map(Json)
 }
 
 /// Approve a payout or a refund

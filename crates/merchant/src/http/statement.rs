@@ -183,8 +183,12 @@ pub async fn respond(
     }
     let from = Millis::try_from(from).unwrap_or(0);
     merchant.caught_up(true).await?;
-    if let (Dated::Made, Ok(until)) = (dated, Millis::try_from(until)) {
-        patiently(|| check_reconciled(&merchant, until)).await?;
+    match (dated, Millis::try_from(until)) {
+        (Dated::Made, Ok(until)) => patiently(|| check_reconciled(&merchant, until)).await?,
+        (Dated::Recorded, Ok(until)) if until <= now() => {
+            merchant.books.close_period(until).await?
+        }
+        _ => {}
     }
     let check_ins = merchant.books.check_ins();
     let (balance, last) = if from == 0 || balances {
@@ -225,10 +229,13 @@ pub async fn respond(
 }
 
 /// Refuses a period that has ended until the books have been compared with a quorum since. After an outage they may not
-/// yet hold its last payments.
+/// yet hold its last payments. While some are missing, it refuses any period that they may be in.
 async fn check_reconciled(merchant: &Merchant, until: Millis) -> Result<(), Error> {
-    let reconciled_at = merchant.books.totals().await?.reconciled_at;
-    let is_known = until > now() || reconciled_at >= Some(until);
+    let totals = merchant.books.totals().await?;
+    let is_known = match totals.missing {
+        0 => until > now() || totals.reconciled_at >= Some(until),
+        _ => merchant.books.last_progress().await?.whole_at >= until,
+    };
     is_known.then_some(()).ok_or(Error::CatchingUp)
 }
 

@@ -130,11 +130,9 @@ async fn resuming_after_a_loss_is_safe_where_no_lane_can_open() {
     let backup = shop.back_up().await;
     shop.insist("/v1/treasury/halt", "k", json!({})).await;
     let path = shop.withdraw("kept", 200).await;
-    shop.stop().await;
-    shop.lose_witnesses();
     shop.config.max_in_flight = Some(Amount(2_000));
     shop.committee.holds_transfers.send_replace(true);
-    shop.start().await;
+    shop.reboot().await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     let first = eventually(async || shop.committee.seen.borrow().iter().next().copied()).await;
     assert_eq!(
@@ -160,7 +158,6 @@ async fn a_halt_by_command_counts_from_another_machine_and_for_a_log_that_never_
         let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
         shop.config.disk_never_goes_back = true;
         shop.stop().await;
-        shop.lose_witnesses();
         let machine = if is_elsewhere {
             shop.wallet.join("elsewhere")
         } else {
@@ -176,7 +173,7 @@ async fn a_halt_by_command_counts_from_another_machine_and_for_a_log_that_never_
         )
         .await
         .unwrap();
-        shop.start().await;
+        shop.reboot().await;
         shop.insist("/v1/treasury/resume", "k", json!({})).await;
         shop.paid("later", 200).await;
         assert_eq!(shop.get("/v1/treasury").await["lane"], 1);

@@ -96,7 +96,9 @@ fn counters(ledger: &[Transfer], query: LaneQuery) -> LaneCounters {
         .min();
     LaneCounters {
         lane_next: next(query.lane),
-        lane_balance: (above.unwrap_or(credited) - debited(query.lane)) as u64,
+        lane_balance: above
+            .unwrap_or(credited)
+            .saturating_sub(debited(query.lane)) as u64,
         lane_debited: debited(query.lane),
         next: next(top),
         credited,

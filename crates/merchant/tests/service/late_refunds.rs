@@ -108,3 +108,25 @@ async fn a_double_payment_that_was_refunded_before_the_books_saw_it_leaves_the_p
     eventually(async || (shop.sent().len() == 2).then_some(())).await;
     assert_eq!(shop.sent(), [1_000, 200]);
 }
+
+/// Z1424.
+#[tokio::test]
+async fn a_small_late_payment_that_is_no_dust_goes_back() {
+    let mut shop = Shop::funded(1_000).await;
+    (shop.config.refund_late, shop.config.dust_below) = (true, Some(5_000));
+    shop.restart().await;
+    shop.linger().await;
+    let id = shop.invoice(900).await;
+    shop.insist(
+        &format!("/v1/invoices/{id}/cancel"),
+        "k",
+        serde_json::json!({}),
+    )
+    .await;
+    shop.show(
+        &shop
+            .committee
+            .certify(shop.transfer(&id, 1_000), crate::gateway::now() + 1),
+    );
+    shop.invoice_once(&id, "refunded", "1000").await;
+}

@@ -44,7 +44,7 @@ impl Shop {
     }
 
     /// Restarts the machine, and the database with it.
-    async fn reboot(&mut self) {
+    pub async fn reboot(&mut self) {
         self.stop().await;
         self.lose_witnesses();
         self.execute("DELETE FROM birthmark; INSERT INTO birthmark VALUES (1)")
@@ -1691,7 +1691,10 @@ async fn a_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
 /// As that, but the receipt has been pruned, so the operator writes the transfer off.
 #[tokio::test]
 async fn a_written_off_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
-    let (mut shop, payout) = Shop::with_a_waiting_payout().await;
+    let mut shop = Shop::funded(1_000).await;
+    // It is more than will be written off, fillers and all.
+    let payout = shop.withdraw("waiting", 5_000).await;
+    shop.once(&payout, "status", "awaiting_funds").await;
     let snapshot = shop.last_snapshot().await;
     let (_memory, first) = shop.start_elsewhere().await;
     let forgotten = format!("/v1/invoices/{}", shop.invoice(900).await);
@@ -1708,6 +1711,19 @@ async fn a_written_off_transfer_that_no_log_remembers_puts_the_rest_in_doubt() {
     };
     eventually(write_off).await;
     shop.treasury_once("halted").await;
+    for line in shop
+        .get("/v1/payouts?kind=written_off")
+        .await
+        .as_array()
+        .unwrap()
+    {
+        shop.insist(
+            &format!("{}/resolve", crate::shop::path_of(line)),
+            "k",
+            json!({"paid": false}),
+        )
+        .await;
+    }
     assert_eq!(shop.get(&forgotten).await["code"], "may_be_forgotten");
     assert_eq!(shop.get(&payout).await["code"], "catching_up");
     shop.assert_halts_for(&payout).await;
@@ -1910,4 +1926,21 @@ async fn a_look_that_began_before_the_loss_was_noted_does_not_revive_a_cancelled
     let (answer, ()) = tokio::join!(shop.get(&payout), retire);
     assert_eq!(answer["code"], "catching_up", "{answer}");
     shop.assert_halts_for(&payout).await;
+}
+
+/// This much of Z50 is open, with the log in files.
+#[tokio::test]
+#[should_panic(expected = "a cancelled payout is pending again")]
+async fn a_cancellation_holds_though_a_trusted_disk_goes_back() {
+    let (mut shop, path) = Shop::with_a_waiting_payout().await;
+    shop.config.disk_never_goes_back = true;
+    let snapshot = shop.snapshot().await;
+    shop.cancel(&path).await;
+    shop.roll_back(snapshot).await;
+    shop.reboot().await;
+    assert_eq!(
+        shop.once(&path, "kind", "withdrawal").await["status"],
+        "cancelled",
+        "a cancelled payout is pending again"
+    );
 }

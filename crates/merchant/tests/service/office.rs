@@ -562,9 +562,13 @@ impl<'a> Visitor<'a> {
         form.split(r#"name=""#).skip(1).filter_map(field).collect()
     }
 
-    async fn submit(&self, form: &BTreeMap<String, String>) {
+    async fn submit(&self, form: &BTreeMap<String, String>) -> String {
         let fields = Vec::from_iter(form.iter().map(|(name, value)| format!("{name}={value}")));
-        self.send("act", Some(fields.join("&"))).await;
+        self.send("act", Some(fields.join("&")))
+            .await
+            .text()
+            .await
+            .unwrap()
     }
 }
 
@@ -616,11 +620,144 @@ async fn the_dashboard_does_not_offer_a_forgotten_refund_again() {
     assert_eq!(visitor.refund_form(&id).await["amount"], "2.00");
 }
 
-/// This much of Z1081 is open.
+/// Z1081.
 #[tokio::test]
-#[should_panic(expected = "it still needs attention")]
 async fn an_invoice_whose_refund_was_forgotten_needs_no_attention() {
     let (shop, _) = with_a_forgotten_refund().await;
     let listed = shop.count("/v1/invoices?attention=true").await;
     assert_eq!(listed, 0, "it still needs attention");
+}
+
+/// T12.
+#[tokio::test]
+async fn an_earlier_refund_takes_nothing_from_what_a_second_payer_is_owed() {
+    let shop = Shop::funded(1_000).await;
+    let id = shop.invoice(900).await;
+    for (key, amount, refunded) in [("damage", "400", "400"), ("too little", "600", "1000")] {
+        let payment = shop
+            .insist("/v1/receipts", "k", json!(shop.pay(&id, 1_000)))
+            .await;
+        shop.insist(
+            "/v1/refunds",
+            key,
+            json!({"payment": payment["id"], "amount": amount}),
+        )
+        .await;
+        shop.invoice_once(&id, "refunded", refunded).await;
+    }
+    assert_eq!(shop.count("/v1/invoices?attention=true").await, 1);
+    assert!(
+        shop.text(&format!("/pay/{id}"))
+            .await
+            .contains("You paid 4.00")
+    );
+}
+
+/// T13.
+#[tokio::test]
+async fn money_that_the_shop_keeps_needs_no_attention_until_more_comes() {
+    let (mut shop, id) = overpaid().await;
+    let reader = shop.add_key("reader", &[Scope::Read]).await;
+    let backup = shop.back_up().await;
+    for list in ["invoices", "payments"] {
+        let listed = shop.get(&format!("/v1/{list}?attention=true")).await;
+        let path = format!("/v1/{list}/{}/dismiss", listed[0]["id"].as_str().unwrap());
+        assert_eq!(
+            shop.post_as(&reader, &path, "k", json!({})).await["code"],
+            "forbidden"
+        );
+        shop.insist(&path, "k", json!({})).await;
+    }
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    for list in ["invoices", "payments"] {
+        assert_eq!(shop.count(&format!("/v1/{list}?attention=true")).await, 0);
+    }
+
+    shop.pay(&id, 200);
+    shop.invoice_once(&id, "received", "1600").await;
+    let visitor = Visitor::owner_of(&shop).await;
+    let mut form = visitor.refund_form(&id).await;
+    for (seen, listed) in [("1400", 1), ("1600", 0)] {
+        form.extend(
+            [("verb", "KeepInvoice"), ("id", &id), ("basis", seen)]
+                .map(|(name, value)| (name.into(), value.into())),
+        );
+        visitor.submit(&form).await;
+        assert_eq!(shop.count("/v1/invoices?attention=true").await, listed);
+    }
+}
+
+/// T15.
+#[tokio::test]
+async fn a_search_for_an_order_gives_it_first_and_finds_its_refunds() {
+    let shop = Shop::funded(1_000).await;
+    let open = async |order: String| {
+        shop.post(
+            "/v1/invoices",
+            &order,
+            json!({"amount": "1000", "order_id": order}),
+        )
+        .await
+    };
+    let invoice = open("x7".into()).await;
+    let id = invoice["id"].as_str().unwrap();
+    futures_util::future::join_all((0..60).map(|number| open(format!("x7{number}")))).await;
+    shop.pay(id, 1_000);
+    let refund = shop
+        .insist(
+            "/v1/refunds",
+            "r",
+            json!({"payment": shop.payment_of(id).await}),
+        )
+        .await;
+    let visitor = Visitor::owner_of(&shop).await;
+    for (list, wanted) in [
+        ("invoices", id),
+        ("refunds", refund["id"].as_str().unwrap()),
+    ] {
+        let page = visitor.send(&format!("{list}?q=x7"), None).await;
+        assert!(page.text().await.unwrap().contains(wanted), "{list}");
+    }
+}
+
+/// T16.
+#[tokio::test]
+async fn approving_what_a_colleague_has_cancelled_says_that_nothing_was_done() {
+    let mut shop = Shop::funded(1_000).await;
+    shop.config.limits.per_payout = Some(lantern_merchant::records::Amount(50));
+    let backend = shop.add_key("backend", &[Scope::Payouts]).await;
+    shop.treasury_once("signing").await;
+    let terms = json!({"recipient": key(8).address(), "amount": "100"});
+    let path = crate::shop::path_of(&shop.post_as(&backend, "/v1/payouts", "w", terms).await);
+    let visitor = Visitor::owner_of(&shop).await;
+    let form = visitor.form_on(&path["/v1/".len()..]).await;
+    shop.cancel(&path).await;
+    assert!(visitor.submit(&form).await.contains("Nothing was done"));
+}
+
+/// Z1430.
+#[tokio::test]
+async fn a_restore_does_not_undo_a_logout() {
+    let mut shop = Shop::open().await;
+    let backup = shop.back_up().await;
+    let mut visitor = Visitor {
+        shop: &shop,
+        cookie: String::new(),
+    };
+    let token = visitor.log_in(&shop.config.api_key).await.unwrap();
+    visitor.send("logout", Some(format!("token={token}"))).await;
+    let cookie = visitor.cookie;
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(
+        Visitor {
+            shop: &shop,
+            cookie
+        }
+        .send("", None)
+        .await
+        .status(),
+        StatusCode::SEE_OTHER
+    );
 }

@@ -210,3 +210,46 @@ async fn a_slow_feed_does_not_put_later_invoices_in_doubt_while_money_is_missing
     shop.show(&slow);
     assert_eq!(shop.verdict(&later).await["status"], "expired");
 }
+
+/// U15 is open.
+#[tokio::test]
+#[should_panic(expected = "an invoice that was paid in time expired")]
+async fn a_blocked_payment_whose_receipt_is_withheld_holds_its_invoice() {
+    let shop = Shop::open().await;
+    shop.committee.are_blocked.store(true, Relaxed);
+    shop.hold_all_reads(true);
+    let id = shop.invoice(1).await;
+    shop.committee
+        .certify(shop.freeze(&id), shop.created_at(&id).await);
+    assert_eq!(
+        shop.verdict(&id).await["status"],
+        "open",
+        "an invoice that was paid in time expired"
+    );
+}
+
+/// This much of Z170 is open.
+#[tokio::test]
+#[should_panic(expected = "a hidden deposit went unreported")]
+async fn an_old_payment_does_not_stand_in_for_a_hidden_deposit() {
+    let (mut shop, old) = Shop::with_an_opening_balance().await;
+    let link = shop
+        .insist(
+            "/v1/deposit-links",
+            "k",
+            serde_json::json!({"customer": "alice"}),
+        )
+        .await;
+    shop.stop().await;
+    shop.committee
+        .certify(shop.transfer(link["id"].as_str().unwrap(), 5000), now());
+    shop.show(&old);
+    shop.start().await;
+    shop.once("/v1/account", "received", "5000").await;
+    shop.linger().await;
+    assert_eq!(
+        shop.get("/v1/account").await["missing"],
+        "5000",
+        "a hidden deposit went unreported"
+    );
+}

@@ -424,7 +424,8 @@ async fn an_instance_records_only_deposits_while_another_is_awaited() {
     shop.pay(&id, 1000);
     shop.pay(&link, 700);
     shop.start_as("b").await;
-    shop.once("/v1/account", "received", "1700").await;
+    shop.says_once("/v1/metrics", "lantern_merchant_balance 1700.0")
+        .await;
 
     shop.start_as("a").await;
     let invoice = shop.invoice_once(&id, "received", "1000").await;

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 impl Shop {
-    async fn open_lane(&self, closing: u16) {
+    pub async fn open_lane(&self, closing: u16) {
         self.open_lane_at(&self.config.public_url, closing).await;
     }
 
@@ -19,7 +19,7 @@ impl Shop {
             .await;
     }
 
-    async fn lane_once(&self, lane: u16) {
+    pub async fn lane_once(&self, lane: u16) {
         eventually(async || (self.get("/v1/treasury").await["lane"] == lane).then_some(())).await;
     }
 
@@ -196,9 +196,7 @@ async fn resuming_beside_a_deadlock_keeps_the_lane_that_has_the_stake() {
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     stake_in_lane_1(&shop).await;
 
-    shop.stop().await;
-    shop.lose_witnesses();
-    shop.start().await;
+    shop.reboot().await;
     shop.insist("/v1/treasury/resume", "k", json!({})).await;
     let slot = shop.paid("later", 200).await["sequence"].as_u64().unwrap();
     assert_eq!(shop.get("/v1/treasury").await["lane"], 1);

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Error, Exception, Invoice, Merchant, Payout, PayoutKind, PayoutStatus, Scope, Status, Vouched,
-    books::{Filter, Listed, TreasuryState},
+    books::{Concern, Filter, Listed, TreasuryState},
     caller::Caller,
     http::{health::troubles, payouts::TreasuryView},
     now,
@@ -19,6 +19,8 @@ use crate::{
 };
 use lantern_client::format_amount;
 use reqwest::Url;
+
+const KEPT: &str = "The shop has chosen to keep it";
 
 const ROWS_IN_A_LIST: usize = 50;
 const ROWS_IN_THE_OVERVIEW: usize = 5;
@@ -111,7 +113,7 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
             "badge warn"
         },
     );
-    let tiles = vec![
+    let mut tiles = vec![
         ("Balance", Cell::money(merchant, treasury.balance)),
         (
             "Taken today (UTC)",
@@ -132,6 +134,9 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
         ),
     ];
 
+    // The halt must stay within reach, so only the figures wait for a log that the books lack.
+    let is_whole = treasury.state != TreasuryState::AwaitingInstances;
+    tiles.retain(|(name, _)| is_whole || *name == "Treasury");
     let switch = if treasury.halted.is_some() {
         let warning =
             "First cancel every pending payout that was paid or cancelled before a restore.";
@@ -158,7 +163,11 @@ pub async fn overview(merchant: &Merchant, caller: &Caller) -> Result<Page, Erro
             .then_some(switch)
             .into_iter()
             .collect(),
-        tables: latest(merchant).await?,
+        tables: if is_whole {
+            latest(merchant).await?
+        } else {
+            Vec::new()
+        },
         ..Page::default()
     })
 }
@@ -298,8 +307,8 @@ pub async fn list(
             let payouts = merchant.books.list::<Payout>(&filter).await?;
             actions.extend(vouch_for_all(caller, &payouts));
             (
-                table_of(merchant, &filter, &payouts),
-                "Recipient, customer or id",
+                order_first(merchant, &filter, payouts).await?,
+                "Order, recipient, customer or id",
                 PAYOUT_STATUSES,
             )
         }
@@ -349,7 +358,38 @@ fn is_second_key(caller: &Caller, payout: &Payout) -> bool {
 
 async fn page_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter) -> Result<Table, Error> {
     let records = merchant.books.list::<R>(filter).await?;
-    Ok(table_of(merchant, filter, &records))
+    order_first(merchant, filter, records).await
+}
+
+/// The table of `records`. If the search names an order, its own records lead the first page, and are on no other.
+async fn order_first<R: Listed + Row>(
+    merchant: &Merchant,
+    filter: &Filter,
+    mut records: Vec<R>,
+) -> Result<Table, Error> {
+    let table = table_of(merchant, filter, &records);
+    let order = filter
+        .q
+        .as_deref()
+        .map(str::trim)
+        .filter(|it| !it.is_empty());
+    let Some(order) = order.filter(|_| R::FILTERS.contains(&"order_id")) else {
+        return Ok(table);
+    };
+    let exact = Filter {
+        order_id: Some(order.into()),
+        after: None,
+        ..filter.clone()
+    };
+    let own = merchant.books.list::<R>(&exact).await?;
+    records.retain(|record| own.iter().all(|it| it.cursor() != record.cursor()));
+    if filter.after.is_none() {
+        records.splice(..0, own);
+    }
+    Ok(Table {
+        more: table.more,
+        ..Table::of("", merchant, &records)
+    })
 }
 
 fn table_of<R: Listed + Row>(merchant: &Merchant, filter: &Filter, records: &[R]) -> Table {
@@ -388,7 +428,7 @@ async fn excess(
     forgotten: &[Payout],
 ) -> Result<Option<u128>, Error> {
     match invoice.filter(|invoice| invoice.exception == Some(Exception::Excess)) {
-        Some(overpaid) => merchant.surplus(overpaid, forgotten).await.map(Some),
+        Some(overpaid) => merchant.books.surplus(overpaid, forgotten).await.map(Some),
         None => Ok(None),
     }
 }
@@ -422,6 +462,27 @@ fn refund_form(
         ..Action::new(Verb::Refund, &payment.id, label, explanation)
     };
     (left > 0 && caller.has(Scope::Refunds) && merchant.wallet.is_some()).then_some(form)
+}
+
+/// The button that dismisses `concern`, if there is one, and `caller` may.
+fn dismissal(caller: &Caller, verb: Verb, concern: Option<Concern>) -> Option<Action> {
+    let (scope, label, explanation) = match verb {
+        Verb::AcceptHold => (
+            Scope::Operate,
+            "Stop warning of it",
+            "It stays signed, and may still go through.",
+        ),
+        _ => (
+            Scope::Refunds,
+            "Keep the money",
+            "It leaves the list for attention.",
+        ),
+    };
+    let Concern { id, figure } = concern.filter(|_| caller.has(scope))?;
+    Some(Action {
+        basis: figure.to_string(),
+        ..Action::new(verb, id, label, explanation)
+    })
 }
 
 pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Page, Error> {
@@ -469,12 +530,25 @@ pub async fn invoice(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         ));
     }
 
+    actions.extend(dismissal(
+        caller,
+        Verb::KeepInvoice,
+        invoice.concern(&merchant.books).await?,
+    ));
     let facts = Facts::default()
         .with("For", Cell::text(invoice_name(&invoice)))
         .with("Order", invoice.order_id.as_ref().map(Cell::text))
         .with_sum("Received", merchant, invoice.received)
         .with_sum("Refund pending", merchant, invoice.refunding)
         .with_sum("Refunded", merchant, invoice.refunded)
+        .with(
+            "Odd money",
+            merchant
+                .books
+                .is_dismissed(&invoice.id.to_string(), invoice.received)
+                .await?
+                .then(|| Cell::text(KEPT)),
+        )
         .with("Opened", Cell::time(invoice.created_at))
         .with("Deadline", Cell::time(invoice.expires_at))
         .with("Paid", invoice.paid_at.map(Cell::time))
@@ -522,6 +596,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         .find::<DepositLink>(&[payment.reference])
         .await?
         .pop();
+    let concern = payment.concern(&merchant.books).await?;
     let customer = payment.customer.as_ref().map(Cell::text);
     let facts = Facts::default()
         .with("From", Cell::code(payment.sender))
@@ -540,6 +615,14 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
         )
         .with_sum("Refund pending", merchant, payment.refunding)
         .with_sum("Refunded", merchant, payment.refunded)
+        .with(
+            "Odd money",
+            merchant
+                .books
+                .is_dismissed(&payment.id, payment.amount.into())
+                .await?
+                .then(|| Cell::text(KEPT)),
+        )
         .with("Made", Cell::time(payment.made_at))
         .with("Recorded", Cell::time(payment.created_at))
         .with("Reference", Cell::code(payment.reference))
@@ -560,6 +643,7 @@ pub async fn payment(merchant: &Merchant, caller: &Caller, id: &str) -> Result<P
             "Refund",
         )
         .into_iter()
+        .chain(dismissal(caller, Verb::KeepPayment, concern))
         .collect(),
         facts: facts.0,
         tables: refunds.into_iter().collect(),
@@ -650,6 +734,11 @@ pub async fn payout(merchant: &Merchant, caller: &Caller, id: &str) -> Result<Pa
         action.basis = payout_basis(&payout, twin.as_ref());
     }
 
+    actions.extend(dismissal(
+        caller,
+        Verb::AcceptHold,
+        payout.concern(&merchant.books).await?,
+    ));
     let facts = Facts::default()
         .with("To", Cell::code(payout.recipient))
         .with("Customer", payout.customer.as_ref().map(Cell::text))

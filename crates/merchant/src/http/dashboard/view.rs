@@ -100,6 +100,8 @@ impl Action {
                 Verb::MarkPaid => "Mark as paid",
                 Verb::CancelInvoice | Verb::CancelPayout => "Yes, cancel it",
                 Verb::Halt => "Halt now",
+                Verb::KeepInvoice | Verb::KeepPayment => "Yes, keep it",
+                Verb::AcceptHold => "Accept",
                 Verb::CloseLine => "Close it",
                 Verb::MarkAllPaid => "Confirm them all",
                 Verb::Resume => "Resume now",

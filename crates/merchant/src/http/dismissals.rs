@@ -1,0 +1,53 @@
+//! The API for saying that something needs no more attention.
+
+use super::{Answer, Key, Service};
+use crate::{Invoice, Payout, records::Payment};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+
+/// Keep an invoice's late or odd money
+///
+/// It leaves the list for attention, until more comes. Scope: `refunds`.
+#[utoipa::path(
+    post, path = "/invoices/{id}/dismiss", tag = "Invoices", params(("id" = String, Path)),
+    responses((status = 200, description = "The invoice", body = Invoice)),
+)]
+pub async fn dismiss_invoice(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Invoice> {
+    merchant.dismiss(&caller, &id, None).await.map(Json)
+}
+
+/// Keep an unmatched payment
+///
+/// It leaves the list for attention. Scope: `refunds`.
+#[utoipa::path(
+    post, path = "/payments/{id}/dismiss", tag = "Payments", params(("id" = String, Path)),
+    responses((status = 200, description = "The payment", body = Payment)),
+)]
+pub async fn dismiss_payment(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Payment> {
+    merchant.dismiss(&caller, &id, None).await.map(Json)
+}
+
+/// Accept that a closed lane holds a payout
+///
+/// It no longer fails `/health`, and may still go through. Scope: `operate`.
+#[utoipa::path(
+    post, path = "/payouts/{id}/dismiss", tag = "Payouts", params(("id" = String, Path)),
+    responses((status = 200, description = "The payout", body = Payout)),
+)]
+pub async fn dismiss_payout(
+    State(merchant): Service,
+    caller: Key,
+    Path(id): Path<String>,
+) -> Answer<Payout> {
+    merchant.dismiss(&caller, &id, None).await.map(Json)
+}

@@ -1,0 +1,223 @@
+//! What the books have given out stays true: through wrong clocks, restores and missing payments.
+
+use crate::{
+    gateway::{Committee, now},
+    shop::{NO_REFERENCE, Shop, eventually},
+};
+use lantern_merchant::{Cold, Scope, records::Amount};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+impl Shop {
+    async fn statement_until(&self, time: u64, dated: &str) -> String {
+        let until = jiff::Timestamp::from_millisecond(time as i64).unwrap();
+        self.text(&format!(
+            "/v1/statement.csv?balances=true&dated={dated}&until={until}"
+        ))
+        .await
+    }
+
+    /// The type and the record of each event.
+    async fn news(&self) -> Vec<[Value; 2]> {
+        let events = eventually(async || self.get("/v1/events").await.as_array().cloned()).await;
+        events
+            .iter()
+            .map(|it| ["type", "data"].map(|part| it["body"][part].clone()))
+            .collect()
+    }
+}
+
+/// Z1033. To this service, the network's clocks are an hour ahead.
+#[tokio::test]
+async fn a_slow_clock_makes_no_payment_punctual() {
+    let shop = Shop::open().await;
+    let id = shop.invoice(900).await;
+    let issued = now() + 3_600_000;
+    shop.show(&shop.committee.certify(shop.transfer(&id, 1_000), issued));
+    assert_eq!(
+        shop.invoice_once(&id, "received", "1000").await["exception"],
+        "late"
+    );
+    let payment = &shop.get("/v1/payments").await[0];
+    assert_eq!([&payment["made_at"], &payment["created_at"]], [issued; 2]);
+}
+
+/// H2. The write that records a payment begins within the period, and is slow to end.
+#[tokio::test]
+async fn a_recorded_period_that_has_been_given_out_never_changes() {
+    let shop = Shop::funded(1_000).await;
+    shop.execute(match shop.is_on_postgres() {
+true => "CREATE FUNCTION slow() RETURNS trigger AS 'BEGIN PERFORM pg_sleep(2); RETURN NEW; END' LANGUAGE plpgsql;
+            CREATE TRIGGER slow BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION slow()",
+false => "CREATE VIEW many AS WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT 4000000) SELECT i FROM n;
+            CREATE TRIGGER slow BEFORE INSERT ON payments BEGIN SELECT count(*) FROM many; END" }).await;
+    shop.pay(NO_REFERENCE, 500);
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let end = now();
+    let given = shop.statement_until(end, "recorded").await;
+    assert!(given.contains("closing"), "{given}");
+    shop.once("/v1/account", "received", "1500").await;
+    assert_eq!(shop.statement_until(end, "recorded").await, given);
+}
+
+/// H7.
+#[tokio::test]
+async fn no_statement_is_given_of_a_period_that_a_missing_payment_may_be_in() {
+    let shop = Shop::funded(1_000).await;
+    let before = now();
+    shop.reconciled_after(before).await;
+    let hidden = shop
+        .committee
+        .certify(shop.transfer(NO_REFERENCE, 500), now());
+    let after = now() + 1;
+    shop.once("/v1/account", "missing", "500").await;
+    let answers = tokio::join!(
+        shop.statement_until(after, "made"),
+        shop.text("/v1/statement.csv")
+    );
+    for answer in [answers.0, answers.1] {
+        assert!(answer.contains("catching_up"), "{answer}");
+    }
+    assert!(
+        shop.statement_until(before, "made")
+            .await
+            .contains("closing,,,,,10.00")
+    );
+    shop.show(&hidden);
+    eventually(async || {
+        shop.statement_until(after, "made")
+            .await
+            .contains("closing,,,,,15.00")
+            .then_some(())
+    })
+    .await;
+}
+
+/// H3.
+#[tokio::test]
+async fn a_restore_gives_an_underpaid_invoice_the_same_events() {
+    for mut shop in [
+        Some(Shop::open().await),
+        Shop::moved_to_a_table(Shop::open()).await,
+    ]
+    .into_iter()
+    .flatten()
+    {
+        let backup = shop.back_up().await;
+        let id = shop.invoice(900).await;
+        shop.pay(&id, 400);
+        shop.invoice_once(&id, "received", "400").await;
+        let unseen = shop.committee.certify(shop.transfer(&id, 1_000), now());
+        shop.insist(&format!("/v1/invoices/{id}/cancel"), "k", json!({}))
+            .await;
+        shop.show(&unseen);
+        shop.invoice_once(&id, "received", "1400").await;
+        let mut before = shop.news().await;
+        before.retain(|[kind, _]| kind != "payment.missing");
+        shop.go_back_to(backup).await;
+        shop.start().await;
+        assert_eq!(shop.news().await, before);
+    }
+}
+
+/// H6, H10 and H12. The instance that did nothing comes back first.
+#[tokio::test]
+async fn books_that_await_a_log_give_no_totals_and_end_as_they_were() {
+    let mut shop = Shop::funded_on(Committee::thawing(), 10_000).await;
+    shop.config.limits.per_payout = Some(Amount(50));
+    let finance = shop.add_key("finance", &[Scope::Approve]).await;
+    let link = shop
+        .insist("/v1/deposit-links", "k", json!({"customer": "alice"}))
+        .await;
+    let backup = shop.back_up().await;
+    shop.pay(link["id"].as_str().unwrap(), 700);
+    let path = shop.withdraw("w", 100).await;
+    shop.post_as(&finance, &format!("{path}/approve"), "k", json!({}))
+        .await;
+    let payout = shop.once(&path, "status", "confirmed").await;
+    shop.open_lane(0).await;
+    shop.lane_once(1).await;
+    let recorded_at = async |shop: &Shop| {
+        eventually(async || shop.get("/v1/payments?customer=alice").await[0]["created_at"].as_u64())
+            .await
+    };
+    let recorded = recorded_at(&shop).await;
+
+    shop.go_back_to(backup).await;
+    shop.start_apart("b").await;
+    let (account, events, ()) = tokio::join!(
+        shop.get("/v1/account"),
+        shop.get("/v1/events"),
+        shop.linger()
+    );
+    shop.start_apart("a").await;
+    let restored = shop.once(&path, "kind", "withdrawal").await;
+    let mut news = shop.news().await;
+    news.retain(|[_, record]| record["id"] == payout["id"]);
+    let kinds = Vec::from_iter(news.iter().map(|[kind, _]| kind));
+    assert_eq!(
+        json!([
+            account["code"],
+            events.get("code"),
+            recorded_at(&shop).await,
+            kinds,
+            restored
+        ]),
+        json!([
+            "catching_up",
+            "catching_up",
+            recorded,
+            ["payout.confirmed"],
+            payout
+        ])
+    );
+}
+
+/// H5.
+#[tokio::test]
+async fn a_restore_keeps_an_automatic_sweep_that_is_not_signed_yet() {
+    let mut shop = Shop::funded(3_000).await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    shop.config.max_in_flight = Some(Amount(100));
+    shop.config.cold = Some(Cold {
+        account: crate::gateway::key(6).address(),
+        sweep_above: Some(Amount(2_000)),
+        sweep_down_to: Amount(500),
+    });
+    shop.restart().await;
+    let small = shop.withdraw("small", 50).await;
+    let backup = shop.back_up().await;
+    shop.committee.holds_transfers.send_replace(true);
+    shop.insist("/v1/treasury/resume", "k", json!({})).await;
+    shop.once(&small, "status", "signed").await;
+    let sweeps = async |shop: &Shop| {
+        eventually(async || shop.get("/v1/payouts?kind=sweep").await.as_array().cloned()).await
+    };
+    let before = sweeps(&shop).await;
+    assert_eq!(before.len(), 1);
+    shop.go_back_to(backup).await;
+    shop.start().await;
+    assert_eq!(sweeps(&shop).await, before);
+}
+
+/// Y24.
+#[tokio::test]
+async fn events_are_listed_from_the_newest_and_up_to_a_limit() {
+    let shop = Shop::funded(1_000).await;
+    shop.paid("w", 100).await;
+    let numbers = async |query: &str| {
+        let page = shop.get(&format!("/v1/events?{query}")).await;
+        Vec::from_iter(
+            page.as_array()
+                .unwrap()
+                .iter()
+                .map(|it| it["number"].clone()),
+        )
+    };
+    let all = numbers("").await;
+    assert_eq!(numbers("newest=true&limit=1").await, all[1..]);
+    assert_eq!(
+        numbers(&format!("newest=true&after={}", all[1])).await,
+        all[..1]
+    );
+}
