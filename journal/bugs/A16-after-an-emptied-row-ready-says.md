@@ -1,16 +1,23 @@
 # A16: After an emptied row, `/ready` says that the machine has booted
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** A running validator's row is deleted. No machine reboots. `/ready` says "its machine has booted, so its disk may have gone back", and advises `lantern trust` if the disk was not restored. It never names the anchor.
-  The disk is not the question here: a standby may have voted. During a roll call `/ready` says only `joining`.
-- **Promise.** N11 (refuted by "a false reason") and D32 (the true reason, the anchor included).
-- **Cause.** `crates/node/src/admin.rs:120` has one text for every doubt (`crates/protocol/src/wire/parts.rs:230`). `admin.rs:118` has one for a restart and a roll call.
-- **Repeats.** 3 of 3.
-- **Control.** With the database stopped, `/ready` names the anchor.
-- **The tester's idea for a fix.** Keep the reason for the doubt, and show it.
-It needs PostgreSQL.
+A model found it, as a tester of `619b9194`. A running validator's row was deleted. `/ready` said that its machine had booted, and advised `lantern trust` unless the disk was restored.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/a16-ready-gives-a-false-reason.py) shows it.
+## The cause
+
+The one text for a doubt was from before anchors.
+
+## The fix
+
+It now gives the cause with no anchor, and those with one. It advises `lantern trust` only if no copy has run. `lantern status` shares the text, and cannot know which applies. The validator's log says which.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`an_old_disk_beside_an_emptied_anchor_gives_no_second_receipt` in `cli/tests/anchor/faults.rs` waits for that reason.

@@ -1,20 +1,23 @@
 # O16: `lantern trust` says that the next start counts the disk, and it does not
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** An anchored validator is moved beside a dark peer. Its operator vouches before the first start. `trust` exits with 0. The validator stays `doubting`, and payments stay stopped.
-A second `trust` works. `/ready` and `lantern status` give a false reason, "its machine has booted". They give the same after an emptied row, with no reboot.
+A model found it, as a tester of `619b9194`. An anchored validator was moved beside a dark peer, and its operator vouched before the first start. It stayed `doubting` until a second `trust`.
 
-**Promise.** D115 (`lantern trust` ends a doubt), N11 (the true reason).
+## The cause
 
-**Cause.** The word names the log's end (crates/node/src/process.rs:72). The claim of the row appends a record first (crates/node/src/anchor.rs:116), so crates/validator-rules/src/witness.rs:82 no longer matches.
+The word names the log's end, and the claim of the row appended a record first.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: with one start before `trust`, it votes.
+That word is carried over the claim. The first try carried the words of `init` and `enrol` too, and a trap gave a copy a second vote. So `trust` now leaves a word of its own. A log that the row shows to be old still recovers, and peers must still deny a successor. The false reason in `/ready` is [A16](A16-after-an-emptied-row-ready-says.md).
 
-**The tester's idea for a fix.** Have `trust` refuse on a copy, and say to start once first. Or carry the word over the claim.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o16-trust-has-no-effect.sh) shows it.
+Nothing. A kill just after the claim still loses the word, which is safe.
+
+## Tests
+
+`a_word_before_a_copys_first_start_counts_unless_the_row_shows_it_to_be_old` in `traps/circles.rs`.

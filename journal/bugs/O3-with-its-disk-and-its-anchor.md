@@ -1,21 +1,23 @@
 # O3: With its disk and its anchor both lost, no documented command brings a validator back
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** The operator has the key, the settings and the network folder. `anchor leave --lost` says "there is no store … mount that first".
-`recover` says the same. `init`, `anchor enrol` and `validator` all say "see `lantern anchor leave`". That is a circle.
-The way out is in no guide: start once with the dead anchor named, so that an empty store is made, stop, and leave.
+A model found it, as a tester of `619b9194`. With the disk and the database gone, `anchor leave --lost` asked for a store, and every other command pointed to `anchor leave`.
 
-**Promise.** N12 (those three are all the backup), N8 (`--lost` works with the database gone).
+## The cause
 
-**Cause.** `leave` needs a store (crates/node/src/enrolment.rs:230). `run` refuses another anchor before it makes one (crates/node/src/process.rs:101-102).
+`leave` refused to make a store.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: with the store kept, it votes.
+It makes an empty one, as `enrol` does. If the true store was only unmounted, it [recovers once it is back](Z1093-a-cut-undoes-anchor-leave-and.md).
 
-**The tester's idea for a fix.** Let `leave` make an empty store, as `enrol` does.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o3-site-lost.sh) shows it.
+Nothing.
+
+## Tests
+
+`a_key_whose_disk_and_anchor_are_both_lost_moves_to_another` in `cli/tests/anchor/leaving.rs`.

@@ -1,21 +1,23 @@
 # O8: `anchor status` says "answers, and is fit" while the anchor keeps the validator from voting
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**What happens.** The database's synchronous standby is away, so commits hang. Or the role may not update the table.
-The validator does not vote, and `AnchorFailing` sends the operator to `anchor status`. That exits with 0, and says that the anchor is fit and that no process moves the row.
-That reads as "the validator is down", which invites a restart or a takeover.
+A model found it, as a tester of `619b9194`. The database's synchronous standby was away, or the role could not update the table. The validator did not vote, and `anchor status` exited with 0.
 
-**Promise.** N11 (`anchor status` gives the true reason).
+## The cause
 
-**Cause.** `inspect` only reads (crates/node/src/enrolment.rs:75-79).
+The command only read.
 
-**Repeated** 4 of 4.
+## The fix
 
-Control: with the database down, it fails.
+It first commits a transaction that inserts, updates and deletes a spare row, and waits for the lock on the key's own. To write that row would be a break for its holder.
 
-**The tester's idea for a fix.** Commit a harmless write to another key's row too, and check the four privileges.
+## What it cost
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/operators/o8-anchor-status-says-fit.sh) shows it.
+The command needs the privileges of the validator.
+
+## Tests
+
+`an_anchor_that_takes_no_writes_is_not_called_fit` in `cli/tests/anchor/operating.rs`.

@@ -1,14 +1,25 @@
 # Z1011: Ten seconds of fast clocks block every roster until the time that they showed
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, as a tester of `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-- **What happens.** Two operators of four have approved a draft. The validators' shared time source is a day fast for 10 s, and is set right. Nothing reboots, and payments go on. All four then approve, and the roster does not open in 12 turns, nor after restarts.
-  `lantern roster status` says "4 of 4 validators are ready ... The next step comes within a checkpoint turn". By the code it lasts for the day. W65 is about fences after a reboot.
-- **Promise.** D118, N28 (a true stage, and who is awaited), operating.md ("set the clock and do nothing else").
-- **Cause.** `crates/safety/src/roster.rs:107`: ballots only rise, and the last is logged. `RosterPage.is_voting` does not show that.
-- **Control.** With right clocks it opens at once.
-- **The tester's idea for a fix.** Ballots must rise, so at the least have `status` name those validators, and the time. A backing of the *same* draft in an earlier turn may be safe.
+A model found it, as a tester of `619b9194`. Two operators had approved a draft when all clocks were a day fast for 10 s. It did not open once all four had, and `lantern roster status` called them ready.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1011_fast_clocks_block_rosters.py) shows it. CI does not play that.
+## The cause
+
+Every ballot had to be above the last. Peers also kept the ballots of that day, which shut out their signers' later ones.
+
+## The fix
+
+The proof needs a ballot to be above only those for rival drafts of the same roster, so that is now the rule. A peer replaces a ballot that its clock has yet to reach.
+
+A change of draft must still wait. A liar may hold a bond for the first draft in the later turn, and to commit to a rival below that is the model's flaw `CommitsLate`, which forks. Such a validator now says that it does not vote, so `lantern roster status` names it.
+
+## What it cost
+
+One more record for each roster.
+
+## Tests
+
+`a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set` in `traps/rosters.rs`, a unit test with a planted bug in `roster/signed.rs`, and the model of rosters with the new rule.

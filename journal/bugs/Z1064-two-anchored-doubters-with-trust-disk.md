@@ -1,12 +1,23 @@
 # Z1064: Two anchored doubters with `trust_disk` wait for each other beside a dark validator
 
-> 2027-01-09, `619b9194`. Rank 3. **Open.**
+> 2027-01-09, `619b9194`. Rank 3. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**New: on 619b9194 they resume by themselves.** Both rows are emptied, with one validator down. No payment in 90 s. `lantern trust` for both, the same word, ends it at once.
-Promise: operating.md says that with `trust_disk` it "needs nobody"; D105. A15's journal partly admits this cost, but no guide says that the command works where the setting does not.
-Cause: with the setting they answer as `Doubting`, so neither counts the other's denial, and `may_fence_in_doubt` never holds.
-Script: `z1064_two_trusted_disks_wait.py`.
+A model found it, while testing the fixes that followed `619b9194`. Two rows were emptied, with one validator down. Nothing was paid until `lantern trust` was run, though both had `trust_disk`.
 
-Nobody has tried to fix it yet. [Its script](../../check/open-bugs/validators/z1064_two_trusted_disks_wait.py) shows it. CI does not play that.
+## The cause
+
+With the setting they answered as doubters, so neither counted the other's denial of a successor.
+
+## The fix
+
+With `trust_disk`, a doubter speaks of tenures as one whose log is whole. That is what it does after `lantern trust`. It still counts for nothing once its own successor is known.
+
+## What it cost
+
+If the setting is false, that answer may be too. Such a validator was among the `f` already.
+
+## Tests
+
+`two_trusted_disks_whose_rows_are_emptied_beside_a_dark_validator_need_nobody` in `traps/circles.rs`.

@@ -1,13 +1,25 @@
 # Z1093: A cut undoes `anchor leave`, and the validator exits at every start
 
-> 2027-01-09, `619b9194`. Rank 2. **Open.**
+> 2027-01-09, `619b9194`. Rank 2. **Fixed.**
 
-A model found it, while testing the fixes that followed `619b9194`. This is its report, with that code's line numbers.
+## How it showed
 
-**New; 619b9194 recovers and votes.** Breaks R1 and R2.
-A validator leaves its anchor, recovers and votes. Before the next checkpoint, one bit goes bad in a record from before it left. Each start says "this store is enrolled in an anchor, but the key file is from before that", which is false. It needs an operator. The message names `leave --lost`, which was not tried.
+A model found it, while testing the fixes that followed `619b9194`. A validator left its anchor, and voted. One bit then went bad in an earlier record. Every start said, falsely, that the key file was from before enrolment.
 
-Cause: the cut keeps `Record::Anchor` and sets `Record::Unanchored` aside, and `restore::load` then returns `OldKeyFile`.
-Script: `z1093_cut_undoes_anchor_leave.py`.
+## The cause
 
-One fix was tried: a file marked the cut, so that an enrolment before it no longer refused the key file. Its test did not end in 80 s, so it was left out. [Its script](../../check/open-bugs/validators/z1093_cut_undoes_anchor_leave.py) shows it.
+The cut kept the record of the enrolment, and set aside that of leaving. Nothing on the machine shows whether the store or the key file is the older.
+
+## The fix
+
+The start asks its peers. If the latest tenure that they hold says that the key has left, the store is declared old and free, and it recovers. That record has the time zero, so it lifts no enrolment: if those peers are wrong, the recovery is barred, as that of an empty store would be.
+
+A file that marked the cut was tried first. Its test hung, and it would not have covered [O21](O21-after-leaving-its-anchor-a-validator.md). A mark in the key file would not cover a key that left on `619b9194`.
+
+## What it cost
+
+Such a start loads the store twice. If no peer that knows answers, it still exits, and says to start again once they do.
+
+## Tests
+
+`a_store_from_before_its_key_left_recovers_by_itself` in `cli/tests/anchor/leaving.rs`.

@@ -32,6 +32,8 @@ pub enum Flaw {
     CountsTheReplaced,
     /// Both count if one peer is silent (bug V1b).
     OneMayBeMissing,
+    /// A roll call needs only `2f` peers, at any size. That would end bug A10's wait among `3f + 2`.
+    FewConsents,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -126,13 +128,15 @@ impl Model for Scenario {
         let (mut next, node, key) = (world.clone(), world.nodes[me], 1 << me);
         let shown = |peers| members(peers).fold(0, |all, peer| all | world.nodes[peer].knows);
         let votes = |peer: usize| world.nodes[peer].stage == Stage::Voting;
+        let is_whole =
+            |knows: Set, peer: usize| self.is_whole(world.nodes[peer], knows & 1 << peer != 0);
+        let keepers = self.size - self.faults() - 1;
         match step {
             Step::TakeOver(peers)
                 if me < self.takeovers
                     && world.taken_over & key == 0
-                    && members(peers).all(votes)
-                    && self.count(peers, votes) > 2 * self.faults()
-                    && self.count(peers, votes) + 1 >= self.size - self.faults() =>
+                    && members(peers).filter(|&peer| votes(peer)).count() > self.faults()
+                    && self.count(peers, |peer| is_whole(shown(peers), peer)) >= keepers =>
             {
                 next.taken_over |= key;
                 members(peers).for_each(|peer| next.nodes[peer].knows |= key);
@@ -161,13 +165,16 @@ impl Model for Scenario {
             }
             Step::Join(peers) if !votes(me) => {
                 let knows = node.knows | shown(peers);
-                let is_whole =
-                    |peer: usize| self.is_whole(world.nodes[peer], knows & 1 << peer != 0);
+                let needed = match node.stage {
+                    Stage::Doubting => keepers,
+                    _ if self.flaw == Some(Flaw::FewConsents) => 2 * self.faults(),
+                    _ => keepers.min(2 * self.faults() + 1),
+                };
                 let may_join = match node.stage {
                     Stage::Doubting => self.count(peers, votes) > 2 * self.faults(),
                     _ => shown(peers) & key == 0,
                 };
-                if !may_join || self.count(peers, is_whole) + 1 < self.size - self.faults() {
+                if !may_join || self.count(peers, |peer| is_whole(knows, peer)) < needed {
                     return None;
                 }
                 (next.nodes[me].stage, next.nodes[me].knows) = (Stage::Voting, knows);

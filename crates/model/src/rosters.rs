@@ -52,8 +52,8 @@ type Ballot = (u8, u8);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Validator {
-    /// The turn of its last ballot, and whether that was a commitment.
-    last: (u8, bool),
+    /// For each draft: the turn of its highest ballot, and whether that was a commitment.
+    highest: [(u8, bool); 2],
     bond: Option<Ballot>,
     /// It signs in no turn up to this.
     fence: u8,
@@ -161,12 +161,13 @@ impl Model for Scenario {
         match step {
             Step::Wait => next.turn += 1,
             Step::Back((turn, draft)) => {
-                let rises = own.last < (turn, false)
-                    || (own.last == (turn, false) && self.has(Flaw::BacksTwice));
+                let [ours, rival] = [draft, 1 - draft].map(usize::from);
+                let rises = own.highest[rival] < (turn, false)
+                    || (own.highest[rival] == (turn, false) && self.has(Flaw::BacksTwice));
                 let is_free = own.bond.is_none_or(|(_, bound)| bound == draft)
                     || self.has(Flaw::BondDoesNotBind);
                 (may_sign(turn) && rises && is_free).then_some(())?;
-                own.last = (turn, false);
+                own.highest[ours] = own.highest[ours].max((turn, false));
                 next.backings.add((turn, draft), me);
             }
             Step::Learn(bond) => {
@@ -175,9 +176,10 @@ impl Model for Scenario {
             }
             Step::Commit => {
                 let (turn, draft) = own.bond?;
-                let rises = own.last < (turn, true) || self.has(Flaw::CommitsLate);
+                let [ours, rival] = [draft, 1 - draft].map(usize::from);
+                let rises = own.highest[rival] < (turn, true) || self.has(Flaw::CommitsLate);
                 (may_sign(turn) && rises).then_some(())?;
-                own.last = own.last.max((turn, true));
+                own.highest[ours] = own.highest[ours].max((turn, true));
                 next.commitments.add((turn, draft), me);
             }
             Step::LoseDisk => {

@@ -34,7 +34,8 @@ pub struct Scenario {
     pub older: usize,
     /// Whether the process recovers. Otherwise it has just been enrolled, and restarts.
     pub has_fence: bool,
-    /// Whether the process and the copy need answers that held at one moment. They do, but most properties hold even if not.
+    /// Whether the process and the copy need answers that held at one moment. They do, but most properties hold even if not,
+    /// as long as no peer that recovers is counted.
     pub asks_again: bool,
     /// Whether there is a copy.
     pub has_copy: bool,
@@ -166,6 +167,7 @@ impl Scenario {
         } = world.nodes[peer];
         match me {
             0 if peer <= self.older => self.flaw == Some(Flaw::CountsOlder),
+            0 if self.has_fence && self.asks_again => true,
             0 => answers.is_none() || is_doubting || self.flaw == Some(Flaw::CountsRecovering),
             _ => answers.is_none() || world.nodes[me].own == COPY,
         }
@@ -182,7 +184,7 @@ impl Scenario {
             (TENURE, _) if knows(COPY) && self.flaw != Some(Flaw::IgnoresCopies) => false,
             (COPY, _) if knows(TENURE) => false,
             (TENURE, true) | (COPY, _) => {
-                has_heard && (is_kept || self.flaw == Some(Flaw::FewAnswers))
+                has_heard && (all >= self.for_a_roll_call() || self.flaw == Some(Flaw::FewAnswers))
             }
             (TENURE, false) => is_kept || self.flaw == Some(Flaw::TrustsItsDisk),
             _ => has_heard,
@@ -250,7 +252,8 @@ impl Model for Scenario {
                 let lapsed: Set = self.peers().filter(lapses).map(|other| 1 << other).sum();
                 let earlier = node.earlier.map(|earlier| earlier & !lapsed);
                 answers = (answers & !lapsed | 1 << peer) & earlier.unwrap_or(Set::MAX);
-                let is_away = node.own == COPY && world.nodes[peer].answers.is_some();
+                let has_fence = node.own == COPY || (me == 0 && self.has_fence);
+                let is_away = has_fence && world.nodes[peer].answers.is_some();
                 let doubts = Set::from(world.nodes[peer].is_doubting || is_away) << peer;
                 next.nodes[me] = Node {
                     knows: node.knows | news,

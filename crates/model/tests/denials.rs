@@ -33,3 +33,11 @@ fn each_rule_of_the_count_is_needed() {
         breaks(&format!("{flaw:?}"), scenario, STAYS_OUT);
     }
 }
+
+/// Bug A10.
+#[test]
+fn no_fewer_consents_will_do() {
+    for size in [5, 6] {
+        breaks("2f", scenario(size, 1, 0, Some(FewConsents)), STAYS_OUT);
+    }
+}

@@ -96,6 +96,20 @@ fn no_lost_disk_forgets_a_tenure() {
     }
 }
 
+/// Bug Z1300.
+#[test]
+fn beside_enough_voters_a_peer_that_recovers_or_doubts_may_keep_a_tenure() {
+    for (disks, old_disks) in [(2, 0), (1, 1)] {
+        let scenario = tenure::Scenario {
+            disks,
+            old_disks,
+            asks_again: true,
+            ..told(6, true, None)
+        };
+        holds("6 validators", scenario);
+    }
+}
+
 #[test]
 fn each_rule_of_tenures_is_needed() {
     use tenure::{Flaw::*, *};

@@ -52,8 +52,9 @@ pub enum Problem {
     )]
     Elsewhere(String),
     #[error(
-        "this store is enrolled in an anchor, but the key file is from before that; name the anchor in `anchor`, and run \
-         `lantern anchor enrol`. To do without it, name it and run `lantern anchor leave`, or add --lost if it is gone for good"
+        "this store is enrolled in an anchor, but the key file names none, and no peer shows that the key has left. If it has, start \
+         again once peers answer. If the key file is from before that, name the anchor in `anchor`, and run `lantern anchor enrol`. \
+         To do without it, name it and run `lantern anchor leave`, or add --lost if it is gone for good"
     )]
     OldKeyFile,
     #[error(
@@ -266,6 +267,19 @@ impl Database {
             ),
         };
         self.run(&change).await
+    }
+
+    /// Returns the row, but only if a swap could be committed now. It waits for the row's lock, and writes another row in every way.
+    /// To write this one would be a break for its holder.
+    pub async fn rehearse(&mut self) -> Result<Row, Problem> {
+        let (key, spare) = (&self.key, format!("'', '{}'", rand::random::<u64>()));
+        let change = format!(
+            "INSERT INTO lantern_anchors VALUES ({spare});
+             UPDATE lantern_anchors SET head = '', swaps = 1 WHERE (network, validator) = ({spare});
+             DELETE FROM lantern_anchors WHERE (network, validator) = ({spare});
+             SELECT FROM lantern_anchors WHERE (network, validator) = ({key}) FOR UPDATE;"
+        );
+        Ok(self.run(&change).await?.0)
     }
 
     /// Replaces the row, whatever it holds. Only an operator's command may.

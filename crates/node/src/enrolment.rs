@@ -75,10 +75,10 @@ pub async fn set_up(config: &Config, is_lost: bool) -> Result<String, Error> {
     Ok(database.name())
 }
 
-/// Watches the key's row for a moment. Returns the anchor's name too.
+/// Checks that the anchor takes writes, and watches the key's row for a moment. Returns the anchor's name too.
 pub async fn inspect(config: &Config) -> Result<(String, Inspection), Error> {
     let mut database = named(&Files::load(config)?)?;
-    let before = database.ask(None).await?;
+    let before = database.rehearse().await?;
     tokio::time::sleep(WATCH).await;
     let inspection = match database.ask(None).await? {
         Row::Empty => Inspection::Empty,
@@ -177,8 +177,12 @@ pub fn vouch_alone(config: &Config) -> Result<(), Error> {
         declare_old(config, &store)?;
     }
     declare_alone(config, &store)?;
-    if let Some(end) = end.filter(|end| witness.testimony() == Testimony::Word(end.index)) {
-        witness.keep(Testimony::Word(end.index + 1));
+    let mut testimony = witness.testimony();
+    if let Testimony::Word(index) | Testimony::Vouched(index) = &mut testimony
+        && end.is_some_and(|end| end.index == *index)
+    {
+        *index += 1;
+        witness.keep(testimony);
     }
     Ok(())
 }
@@ -235,7 +239,7 @@ pub struct Left {
 /// If the anchor `is_lost`, it gets no tombstone, and no peer need answer, since theirs may be lost too.
 pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     let files = Files::load(config)?;
-    let store = Store::lock_existing(files.setup.clone())?;
+    let store = Store::lock(files.setup.clone())?;
     let mut witness = files.witness(config)?;
     let network = &files.identity.network;
     let needed = (2 * network.faults() + 1).min(network.size() - 1);
@@ -266,6 +270,17 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     }
     KeyFile::set_anchor(&config.key, None)?;
     Ok(Left { anchor, peers_know })
+}
+
+/// Frees a `store` from before its key left an anchor, as after a restore or a cut. It then recovers. This is no operator's word,
+/// and lifts no enrolment. So if the peers that answer here are wrong, the recovery is barred, as that of an empty store would be.
+pub(crate) async fn follow_key(config: &Config, files: &Files, store: &Store) -> Result<(), Error> {
+    let peers = files.peers(config, store, Some(&files.identity.key))?;
+    if !Holdings::ask(files, &peers).await.show_leaving() {
+        return Err(Problem::OldKeyFile.into());
+    }
+    tracing::error!("peers show that this store is from before its key left an anchor");
+    declare_unanchored(config, store, WallTime::default())
 }
 
 /// Leaves a tombstone, unless there is one. Returns when the key left this anchor.

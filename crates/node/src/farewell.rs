@@ -57,6 +57,11 @@ impl Holdings {
         WallTime(greatest.saturating_add(1))
     }
 
+    /// Whether the latest that any peer knows is that the key has left an anchor.
+    pub fn show_leaving(&self) -> bool {
+        (self.0.iter().max()).is_some_and(|it| !it.is_anchored && it.attested > 0)
+    }
+
     pub fn answered(&self) -> usize {
         self.0.len()
     }

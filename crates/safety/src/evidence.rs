@@ -4,8 +4,8 @@
 //! |---|---|---|
 //! | Which locks and bonds have I forgotten? (`recovery/roll.rs`) | a recovery or a doubt | [`Tally::has_voters`] |
 //! | Which tenures have I forgotten, and is my key enrolled? (`tenure.rs`) | the same | [`Tally::has_voters`] |
-//! | Do you keep my tenure, and has a copy joined? (`tenure.rs`) | the same, and an anchored start | [`Tally::has_quorum`] |
-//! | Has my key a successor? (`tenure/denials.rs`) | an anchored log, after a break | [`Tally::has_quorum`] |
+//! | Do you keep my tenure, and has a copy joined? (`tenure.rs`) | the same, and an enrolment | [`Tally::has_quorum`] |
+//! | Has my key a successor? (`tenure/denials.rs`) | an anchored log, after a break | [`Tally::has_consents`] |
 //!
 //! What a peer shows is signed, and is taken from anybody. What it leaves out means something only if it has not forgotten. So a peer
 //! that doubts its disk, or that may have been replaced, counts only when *every* peer has answered. One that recovers never does.
@@ -61,6 +61,11 @@ impl Safety {
     }
 }
 
+/// How many peers share `f + 1` with those that keep a successor's tenure, who are at least `2f + 1`, and at least `n - f - 1`.
+pub(crate) fn consents_needed(network: &Network) -> usize {
+    (network.quorum() - 1).min(2 * network.faults() + 1)
+}
+
 /// The answers to one question, at most one from each peer.
 pub(crate) struct Tally<'a> {
     network: &'a Network,
@@ -81,6 +86,11 @@ impl<'a> Tally<'a> {
     /// Whether `n - f - 1` with whole logs have, or others that may stand in for them.
     pub fn has_quorum(&self) -> bool {
         self.count(Memory::Whole) + 1 >= self.network.quorum()
+    }
+
+    /// Whether [enough](consents_needed) with whole logs have to show any successor, or others that may stand in for them.
+    pub fn has_consents(&self) -> bool {
+        self.count(Memory::Whole) >= consents_needed(self.network)
     }
 
     fn count(&self, needed: Memory) -> usize {

@@ -8,7 +8,8 @@
 //! 2. It *commits* to the draft of its bond, in that bond's turn. A quorum of those makes the roster *final*.
 //! 3. Once it has logged that, it votes to *open* the roster. A quorum of those opens it, and its version then applies.
 //!
-//! Its ballots only ever rise, by turn and then by step. So it backs one draft in a turn, and commits in no turn that it has left.
+//! Each ballot is above all that it has signed for rival drafts, by turn and then by step (`roster/signed.rs`). So it backs one
+//! draft in a turn, and commits in no turn that it has left for a rival.
 //!
 //! # Why two drafts cannot both be final
 //!
@@ -29,6 +30,8 @@
 //! Everyone can back the draft of the latest bond. So once the operators of a quorum approve that, it is final within a turn.
 //! Liars may have put a later one by. So the caller passes over a past turn's bond that would only bind, unless a report has it.
 
+mod signed;
+
 use crate::{Pending, Record, Safety, WallTime};
 use lantern_protocol::{
     Ballot, BallotSignature, Protocol, ProvedRoster, Rank, Roster, Rosters, Signed, Step,
@@ -39,8 +42,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Debug, Default)]
 pub(crate) struct Ballots {
-    /// The latest that it has signed.
-    pub last: Option<Ballot>,
+    signed: signed::SignedBallots,
     /// Its own, which count for nothing until they could have left. So no proof holds a signature that a crash could disown.
     unsynced: VecDeque<Pending<Signed<Ballot>>>,
     /// The latest of each validator, for each step.
@@ -73,7 +75,9 @@ impl Safety {
         now: WallTime,
         approved: Option<&Roster>,
     ) -> Option<Pending<Signed<Ballot>>> {
-        let turn = now.0 / self.network.parameters().checkpoint_turn_ms;
+        let turn = self.turn_at(now);
+        let is_open = |id| self.rosters.open().iter().any(|it| it.roster.id() == id);
+        self.ballots.signed.forget_if(turn, is_open);
         let next = self.rosters.next();
         let can_run = |roster: &Roster| roster.protocol <= Protocol::NEWEST;
 
@@ -90,22 +94,51 @@ impl Safety {
         let back = back.filter(is_free).filter(is_fit);
         let back = back.map(|draft| (draft, turn, Step::Back));
 
-        let mut due = [commit, open, back].into_iter().flatten();
-        let (roster, turn, step) = due.find(|&(_, turn, step)| self.may_sign(now, turn, step))?;
-        let ballot = roster.ballot(turn, step);
+        let due = [commit, open, back].into_iter().flatten();
+        let ballot = due
+            .map(|(roster, turn, step)| roster.ballot(turn, step))
+            .find(|&ballot| self.may_sign(now, ballot))?;
 
         // The record names the draft. So copies of this process that back rivals have different logs, and the anchor stops one.
-        self.ballots.last = Some(ballot);
-        self.wal.append(Record::Ballot(ballot));
+        self.log_ballot(ballot);
         let signed = self.sign(ballot);
         let own = self.wal.hold(signed.clone());
         self.ballots.unsynced.push_back(own);
         Some(self.wal.hold(signed))
     }
 
-    fn may_sign(&self, now: WallTime, turn: u64, step: Step) -> bool {
-        let rises = |last: Ballot| (last.turn, last.step) < (turn, step);
-        self.ballots.last.is_none_or(rises) && self.check_may_vote(now, self.start_of(turn)).is_ok()
+    fn may_sign(&self, now: WallTime, ballot: Ballot) -> bool {
+        let turn = ballot.turn;
+        let rises = self.ballots.signed.allow(ballot, self.turn_at(now));
+        rises && self.check_may_vote(now, self.start_of(turn)).is_ok()
+    }
+
+    /// Whether a ballot from a fast clock keeps it from backing `draft` in the next turn.
+    pub fn awaits_its_ballot(&self, now: WallTime, draft: &Roster) -> bool {
+        let next = self.turn_at(now) + 1;
+        !(self.ballots.signed).allow(draft.ballot(next, Step::Back), next)
+    }
+
+    /// A replay cannot tell whether rival ballots were pruned. So the first for a roster follows one of turn zero, which is never signed.
+    fn log_ballot(&mut self, ballot: Ballot) {
+        let signed = &mut self.ballots.signed;
+        let is_first = signed.records().all(|it| it.turn == 0);
+        let start = is_first.then_some(Ballot { turn: 0, ..ballot });
+        // An older build takes the last that is logged for the highest.
+        let higher = signed.records().last().filter(|it| it.turn > ballot.turn);
+        for ballot in start.into_iter().chain([ballot]).chain(higher) {
+            signed.note(ballot);
+            self.wal.append(Record::Ballot(ballot));
+        }
+        signed.latest = Some(ballot);
+    }
+
+    pub(crate) fn replay_ballot(&mut self, ballot: Ballot) {
+        self.ballots.signed.note(ballot);
+    }
+
+    fn turn_at(&self, time: WallTime) -> u64 {
+        time.0 / self.network.parameters().checkpoint_turn_ms
     }
 
     fn start_of(&self, turn: u64) -> WallTime {
@@ -129,7 +162,9 @@ impl Safety {
         let place = (signed.signer, ballot.step);
         // One from a fast clock would shut out all that its signer signs once the clock has been set.
         let latest = now.0.saturating_add(self.network.parameters().skew_ms);
-        let is_newer = |kept: &Signed<Ballot>| kept.statement.turn > ballot.turn;
+        let is_newer = |kept: &Signed<Ballot>| {
+            kept.statement.turn > ballot.turn && self.start_of(kept.statement.turn).0 <= latest
+        };
         if self.start_of(ballot.turn).0 > latest
             || self.ballots.heard.get(&place).is_some_and(is_newer)
         {
@@ -173,12 +208,12 @@ impl Safety {
         })
     }
 
-    /// Logs the chain and the last ballot again, before their records are pruned.
+    /// Logs the chain and the ballots that bind it again, before their records are pruned.
     pub(crate) fn relog_rosters(&mut self) {
         for proved in self.rosters.open().iter().chain(self.rosters.next()) {
             self.wal.append(Record::Roster(Box::new(proved.clone())));
         }
-        if let Some(last) = self.ballots.last {
+        for last in self.ballots.signed.records() {
             self.wal.append(Record::Ballot(last));
         }
     }

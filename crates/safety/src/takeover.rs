@@ -4,7 +4,7 @@
 //! that the last one left. The caller watches for that. A start is a break too.
 //!
 //! 1. A validator logs each fence that it asks for, before it asks. A peer logs who asked for it, before it reports.
-//! 2. After a break, nothing leaves until `n - f - 1` peers have answered, since the break, that this key has asked them for no
+//! 2. After a break, nothing leaves until `2f + 1` peers, or `2f` among `3f + 1`, have since answered that this key has asked them for no
 //!    later fence. A restart asks so many anyway. A running process holds a *roll call*. As many must show no
 //!    successor's tenure, in answers that say what their senders can remember: see `tenure/denials.rs`.
 //! 3. A fence counts only if no break comes between taking it and the row's confirming that the validator has joined.
@@ -13,7 +13,7 @@
 //!
 //! Suppose that a successor has recovered and voted. By 3, it held the row from its fence until `2f + 1` peers had logged that.
 //! So any fence of the replaced process that counts is earlier, and it gets the row back only afterwards, by a break. It then hears
-//! from all but `f` of its peers, and so from `f + 1` of those reporters. One is honest, and refuses. A peer that loses its
+//! from `f + 1` of the peers that keep the successor's tenure. One is honest, and refuses. A peer that loses its
 //! disk learns of the fence again before it counts, since the successor has signed it: see `tenure.rs`.
 //!
 //! A refusal proves nothing, so a liar's counts only as silence. Those of `f + 1` peers include an honest one, and begin a recovery.
@@ -22,7 +22,7 @@
 //!
 //! A successor on an exact clone of the disk takes no fence, and so leaves no such trace. It cannot be told from a reboot.
 
-use crate::{Duration, Record, Safety, WallTime};
+use crate::{Duration, Record, Safety, WallTime, evidence::consents_needed};
 use lantern_protocol::{
     ValidatorId,
     wire::{Report, RequestError},
@@ -109,8 +109,8 @@ impl Safety {
     /// Ends the roll call if it can, and returns whether it did. By rule 3, only a validator that had joined before the break can.
     pub fn try_end_roll_call(&mut self) -> bool {
         let may_end = self.has_joined_durably() && !self.may_be_replaced();
-        let quorum = self.network.quorum();
-        let is_over = |answered: &mut BTreeSet<_>| may_end && answered.len() + 1 >= quorum;
+        let needed = consents_needed(&self.network);
+        let is_over = |answered: &mut BTreeSet<_>| may_end && answered.len() >= needed;
         self.takeovers.roll_call.take_if(is_over).is_some()
     }
 

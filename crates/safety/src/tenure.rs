@@ -7,8 +7,9 @@
 //!    is shown a greater one in its name.
 //! 2. It *tells* its peers. Each logs the tenure, and answers with all that it holds. An answer stops counting when its sender is
 //!    found to have begun another tenure, since that may be on an empty disk.
-//! 3. It joins on a fence only with as many answers as it needs reports, from `2f + 1` voters. With a fence or an anchor, it
-//!    also needs `n - f - 1` with whole logs. `evidence.rs` says who may stand in for either.
+//! 3. It joins on a fence only with as many answers as it needs reports, from `2f + 1` voters. With a fence or a new anchor, it
+//!    also needs `n - f - 1` with whole logs. `evidence.rs` says who may stand in for either. Beside those voters, so may any peer
+//!    with no anchor.
 //! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
 //!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
 //! 5. With an anchor, no older build is among those `n - f - 1`. The enrolment is then *established*, which is logged. Later
@@ -292,9 +293,20 @@ impl Safety {
     fn suffice(&self, answers: &[&Answer]) -> bool {
         let is_kept = self.keep_tenure(answers);
         match self.fence_to_request() {
-            Some(_) => is_kept && self.tally(answers).has_voters(),
-            None => is_kept || !self.wal.is_anchored(),
+            Some(_) => (is_kept || self.will_keep(answers)) && self.tally(answers).has_voters(),
+            None if self.is_enrolling() => is_kept,
+            None => self.tally(answers).has_consents() || !self.wal.is_anchored(),
         }
+    }
+
+    /// Voters give the evidence, and the rest need only keep our tenure. One with no anchor does, even as it doubts or recovers:
+    /// no row can bring back another disk of that key without a recovery.
+    fn will_keep(&self, answers: &[&Answer]) -> bool {
+        let is_anchored = |peer| self.tenure_of(peer).is_some_and(|it| it.is_anchored);
+        let keepers = (answers.iter())
+            .filter(|it| !it.is_excused || !self.is_enrolling())
+            .filter(|it| self.memory_of(it.speaker).is_sure() || !is_anchored(it.speaker.peer));
+        keepers.count() + 1 >= self.network.quorum()
     }
 
     /// The caller must not [count itself](Self::count_itself) without this. A word about the disk tells no peer of an anchor.
@@ -461,7 +473,7 @@ impl Safety {
         }
         Tenures {
             phase: match self.phase() {
-                _ if self.is_doubting() => Phase::Doubting,
+                _ if self.is_doubting() && !self.is_disk_trusted() => Phase::Doubting,
                 Phase::Voting if self.is_calling_roll() => Phase::Joining,
                 phase => phase,
             },

@@ -166,6 +166,12 @@ impl Anchoring {
         if self.testimony.exposes(restore.replay.position()) {
             self.standing = Standing::Old;
         }
+        // Nor may it cancel an operator's word. A log that the row shows to be old recovers all the same.
+        if let Testimony::Vouched(end) = &mut self.testimony
+            && *end == restore.replay.position().index
+        {
+            *end += 1;
+        }
         self.is_reload = false;
         let record = (restore.replay).claim(self.standing, row.head(), self.entropy);
         Step::Claim(record, self.swap_to_end(restore, row))

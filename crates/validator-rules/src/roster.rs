@@ -63,12 +63,17 @@ impl Rostering {
 
         let rosters = replica.safety().rosters();
         let is_to_come = |draft: &&Roster| draft.number > rosters.number();
+        let is_held_up = |draft| {
+            replica
+                .safety()
+                .awaits_its_ballot(replica.now().wall, draft)
+        };
         let page = RosterPage {
             rosters: rosters.page_after(theirs),
             rank: rosters.rank(),
             approved: self.approved.as_ref().filter(is_to_come).map(Roster::id),
             newest: Protocol::NEWEST,
-            is_voting: replica.is_voting(),
+            is_voting: replica.is_voting() && !self.approved.as_ref().is_some_and(is_held_up),
         };
         if let Source::Stranger(_) = to.source {
             let bytes = borsh::object_length(&page).expect("counting cannot fail");

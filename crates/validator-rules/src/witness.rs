@@ -27,8 +27,10 @@ pub enum Testimony {
         /// The end of the last write that began.
         written: Position,
     },
-    /// An operator has said that the log is whole, when it ended at this index.
+    /// An operator's command has found that the log is whole, when it ended at this index.
     Word(u64),
+    /// The same, by `lantern trust`. That also answers whatever doubt an anchor raises.
+    Vouched(u64),
 }
 
 impl Testimony {
@@ -37,7 +39,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, written } => (synced..=written).contains(&end),
-            Self::Word(index) => end.index == index,
+            Self::Word(index) | Self::Vouched(index) => end.index == index,
         }
     }
 
@@ -46,7 +48,7 @@ impl Testimony {
         match self {
             Self::Nothing => false,
             Self::Seen { synced, .. } => end < synced,
-            Self::Word(index) => end.index < index,
+            Self::Word(index) | Self::Vouched(index) => end.index < index,
         }
     }
 }
@@ -79,7 +81,9 @@ impl Witness {
         let end = replay.position();
         let (mut start, latest) = match testimony {
             Testimony::Seen { synced, written } if end < synced => (Start::Rollback, written),
-            Testimony::Word(index) if end.index == index => (Start::Restart, end),
+            Testimony::Word(index) | Testimony::Vouched(index) if end.index == index => {
+                (Start::Restart, end)
+            }
             _ if replay.standing() == Some(Standing::Doubted) => (Start::Doubt, end),
             _ if replay.has_accepted_loss() => (Start::Doubt, end),
             Testimony::Seen { written, .. } if end <= written => (Start::Restart, written),

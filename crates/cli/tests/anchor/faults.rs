@@ -320,6 +320,8 @@ async fn an_old_disk_beside_an_emptied_anchor_gives_no_second_receipt() {
     cluster.start(0, "");
     cluster.gives_no_second_receipt(Phase::Doubting).await;
 
+    cluster.logs(0, "the anchor's row was emptied").await;
+
     // The row now matches the old disk, which must stay in doubt.
     cluster.reboot(&[0, 2, LIAR]);
     cluster.start(0, "");

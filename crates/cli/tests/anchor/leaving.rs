@@ -4,6 +4,7 @@ use crate::{
     anchored,
     cluster::{ALL, eventually, reserve_port},
 };
+use std::fs;
 
 /// Bug Z1060.
 #[tokio::test]
@@ -64,4 +65,44 @@ async fn leaving_finds_a_peer_that_a_roster_has_moved() {
     cluster.restart(&[1]).await;
     cluster.kill(&[0]);
     cluster.succeeds(0, "anchor leave", "has left");
+}
+
+/// Bugs Z1093 and O21.
+#[tokio::test]
+async fn a_store_from_before_its_key_left_recovers_by_itself() {
+    let (mut cluster, _postgres) = anchored().await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+    cluster.kill(&[0]);
+    cluster.copy((0, "store"), (0, "backup"));
+    let log = cluster.path(0, "store/log/00000000000000000000.log");
+    let log = fs::File::options().write(true).open(log).unwrap();
+    let enrolled = log.metadata().unwrap().len();
+    cluster.succeeds(0, "anchor leave", "has left");
+    cluster.name_anchor(0, Some("none"));
+
+    log.set_len(enrolled).unwrap();
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
+
+    cluster.reboot(&[0]);
+    cluster.copy((0, "backup"), (0, "store"));
+    cluster.restart(&[0]).await;
+    assert!(cluster.log(0).contains("from before its key left"));
+    cluster.pay(&ALL, &cluster.run(1, 2..3, 1)).await;
+}
+
+/// Bug O3.
+#[tokio::test]
+async fn a_key_whose_disk_and_anchor_are_both_lost_moves_to_another() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.reboot(&[0]);
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.succeeds(0, "anchor leave --lost", "has left");
+
+    postgres.sql("CREATE DATABASE postgres2");
+    cluster.name_anchor(0, Some(&(postgres.url() + "2")));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    cluster.succeeds(0, "anchor enrol", "is enrolled");
+    cluster.restart(&[0]).await;
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 }

@@ -51,6 +51,24 @@ async fn a_server_that_could_forget_is_refused() {
     cluster.refuses(0, "anchor setup", "a URL such as");
 }
 
+/// Bug O8.
+#[tokio::test]
+async fn an_anchor_that_takes_no_writes_is_not_called_fit() {
+    let (cluster, mut postgres) = (Cluster::new().await, Postgres::new());
+    cluster.name_anchor(0, Some(&postgres.url()));
+    cluster.succeeds(0, "anchor setup", "is ready");
+    postgres.sql("CREATE ROLE plain LOGIN; GRANT ALL ON lantern_anchors TO plain");
+    cluster.name_anchor(0, Some(&(postgres.url() + "?user=plain")));
+    cluster.succeeds(0, "anchor status", "is fit");
+    assert_eq!(postgres.sql("SELECT count(*) FROM lantern_anchors"), "0\n");
+
+    postgres.sql("REVOKE UPDATE ON lantern_anchors FROM plain");
+    cluster.refuses(0, "anchor status", "permission denied");
+    postgres.sql("GRANT UPDATE ON lantern_anchors TO plain");
+    postgres.start("-c synchronous_standby_names=away");
+    cluster.refuses(0, "anchor status", "did not answer");
+}
+
 #[tokio::test]
 async fn an_anchors_certificate_is_verified() {
     let mut postgres = Postgres::new();

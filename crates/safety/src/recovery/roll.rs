@@ -2,7 +2,7 @@
 //!
 //! | A validator that | Votes again with |
 //! |---|---|
-//! | restarts | the feeds of `2f` others, or of `n - f - 1` with an anchor |
+//! | restarts | the feeds of `2f` others, or with an anchor `2f + 1` unless `n = 3f + 1` |
 //! | recovers | fenced reports from `2f + 1` voters |
 //! | doubts its disk | the same, or fenced reports from `2f + 1` voters and doubters if no peer is *missing* |
 //!
@@ -20,7 +20,7 @@
 //! of all does better: with one more, all are as they would be had nobody paid. `crates/model/src/doubt.rs` checks both sides.
 
 use super::words::Words;
-use crate::evidence::{Memory, Tally};
+use crate::evidence::{Memory, Tally, consents_needed};
 use lantern_protocol::{Network, ValidatorId};
 use std::collections::BTreeSet;
 
@@ -73,7 +73,7 @@ impl Roll {
 
     pub fn clear_restart(&self, network: &Network, is_anchored: bool) -> Option<Clearance> {
         let needed = match is_anchored {
-            true => network.quorum() - 1,
+            true => consents_needed(network),
             false => 2 * network.faults(),
         };
         (self.reported.len() >= needed).then_some(Clearance::BY_OWN_DISK)

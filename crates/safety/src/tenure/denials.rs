@@ -1,4 +1,4 @@
-//! Answers that show no successor. After a break, an anchored log needs a quorum of them, as `evidence.rs` counts.
+//! Answers that show no successor. After a break, an anchored log needs enough of them, as `evidence.rs` counts.
 //!
 //! A *denial* is one answer, with the peer's phase and every tenure that it holds. So it cannot be pieced together from two disks.
 //!
@@ -9,8 +9,8 @@
 //!
 //! # Why peers that have had breaks of their own may count
 //!
-//! Take the asker and the `n - f - 1` that it counts. Suppose that some honest ones have been replaced, and take the one whose
-//! successor joined first. Of the `2f + 1` voters that held that tenure, one has an honest key among the rest. The process that answers
+//! Take the asker and the peers that it counts. Suppose that some honest ones have been replaced, and take the one whose
+//! successor joined first. Of the peers that held that tenure, one has an honest key among the rest. The process that answers
 //! for that key now had not been replaced by then, so it shows the tenure. If that is the asker's, the answer is no denial. Otherwise
 //! the replaced peer is not counted. So a quorum that restarts together needs nobody else.
 
@@ -65,7 +65,7 @@ impl Safety {
         let all = Vec::from_iter(self.tenancy.denials.answers.values());
         let mut sure = all.clone();
         sure.retain(|it| self.memory_of(it.speaker).is_sure());
-        let suffice = |it: &Self, answers: &[&Answer]| it.tally(answers).has_quorum();
+        let suffice = |it: &Self, answers: &[&Answer]| it.tally(answers).has_consents();
         suffice(self, &sure) || self.pass_at_one_moment(&all, suffice)
     }
 

@@ -1,7 +1,7 @@
 //! Validators that wait for each other, while a quorum of honest ones is up and connected.
 
 use super::{
-    anchors::{anchored, bob_pays},
+    anchors::{anchored, bob_pays, reboot},
     takeovers::Sleeper,
     *,
 };
@@ -35,6 +35,35 @@ fn a_restart_during_a_recovery_beside_f_dark_needs_nobody() {
             cluster.crash(1);
             cluster.start(1);
         });
+    }
+}
+
+#[test]
+fn nor_does_an_anchored_restart_or_a_break_among_3f_plus_3() {
+    for size in [6, 9] {
+        during_a_recovery(Cluster::anchored, size, |cluster| reboot(cluster, 1));
+        during_a_recovery(Cluster::anchored, size, |cluster| {
+            cluster.set_anchor_row(1, cluster.anchor_row(1))
+        });
+    }
+}
+
+/// Bug Z1300. Only `2f + 1` are left voting.
+#[test]
+fn among_3f_plus_3_those_that_forget_together_do_not_wait_for_a_dark_one() {
+    for (size, dark, is_lost) in [(6, 1, false), (9, 1, false), (9, 2, true)] {
+        let founding = Founding::new(size.into(), &[100, 100, 0, 0], Parameters::default());
+        let mut cluster = Cluster::new(founding);
+        let (up, away) = (size - dark, size / 3 + 1 - dark);
+        (up..size).for_each(|id| cluster.crash(id));
+        for id in 0..away {
+            if is_lost {
+                cluster.wipe(id);
+            }
+            reboot(&mut cluster, id);
+        }
+        (0..away).for_each(|id| joins(&mut cluster, id));
+        bob_pays(&mut cluster, &Vec::from_iter(0..up));
     }
 }
 
@@ -76,4 +105,49 @@ fn a_word_about_the_doubters_disk_ends_that_wait() {
     cluster.vouch_for_disk(1);
     (0..2).for_each(|id| joins(&mut cluster, id));
     bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug O16.
+#[test]
+fn a_word_before_a_copys_first_start_counts_unless_the_row_shows_it_to_be_old() {
+    for is_old in [false, true] {
+        let mut cluster = anchored();
+        let backup = cluster.disk(0).clone();
+        cluster.crash(LIAR);
+        bob_pays(&mut cluster, HONEST);
+        cluster.crash(0);
+        if is_old {
+            cluster.roll_back_in_silence(0, backup);
+        }
+        cluster.copy_files(0);
+        cluster.vouch_for_disk(0);
+        assert_eq!(cluster.run_until(60_000, |it| it.is_voting(0)), !is_old);
+    }
+}
+
+/// Bug Z1064.
+#[test]
+fn two_trusted_disks_whose_rows_are_emptied_beside_a_dark_validator_need_nobody() {
+    let mut cluster = anchored();
+    cluster.crash(LIAR);
+    for id in 0..2 {
+        cluster.trust_disk(id);
+        cluster.set_anchor_row(id, Row::Empty);
+    }
+    assert!(cluster.run_until(20_000, |it| it.is_doubting(0) && it.is_doubting(1)));
+    (0..2).for_each(|id| joins(&mut cluster, id));
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug A8.
+#[test]
+fn a_restart_on_a_fast_clock_beside_a_dark_validator_needs_nobody() {
+    for ahead in [6_000, 86_400_000] {
+        let mut cluster = cluster();
+        cluster.skew(0, ahead);
+        cluster.crash(0);
+        cluster.start(0);
+        joins(&mut cluster, 0);
+        bob_pays(&mut cluster, HONEST);
+    }
 }

@@ -367,3 +367,26 @@ fn a_plain_read_shows_a_later_lane_only_to_a_reader_that_knows_of_lanes() {
     });
     assert_eq!(next, [0, opening.transfer.sequence + 1]);
 }
+
+/// Bug Z1011.
+#[test]
+fn a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set() {
+    for restarts in [false, true] {
+        let mut cluster = old_network();
+        let [draft, _] = rivals(&cluster);
+        ALL.iter().for_each(|&id| cluster.skew(id, 86_400_000));
+        cluster.run(2 * TURN);
+        approve(&mut cluster, &[0, 1], &draft);
+        cluster.run(2 * TURN);
+        for &id in ALL {
+            cluster.skew(id, 0);
+            if restarts {
+                cluster.crash(id);
+                cluster.start(id);
+            }
+        }
+        approve(&mut cluster, ALL, &draft);
+        opens(&mut cluster, ALL, &draft);
+        open_next(&mut cluster, ALL);
+    }
+}

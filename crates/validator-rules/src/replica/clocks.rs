@@ -58,11 +58,14 @@ impl PeerClocks {
             return;
         };
 
-        // Among more than `2f`, it lies between two honest readings. Among fewer, it must be near our own, and cannot fall.
-        let is_near_ours = floor + 2 * skew(network) >= offset(ours.wall, ours.steady);
+        // Among more than `2f`, it lies between two honest readings. Among fewer, it must be near an honest one, and cannot fall.
+        // Ours may be fast, but the highest of `2f` is no lower than an honest peer's.
+        let is_near = |reading| floor + 2 * skew(network) >= reading;
+        let is_near_ours = is_near(offset(ours.wall, ours.steady));
+        let do_peers_agree = reached.len() == 2 * network.faults() && is_near(reached[0]);
         if reached.len() > 2 * network.faults() {
             self.floor = Some(floor);
-        } else if self.floor.is_some() || is_near_ours {
+        } else if self.floor.is_some() || is_near_ours || do_peers_agree {
             self.floor = self.floor.max(Some(floor));
         }
     }
