@@ -20,4 +20,4 @@ Nothing.
 
 ## Tests
 
-`an_old_disk_beside_an_emptied_anchor_gives_no_second_receipt` in `cli/tests/anchor/faults.rs` waits for that reason.
+`a_rewritten_row_vouches_for_nothing` in `cli/tests/anchor/faults.rs` waits for that reason.

@@ -18,7 +18,13 @@ To refuse every tombstone would be simpler, but a command that was killed halfwa
 
 ## What it cost
 
-While peers hold an enrolment, an empty row or a tombstone of `619b9194` takes `--lost`. That option still ends any enrolment. So does a row that was restored from before its tombstone.
+While peers hold an enrolment, an empty row or a tombstone of `619b9194` takes `--lost`. So does a row that this build has never written.
+
+## A restored row, and `--lost`
+
+Each still ended a later enrolment. A row now holds the time of its last write, and ends no enrolment from after that. Nor does a key file that [peers show to be from before a move](Z1443-a-lost-tombstone-gives-two-voters.md).
+
+`--lost` must work when the current key file and its anchor are both gone, so it cannot refuse an old key file. It refuses while a process answers at the validator's address. One that runs elsewhere is stopped by [its lookout](U2-a-twin-goes-unnoticed.md), unless it reaches no peer. That page has the proof for that case.
 
 ## Tests
 

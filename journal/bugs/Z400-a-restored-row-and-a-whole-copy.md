@@ -1,6 +1,6 @@
 # Z400: A restored row vouches for a store whose whole copy has voted
 
-> 2027-01-08, `f2658f26`. **Fixed.** An exact clone is a stated limit.
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
 
 ## How it showed
 
@@ -24,6 +24,16 @@ It also needs an exact clone.
 The store's `home` file holds its own inode and time of birth. If they differ, the start claims the row in doubt, and so leaves a fence with its peers. The model has that as a claim.
 The machine's id was not used: containers lack or change it, and a copy on the same machine does the same harm. The price is that a move beside `f` dark validators waits.
 
+## The fix, for a failover or a dump
+
+That premise is now given up. Each write stamps the row with a hash of its transaction, the server's timeline and the cluster. After a promotion, a recovery to a point in time or a restored dump, the stamp no longer fits, and the row vouches for nothing. It can still show a disk to be old.
+That also covers a database that goes back together with the disk in those ways (U3). And such restores no longer look like a twin ([Z462](Z462-restores-look-like-a-twin.md)).
+
+**The cost:** every failover, even one that lost nothing, is a doubt. The validator gives no vote for 13 s or more, and beside `f` dark validators it waits for one of them, or for `lantern trust`. The two histories above show that this wait is needed.
+
+**What is left:** the database's own files or memory go back, with no promotion. The server is then bit for bit one that crashed or paused at that moment. So the argument above holds with "restarted" for "failed over", and rests only on the promise that a restart of the database beside `f` dark validators stops no payment.
+A row that `619b9194` wrote last has no stamp, and is believed as before.
+
 ## What helps
 
 A's roll call also shows it the positions that the copy signed. So a peer that followed the copy beyond the end of A's log, and is among those that answer first, stops it before it votes.
@@ -31,7 +41,8 @@ A's roll call also shows it the positions that the copy signed. So a peer that f
 ## Tests
 
 `a_restored_row_does_not_vouch_for_a_store_whose_copied_files_have_voted` and a planted bug, and with real processes `a_row_that_is_restored_after_a_move_gives_no_second_receipt`.
-For a clone, `a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted`, in `traps/takeovers.rs`, is expected to fail. `a_whole_copy_leaves_no_trace` has the model's counterexample.
+For a clone and a failover, `a_row_that_has_failed_over_does_not_vouch…` with a planted bug, `nor_need_it_if_restores_give_themselves_away` in the model, and `a_rewritten_row_vouches_for_nothing` with real processes.
+For a clone and the database's files, `a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted`, in `traps/takeovers.rs`, is expected to fail. `a_whole_copy_leaves_no_trace` has the model's counterexample.
 
 ## The verdict
 

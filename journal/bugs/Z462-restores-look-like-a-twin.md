@@ -15,7 +15,7 @@ A live holder either touches the head that the row has, or moves it to one that 
 
 ## What is left
 
-Five restores to heads that the watcher's log cannot place, each within 3 s of the last as it sees them, still make it give way. Those are heads of another process, or of a claim that it has pruned.
+A dump or a failover now [gives itself away](Z400-a-restored-row-and-a-whole-copy.md), and is claimed at once. Five restores of the server's own files to heads that the watcher's log cannot place, each within 3 s of the last as it sees them, still make it give way. Those are heads of another process, or of a claim that it has pruned.
 To a watcher on an empty disk, they look like a live twin whose database keeps failing over. Giving way is safe and raises an alert, and a restart ends it.
 
 ## Tests

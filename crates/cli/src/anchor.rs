@@ -66,6 +66,9 @@ pub async fn run(args: Args, out: Output) -> anyhow::Result<()> {
             let (anchor, found) = enrolment::inspect(&args.load()?).await?;
             let row = match found {
                 Inspection::Empty => "It has no row for this key.".into(),
+                Inspection::Restored => {
+                    "Its row was restored or has failed over, so the next start waits for its peers.".into()
+                }
                 Inspection::Left => "This key has left it.".into(),
                 Inspection::Held { records, is_live } => {
                     let who = if is_live { "A process" } else { "No process" };

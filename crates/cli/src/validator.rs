@@ -168,9 +168,9 @@ fn describe(
     }
 }
 
-pub fn trust(args: Args, out: Output) -> anyhow::Result<()> {
+pub fn trust(args: Args, despite_loss: bool, out: Output) -> anyhow::Result<()> {
     let config = args.load()?;
-    let validator = lantern_node::trust(&config)?;
+    let validator = lantern_node::trust(&config, despite_loss)?;
     out.print(
         &json!({ "validator": validator, "store": config.store }),
         format_args!(

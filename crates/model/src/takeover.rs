@@ -25,6 +25,8 @@ pub struct Scenario {
     pub fences: Time,
     /// Whether the second process has a whole copy of the first one's store.
     pub is_copy: bool,
+    /// Whether a restored row gives itself away, so that it must be claimed.
+    pub sees_restores: bool,
     /// The rule that is weakened.
     pub flaw: Option<Flaw>,
 }
@@ -170,7 +172,10 @@ impl Model for Scenario {
                     ..Process::default()
                 };
             }
-            Step::Restore => {
+            // A copy needs no restore, as long as the row has not moved on.
+            Step::Restore
+                if !self.sees_restores || holds || (world.clock == 0 && !process.is_stale) =>
+            {
                 next.holder = me;
                 if !self.has(Flaw::HeadIsEnough) {
                     self.on_break(process);

@@ -15,6 +15,7 @@ fn beside_f_liars(size: usize) -> Scenario {
         disks: 0,
         fences: if size == 4 { 3 } else { 2 },
         is_copy: false,
+        sees_restores: false,
         flaw: None,
     }
 }
@@ -72,6 +73,17 @@ fn a_whole_copy_leaves_no_trace() {
         },
         NO_STALE_VOTE,
     );
+}
+
+/// Bug Z400.
+#[test]
+fn nor_need_it_if_restores_give_themselves_away() {
+    let scenario = Scenario {
+        is_copy: true,
+        sees_restores: true,
+        ..beside_f_liars(4)
+    };
+    holds("a copy", scenario);
 }
 
 fn told(size: usize, has_fence: bool, flaw: Option<tenure::Flaw>) -> tenure::Scenario {

@@ -7,10 +7,10 @@
 //! No URL says for certain which table it leads to: that depends on the role, its schemas and any pooler. So the table has a
 //! random id, in its comment, which outlasts its rows and goes into a dump. Each request first checks that it has [the key's table](Table).
 
-use crate::Config;
+use crate::{Config, files::now, stamp};
 use lantern_net::{FileError, KeyFile};
 use lantern_postgres::Servers;
-use lantern_protocol::{Digest, Network, decode, encode, time::WallTime};
+use lantern_protocol::{Digest, Millis, Network, decode, encode, time::WallTime};
 use lantern_validator_rules::{
     RowVersions,
     anchor::{Head, Row, Swap},
@@ -23,6 +23,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A row with no head is a tombstone. Its `swaps` is a time: the key has left every enrolment from before that.
+/// Any other row's is a [`stamp`].
 const CREATE: &str = "CREATE TABLE lantern_anchors (
     network text, validator text, head text, swaps bigint NOT NULL DEFAULT 0, PRIMARY KEY (network, validator))";
 
@@ -68,9 +69,15 @@ pub enum Problem {
     Left,
     #[error(
         "peers hold an enrolment of this key that this row does not show, so it may be in another anchor; nothing has changed. \
-         Use the current key file and `anchor` setting. If there are none, end every other process with this key, and add --lost"
+         Use the current key file and `anchor` setting. If these are current, let the validator vote once more first. \
+         If there are none, end every other process with this key, and add --lost"
     )]
     OtherEnrolment,
+    #[error(
+        "a process with this key moves the row, or answers at the validator's address; nothing has changed. \
+         End it first, and use its key file and `anchor` setting"
+    )]
+    StillRuns,
     #[error(
         "peers hold an enrolment of this key that is later than this machine's clock; nothing has changed, so check the clock"
     )]
@@ -155,6 +162,8 @@ pub(crate) struct Database {
     table: Table,
     /// The id in the key file, or else that of the table that last answered.
     id: Arc<Mutex<Option<String>>>,
+    /// When the key was enrolled. Its file has that after the id and a space, unless an older build wrote it.
+    pub enrolled_at: Option<Millis>,
     connection: Option<PgConnection>,
 }
 
@@ -174,8 +183,11 @@ impl Database {
         let (table, id) = match key.enrolment().filter(|(name, _)| *name == servers.name()) {
             None => (Table::Any, None),
             Some((_, None)) => (Table::ByRow, None),
-            Some((_, id)) => (Table::ById, id.map(Into::into)),
+            Some((_, id)) => (Table::ById, id),
         };
+        let mut words = id.into_iter().flat_map(|it| it.split(' '));
+        let id = words.next().map(Into::into);
+        let enrolled_at = words.next().and_then(|time| time.parse().ok());
         let me = key.key().address();
         Ok(Some(Self {
             servers: servers.called_by("lantern-validator"),
@@ -183,6 +195,7 @@ impl Database {
             key: format!("'{}', '{}'", hex::encode(network.id().0), hex::encode(me.0)),
             table,
             id: Arc::new(Mutex::new(id)),
+            enrolled_at,
             connection: None,
         }))
     }
@@ -211,7 +224,9 @@ impl Database {
 
     /// Names the table that last answered, in the key file at `path`.
     pub fn enrol(&self, path: &Path) -> Result<(), FileError> {
-        KeyFile::set_anchor(path, Some((&self.name(), self.id.lock().as_deref())))
+        let time = self.enrolled_at.unwrap_or(now().0);
+        let id = self.id.lock().as_ref().map(|id| format!("{id} {time}"));
+        KeyFile::set_anchor(path, Some((&self.name(), id.as_deref())))
     }
 
     /// Makes the table and its id, unless they are there. An enrolled key takes another table only if its own `is_lost`.
@@ -254,16 +269,19 @@ impl Database {
             return self.run("").await;
         };
         let (key, new) = (&self.key, quoted(new));
+        let (stamp, is_foreign) = (stamp::next("lantern_anchors.swaps"), stamp::is_foreign());
         let change = match expects.map(quoted) {
             // Only an expression in SET sees the very version that is replaced. The setting ends with the transaction.
             Some(expects) => format!(
                 "UPDATE lantern_anchors SET head = {new},
-                     swaps = swaps + (set_config('lantern.replaced', xmin::text, true) IS NOT NULL)::int
-                 WHERE (network, validator) = ({key}) AND head IN ({expects}, {new});"
+                     swaps = {stamp} + (set_config('lantern.replaced', xmin::text, true) IS NULL)::int
+                 WHERE (network, validator) = ({key}) AND head IN ({expects}, {new}) AND NOT {is_foreign};"
             ),
             None => format!(
-                "INSERT INTO lantern_anchors AS held VALUES ({key}, {new})
-                 ON CONFLICT (network, validator) DO UPDATE SET swaps = held.swaps + 1 WHERE held.head = {new};"
+                "INSERT INTO lantern_anchors VALUES ({key}, {new}, {})
+                 ON CONFLICT (network, validator) DO UPDATE SET head = {new}, swaps = {stamp}
+                 WHERE lantern_anchors.head = {new} OR (lantern_anchors.head IS NOT NULL AND {is_foreign});",
+                stamp::next("0")
             ),
         };
         self.run(&change).await
@@ -289,19 +307,21 @@ impl Database {
             format!("DELETE FROM lantern_anchors WHERE (network, validator) = ({key});");
         if row != Row::Empty {
             let head = row.head().map_or("NULL".into(), quoted);
-            change += &format!("INSERT INTO lantern_anchors VALUES ({key}, {head});");
+            let stamp = stamp::next("0");
+            change += &format!("INSERT INTO lantern_anchors VALUES ({key}, {head}, {stamp});");
         }
         self.run(&change).await.map(drop)
     }
 
-    /// Returns the row and, if that is a tombstone, its time. Otherwise the time is zero.
-    pub async fn ask_when_left(&mut self) -> Result<(Row, WallTime), Problem> {
+    /// Returns the row and a time. It knows of no enrolment from then on.
+    pub async fn ask_with_time(&mut self) -> Result<(Row, WallTime), Problem> {
         let (row, answer) = self.commit("").await?;
-        let time: i64 = match row {
-            Row::Left => answer.try_get("swaps")?,
-            _ => 0,
+        let swaps: Option<i64> = answer.try_get("swaps")?;
+        let time = match (row, swaps.unwrap_or(0).cast_unsigned()) {
+            (Row::Empty | Row::Left, time) => WallTime(time),
+            (_, stamp) => stamp::end(stamp),
         };
-        Ok((row, WallTime(time.cast_unsigned())))
+        Ok((row, time))
     }
 
     /// Replaces the row with a tombstone for the enrolments from before a time.
@@ -345,9 +365,10 @@ impl Database {
             Table::ById => "NULL::text".into(),
             _ => format!("(SELECT id FROM ({LABEL}) AS it)"),
         };
+        let is_foreign = stamp::is_foreign();
         let statements = format!(
             "SET LOCAL statement_timeout = {}; {guard} {change}
-             SELECT head, swaps, {id} AS id, pg_is_in_recovery() AS is_standby,
+             SELECT head, swaps, {id} AS id, {is_foreign} AS is_foreign, pg_is_in_recovery() AS is_standby,
                  lantern_anchors.xmin::text AS writer, nullif(current_setting('lantern.replaced', true), '') AS replaced,
                  extract(epoch FROM pg_postmaster_start_time())::text AS started,
                  current_setting('fsync') AS fsync, current_setting('synchronous_commit') AS synchronous_commit,
@@ -419,7 +440,11 @@ fn read(answer: &PgRow) -> Result<Row, Problem> {
         (None, Some(_)) => Row::Left,
         (Some(head), Some(swaps)) => {
             let head = hex::decode(head).ok().and_then(|bytes| decode(&bytes).ok());
-            Row::Held(head.ok_or(Problem::MalformedRow)?, swaps.cast_unsigned())
+            let head = head.ok_or(Problem::MalformedRow)?;
+            match answer.try_get("is_foreign")? {
+                true => Row::Restored(head),
+                false => Row::Held(head, swaps.cast_unsigned()),
+            }
         }
     })
 }

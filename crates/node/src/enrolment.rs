@@ -48,6 +48,8 @@ pub enum Inspection {
     Empty,
     /// A tombstone.
     Left,
+    /// A row that a restore or a failover has brought there.
+    Restored,
     /// The head of a log.
     Held {
         /// How long that log is.
@@ -83,6 +85,7 @@ pub async fn inspect(config: &Config) -> Result<(String, Inspection), Error> {
     let inspection = match database.ask(None).await? {
         Row::Empty => Inspection::Empty,
         Row::Left => Inspection::Left,
+        Row::Restored(_) => Inspection::Restored,
         row @ Row::Held(head, _) => Inspection::Held {
             records: head.index(),
             is_live: row != before,
@@ -144,12 +147,13 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
 
     // This key file is an older copy. It may have run without the row, which then proves nothing.
     // Or the witness exposes the log, and the mark below could hide that.
-    if end.is_some_and(|end| row.head().is_some() || witness.testimony().exposes(end)) {
+    let has_run = !matches!(row, Row::Empty | Row::Left);
+    if end.is_some_and(|end| has_run || witness.testimony().exposes(end)) {
         declare_old(config, &store)?;
     }
     database.enrol(&config.key)?;
 
-    if row.head().is_none() && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
+    if !has_run && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
         witness.keep(Testimony::Word(found(config, &store, &mut database).await?));
         return Ok((name, Enrolled::Whole));
     }
@@ -246,6 +250,7 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     let peers = files.peers(config, &store, Some(&files.identity.key))?;
     let holdings = Holdings::ask(&files, &peers).await;
     let (anchor, left_at) = match is_lost {
+        true if still_runs(config, &files, &store).await? => return Err(Problem::StillRuns.into()),
         true => (files.enrolled_in.clone(), now()),
         false => {
             files.check_not_enrolled_elsewhere()?;
@@ -272,6 +277,14 @@ pub async fn leave(config: &Config, is_lost: bool) -> Result<Left, Error> {
     Ok(Left { anchor, peers_know })
 }
 
+async fn still_runs(config: &Config, files: &Files, store: &Store) -> Result<bool, Error> {
+    let seats = files.seats(config, store, None)?;
+    Ok(seats[usize::from(files.identity.me)]
+        .connect()
+        .await
+        .is_ok())
+}
+
 /// Frees a `store` from before its key left an anchor, as after a restore or a cut. It then recovers. This is no operator's word,
 /// and lifts no enrolment. So if the peers that answer here are wrong, the recovery is barred, as that of an empty store would be.
 pub(crate) async fn follow_key(config: &Config, files: &Files, store: &Store) -> Result<(), Error> {
@@ -283,15 +296,26 @@ pub(crate) async fn follow_key(config: &Config, files: &Files, store: &Store) ->
     declare_unanchored(config, store, WallTime::default())
 }
 
+/// Whether the `row` changes once more. One change may be the last swap of a process that has just ended.
+async fn is_moving(database: &mut Database, row: Row) -> Result<bool, Problem> {
+    tokio::time::sleep(WATCH).await;
+    Ok(database.ask(None).await? != row)
+}
+
 /// Leaves a tombstone, unless there is one. Returns when the key left this anchor.
-/// A tenure does not name its anchor, so only a row that is held shows that the peers' enrolment is in this one.
+/// A tenure does not name its anchor, so only a row that was written after it shows that it is for this one.
 async fn vacate(database: &mut Database, holdings: &Holdings) -> Result<WallTime, Problem> {
-    let (row, left_at) = database.ask_when_left().await?;
+    let before = database.ask(None).await?;
+    tokio::time::sleep(WATCH).await;
+    let (row, left_at) = database.ask_with_time().await?;
     let now = now();
     match row {
+        _ if row != before && is_moving(database, row).await? => Err(Problem::StillRuns),
+        _ if holdings.show_move_since(database.enrolled_at) => Err(Problem::OtherEnrolment),
         Row::Left | Row::Empty if holdings.outlast(left_at) => Err(Problem::OtherEnrolment),
         Row::Left => Ok(left_at),
         _ if holdings.outlast(now) => Err(Problem::EnrolledLater),
+        _ if holdings.outlast(left_at) => Err(Problem::OtherEnrolment),
         _ => database.bury(holdings.end().min(now)).await.map(|()| now),
     }
 }

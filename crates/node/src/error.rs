@@ -30,6 +30,12 @@ pub enum Error {
     )]
     NotRecovering,
     #[error(
+        "this store has accepted a loss, and waits for whatever the other stores hold; have every operator whose validator \
+         is `recovering` accept it too. Only if a validator will never return, and all that run have accepted, add \
+         --despite-loss: payments that only its store knew could then be spent again"
+    )]
+    AcceptedLoss,
+    #[error(
         "these settings do not say what becomes of receipts; name a `vault`, or set `archive = true`. Or set \
          vault = \"none\": receipts that are pruned while every indexer is down are then lost, unless another validator keeps them"
     )]

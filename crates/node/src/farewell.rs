@@ -7,7 +7,7 @@ use crate::files::Files;
 use futures_util::future::join_all;
 use lantern_net::{Dialer, Frame};
 use lantern_protocol::{
-    Signed, Verify as _, decode,
+    Millis, Signed, Verify as _, decode,
     time::WallTime,
     wire::{ASK_TENURES, Reply, ReplyFrame, Request, RequestError, RequestFrame, Tenure},
 };
@@ -20,8 +20,13 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The wait before a busy peer is asked again.
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// The greatest tenure in our name at each peer that has answered.
-pub(crate) struct Holdings(Vec<Tenure>);
+/// The tenures that peers hold in our name.
+pub(crate) struct Holdings {
+    /// The greatest at each peer that has answered.
+    greatest: Vec<Tenure>,
+    /// The greatest of all that has no anchor.
+    unanchored: Option<Tenure>,
+}
 
 impl Holdings {
     /// Changes nothing.
@@ -34,7 +39,7 @@ impl Holdings {
         let Identity {
             network, me, key, ..
         } = &files.identity;
-        let enrolment = self.0.iter().filter(|held| held.is_anchored).max();
+        let enrolment = self.greatest.iter().filter(|held| held.is_anchored).max();
         let Some(farewell) = enrolment.and_then(|held| held.farewell(left_at.0)) else {
             return self;
         };
@@ -48,37 +53,55 @@ impl Holdings {
 
     /// Whether the key is enrolled, and would stay so if it had left at that time.
     pub fn outlast(&self, left_at: WallTime) -> bool {
-        (self.0.iter().max()).is_some_and(|it| it.is_anchored && it.farewell(left_at.0).is_none())
+        (self.greatest.iter().max())
+            .is_some_and(|it| it.is_anchored && it.farewell(left_at.0).is_none())
     }
 
     /// The first time after them all. No enrolment that outranks their farewell is from before it, whatever the clocks say.
     pub fn end(&self) -> WallTime {
-        let greatest = self.0.iter().max().map_or(0, |held| held.attested);
+        let greatest = self.greatest.iter().max().map_or(0, |held| held.attested);
         WallTime(greatest.saturating_add(1))
     }
 
     /// Whether the latest that any peer knows is that the key has left an anchor.
     pub fn show_leaving(&self) -> bool {
-        (self.0.iter().max()).is_some_and(|it| !it.is_anchored && it.attested > 0)
+        (self.greatest.iter().max()).is_some_and(|it| !it.is_anchored && it.attested > 0)
+    }
+
+    /// Whether the key has been enrolled again, since it left the anchor in which it was `enrolled_at` that time.
+    pub fn show_move_since(&self, enrolled_at: Option<Millis>) -> bool {
+        (self.greatest.iter().max()).is_some_and(|it| it.is_anchored)
+            && self
+                .unanchored
+                .is_some_and(|it| it.ends_enrolment(enrolled_at))
     }
 
     pub fn answered(&self) -> usize {
-        self.0.len()
+        self.greatest.len()
     }
 
     /// How many would report to a process with no anchor.
     pub fn freed(&self) -> usize {
-        self.0.iter().filter(|held| !held.is_anchored).count()
+        self.greatest
+            .iter()
+            .filter(|held| !held.is_anchored)
+            .count()
     }
 
     async fn after(files: &Files, peers: &[Dialer], request: &Request) -> Self {
         let ask = |peer| timeout(PATIENCE, held_by(files, peer, request));
         let answers = join_all(peers.iter().map(ask));
-        Self(answers.await.into_iter().flatten().flatten().collect())
+        let answers = Vec::from_iter(answers.await.into_iter().flatten().flatten());
+        let greatest = |held: &Vec<Tenure>| held.iter().copied().max().unwrap_or_default();
+        let unanchored = answers.iter().flatten().filter(|it| !it.is_anchored);
+        Self {
+            greatest: answers.iter().map(greatest).collect(),
+            unanchored: unanchored.copied().max(),
+        }
     }
 }
 
-async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<Tenure> {
+async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<Vec<Tenure>> {
     let Identity { network, me, .. } = &files.identity;
     let mut connection = peer.connect().await.ok()?;
     loop {
@@ -89,11 +112,11 @@ async fn held_by(files: &Files, peer: &Dialer, request: &Request) -> Option<Tenu
         match answer.reply {
             Reply::Rejected(RequestError::Busy) => sleep(PAUSE).await,
             // It runs a build from before anchors.
-            Reply::Rejected(RequestError::NotKept) => return Some(Tenure::default()),
+            Reply::Rejected(RequestError::NotKept) => return Some(Vec::new()),
             Reply::Tenures(tenures) => {
                 let ours = (tenures.held.iter())
                     .filter(|it| it.signer == *me && it.verify(network).is_ok());
-                return Some(ours.map(|it| it.statement).max().unwrap_or_default());
+                return Some(ours.map(|it| it.statement).collect());
             }
             _ => return None,
         }

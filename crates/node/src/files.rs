@@ -108,8 +108,20 @@ impl Files {
         }
     }
 
-    /// A dialer for each peer, which follows the rosters in the network folder and in a stopped validator's `store`.
+    /// [`Self::seats`], less its own.
     pub fn peers(
+        &self,
+        config: &Config,
+        store: &Store,
+        identity: Option<&SecretKey>,
+    ) -> Result<Vec<Dialer>, Error> {
+        let mut seats = self.seats(config, store, identity)?;
+        seats.remove(self.identity.me.into());
+        Ok(seats)
+    }
+
+    /// A dialer for each validator, which follows the rosters in the network folder and in a stopped validator's `store`.
+    pub fn seats(
         &self,
         config: &Config,
         store: &Store,
@@ -118,8 +130,7 @@ impl Files {
         let network = &self.identity.network;
         let mut rosters = NetworkFolder::load_rosters(&config.network, network);
         rosters.learn_all(Salvage::new(config, store).rosters());
-        let seats = network.validators().filter(|it| *it != self.identity.me);
-        Ok(Vec::from_iter(seats.map(|seat| {
+        Ok(Vec::from_iter(network.validators().map(|seat| {
             let dialer = self.folder.dialer(seat, identity);
             dialer.follow(&rosters, seat);
             dialer

@@ -9,7 +9,7 @@ pub(crate) enum Trouble {
     Unanswered(String),
     /// The log is not whole, so it takes the row over, and sits out the quarantine.
     Claiming,
-    /// Another process holds the row.
+    /// Another process holds the row, or peers show that one has taken the key.
     Twin,
 }
 
@@ -23,7 +23,7 @@ impl fmt::Display for Trouble {
             ),
             Self::Twin => write!(
                 f,
-                "another process runs with this key, and holds its anchor, so this one will never vote. \
+                "another process runs with this key, so this one will never vote. \
                  Stop this one, or else stop the other and restart this one"
             ),
         }

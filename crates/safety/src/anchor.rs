@@ -8,7 +8,7 @@
 //!    round that began afterwards, even if it logged nothing (`wal.rs`). Until the row answers, nothing leaves.
 //! 2. If the row holds any other head, the process is *displaced*, and ends.
 //! 3. At a start, a log that contains the row's head is whole. The row is swapped to its end before it is used.
-//! 4. Any other log must first *claim* the row, with a record that makes it recover. An empty row, or one that has gone back
+//! 4. Any other log must first *claim* the row, with a record that makes it recover. An empty or restored row, or one that has gone back
 //!    beyond what is replayed, proves nothing: the record then keeps the disk in doubt, through any crash.
 //!
 //! # Why that is safe
@@ -23,7 +23,7 @@
 //! with the very same log can have put that there, and so with the same locks. But that process may have had them sooner.
 //! So a read waits for a round *before* it looks at the locks.
 //!
-//! If the row goes back to a head that an old disk or a displaced process has, nothing here notices. `takeover.rs` has peers do so.
+//! If the row goes back unnoticed to a head that an old disk or a displaced process has, nothing here notices. `takeover.rs` has peers do so.
 
 use crate::{LogIndex, Record, Replay, Safety};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -141,16 +141,18 @@ pub enum Row {
     Empty,
     /// A head, and a count of the swaps, which shows whether a process is alive.
     Held(Head, u64),
+    /// A head that a restore or a failover has brought here. Later swaps may be lost, so it vouches for no more than an empty row.
+    Restored(Head),
     /// The key has left this anchor, which no longer knows of its votes. No swap succeeds.
     Left,
 }
 
 impl Row {
-    /// Its head, if it has one.
+    /// The head that it vouches for, if any.
     pub fn head(&self) -> Option<Head> {
         match self {
             Self::Held(head, _) => Some(*head),
-            Self::Empty | Self::Left => None,
+            Self::Empty | Self::Restored(_) | Self::Left => None,
         }
     }
 }
@@ -158,7 +160,7 @@ impl Row {
 /// A request to move the row. It is safe to repeat, and to deliver at any later time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Swap {
-    /// The head that the row must have, or none if it must be empty.
+    /// The head that the row must have, or none if it must be empty or restored.
     pub expects: Option<Head>,
     /// The head that it gets. The log is durable up to there.
     pub new: Head,
@@ -168,7 +170,7 @@ impl Swap {
     /// What the anchor must make of `row`, atomically and durably, before it answers with that.
     pub fn apply(&self, row: Row) -> Row {
         match row {
-            Row::Empty if self.expects.is_none() => Row::Held(self.new, 0),
+            Row::Empty | Row::Restored(_) if self.expects.is_none() => Row::Held(self.new, 0),
             Row::Held(head, swaps) if self.expects == Some(head) || self.new == head => {
                 Row::Held(self.new, swaps + 1)
             }

@@ -70,10 +70,13 @@ impl Safety {
         }
     }
 
-    /// A fence of this time or later, in our name, is a successor's. There is none unless it is to vote on its anchor's word.
+    /// A fence of this time or later, in our name, is a successor's. There is none without an anchor, nor in the doubt of an
+    /// enrolment or of an accepted loss.
     pub(crate) fn successors_from(&self) -> Option<WallTime> {
         let own = self.takeovers.asked.get(&self.me)?;
-        (self.wal.is_anchored() && !self.is_doubting()).then_some(*own + Duration(1))
+        let has_joined = self.tenancy.is_established && self.given_up_until().is_none();
+        (self.wal.is_anchored() && (has_joined || !self.is_doubting()))
+            .then_some(*own + Duration(1))
     }
 
     /// As the peer that is asked: refuses if `asker` has asked for a fence `from` that time on.

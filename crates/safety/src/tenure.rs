@@ -12,6 +12,7 @@
 //!    with no anchor.
 //! 4. If the greatest tenure in its name has an anchor and it has none, it is *barred*: it signs none, and does not join. Only its
 //!    operator's word that the key has since left lifts that. The next tenure passes that word on, and joining uses it up.
+//!    One with an anchor is barred by a tenure with none that is later than its enrolment. So no lost tombstone brings it back.
 //! 5. With an anchor, no older build is among those `n - f - 1`. The enrolment is then *established*, which is logged. Later
 //!    starts on that log may count one, until it recovers or another process signs.
 //! 6. An older build does not bar itself. So a peer that holds an enrolment reports only for the fence that it names.
@@ -31,6 +32,7 @@
 
 mod copies;
 mod denials;
+mod rivals;
 
 use crate::{
     Record, Safety, WallTime,
@@ -103,6 +105,10 @@ pub(crate) struct Tenancy {
     pub is_established: bool,
     /// When an operator freed the key from its anchor, unless this log has joined since.
     pub left_at: Option<WallTime>,
+    /// When the key was enrolled in this process's anchor, if its file says.
+    enrolled_at: Option<WallTime>,
+    /// Whether this start has its operator's word that the disk holds every vote.
+    is_vouched: bool,
 }
 
 impl Tenancy {
@@ -155,10 +161,20 @@ impl Safety {
         (self.tenancy.shown.max(self.tenure_of(self.me))).unwrap_or_default()
     }
 
-    /// Whether its key is enrolled in an anchor that it runs without.
+    /// Tells it when its key was enrolled in its anchor.
+    pub fn set_enrolled_at(&mut self, time: Option<WallTime>) {
+        self.tenancy.enrolled_at = time;
+    }
+
+    /// Whether its key is enrolled in an anchor that it runs without, or has left the one that it runs with.
     pub fn is_barred(&self) -> bool {
+        if self.wal.is_anchored() {
+            let enrolled_at = self.tenancy.enrolled_at.map(|time| time.0);
+            let last = self.tenancy.past.last_without_anchor;
+            return last.is_some_and(|it| it.ends_enrolment(enrolled_at));
+        }
         let has_left = self.tenancy.left_at >= Some(WallTime(self.greatest_tenure().attested));
-        !self.wal.is_anchored() && self.greatest_tenure().is_anchored && !has_left
+        self.greatest_tenure().is_anchored && !has_left
     }
 
     /// Whether its last tenure no longer describes it.
@@ -179,6 +195,9 @@ impl Safety {
 
     /// The tenure to tell peers of, once the log is durable. It is signed now, if need be. There is a time `now` once peers' clocks limit ours.
     pub fn own_tenure(&mut self, now: Option<WallTime>) -> Option<Signed<Tenure>> {
+        if self.is_barred() {
+            return None;
+        }
         if self.needs_tenure() || (self.tenancy.is_undated && now.is_some()) {
             let (fence, last) = (self.fence_to_request(), self.greatest_tenure());
             let is_anchored = self.wal.is_anchored();
@@ -188,7 +207,7 @@ impl Safety {
                 Some(now) => fence <= Some(now + self.max_skew()),
                 None => is_anchored && fence.is_some() && last.attested > 0,
             };
-            if self.is_barred() || !may_sign {
+            if !may_sign {
                 return None;
             }
             if self.phase() == Phase::Recovering || self.rival_tenure().is_some() {
@@ -273,6 +292,7 @@ impl Safety {
         let answers = self.usable_answers();
         let asks_once = self.fence_to_request().is_none() && !self.is_enrolling();
         !self.needs_tenure()
+            && !self.is_barred()
             && test(self, &answers)
             && (asks_once || answers.is_empty() || self.pass_at_one_moment(&answers, test))
     }
@@ -295,7 +315,8 @@ impl Safety {
         match self.fence_to_request() {
             Some(_) => (is_kept || self.will_keep(answers)) && self.tally(answers).has_voters(),
             None if self.is_enrolling() => is_kept,
-            None => self.tally(answers).has_consents() || !self.wal.is_anchored(),
+            None if self.wal.is_anchored() => self.tally(answers).has_consents(),
+            None => self.later_rival().is_none(),
         }
     }
 
@@ -471,6 +492,8 @@ impl Safety {
         if let Some((own, shown)) = own.zip(self.tenure_to_show()) {
             own.clone_from(shown);
         }
+        // It would stop the process that rightly has the key.
+        held.retain(|it| !(it.signer == self.me && it.statement.is_anchored && self.is_barred()));
         Tenures {
             phase: match self.phase() {
                 _ if self.is_doubting() && !self.is_disk_trusted() => Phase::Doubting,

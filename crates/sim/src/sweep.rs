@@ -113,7 +113,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, options: Options) -> Sweep {
             Event::ReportRefused => options.hoarders,
             Event::DoubtLasts => options.reboots,
             // No operator here has an old key file. `tests/traps/tenures.rs` plays those that have.
-            Event::Barred | Event::CopyMayRun => false,
+            Event::Barred | Event::CopyMayRun | Event::GaveWay => false,
             Event::Blocked => options.lanes,
             Event::Noted | Event::Sealed => options.seals,
             // No attacker here has padding enough. `tests/stocks/main.rs` plays those that have.

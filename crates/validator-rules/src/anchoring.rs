@@ -126,14 +126,17 @@ impl Anchoring {
             return step;
         }
         self.quarantine = None;
-        let shown = restore.replay.judge(row.head());
+        let shown = match row {
+            Row::Restored(head) => restore.replay.judge(Some(head)).max(Standing::Doubted),
+            _ => restore.replay.judge(row.head()),
+        };
         self.standing = self.standing.max(shown);
 
         if row == Row::Left {
             Step::Left
         } else if self.standing == Standing::Whole {
             Step::Ask(0, Some(self.swap_to_end(restore, row)))
-        } else if row == Row::Empty || self.has_stood_still(row, shown) {
+        } else if row.head().is_none() || self.has_stood_still(row, shown) {
             self.claim(restore, row)
         } else if self.changes >= LIVE_LOOKS {
             Step::Yield

@@ -57,6 +57,8 @@ pub enum Event {
     Barred,
     /// Peers say that a process with its key and no anchor may have joined. Its enrolment waits for its operator.
     CopyMayRun,
+    /// Another process has taken its key while it ran. The driver must not load it again.
+    GaveWay,
     /// It raised its fence for a peer.
     Fenced,
     /// It refused a peer's report, which had a lock that no honest validator can hold.

@@ -113,6 +113,7 @@ pub struct Validator {
     reporter: Reporter,
     roll_call: RollCall,
     telling: rejoin::Telling,
+    lookout: rejoin::Lookout,
     /// Whether its load followed a break in the hold on the anchor, so that another process may have run before it.
     follows_break: bool,
     checkpoints: Checkpoints,
@@ -150,6 +151,7 @@ impl Machine for Validator {
             }
             Input::AnchorBreak => {
                 self.telling.on_break();
+                self.lookout = rejoin::Lookout::new(&self.replica, &mut self.net);
                 self.roll_call.begin(&mut self.replica, &mut self.net);
             }
             Input::Pruned(first) => self.replica.on_pruned(LogIndex(first)),
@@ -191,6 +193,7 @@ impl Validator {
             reporter: Reporter::new(validators),
             roll_call: RollCall::default(),
             telling: rejoin::Telling::default(),
+            lookout: rejoin::Lookout::new(&replica, &mut net),
             follows_break,
             checkpoints: Checkpoints::new(&replica),
             sealer: Sealer::default(),
@@ -212,6 +215,9 @@ impl Validator {
         let policy = self.checkpoints.fetch_policy(replica);
         follower.tick(replica, net, &policy);
         self.sealer.tick(replica, net, follower);
+        if self.lookout.tick(replica, net) {
+            return self.rejoin.drop_questions_if_stopped(replica, net);
+        }
         self.telling.tick(replica, net);
         self.rejoin.tick(replica, net, follower);
         self.roll_call.tick(replica, net);
@@ -285,16 +291,19 @@ impl Validator {
             Reply::Rejected(reason) if self.telling.awaits(peer, id) => {
                 self.telling.on_answer(replica, peer, Err(reason))
             }
+            Reply::Tenures(tenures) if self.lookout.admits(peer, id) => {
+                replica.look_for_rival(&tenures)
+            }
             Reply::Tenures(tenures) if self.roll_call.awaits(id) => {
                 replica.take_tenures_at_once(peer, tenures)
             }
             Reply::Report(report) if self.roll_call.awaits(id) => {
                 self.roll_call.on_report(replica, peer, &report);
-                self.rejoin.on_roll_call_answer(replica, net)
+                self.rejoin.drop_questions_if_stopped(replica, net)
             }
             Reply::Rejected(reason) if self.roll_call.awaits(id) => {
                 self.roll_call.on_refusal(replica, peer, reason);
-                self.rejoin.on_roll_call_answer(replica, net)
+                self.rejoin.drop_questions_if_stopped(replica, net)
             }
             Reply::Report(report) => self.rejoin.on_report(replica, net, peer, id, report),
             Reply::RosterReport(report, latest) => {
@@ -356,6 +365,19 @@ impl Validator {
         }
         self.rejoin
             .resume(&mut self.replica, &mut self.net, handover);
+    }
+
+    /// Takes in the open `rosters` that are kept outside the store, which may have lost them.
+    pub fn learn_rosters(&mut self, rosters: &lantern_protocol::Rosters) {
+        for proved in rosters.open() {
+            self.replica.learn_roster(proved.clone());
+        }
+    }
+
+    /// Tells it, before any input, when its key file says that it was enrolled in its anchor.
+    pub fn set_enrolled_at(&mut self, time: Option<lantern_protocol::Millis>) {
+        self.replica
+            .set_enrolled_at(time.map(lantern_safety::WallTime));
     }
 
     /// Switches on the gate and seals, for the simulator. `Protocol::SEALS` says why no network has them.

@@ -12,10 +12,12 @@
 //! - We join only once enough peers have told the time that the rules' own cannot run ahead (`replica/clocks.rs`).
 //! - We join only once our tenure is lodged with enough peers, and not even on an operator's word if we are barred.
 
+mod lookout;
 mod reporter;
 mod roll_call;
 mod telling;
 
+pub(super) use lookout::Lookout;
 pub(super) use reporter::{ReportRequest, Reporter};
 pub(super) use roll_call::RollCall;
 pub(super) use telling::Telling;
@@ -214,8 +216,8 @@ impl Rejoin {
         }
     }
 
-    /// An answer to a roll call may have begun a recovery. No earlier question may outlast that, even until the reload.
-    pub fn on_roll_call_answer(&mut self, replica: &Replica, net: &mut Net) {
+    /// A roll call or a rival may have begun a recovery. No earlier question may outlast that, even until the reload.
+    pub fn drop_questions_if_stopped(&mut self, replica: &Replica, net: &mut Net) {
         if !replica.is_voting() {
             self.on_exposed(replica, net, false);
         }

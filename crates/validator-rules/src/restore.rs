@@ -83,6 +83,8 @@ pub struct Restore {
     is_jump_unlisted: bool,
     /// If it doubts its disk: whether its operator trusts that.
     doubt: Option<bool>,
+    /// Whether it restarts on the word of `lantern trust`.
+    is_vouched: bool,
     list: List,
 }
 
@@ -129,6 +131,7 @@ impl Restore {
             jump: None,
             is_jump_unlisted: false,
             doubt: None,
+            is_vouched: false,
             follows_break: false,
             list: List::Unread,
             first_id: decode(&secret(b"asks")[..8]).expect("eight bytes are a number"),
@@ -359,6 +362,7 @@ impl Restore {
     pub fn consult(&mut self, testimony: Testimony, trusts_disk: bool) -> (Witness, Start) {
         let (witness, start) = Witness::judge(&mut self.replay, testimony);
         self.doubt = (start == Start::Doubt).then_some(trusts_disk);
+        self.is_vouched = start == Start::Restart && matches!(testimony, Testimony::Vouched(_));
         (witness, start)
     }
 
@@ -384,6 +388,9 @@ impl Restore {
             None => safety.end_claims_doubt(),
         }
 
+        if self.is_vouched {
+            safety.note_vouched();
+        }
         if is_unlisted {
             safety.log_note(UNKNOWN_RECEIPTS);
         }

@@ -481,6 +481,9 @@ pub mod rejoin {
     /// Each of those answers also says whether the peer votes. That is believed until two more have been missed.
     pub const PEERS_WORD_LASTS: Duration = Duration(3 * CLOCK_INTERVAL.0);
 
+    /// How often a voter asks one peer whether another process has its key. Such a process needs 7 s by default before it votes.
+    pub const LOOKOUT_INTERVAL: Duration = Duration(1_000);
+
     /// How long peers have to report to a validator whose operator has set `trust_disk`. They may yet make up for that word
     /// being wrong. Without it, a doubt waits for them however long they take.
     pub const TRUSTED_DISK_WAIT: Duration = Duration(3_000);

@@ -5,7 +5,7 @@
 
 use super::survey::Survey;
 use crate::{options::FolderOptions, output::Output};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use futures_util::future::join_all;
 use lantern_net::NetworkFolder;
 use lantern_protocol::{Rosters, ValidatorId};
@@ -17,6 +17,14 @@ pub async fn run(options: &FolderOptions, out: Output) -> Result<()> {
     let mut folder = options.load()?;
     let mut rosters = NetworkFolder::load_rosters(path, &folder.network);
     let survey = Survey::take(&folder, path).await?;
+    let mut pairs = rosters.open().iter().zip(survey.rosters.open());
+    if let Some((saved, _)) = pairs.find(|(saved, open)| saved.roster != open.roster) {
+        bail!(
+            "the validators have opened another roster {} than the one in rosters.json, as they can after accepting a loss; \
+             if they did, delete that file, and fetch again",
+            saved.roster.number
+        );
+    }
     rosters.learn_all(survey.rosters.open().to_vec());
 
     let seats = (0..).take(folder.network.size());

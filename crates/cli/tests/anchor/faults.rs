@@ -320,8 +320,6 @@ async fn an_old_disk_beside_an_emptied_anchor_gives_no_second_receipt() {
     cluster.start(0, "");
     cluster.gives_no_second_receipt(Phase::Doubting).await;
 
-    cluster.logs(0, "the anchor's row was emptied").await;
-
     // The row now matches the old disk, which must stay in doubt.
     cluster.reboot(&[0, 2, LIAR]);
     cluster.start(0, "");
@@ -394,15 +392,37 @@ async fn restore_the_row_after_a_successor(has_store: bool) {
     cluster.mends(&first).await;
 }
 
+/// Bug Z400.
 #[tokio::test]
-async fn a_rewritten_row_and_a_new_server_each_have_peers_asked() {
+async fn a_rewritten_row_vouches_for_nothing() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.kill(&[3]);
+    postgres.sql("VACUUM (FULL, FREEZE) lantern_anchors");
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
+    postgres.sql("UPDATE lantern_anchors SET head = head");
+    cluster.logs(0, "so peers are asked").await;
+    cluster.logs(0, "the disk is in doubt").await;
+    // Bug A16.
+    cluster
+        .logs(0, "the anchor's row was emptied, restored")
+        .await;
+    assert_eq!(cluster.get(0, "/ready").await, None);
+    cluster.succeeds(3, "anchor status", "was restored");
+
+    cluster.restart(&[3]).await;
+    cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
+}
+
+#[tokio::test]
+async fn a_row_that_another_has_written_and_a_new_server_each_have_peers_asked() {
     let (mut cluster, mut postgres) = anchored().await;
     cluster.kill(&[3]);
     let breaks = || cluster.log(0).matches("so peers are asked").count();
     for nth in 0..2 {
         let before = breaks();
         match nth {
-            0 => drop(postgres.sql("UPDATE lantern_anchors SET head = head")),
+            // As an older build writes it, with no stamp.
+            0 => drop(postgres.sql("UPDATE lantern_anchors SET swaps = 1")),
             _ => postgres.start(""),
         }
         eventually("a break", async || (breaks() > before).then_some(())).await;
@@ -485,4 +505,27 @@ async fn an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that() {
     cluster.succeeds(0, "anchor enrol --alone", "your word that no copy runs");
     cluster.restart(&[0]).await;
     cluster.pay(&ALL, &run).await;
+}
+
+/// Bug W30a.
+#[tokio::test]
+async fn of_two_processes_on_two_primaries_the_first_gives_way() {
+    let (mut cluster, postgres) = anchored().await;
+    let second = postgres.standby();
+    second.sql("SELECT pg_promote()");
+    cluster.signal(0, Signal::STOP);
+    let _ports = cluster.copy_to_twin();
+    cluster.signal(0, Signal::CONT);
+    lantern_net::KeyFile::set_anchor(&cluster.path(TWIN, "validator.key"), None).unwrap();
+    cluster.name_anchor(TWIN, Some(&second.url()));
+    cluster.succeeds(TWIN, "anchor enrol", "is enrolled");
+    cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+
+    cluster.start(TWIN, "");
+    // After a long stall the first takes the key back, and it is the second that gives way.
+    let has_given_way = |&id: &ValidatorId| cluster.log(id).contains("will never vote");
+    let find = async || [0, TWIN].into_iter().find(has_given_way);
+    let loser = eventually("one's giving way", find).await;
+    cluster.votes(TWIN - loser).await;
+    assert_eq!(cluster.get(loser, "/ready").await, None);
 }

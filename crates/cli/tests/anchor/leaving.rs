@@ -2,9 +2,16 @@
 
 use crate::{
     anchored,
-    cluster::{ALL, eventually, reserve_port},
+    cluster::{ALL, Cluster, eventually, reserve_port},
 };
-use std::fs;
+use lantern_protocol::{
+    Rank,
+    wire::{Reply, Request},
+};
+use std::{fs, net::SocketAddr};
+
+/// The folder of a standby for validator 0.
+const STANDBY: u16 = 4;
 
 /// Bug Z1060.
 #[tokio::test]
@@ -14,6 +21,8 @@ async fn an_old_key_file_does_not_end_a_later_enrolment() {
     let second = postgres.url() + "2";
     cluster.kill(&[0]);
     cluster.copy((0, "validator.key"), (0, "old.key"));
+    cluster.copy((0, ""), (STANDBY, ""));
+    postgres.sql("CREATE TABLE backup AS TABLE lantern_anchors");
     cluster.succeeds(0, "anchor leave", "has left");
 
     // A command that was killed before it wrote the key file can be run again.
@@ -32,21 +41,27 @@ async fn an_old_key_file_does_not_end_a_later_enrolment() {
     cluster.refuses(0, "anchor leave", "may be in another anchor");
     postgres.sql("DELETE FROM lantern_anchors WHERE head IS NULL");
     cluster.refuses(0, "anchor leave", "may be in another anchor");
+    postgres.sql("INSERT INTO lantern_anchors TABLE backup ON CONFLICT DO NOTHING");
+    cluster.refuses(0, "anchor leave", "may be in another anchor");
+
+    // Bug Z1443.
+    fs::remove_dir_all(cluster.path(STANDBY, "store")).unwrap();
+    cluster.start(STANDBY, "");
+    cluster.logs(STANDBY, "has left this anchor").await;
+    assert_eq!(cluster.get(STANDBY, "/ready").await, None);
+    cluster.kill(&[STANDBY]);
+    cluster.refuses(STANDBY, "anchor leave", "may be in another anchor");
 
     cluster.copy((0, "new.key"), (0, "validator.key"));
     cluster.name_anchor(0, Some(&second));
     cluster.restart(&[0]).await;
+    cluster.refuses(STANDBY, "anchor leave --lost", "answers at the validator's");
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 }
 
-/// Bug Z1065.
-#[tokio::test]
-async fn leaving_finds_a_peer_that_a_roster_has_moved() {
-    let (mut cluster, _postgres) = anchored().await;
-    let port = reserve_port();
-    let mut moved = cluster.config(1);
-    moved.listen = port.local_addr().unwrap();
-    let describe = format!("roster describe --endpoint {}", moved.listen);
+/// Opens a roster that moves validator 1.
+async fn open_roster(cluster: &Cluster, endpoint: SocketAddr) {
+    let describe = format!("roster describe --endpoint {endpoint}");
     let drafting = [&*describe, "roster draft --network ../network seat.json"].map(|it| (1, it));
     let approving = ALL.map(|id| (id, "roster approve ../1/roster.json"));
     for (id, command) in drafting.into_iter().chain(approving) {
@@ -57,6 +72,36 @@ async fn leaving_finds_a_peer_that_a_roster_has_moved() {
     for id in ALL {
         cluster.logs(id, "step=Open").await;
     }
+}
+
+/// Bug Z1053.
+#[tokio::test]
+async fn a_roster_that_one_folder_holds_outlives_the_loss_of_every_disk() {
+    let mut cluster = Cluster::new().await;
+    open_roster(&cluster, cluster.config(1).listen).await;
+    let fetch = "roster fetch --network ../network";
+    let run = async || cluster.lantern(0, fetch).status.success().then_some(());
+    eventually(fetch, run).await;
+
+    cluster.kill(&ALL);
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.start(0, "");
+    let request = Request::Rosters(Rank::open(0));
+    let reply = eventually("its rosters", async || {
+        cluster.ask(0, request.clone()).await
+    })
+    .await;
+    assert!(matches!(reply, Reply::Rosters(page) if page.rank == Rank::open(1)));
+}
+
+/// Bug Z1065.
+#[tokio::test]
+async fn leaving_finds_a_peer_that_a_roster_has_moved() {
+    let (mut cluster, _postgres) = anchored().await;
+    let port = reserve_port();
+    let mut moved = cluster.config(1);
+    moved.listen = port.local_addr().unwrap();
+    open_roster(&cluster, moved.listen).await;
     // A vote shows that the log before it is durable.
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
 
@@ -105,4 +150,22 @@ async fn a_key_whose_disk_and_anchor_are_both_lost_moves_to_another() {
     cluster.succeeds(0, "anchor enrol", "is enrolled");
     cluster.restart(&[0]).await;
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+}
+
+/// Bug Z1452.
+#[tokio::test]
+async fn a_key_does_not_leave_a_row_that_another_process_moves() {
+    // On a loaded machine the holder may stall for as long as the command watches.
+    for _ in 0..3 {
+        let (mut cluster, _postgres) = anchored().await;
+        cluster.kill(&[0]);
+        cluster.copy((0, ""), (STANDBY, ""));
+        cluster.restart(&[0]).await;
+        let said = cluster.lantern(STANDBY, "anchor leave").stderr;
+        if String::from_utf8_lossy(&said).contains("moves the row") {
+            cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
+            return;
+        }
+    }
+    panic!("it left a live row");
 }

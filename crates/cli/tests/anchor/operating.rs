@@ -362,3 +362,19 @@ async fn on_a_real_network_the_settings_must_say_what_becomes_of_receipts() {
         assert_eq!(has_copied, vault != Some("none"));
     }
 }
+
+/// Bug Z1451.
+#[tokio::test]
+async fn a_store_that_has_accepted_a_loss_is_not_trusted_as_after_a_reboot() {
+    let mut cluster = Cluster::new().await;
+    cluster.reboot(&ALL);
+    fs::remove_dir_all(cluster.path(0, "store")).unwrap();
+    cluster.start(0, "");
+    let is_logged = async || (cluster.status(0).await.position.index > 0).then_some(());
+    eventually("its recovery's record", is_logged).await;
+    cluster.reboot(&[0]);
+    cluster.succeeds(0, "recover --accept-loss", "");
+    cluster.refuses(0, "trust", "has accepted a loss");
+    cluster.succeeds(0, "trust --despite-loss", "count its own disk");
+    cluster.succeeds(1, "trust", "count its own disk");
+}

@@ -49,6 +49,8 @@ async fn validators_follow_their_anchor_to_another_host() {
     cluster.pay(&ALL, &cluster.run(1, 0..1, 1)).await;
     hosts.switch_over();
     cluster.pay(&ALL, &cluster.run(1, 1..2, 1)).await;
+    // Bug Z400. Nothing shows that the standby had caught up.
+    assert!(cluster.log(0).contains("the disk is in doubt"));
 }
 
 #[tokio::test]

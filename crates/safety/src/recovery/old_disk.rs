@@ -12,7 +12,7 @@ impl Safety {
     /// Begins a recovery if `shown` is a position that we signed, and that this log cannot account for. Returns whether it
     /// did. A peer passes these on unchecked, so this one signature is verified here.
     ///
-    /// Only this and [`Self::note_successor`] stop a validator from voting. The caller must then drop all work that it began as a voter.
+    /// Only this, a successor or a rival stops a validator from voting. The caller must then drop all work that it began as a voter.
     pub fn check_for_old_disk(&mut self, now: WallTime, shown: &Signed<Position>) -> bool {
         let is_old = !self.may_have_signed(shown.statement)
             && shown.signer == self.me

@@ -70,6 +70,12 @@ impl RecoveryState {
 }
 
 impl Record {
+    /// Whether a log's operator has given up a recovery, and its validator has not joined since.
+    pub fn has_accepted_loss(mut latest_first: impl Iterator<Item = Self>) -> bool {
+        let latest = latest_first.find(|record| matches!(record, Self::Recovery(_)));
+        matches!(latest, Some(Self::Recovery(state)) if state.loss == Loss::Accepted)
+    }
+
     /// The record by which an operator gives up a recovery, if the log ends in the middle of one. The validator then reports
     /// and counts as if it had merely been through a reboot, though votes may be lost for good.
     pub fn accepting_loss(mut latest_first: impl Iterator<Item = Self>) -> Option<Self> {

@@ -24,6 +24,8 @@ use lantern_protocol::{Signed, ValidatorId, wire::Tenure};
 pub(super) struct Past {
     unanchored: WallTime,
     cleared: WallTime,
+    /// The greatest with no anchor.
+    pub last_without_anchor: Option<Tenure>,
 }
 
 impl Past {
@@ -31,15 +33,20 @@ impl Past {
         if shown.is_anchored {
             self.cleared = self.cleared.max(WallTime(shown.cleared));
         } else {
-            self.unanchored = self.unanchored.max(WallTime(shown.since));
+            let since = shown.since - u64::from(shown.is_farewell());
+            self.unanchored = self.unanchored.max(WallTime(since));
+            self.last_without_anchor = self.last_without_anchor.max(Some(shown));
         }
     }
 }
 
 impl Tenancy {
     pub(super) fn is_latest_unanchored(&self, signed: &Signed<Tenure>) -> bool {
+        // Farewells in a row differ only in their dates.
+        let rank = |it: &Signed<Tenure>| (it.statement.since, it.statement.attested);
         !signed.statement.is_anchored
-            && WallTime(signed.statement.since) > self.last_unanchored(signed.signer)
+            && signed.statement.since > 0
+            && Some(rank(signed)) > self.unanchored.get(&signed.signer).map(rank)
     }
 
     fn last_unanchored(&self, signer: ValidatorId) -> WallTime {

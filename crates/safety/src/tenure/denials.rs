@@ -15,7 +15,7 @@
 //! the replaced peer is not counted. So a quorum that restarts together needs nobody else.
 
 use super::{Answer, Tenancy};
-use crate::{Safety, evidence::Speaker};
+use crate::{Safety, WallTime, evidence::Speaker};
 use lantern_protocol::{
     Signed, ValidatorId,
     wire::{Phase, Tenure},
@@ -89,7 +89,7 @@ impl Safety {
         }
     }
 
-    fn is_successor(&self, shown: Tenure) -> bool {
+    pub(super) fn is_successor(&self, shown: Tenure) -> bool {
         let superseded = &self.tenancy.denials.superseded;
         let is_own = self.tenure_of(self.me) == Some(shown)
             || superseded.iter().any(|it| it.statement == shown);
@@ -100,7 +100,10 @@ impl Safety {
         // A farewell names no fence, and may have taken the place of a successor's tenure.
         let own = (superseded.first().map(|it| it.statement)).or(self.tenure_of(self.me));
         let has_left = !shown.is_anchored && own.is_some_and(|own| own.is_anchored && shown > own);
-        !is_own && (has_left || (shown.attested > 0 && Some(shown.since) > joined_with))
+        let is_given_up = self.given_up_until() >= Some(WallTime(shown.attested.max(shown.since)));
+        !is_given_up
+            && !is_own
+            && (has_left || (shown.attested > 0 && Some(shown.since) > joined_with))
     }
 
     /// Rule 2: the tenure that peers may see as ours. One that a peer has shown is out already.

@@ -79,8 +79,9 @@ impl Cluster {
             self.crash(validator);
         }
         let mark = Mark::enrolling(self.dice.bytes());
+        let now = self.time(validator).wall;
         let host = self.host_mut(validator);
-        host.shuns_anchor = false;
+        (host.shuns_anchor, host.enrolled_at) = (false, Some(now));
         host.disk.append(&Record::Anchor(mark));
         let end = host.disk.end();
         host.disk.sync(end);

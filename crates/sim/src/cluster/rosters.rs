@@ -130,9 +130,11 @@ impl Cluster {
             return;
         }
 
+        let number = self.polling.drafts[&ballot.roster].number;
         let is_rival = |(other, signers): (&Ballot, &BTreeSet<_>)| {
             (other.turn, other.step) == (ballot.turn, ballot.step)
                 && *other != ballot
+                && self.polling.drafts[&other.roster].number == number
                 && signers.contains(&signer)
         };
         if self.polling.signers.iter().any(is_rival) {
@@ -145,7 +147,6 @@ impl Cluster {
             .or_default()
             .insert(signer);
 
-        let number = self.polling.drafts[&ballot.roster].number;
         if ballot.step == Step::Commit
             && self.is_provable(&ballot)
             && *self.polling.decided.entry(number).or_insert(ballot.roster) != ballot.roster

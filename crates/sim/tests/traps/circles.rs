@@ -151,3 +151,24 @@ fn a_restart_on_a_fast_clock_beside_a_dark_validator_needs_nobody() {
         bob_pays(&mut cluster, HONEST);
     }
 }
+
+/// Bug Z1401. Validator 0 has recovered since its backup, and accepts the loss while no peer is up.
+#[test]
+fn an_accepted_loss_is_not_undone_by_the_validators_own_past() {
+    let mut cluster = anchored();
+    let backups = Vec::from_iter(ALL.iter().map(|&id| cluster.disk(id).clone()));
+    cluster.wipe(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(1_000);
+    let later = cluster.disk(1).clone();
+    ALL.iter().for_each(|&id| cluster.crash(id));
+    for (id, backup) in (0..).zip(backups) {
+        cluster.roll_back(id, if id == 1 { later.clone() } else { backup }, true);
+        cluster.start(id);
+        cluster.run(15_000);
+        cluster.accept_loss(id);
+    }
+    ALL.iter().for_each(|&id| joins(&mut cluster, id));
+    bob_pays(&mut cluster, HONEST);
+}

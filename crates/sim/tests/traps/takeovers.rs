@@ -338,19 +338,26 @@ fn a_break_during_a_recovery_begins_it_again_after_a_whole_quarantine() {
 /// Bug Z400.
 #[test]
 fn a_restored_row_does_not_vouch_for_a_store_whose_copied_files_have_voted() {
-    wake_after_a_copy(Cluster::copy_files);
+    wake_after_a_copy(Cluster::copy_files, |row| row);
 }
 
-/// The limit that is left of Z400. To the others, an exact clone's start was a reboot, and so is the sleeper's return.
+#[test]
+fn a_row_that_has_failed_over_does_not_vouch_for_a_store_whose_clone_has_voted() {
+    wake_after_a_copy(|_, _| {}, |row| Row::Restored(row.head().unwrap()));
+}
+
+/// The limit that is left of Z400: the database's own disk goes back. To the others,
+/// an exact clone's start was a reboot, and so is the sleeper's return.
 #[test]
 #[should_panic(expected = "a second vote")]
 fn a_restored_row_does_not_vouch_for_a_store_whose_copy_has_voted() {
-    wake_after_a_copy(|_, _| {});
+    wake_after_a_copy(|_, _| {}, |row| row);
 }
 
-fn wake_after_a_copy(prepare: fn(&mut Cluster, Party)) {
+fn wake_after_a_copy(prepare: fn(&mut Cluster, Party), restore: fn(Row) -> Row) {
     let mut cluster = anchored();
-    let sleeper = Sleeper::new(&mut cluster);
+    let mut sleeper = Sleeper::new(&mut cluster);
+    sleeper.row = restore(sleeper.row);
     let copy = cluster.add_twin(0);
     cluster.roll_back(copy, cluster.disk(0).clone(), false);
     prepare(&mut cluster, copy);

@@ -538,12 +538,32 @@ fn a_second_copy_does_not_clear_the_first() {
     waits_for_its_operator(&mut cluster);
 }
 
+/// Every answer about tenures is lost on its way to this validator. Otherwise it would learn of a copy, and recover.
+struct Unwarned(Box<dyn Machine>);
+
+impl Machine for Unwarned {
+    fn handle(&mut self, now: Time, input: Input) {
+        if !matches!(&input, Input::Reply(_, it) if matches!(it.reply, Reply::Tenures(_))) {
+            self.0.handle(now, input);
+        }
+    }
+
+    fn poll(&mut self) -> Option<Effect> {
+        self.0.poll()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.0.validator()
+    }
+}
+
 /// Nobody lies. Validator 1's recovery raises the store's fence past the copy's.
 fn enrols_after_a_copy_and_a_peers_fence(cluster: &mut Cluster) {
     cluster.crash(0);
     let twin = old_key_on_an_empty_store(cluster);
     votes_and_is_cut_off(cluster, twin);
     cluster.start(0);
+    cluster.wrap(0, |honest| Box::new(Unwarned(honest)));
     joins(cluster, 0);
     recovers(cluster, 1);
     cluster.run(1_000);

@@ -6,7 +6,7 @@ use lantern_protocol::{
     Signed, ValidatorId,
     wire::{Report, RequestError, Tenure, Tenures},
 };
-use lantern_safety::{Fence, Pending, TenureQuestion};
+use lantern_safety::{Fence, Pending, TenureQuestion, WallTime};
 
 impl Replica {
     pub fn log_own_fence(&mut self) {
@@ -54,6 +54,23 @@ impl Replica {
     pub fn give_up_on_consent(&mut self) -> bool {
         let is_replaced = self.safety.give_up_on_consent(self.own_clock);
         self.count_if_replaced(is_replaced)
+    }
+
+    pub fn set_enrolled_at(&mut self, time: Option<WallTime>) {
+        self.safety.set_enrolled_at(time);
+    }
+
+    pub fn look_for_rival(&mut self, answer: &Tenures) {
+        self.safety.look_for_rival(answer);
+    }
+
+    pub fn pass_over_rival(&mut self, rival: Tenure) -> bool {
+        self.safety.pass_over_rival(rival)
+    }
+
+    pub fn yield_to_rival(&mut self) {
+        self.safety.yield_to_rival(self.own_clock);
+        self.count_if_replaced(true);
     }
 
     pub fn begin_roll_call(&mut self) {

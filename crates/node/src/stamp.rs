@@ -1,0 +1,42 @@
+//! The *stamp* that each write leaves in the `swaps` of an anchor's row, in SQL.
+//!
+//! Its high bits are the latest time at which any holder wrote the row. Its low bits are a hash of the transaction that did, the
+//! server's timeline and its cluster. A failover or a recovery to a point in time changes the timeline. A restored dump or logical
+//! replication writes the row in another transaction. So such a row gives itself away. A restart of the server changes neither.
+
+use crate::files::now;
+use lantern_protocol::time::WallTime;
+
+const HASH_BITS: u32 = 20;
+
+/// An older build only counted its swaps. No count reaches this, and no stamp is below it.
+const LEAST: i64 = 1 << 52;
+
+fn hash(transaction: &str) -> String {
+    format!(
+        "(hashtext(concat_ws(' ', {transaction}, (SELECT system_identifier FROM pg_control_system()),
+             CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END)) & {})",
+        (1 << HASH_BITS) - 1
+    )
+}
+
+/// The stamp of this transaction, for a row whose `last` one was that.
+pub(crate) fn next(last: &str) -> String {
+    let now = (now().0.cast_signed()).clamp(LEAST >> HASH_BITS, i64::MAX >> (HASH_BITS + 1));
+    let hash = hash("pg_current_xact_id()::xid");
+    format!("((greatest({last} >> {HASH_BITS}, {now}) << {HASH_BITS}) | {hash})")
+}
+
+/// Whether the row was put here by anything but the write that stamped it.
+pub(crate) fn is_foreign() -> String {
+    format!(
+        "(lantern_anchors.swaps >= {LEAST} AND lantern_anchors.swaps % {} <> {})",
+        1 << HASH_BITS,
+        hash("lantern_anchors.xmin")
+    )
+}
+
+/// The first time after every write that led to `stamp`.
+pub(crate) fn end(stamp: u64) -> WallTime {
+    WallTime((stamp >> HASH_BITS) + 1)
+}

@@ -1,0 +1,34 @@
+# U2: With no anchor, a twin votes beside the validator, and nothing notices
+
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+
+## How it showed
+
+A model listed it, from what the documents of `619b9194` admitted. With no anchor, two processes with one key both voted for as long as they ran. So did a store that `lantern init` had made afresh.
+
+## The cause
+
+A twin that recovers or doubts signs a tenure, and leaves it with `2f + 1` peers. But no running process ever asked for it, nor did a restart with no anchor.
+
+## The fix
+
+Each voter keeps a *lookout*: once a second it asks one peer for its tenures. A restart with no anchor asks them all, before it asks for their feeds. If another process signed one while this one ran, this one gives way until it is restarted. If it signed earlier, this one recovers. A twin needs 7 s from its tenure to its first vote.
+
+Two other rules were given up. To recover in both cases would have the two take turns for ever, with a moment in each turn in which both vote. To make a restart wait for `2f` answers gains nothing, since those may all come from liars and from peers that were not told.
+
+## What it cost
+
+One question a second, whose answer is up to 22 KB among 100 validators. A twin that is started by mistake stops the true process. A recovery for an earlier twin clears that twin for a later enrolment, as a reboot does.
+
+## What is left
+
+**A process that reaches no honest peer cannot be stopped.** Take validators A, B and C, a liar L, and A's twin A′. A reaches only senders. A′ recovers from B, C and L, and certifies T with B and L. A sender then shows a rival to A, C and L.
+
+In a second history there is no twin, L is honest, B is dark, and the rival is an honest payment. A sees the same in both, and C too if A′ is taken to be A after a lost disk. The sender reaches a quorum, so A must vote. Nor can A′ refuse: it sees what it would if A had died with its disk.
+This rests on two promises: that a sender who reaches a quorum is paid even if the validators do not reach each other, and that a lost disk recovers with no operator.
+
+**These are not proved to be needed.** The first process votes until it next asks a peer that knows, which is about a second, and the twin's recovery may miss those votes. A copy that restarts on a word about its disk, as after a second `lantern init`, signs no tenure. Only a position that the other has signed exposes it.
+
+## Tests
+
+All of `traps/rivals.rs`, with a planted bug. `so_does_one_that_reaches_no_peer` is expected to fail.

@@ -1,0 +1,27 @@
+# W30a: With two primaries, two processes with one key both vote
+
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+
+## How it showed
+
+A model listed it, from what the documents of `619b9194` admitted. After a failover that left the old primary running, two processes with one key each held a row, and both voted.
+
+## The cause
+
+Each row vouched for its own process, and neither had a break.
+
+## The fix
+
+A promoted server's row [vouches for nothing](Z400-a-restored-row-and-a-whole-copy.md), so the second process must sign a tenure. [The lookout](U2-a-twin-goes-unnoticed.md) shows that to the first. If its own anchor still confirms it after that, it gives way.
+
+## What it cost
+
+What those two pages say.
+
+## What is left
+
+What is left of U2. Its proof holds here too, since the old primary answers as it would with no failover. Also, the first process leaves a tenure from before its last load or break, or up to Δ after it, to its roll call.
+
+## Tests
+
+`of_two_processes_on_two_primaries_the_first_gives_way` in `cli/tests/anchor/faults.rs`. The expected failure is that of U2.
