@@ -196,17 +196,6 @@ class Net:
         """In the smallest unit, by a quorum read."""
         return int(self.ok("balance", address).last["balance"])
 
-    def split_votes(self, first, second):
-        """Sends the pending payment of each folder to a gateway of its own, so that two validators lock each."""
-        for proxy in self.far:
-            proxy.quiet_until = time.time() + 0.5
-        sending = []
-        for index, folder in enumerate((first, second)):
-            row = [it for it in self.run("history", "--collect", 0, "--wallet", folder).values if it.get("fate") == "pending"][0]
-            signed = self.write(f"split{index}.json", json.dumps({"transfer": row["transfer"], "signature": row["signature"]}))
-            sending.append(threading.Thread(target=self.run, args=("finish", signed, "--timeout", 3, "--gateway", self.gateways[index])))
-        [it.start() for it in sending], [it.join() for it in sending]
-
     def write(self, name, text):
         with open(f"{self.dir}/{name}", "w", newline="") as file:
             file.write(text)

@@ -3,15 +3,7 @@
 import http.client
 import http.server
 import json
-import os
-import subprocess
 import threading
-import time
-import urllib.error
-import urllib.request
-
-import lib
-from lib import need
 
 
 def broken(net, timeout=3):
@@ -27,29 +19,6 @@ def pending(net, folder):
     return sorted(
         ({"transfer": it["transfer"], "signature": it["signature"]} for it in rows), key=lambda it: int(it["transfer"]["sequence"])
     )
-
-
-class Merchant:
-    def __init__(self, net):
-        folder, self.address, _ = net.wallet(1)
-        self.url = f"http://127.0.0.1:{net.base + 29}"
-        self.key = net.ok("merchant", "init", "--name", "Tea", "--wallet", folder, "--listen", self.url[7:]).last["api_key"]
-        log = open(f"{net.dir}/merchant.log", "a")
-        net.procs["merchant"] = subprocess.Popen(
-            [net.bin, "merchant"], cwd=net.dir, env=net.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-        )
-        net.await_ready(self.url)
-
-    def api(self, path, body=None):
-        headers = {"Authorization": f"Bearer {self.key}", "Content-Type": "application/json"}
-        request = urllib.request.Request(f"{self.url}/v1/{path}", None if body is None else json.dumps(body).encode(), headers)
-        for _ in range(50):
-            try:
-                return json.load(urllib.request.urlopen(request, timeout=70))
-            except urllib.error.HTTPError as error:
-                need(error.code == 503, f"{path}: {error.read()}")
-                time.sleep(0.2)
-        need(False, f"{path}: the service is not ready")
 
 
 HOLDERS = ["finance", "legal", "security"]
@@ -119,20 +88,3 @@ class Liar:
         self.server = self.http.socket
         threading.Thread(target=self.http.serve_forever, daemon=True).start()
         net.proxies.append(self)
-
-
-class Founded(lib.Net):
-    """A network that 8cf3c353 founded, so that its accounts cannot thaw. Every process is of the new release."""
-
-    def ok(self, *args, **options):
-        if args[0] != "localnet":
-            return super().ok(*args, **options)
-        need(os.environ.get("LANTERN_OLD_BIN"), "set LANTERN_OLD_BIN")
-        new, self.bin = self.bin, os.path.abspath(os.path.join(os.environ["LANTERN_OLD_BIN"], "lantern"))
-        super().ok(*args, **options)
-        self.bin = new
-
-
-def main_before_lanes(test, **options):
-    lib.Net = Founded
-    lib.main(test, **options)

@@ -59,12 +59,13 @@ impl Wallet {
         let (key, undecided) = marked.await?;
         wallet.check_lane().await?;
         wallet.check_none_before(transfer.sequence).await?;
-        let winner = match wallet.confirm(transfer).await {
-            Err(Error::Beaten(winner)) => *winner,
+        let unpaid = match wallet.confirm(transfer).await {
+            Err(Error::Beaten(winner)) => Ok(Cancellation::Cancelled(*winner)),
+            Err(void @ Error::Void(_)) => Err(void),
             outcome => return outcome.map(Cancellation::Paid),
         };
         if key.is_none() && transfer.reference == Reference::default() {
-            return Ok(Cancellation::Cancelled(winner));
+            return unpaid;
         }
 
         // Another folder may have paid it in another slot, whatever took this one: every folder signs the same call-off.
@@ -80,7 +81,7 @@ impl Wallet {
             Some(sent) if sent.fate != Fate::Beaten => {
                 (wallet.confirm(sent.signed.transfer).await).map(Cancellation::Paid)
             }
-            _ => Ok(Cancellation::Cancelled(winner)),
+            _ => unpaid,
         }
     }
 

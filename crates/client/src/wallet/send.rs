@@ -50,11 +50,11 @@ impl Wallet {
         if outcome.is_err() {
             asking.stop_asking().await?;
         }
-        let (Err(Error::Beaten(_)), Some(key)) = (&outcome, &payment.key) else {
+        let (Err(Error::Beaten(_) | Error::Void(_)), Some(key)) = (&outcome, &payment.key) else {
             return outcome;
         };
 
-        // The folder that took its slot may have paid it in another.
+        // The folder that took its slot, or closed its lane, may have paid it in another.
         let began = (new > 0).then_some(sequence);
         let vetted = wallet.vet_again(began, payments).await;
         vetted.map_err(|error| error.after_signing(new))?;

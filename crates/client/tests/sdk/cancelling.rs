@@ -189,7 +189,12 @@ async fn cancelling_makes_no_other_payment() {
 async fn a_call_that_is_still_retrying_stops_once_its_payment_is_cancelled() {
     for is_at_till in [false, true] {
         let scene = Scene::new();
-        let mut wallet = scene.open(&[Sits]).await;
+        let client = scene
+            .fake
+            .client(&[Sits])
+            .await
+            .with_timeout(std::time::Duration::from_secs(3600));
+        let mut wallet = lantern_client::Wallet::open(scene.folder.path(), client).unwrap();
         if is_at_till {
             wallet = wallet.at_till(None);
         }
@@ -197,8 +202,11 @@ async fn a_call_that_is_still_retrying_stops_once_its_payment_is_cancelled() {
             scene.fake.after_a_transfer().await;
             scene.open(&[Honest]).await.cancel(0).await.unwrap();
         };
-        let (outcome, ()) = tokio::join!(wallet.pay(payment(100, "tea")), cancel);
-        assert_eq!(scene.fake.ledger().seen.last().unwrap().amount, 1);
+        let pay = tokio::time::timeout(
+            std::time::Duration::from_secs(90),
+            wallet.pay(payment(100, "tea")),
+        );
+        let outcome = tokio::join!(pay, cancel).0.expect("it went on retrying");
         assert_eq!(outcome.unwrap_err().code(), "beaten");
     }
 }

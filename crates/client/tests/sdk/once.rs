@@ -350,3 +350,27 @@ async fn a_beaten_id_that_was_paid_under_another_is_not_paid_after_a_restore() {
     _ = restored.pay(rent("rent")).await;
     assert_eq!(times_paid(&scene, 100), 1, "it paid again");
 }
+
+/// Bug Z1431.
+#[tokio::test]
+async fn an_id_is_not_called_void_if_another_copy_has_paid_it_in_the_new_lane() {
+    for cancels in [false, true] {
+        let scene = Scene::thawing();
+        let wallet = with_indexer(&scene, &scene.open(&[Honest]).await).await;
+        let rent = payment(100, "rent").stamped(wallet.address());
+        wallet.sign(std::slice::from_ref(&rent)).await.unwrap();
+        let (other, _folder) = scene.restore().await;
+        let lost = Thaw {
+            after_lost_device: true,
+            again: false,
+        };
+        other.thaw(lost).await.unwrap();
+        let paid = other.pay(rent.clone()).await.unwrap();
+
+        if cancels {
+            let outcome = wallet.cancel_named("rent").await.unwrap();
+            assert!(matches!(outcome, Some(Cancellation::Paid(it)) if *it == *paid));
+        }
+        assert_eq!(*wallet.pay(rent).await.unwrap(), *paid);
+    }
+}

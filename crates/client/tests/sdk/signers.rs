@@ -217,3 +217,16 @@ async fn a_signer_is_not_asked_for_a_row_that_was_changed_in_the_outbox() {
     wallet.finish().await.unwrap_err();
     wallet.pay(payment(500, "tea")).await.unwrap();
 }
+
+/// Bug U44.
+#[tokio::test]
+#[should_panic(expected = "it signs nothing more")]
+async fn a_signer_that_hangs_once_is_asked_again() {
+    let (scene, (_never, wait)) = (Scene::new(), mpsc::channel());
+    let wallet = open(&scene, &Asked::default(), Some(Fault::Waits(wait))).await;
+    let rows = [scene.elsewhere(0, 100).transfer.unsigned()];
+    let spent = wallet.client().timeout() - Duration::from_secs(1);
+    let hurried = || wallet.since(tokio::time::Instant::now() - spent, 1);
+    hurried().fill_signatures(&rows).await.unwrap_err();
+    (hurried().fill_signatures(&rows).await).expect("it signs nothing more");
+}
