@@ -27,12 +27,14 @@ var attackActs = []Act{
 	{"babbling-gateway", 0, true, (*Scene).babblingGateway},
 	{"false-delivery", 0, true, (*Scene).falseDelivery},
 	{"flicker", 0, true, (*Scene).flicker},
+	{"very-lossy", 0, true, (*Scene).veryLossy},
 }
 
 // Some acts need a table or a vault, and some show nothing with small disks and frequent checkpoints. They set these flags, unless those were given.
 var actNeeds = map[string]map[string]string{
 	"merchant-snapshot":    {"send-log-table": "true"},
 	"indexers-away-vault":  {"vault": "true"},
+	"very-lossy":           {"budget-mib": "64"},
 	"surge":                {"budget-mib": "256", "checkpoint-kib": "4096"},
 	"download-interrupted": {"budget-mib": "256", "checkpoint-kib": "4096", "idle-accounts": "20000"}, // Peers must still list what the laggard missed.
 	"replaying-gateway":    {"budget-mib": "512", "checkpoint-kib": "65536"},                          // Validators must still vote for old transfers.

@@ -96,6 +96,16 @@ func metric(nodes []*Node, ending string) (sum float64) {
 	return sum
 }
 
+// veryLossy loses over a quarter of all packets, each way. That time counts as one with a quorum.
+func (s *Scene) veryLossy() {
+	at := now()
+	s.lose(27, 27)
+	each(s.Gateways[:2], func(g *Node) { s.PayAt(g, "pay", s.sign(s.spare(), s.shop.Address, 1)) })
+	s.hold("pay", 40*time.Second)
+	s.lose(*lossFlag, *lossFlag)
+	s.note(at, s.name, s.Home, nil)
+}
+
 // lossy loses a few packets, and restarts a validator meanwhile. Then UDP is blocked, and then more is lost than parity is meant for.
 func (s *Scene) lossy() {
 	const few, many, tooMany = 2, 10, 30

@@ -31,14 +31,11 @@ A model read the documents and this journal, and listed each way to fail that th
 | U15 | An invoice that was paid in time, with a valid receipt, ends `expired`. D59 and D116 say that it cannot. | The payer withholds the receipt, and blocks that payment with its own opening, or it is beyond the shop's first 16,384 undecided ones. |
 | Z170 (rest) | A deposit is never announced, and no `payment.missing` is raised. | Gateways hide it, and an old payment that the opening balance holds covers its sum. |
 | U16 | An old wallet takes a dead transfer for settled. It also cannot pay while a closed lane holds money. D168 says that it still pays. | A wallet of `8cf3c353`, on an account that has thawed. |
-| W32 | A subscriber misses a payment with no gap, though it lists an honest gateway. | Its lead gateway hides it, and the honest one has no room for a witness. Or the hidden payment is pruned while it is away. |
 | K11, W31 | A false `gap`. Seed 621 of the outside check failed so on the final code, and the cause was only inferred. | A quorum lose unread stretches. |
 | G2 | `/ready` says 200 at a gateway that can pay nobody else. It breaks D81. | A liar votes only for an accomplice, and an honest validator is out of reach. |
-| U18 | Every reader of every account is told that its undecided list is incomplete, perhaps for ever. | One frozen sender with many rivals, and over `f` validators that have since recovered, or are away. |
 | U19 | An older indexer names about 2⁴⁰ holes that never existed, and an older `lantern audit` fails falsely. An old shop answers a thawed customer's receipt with 503. | Any account thaws before those are upgraded. |
 | U20 | A payment can be backdated by a minute. Two indexers can date it differently, and a past period's total can change. | The payer is its own gateway, or a transfer is certified twice. |
 | U21 | An indexer's pages and lookups give no warning while up to 15 s behind. On ClickHouse, damaged search keys beyond four million transfers are only sampled, and a part that is attached by hand can pass for older rows until the scrub. | Lag, or damage after an audit. |
-| U23 | Stuck payments are flagged as blocked, though they settle. | A liar shows an old opening of the owner's. |
 | Z240 (rest) | The explorer can miss a new payment after "Show more". | As stated. |
 
 ## Security holes
@@ -52,7 +49,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | U31 | A roster that operators have revoked may still open, and a version cannot be taken back. Every validator and gateway dials whatever address a roster names. | Liars keep a bond, and show it later. |
 | U32 | `lantern join` follows redirects, and its error may quote a gateway's text. | A hostile gateway. |
 | U33 | Clients choose who they count as, and so escape the limits. | A listed proxy only passes on `X-Forwarded-For`, as nginx does by default. |
-| U34 | A validator gives megabytes for a request of a few bytes. 256 strangers can each hold 17 MB in kernel buffers that no budget counts, which is over 4 GB. | No account is needed. |
 | Z580 (rest) | A link is pushed back to TCP. | Forged datagrams, or a replay that outruns the original. |
 | U35 | The default signature verifier is marked alpha by its authors. Validators' keys are in the clear unless encrypted. The indexer and merchant service have no TLS. A stamp confirms an id to whoever guesses it. | Defaults. |
 | G4 | Strangers have a proxy's HTTP/2 connection closed. | Over 32 such connections. |
@@ -66,7 +62,6 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z871 | The note gives no description. It was found with Z870, so it is probably in the same scheduler. | Unknown. |
 | U36 (W24) | All payments stop until operators run `lantern trust`. Liars can play dark. It breaks D90 and P5. | No anchors, and 17 reboot beside 17 dark of 100, or one and one of four. Or one lost disk and one reboot of four. An anchored validator whose row is lost counts too. |
 | K10 | Payments stop, even with anchors. **The brief's 100 is exactly `3f + 1`.** | One lost disk beside `f` silent validators. |
-| U37 | Payments stopped for 40 s on lossy links. The check was then changed to lose 10%, and excuses lateness at 30%. | About 27% loss. `-loss 27` should show it. |
 | Z200 | No payment is confirmed, since each reboot begins a wait of 13 s again. | Power cuts in quick succession, with no anchors. |
 | Z281 | Validators refuse every batch until the time that their clocks showed, or until `lantern recover` is run on each. | No anchors. All reboot on a fast clock, which is set over 13 s later. |
 | Z71 | Honest payments starve. | A flood from very many addresses. |

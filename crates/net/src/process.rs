@@ -91,9 +91,10 @@ pub fn narrow(socket: &tokio::net::TcpStream) -> io::Result<()> {
     socket2::SockRef::from(socket).set_recv_buffer_size(NARROW_WINDOW)
 }
 
-/// Fixes the receive window of a caller that has not said who it is. No budget counts the kernel's buffers, and the kernel
-/// would let each grow to tens of megabytes.
+/// Fixes the receive window of a caller that has not said who it is, and keeps its unsent answers few. No budget counts the
+/// kernel's buffers, and the kernel would let each grow to tens of megabytes.
 pub fn limit_strangers_window(socket: &tokio::net::TcpStream) -> io::Result<()> {
+    keep_send_queue_short(socket);
     socket2::SockRef::from(socket).set_recv_buffer_size(STRANGERS_WINDOW)
 }
 

@@ -307,3 +307,22 @@ async fn a_link_is_not_up_at_once_after_its_server_has_given_up_on_it() {
     link.send(Frame::new(&7_u8));
     assert_eq!(connection.reader.next().await.unwrap(), [7]);
 }
+
+/// Bug U34.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_kernel_keeps_little_for_a_stranger_that_does_not_read() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stranger = tokio::net::TcpSocket::new_v4().unwrap();
+    stranger.set_recv_buffer_size(64 << 10).unwrap();
+    let _stranger = stranger
+        .connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
+    let socket = listener.accept().await.unwrap().0;
+    lantern_net::limit_strangers_window(&socket).unwrap();
+
+    socket.writable().await.unwrap();
+    let taken: usize = std::iter::from_fn(|| socket.try_write(&[0; 1 << 14]).ok()).sum();
+    assert!((1..512 << 10).contains(&taken), "it took {taken} bytes");
+}

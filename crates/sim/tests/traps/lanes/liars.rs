@@ -165,3 +165,51 @@ fn among_thirty_one_a_withheld_receipt_outlasts_two_thaws_beside_mixed_liars() {
         beside_each_kind(31);
     }
 }
+
+/// Bug U23.
+#[test]
+#[should_panic(expected = "it counts as blocked")]
+fn an_opening_that_was_spent_past_blocks_no_payment() {
+    let mut cluster = silent();
+    let founding = cluster.founding.clone();
+    let opening = founding.opening(ALICE, 1, 35);
+    cluster.pay(founding.transfer(ALICE, 0, SHOP, 100), HONEST);
+    let transfer = founding.transfer(ALICE, 1, SHOP, 10);
+    assert_eq!(refusal(&mut cluster, 0, transfer), None);
+
+    cluster.tell(
+        LIAR,
+        [0],
+        Request::Blocked(vec![Blocked { transfer, opening }]),
+    );
+    settles(&mut cluster, HONEST, SHOP, 115);
+    assert_eq!(cluster.count(0, Event::Blocked), 0, "it counts as blocked");
+}
+
+/// Bug U18. Bob has nothing to do with Alice, who signs a different transfer for each validator.
+#[test]
+#[should_panic(expected = "a bystander's list is incomplete")]
+fn one_senders_many_rivals_leave_other_accounts_lists_whole() {
+    let mut cluster = cluster();
+    let founding = cluster.founding.clone();
+    cluster.wipe(0);
+    for voter in 1..4 {
+        let rival = founding.transfer(ALICE, 0, SHOP, 10 + u64::from(voter));
+        assert_eq!(refusal(&mut cluster, voter, rival), None);
+    }
+    cluster.start(0);
+    joins(&mut cluster, 0);
+    cluster.run(5_000);
+
+    let query = Query {
+        nonce: Nonce::default(),
+        account: founding.address(BOB),
+    };
+    let Some(Reply::Undecided(page)) = cluster.ask(0, Request::Undecided(query, None)) else {
+        panic!("the list comes");
+    };
+    assert_eq!(
+        page.statement.unlisted, 0,
+        "a bystander's list is incomplete"
+    );
+}

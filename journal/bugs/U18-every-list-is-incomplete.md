@@ -1,0 +1,23 @@
+# U18: One frozen sender makes every account's list incomplete
+
+> 2027-01-09, `619b9194`. Rank 3. **Open.**
+
+## How it showed
+
+A model listed it from the documents of `619b9194`. One frozen sender signs many rivals. Each validator that later recovers tells every reader of every account that its list of the undecided is incomplete, perhaps for ever.
+
+## The cause
+
+Recovery keeps two transfers for a slot. It does not know whom the others pay, and one of them may be certified.
+
+## The fix
+
+There is none, and none was built. A lock would have to keep a bounded summary of the dropped recipients, which changes its record on disk and in reports. A sender could still fill that summary.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`one_senders_many_rivals_leave_other_accounts_lists_whole` in `sim/tests/traps/lanes/liars.rs` is expected to fail.
