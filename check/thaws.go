@@ -113,11 +113,14 @@ func (s *Scene) payUnnamed(o *Owner, device string) bool {
 	command := s.order(o, i, device)
 	return s.keepTrying("thawed-pay", func() (bool, string) {
 		c := Command{What: "thawed-pay", Key: i.Key}
-		s.lantern(&c, comeback, command...)
+		lines := s.lantern(&c, comeback, command...)
 		if record.Add(c); c.Exit != 1 {
 			command = []string{"finish", "--wallet", device}
 		}
-		return c.Exit == 0, c.Code
+		// Once it has finished all else, `finish` prints what is held, and exits with 75 for that.
+		var finished struct{ Held int }
+		onlyHeld := c.Exit == 75 && len(lines) > 0 && json.Unmarshal(lines[0], &finished) == nil && finished.Held > 0
+		return c.Exit == 0 || onlyHeld, c.Code
 	})
 }
 
