@@ -200,7 +200,13 @@ impl Columns {
         has_commas: bool,
     ) -> Result<Cells<'a>> {
         let is_filled = |index: &usize| !cell(record, *index).is_empty();
-        if let Some(index) = (self.width..record.len()).find(is_filled) {
+        // Before the address, one may number the rows.
+        let unnamed = self
+            .ignored
+            .iter()
+            .filter(|it| it.name.is_empty() && it.index > self.address);
+        let mut unnamed = unnamed.map(|it| it.index).chain(self.width..record.len());
+        if let Some(index) = unnamed.find(is_filled) {
             let column = match index + 1 {
                 3 => "a third column".into(),
                 column => format!("a column {column}"),

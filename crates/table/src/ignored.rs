@@ -1,7 +1,7 @@
 //! Columns that are not read. Each cell there must leave no doubt about who is paid, in what, and for what.
 
 use crate::{
-    columns::{is_a_whole_address, mentions_an_address, plain},
+    columns::{is_a_whole_address, mentions_an_address, plain, words},
     numbers::Money,
 };
 use anyhow::{Result, ensure};
@@ -92,9 +92,8 @@ impl Ignored {
     /// Checks `text`, from a row that pays `address`.
     pub fn check(&self, text: &str, address: &str, money: Money<'_>) -> Result<()> {
         let column = self.index + 1;
-        let is_a_currency = text.len() == 3 && CURRENCIES.split(' ').any(|code| code == text);
         ensure!(
-            !(self.holds_units || is_a_currency) || text.eq_ignore_ascii_case(money.asset),
+            !(self.holds_units || is_a_currency(text)) || text.eq_ignore_ascii_case(money.asset),
             "this row is in {text:.20}, which is not the name of this network's money; convert it, or delete column {column}"
         );
         ensure!(
@@ -108,6 +107,21 @@ impl Ignored {
         );
         Ok(())
     }
+}
+
+/// Checks a line of the title.
+pub fn check_title(text: &str, money: Money<'_>) -> Result<()> {
+    for code in words(text).filter(|word| is_a_currency(word)) {
+        ensure!(
+            code.eq_ignore_ascii_case(money.asset),
+            "the title names {code}, which is not the name of this network's money; convert the amounts, or delete this line"
+        );
+    }
+    Ok(())
+}
+
+fn is_a_currency(text: &str) -> bool {
+    text.len() == 3 && CURRENCIES.split(' ').any(|code| code == text)
 }
 
 /// Whether `text` is a reference, perhaps wrapped so that a spreadsheet leaves it alone.

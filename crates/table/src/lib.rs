@@ -51,6 +51,9 @@ pub fn read<T: Send>(
     let place = |line| format!("{}, line {line}", name());
 
     let mut records = Records::open(file, columns::begins_table).with_context(name)?;
+    for (line, text) in &records.title {
+        ignored::check_title(text, money).with_context(|| place(*line))?;
+    }
     let columns = match &records.heading {
         Some((line, names)) => Columns::named(names, kind, money).with_context(|| place(*line))?,
         None => Columns::unnamed(kind),

@@ -62,7 +62,8 @@ impl<'a> Money<'a> {
         let is_money = unit.chars().count() <= 4
             || unit.eq_ignore_ascii_case(self.asset)
             || ["euro", "dollar", "pound", "franc", "peso"].contains(&unit.trim_end_matches('s'))
-            || number.contains('.');
+            || number.contains('.')
+            || (thousands_or_decimals(number).is_some() && text.split_whitespace().count() == 2);
         is_money && (thousands_or_decimals(number).is_some() || self.parse(number, true).is_ok())
     }
 

@@ -24,6 +24,8 @@ pub enum Beginning {
 pub struct Records<'a> {
     reader: Reader<Box<dyn Read + 'a>>,
     pub separator: u8,
+    /// The lines above the heading, each with its number.
+    pub title: Vec<(u64, String)>,
     /// The line that names the columns, and their names.
     pub heading: Option<(u64, Vec<String>)>,
 }
@@ -68,6 +70,8 @@ impl<'a> Records<'a> {
                     || cell(&record, 0).starts_with("sep="),
                 "line {line} has no Lantern Pay address, and no heading named address; put the headings address and amount just above the rows"
             );
+            let text = Vec::from_iter(cells(&record)).join(" ");
+            records.title.push((line, text));
         }
         if beginning == Beginning::Heading {
             let line = records.next(&mut record)?.unwrap_or_default();
@@ -92,6 +96,7 @@ impl<'a> Records<'a> {
         Self {
             reader,
             separator,
+            title: Vec::new(),
             heading: None,
         }
     }

@@ -266,3 +266,35 @@ fn whatever_is_done_to_a_files_form_it_pays_the_same_or_nothing() {
     }
     assert!(paid > 7_500, "only {paid} files were read");
 }
+
+/// Bug Z1432.
+#[test]
+fn a_doubt_in_a_title_in_an_inner_column_or_before_any_currencys_name_is_refused() {
+    for (form, sound, doubtful, words) in [
+        (
+            ",address,amount,,note\n0,ANN,500,?,x",
+            "",
+            "cents",
+            "has no heading",
+        ),
+        (
+            "Currency:,?\naddress,amount\nANN,500",
+            "USD",
+            "JPY",
+            "line 1: the title names JPY",
+        ),
+        (
+            "address,amount,note\nANN,500,?",
+            "250 hours of work",
+            "250 kronor",
+            "could be the amount",
+        ),
+    ] {
+        assert_eq!(
+            payments(&form.replace('?', sound)).unwrap()[0].amount,
+            50_000
+        );
+        let refusal = payments(&form.replace('?', doubtful)).unwrap_err();
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}
