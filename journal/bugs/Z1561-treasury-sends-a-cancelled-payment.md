@@ -2,7 +2,7 @@
 
 > 2027-01-09, `d4ce3c25`. Rank 1. **Fixed.**
 
-**Found by** a model that read `d4ce3c25`.
+**Found by** a model that read `d4ce3c25`. Another found it as a tester, and called it Z1433.
 
 **How it showed.** A payment was made by hand from the service's wallet, and cancelled with no network. The service then sent it.
 

@@ -3,7 +3,10 @@
 //! A page starts after a record, never at an offset, so it costs the same however deep it is, and records
 //! that arrive meanwhile shift nothing. The order is that of commits, so whoever follows a list misses nothing.
 
-use super::{Books, Concern, HELD, IN_DOUBT, PAGE, PENDING, Record, undismissed, words::Matcher};
+use super::{
+    Books, Concern, HELD, IN_DOUBT, PAGE, PENDING, Record, lane_notes::note, undismissed,
+    words::Matcher,
+};
 use crate::{
     Error, Invoice, Payout, PayoutKind, PayoutStatus, Status,
     dates::parse_time,
@@ -188,6 +191,11 @@ fn check_name<T: DeserializeOwned>(filter: &str, name: &str) -> Result<(), Error
     parsed
         .map(drop)
         .map_err(|error| Error::Invalid(format!("`{filter}`: {error}.")))
+}
+
+/// The name under which the books keep the place in its list of a record that they have deleted.
+pub(super) fn place_of<R: Record>(id: &str) -> String {
+    format!("place in {} of {id}", R::TABLE).replace('\0', " ")
 }
 
 /// An id or an address as the books write it, if `text` is one.
@@ -426,7 +434,14 @@ impl Books {
                 format!("number {beyond} {}", conditions.bind(number))
             }
             Some(id) => {
-                let last = json!(self.get::<R>(id).await?);
+                let last = match self.get::<R>(id).await {
+                    Err(missing @ Error::NotFound(_)) => {
+                        let kept: Option<Value> =
+                            note(&mut *self.readers.acquire().await?, &place_of::<R>(id)).await?;
+                        kept.ok_or(missing)?
+                    }
+                    found => json!(found?),
+                };
                 let position = conditions.bind(last["position"].clone());
                 let time = conditions.bind(last["created_at"].clone());
                 format!(

@@ -133,3 +133,47 @@ async fn a_sale_on_a_short_receipt_gets_its_own_though_no_feed_shows_it() {
     let path = format!("/v1/payments/{}/receipt", id.as_str().unwrap());
     eventually(async || shop.get(&path).await.get("inclusion").map(drop)).await;
 }
+
+/// Z1434.
+#[tokio::test]
+async fn a_list_goes_on_after_a_discovered_payout_that_has_been_resolved() {
+    let mut shop = Shop::funded(1_000).await;
+    let finance = shop
+        .add_key("finance", &[lantern_merchant::Scope::Approve])
+        .await;
+    shop.insist("/v1/treasury/halt", "k", json!({})).await;
+    let (recipient, reference) = (crate::gateway::key(8).address(), "1".repeat(32));
+    let terms = json!({"recipient": recipient, "amount": "100", "reference": reference});
+    let path = path_of(&shop.insist("/v1/payouts", "w", terms).await);
+    let twin = lantern_protocol::Transfer {
+        sender: shop.config.account,
+        sequence: 0,
+        recipient,
+        ..shop.transfer(&reference, 100)
+    };
+    shop.committee.certify(twin, now());
+    let twin = eventually(async || {
+        shop.get("/v1/payouts?kind=discovered")
+            .await
+            .get(0)
+            .cloned()
+    })
+    .await;
+    shop.post_as(
+        &finance,
+        &format!("{path}/resolve"),
+        "k",
+        json!({"paid": true}),
+    )
+    .await;
+    shop.once(&path, "status", "confirmed").await;
+
+    let later = shop.withdraw("later", 50).await;
+    let page = shop
+        .get(&format!(
+            "/v1/payouts?after={}",
+            twin["id"].as_str().unwrap()
+        ))
+        .await;
+    assert_eq!(path_of(&page[0]), later);
+}

@@ -23,7 +23,9 @@ impl Lock {
     /// Opens the file anew each time, since processes that are forked share the locks of a handle.
     pub fn take(path: &Path) -> Result<Self, Error> {
         let failed = |error| Error::File(path.into(), error);
-        let file = File::options().append(true).create(true).open(path);
+        let open = || File::options().append(true).open(path);
+        // Another process may make it meanwhile.
+        let file = open().or_else(|_| create(path).or_else(|error| open().map_err(|_| error)));
         // Another user, such as root, may have made it.
         let file = file.or_else(|error| File::open(path).map_err(|_| error));
         let (file, began) = (file.map_err(failed)?, Instant::now());
@@ -40,9 +42,33 @@ impl Lock {
     }
 }
 
+/// Root gives it to the folder's owner, whom its umask might otherwise keep out.
+fn create(path: &Path) -> io::Result<File> {
+    let file = File::create_new(path)?;
+    #[cfg(unix)]
+    if let Some(Ok(folder)) = path.parent().map(Path::metadata) {
+        use std::os::unix::fs::{MetadataExt as _, fchown};
+        _ = fchown(&file, Some(folder.uid()), None);
+    }
+    Ok(file)
+}
+
 impl Drop for Lock {
     fn drop(&mut self) {
         // Closing would not do, if a child that was forked meanwhile has the handle too.
         _ = self.0.unlock();
     }
+}
+
+/// Z1455. Only root can give the folder away.
+#[cfg(unix)]
+#[test]
+fn a_new_lock_belongs_to_the_owner_of_its_folder() {
+    use std::os::unix::fs::{MetadataExt as _, chown};
+    let folder = tempfile::tempdir().unwrap();
+    _ = chown(&folder, Some(65_534), None);
+    let path = folder.path().join("lock");
+    Lock::take(&path).unwrap();
+    let [lock, folder] = [&*path, folder.path()].map(|it| it.metadata().unwrap().uid());
+    assert_eq!(lock, folder);
 }
