@@ -1,8 +1,13 @@
 # J22: After a lost disk, a validator may sign a second transfer where its first vote can never count
 
-> 2027-01-02, `c5ff2a6`. **A stated limit.**
+> 2027-01-09, `619b9194`. Rank 3. **Open.**
 
-**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** It is [a stated limit](../../docs/security.md#old-and-lost-disks), and no longer a known issue. Its test checks that the first vote can never count. The rest of this page is from before.
+**Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** It is [a stated limit](../../docs/security.md#old-and-lost-disks). Its test checks that the first vote can never count. The rest of this page is from before.
+
+## With an anchor
+
+The argument below covers only a validator with no anchor. With one, each vote already waits for a commit, so the anchor could hold the locks. That would put every transfer into the database, and was not tried.
+`an_anchored_validator_signs_no_rival_of_a_vote_that_only_its_sender_saw`, in `traps/amnesia.rs`, is expected to fail.
 
 ## How it showed
 

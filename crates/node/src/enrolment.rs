@@ -17,7 +17,8 @@ use lantern_protocol::{Network, Position, decode, time::WallTime};
 use lantern_store::{Log, Store};
 use lantern_validator_rules::{
     LogIndex, Record, Testimony,
-    anchor::{Mark, Row},
+    anchor::{Mark, Row, Standing},
+    end_of_log, standing_at_enrolment,
 };
 use serde::Serialize;
 use std::time::Duration;
@@ -145,15 +146,13 @@ pub async fn enrol(config: &Config) -> Result<(String, Enrolled), Error> {
     let mut witness = files.witness(config)?;
     let end = end_unless_damaged(&store)?;
 
-    // This key file is an older copy. It may have run without the row, which then proves nothing.
-    // Or the witness exposes the log, and the mark below could hide that.
-    let has_run = !matches!(row, Row::Empty | Row::Left);
-    if end.is_some_and(|end| has_run || witness.testimony().exposes(end)) {
+    let standing = end.map(|end| standing_at_enrolment(row, end, witness.testimony()));
+    if standing == Some(Standing::Old) {
         declare_old(config, &store)?;
     }
     database.enrol(&config.key)?;
 
-    if !has_run && end.is_some_and(|end| witness.testimony().vouches_for(end)) {
+    if standing == Some(Standing::Whole) {
         witness.keep(Testimony::Word(found(config, &store, &mut database).await?));
         return Ok((name, Enrolled::Whole));
     }
@@ -214,20 +213,17 @@ fn end_unless_damaged(store: &Store) -> Result<Option<Position>, Error> {
     }
 }
 
-/// Where a log ends. Its last recovery state names the incarnation.
 fn end_of(log: &Log) -> Result<Position, lantern_store::Error> {
-    let mut end = Position {
-        incarnation: 0,
-        index: log.end(),
-    };
-    for index in log.reader().held().rev() {
-        let bytes = log.reader().read(index..index + 1)?.concat();
-        if let Ok(Record::Recovery(state)) = decode(&bytes) {
-            end.incarnation = state.incarnation().0;
-            break;
-        }
-    }
-    Ok(end)
+    let mut failure = Ok(());
+    let latest_first = log.reader().held().rev().map_while(|index| {
+        let bytes = log.reader().read(index..index + 1);
+        bytes.map_err(|error| failure = Err(error)).ok()
+    });
+    let end = end_of_log(
+        log.end(),
+        latest_first.filter_map(|it| decode(&it.concat()).ok()),
+    );
+    failure.map(|()| end)
 }
 
 /// What came of [`leave`].

@@ -12,7 +12,7 @@ use crate::{
 use lantern_net::{Dialer, KeyFile, NetworkFolder};
 use lantern_protocol::{Digest, SecretKey, time::WallTime};
 use lantern_store::{Setup, Store};
-use lantern_validator_rules::{Identity, PARKED_BYTES, Record};
+use lantern_validator_rules::{Identity, PARKED_BYTES, Record, records_of_leaving};
 use std::{sync::Arc, time::UNIX_EPOCH};
 
 /// How many good signatures are remembered: several seconds of the fullest load.
@@ -153,11 +153,7 @@ pub(crate) fn declare_unanchored(
     store: &Store,
     left_at: WallTime,
 ) -> Result<(), Error> {
-    declare(
-        config,
-        store,
-        &[Record::Suspect, Record::Unanchored(left_at)],
-    )
+    declare(config, store, &records_of_leaving(left_at))
 }
 
 /// Lets an enrolment pass every copy that has run until now.

@@ -25,6 +25,7 @@ mod caller;
 mod checkpoint;
 mod continuity;
 mod disk;
+mod enrolling;
 mod event;
 mod fetching;
 mod finish;
@@ -54,6 +55,7 @@ pub use continuity::{Continuity, RowVersions};
 pub use disk::{
     Disk, DiskPressure, Snapshot, Threads, VotingReserve, earlier_record_needed, read_entry,
 };
+pub use enrolling::{end_of_log, records_of_leaving, standing_at_enrolment};
 pub use event::Event;
 pub use fetching::{Asked, Fetch, Need, Scheduler, Wants, choose_blob};
 pub use interface::{Audience, Effect, Input, TICK};

@@ -24,7 +24,7 @@ const LAYERS: &[&[&str]] = &[
     &["Validator"],
     &["requests", "restore"],
     &["continuity"],
-    &["anchoring"],
+    &["anchoring", "enrolling"],
 ];
 
 fn layer_of(module: &str) -> Option<usize> {

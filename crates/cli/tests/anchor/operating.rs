@@ -378,3 +378,12 @@ async fn a_store_that_has_accepted_a_loss_is_not_trusted_as_after_a_reboot() {
     cluster.succeeds(0, "trust --despite-loss", "count its own disk");
     cluster.succeeds(1, "trust", "count its own disk");
 }
+
+/// Bug Z1446.
+#[tokio::test]
+#[should_panic(expected = "is not the one that this key was enrolled in")]
+async fn a_dump_from_before_the_table_had_an_id_needs_no_operator() {
+    let (cluster, postgres) = anchored().await;
+    postgres.sql("COMMENT ON TABLE lantern_anchors IS NULL");
+    cluster.succeeds(0, "anchor status", "is fit");
+}

@@ -9,6 +9,7 @@ use lantern_protocol::{Digest, Millis, ValidatorId, time::WallTime};
 use lantern_validator_rules::{
     Anchoring, Continuity, Input, LogIndex, Record, RowVersions, Step, Testimony,
     anchor::{Displaced, Holder, Mark, Round, Row, Standing, Swap},
+    end_of_log, records_of_leaving, standing_at_enrolment,
 };
 
 /// How long a process waits for an answer, and how long after a failure it asks again or is started again.
@@ -72,23 +73,36 @@ pub(super) struct Request {
 
 /// What a test can do with anchors.
 impl Cluster {
-    /// Gives a validator an anchor, as `lantern anchor enrol` does. Its disk must be whole. If it was running, it is restarted.
+    /// Gives a validator an anchor, as `lantern anchor enrol` does. If it was running, it is restarted.
     pub fn anchor(&mut self, validator: ValidatorId) {
         let was_running = self.is_running(validator);
         if was_running {
             self.crash(validator);
         }
-        let mark = Mark::enrolling(self.dice.bytes());
+        let entropy = self.dice.bytes();
         let now = self.time(validator).wall;
         let host = self.host_mut(validator);
         (host.shuns_anchor, host.enrolled_at) = (false, Some(now));
+        let end = end_of_log(host.disk.end(), host.disk.latest_first());
+        let standing = standing_at_enrolment(Row::Empty, end, host.testimony);
+        if standing == Standing::Old {
+            host.disk.append(&Record::Suspect);
+        }
+        let mark = match standing {
+            Standing::Whole => Mark::enrolling(entropy),
+            _ => Mark::enrolling_in_doubt(entropy),
+        };
         host.disk.append(&Record::Anchor(mark));
         let end = host.disk.end();
         host.disk.sync(end);
-        host.testimony = Testimony::Word(end);
+        let mut row = Row::Empty;
+        if standing == Standing::Whole {
+            host.testimony = Testimony::Word(end);
+            row = Row::Held(mark.head_at(LogIndex(end)), 0);
+        }
 
         let server = Server {
-            row: Row::Held(mark.head_at(LogIndex(end)), 0),
+            row,
             version: Digest::default(),
             is_down: false,
             latency: 1,
@@ -112,13 +126,16 @@ impl Cluster {
         self.host_mut(validator).shuns_anchor = true;
     }
 
-    /// Stops a validator, and does as `lantern anchor leave --lost` does.
+    /// Stops a validator, and does as `lantern anchor leave --lost` does when no peer answers.
     pub fn leave_anchor(&mut self, validator: Party) {
         self.roll_back(validator, self.disk(validator).clone(), true);
         self.forget_anchor(validator);
+        self.host_mut(validator).testimony = Testimony::Nothing;
         let now = WallTime(self.time(validator).wall);
         let disk = &mut self.host_mut(validator).disk;
-        disk.append(&Record::Unanchored(now));
+        for record in records_of_leaving(now) {
+            disk.append(&record);
+        }
         disk.sync(disk.end());
     }
 

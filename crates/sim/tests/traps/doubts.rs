@@ -541,3 +541,19 @@ fn a_peer_with_no_steady_spell_is_missing_until_it_has_one() {
         bob_pays(&mut cluster, 1..13);
     }
 }
+
+/// U55. Both honest voters have forgotten, and everyone answers. So the count of tenures does not hold the recovery back.
+#[test]
+fn a_recovery_takes_no_report_from_an_old_disk_though_nobody_is_missing() {
+    let mut cluster = of_size(4);
+    cluster.run(30_000);
+    let backup = cluster.disk(1).clone();
+    pays_in_secret(&mut cluster, &[0, 1], &[LIAR]);
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.roll_back_in_silence(1, backup);
+    reboot(&mut cluster, 1);
+    cluster.heal();
+    cluster.run(60_000);
+    assert!(!spends_again(&mut cluster, &[0, 2], &[LIAR]));
+}

@@ -390,3 +390,27 @@ fn a_draft_that_was_backed_on_fast_clocks_opens_once_they_are_set() {
         open_next(&mut cluster, ALL);
     }
 }
+
+/// U55. Only the liar sees the commitments, so no honest validator learns that the first draft is final.
+#[test]
+fn validators_that_have_committed_in_secret_back_no_rival() {
+    let mut cluster = with_the_liar(old_network());
+    let [a, b] = rivals(&cluster);
+    cluster.isolate(2);
+    let pocketed = pocket_bond(&mut cluster, &a);
+    (0..2).for_each(|id| cluster.show_roster(LIAR, id, pocketed));
+    cluster.run(2 * TURN);
+    assert!(
+        cluster
+            .provable_rosters()
+            .iter()
+            .any(|it| it.step == Step::Commit)
+    );
+
+    approve(&mut cluster, HONEST, &b);
+    cluster.heal();
+    help(&mut cluster, HONEST, &b, 4);
+    assert_eq!(cluster.violations(), [""; 0]);
+    approve(&mut cluster, HONEST, &a);
+    opens(&mut cluster, HONEST, &a);
+}

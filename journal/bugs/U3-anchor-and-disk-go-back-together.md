@@ -1,0 +1,26 @@
+# U3: An anchor that goes back with the disk vouches for it
+
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+
+## How it showed
+
+A model listed it, from what the documents of `619b9194` admitted. If an anchor and its validator's disk go back together, the row vouches for the old disk, and the validator can vote twice.
+
+## The cause
+
+Nothing showed that a row had been restored.
+
+## The fix
+
+[Z400's stamp](Z400-a-restored-row-and-a-whole-copy.md) gives away a dump, a failover and a recovery to a point in time. The disk is then in doubt. That page has the cost.
+
+## What is left
+
+**The server's own files go back, with an exact image of the disk, and the validator's machine reboots.** Take validators A, B and C, and a liar L. Both images are taken. A certifies T with B and L, while C is cut off. Both images are put back, and A boots while B is cut off.
+
+In a second history, both machines lost power when the images were taken, L is honest, and B is dark. Every bit of both disks is the same, and so is every message from C and L. An anchored reboot must pay beside `f` dark validators, so A votes, and for a rival of T too.
+This covers only a validator with no third record, such as a hardware counter. Nothing refuses an anchor in a container or a virtual machine on the same host, and that is not shown to be impossible.
+
+## Tests
+
+In `traps/amnesia.rs`: `a_disk_that_goes_back_with_a_dump_of_its_anchor_gives_no_second_vote`, and the expected failure after it.

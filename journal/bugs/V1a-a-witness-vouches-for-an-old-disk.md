@@ -1,0 +1,26 @@
+# V1a: With no anchor, a witness vouches for a disk that has forgotten votes
+
+> 2027-01-09, `619b9194`. Rank 1. **Partly fixed.**
+
+## How it showed
+
+A model listed it, from what the documents of `619b9194` admitted. With no anchor, a witness can vouch for a disk that has forgotten votes. Either it went back with the disk, or the key ran without it, as another user or on another machine, and the disk then went back to where it had left off.
+
+## The cause
+
+A restart believed its witness, and asked its peers only for the positions that it had signed.
+
+## The fix
+
+A run with no witness doubts its disk, and so leaves a tenure with `2f + 1` peers. [The lookout](U2-a-twin-goes-unnoticed.md) now asks for that at a restart, and the validator recovers. That page has the cost.
+
+## What is left
+
+**The witness goes back with the disk, and the peers that saw more are out of reach.** For a snapshot of memory, the machine is bit for bit one that was paused, which must vote.
+
+Two cases are not proved to be needed. One is a witness on a file system that is rolled back with no reboot. To refuse a witness that is not in memory would close that, but every restart of a container would then be a doubt. That was not tried.
+The other is a run elsewhere on a build that signs no tenure, or one whose only honest witness loses its answer about tenures but gives its feed. The validator then votes until its lookout next reaches that peer.
+
+## Tests
+
+`a_restart_asks_whether_its_key_has_run_elsewhere` in `traps/rivals.rs`. `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, is expected to fail.
