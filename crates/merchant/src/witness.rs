@@ -20,7 +20,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-/// The container image makes this folder.
+/// A container has this folder as a volume.
 const OWN_FOLDER: &str = "/run/lantern";
 /// The package's unit has this one, and a command in a shell is not told so.
 const UNIT_FOLDER: &str = "/run/lantern-merchant";

@@ -27,7 +27,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-/// The unit and the container image make this folder for it.
+/// The unit makes this folder for it.
 const OWN_FOLDER: &str = "/run/lantern";
 const SHARED_FOLDER: &str = "/dev/shm";
 
