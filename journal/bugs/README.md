@@ -127,9 +127,9 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [J17](J17-too-many-in-doubt.md) | 2 | The lab cannot check ledgers when thousands of transfers are in doubt | Fixed |
 | [J18](J18-three-faults-of-the-tests.md) | 3 | A shared cache, a wrong count, and a test that could miss its bug | Fixed |
 | [J19](J19-slow-drains.md) | 3 | A backlog sometimes drains more slowly than its scenario allows | Open |
-| [J20](J20-image-never-built.md) | 3 | The container image has never been built | Open |
+| [J20](J20-image-never-built.md) | 3 | The container image has never been built | Withdrawn |
 | [J21](J21-split-vote-read.md) | 3 | A read does not count an equivocator's withheld certificate when the votes are split | No fix is possible |
-| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | A stated limit |
+| [J22](J22-second-signature.md) | 3 | After a lost disk, a validator may sign a second transfer where its first vote can never count | Open |
 | [K10](K10-lost-disk-beside-f-silent.md) | 3 | A lost disk beside `f` silent validators stops the network | Fixed for a reboot with an anchor, and where `n > 3f + 1`; a stated limit otherwise |
 | [Z1](Z1-checking-a-scenario-took-ports.md) |  | Merely checking a scenario needed hundreds of free ports in a row | Fixed |
 | [Z2](Z2-an-archive-stays-behind.md) |  | An archive that waited in vain for its receipts stayed behind | Fixed |
@@ -298,7 +298,7 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z300](Z300-trust-disk-and-an-accepted-loss.md) |  | With `trust_disk`, an accepted loss did without the locks that survived | Fixed |
 | [Z301](Z301-disks-that-fail-in-turn.md) |  | Disks that fail in turn count against a doubt as if they had failed at once | Fixed |
 | [Z302](Z302-a-restored-row-and-a-displaced-process.md) |  | A restored row lets a displaced process vote again | Fixed |
-| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | Fixed |
+| [Z400](Z400-a-restored-row-and-a-whole-copy.md) |  | A restored row vouches for a store whose whole copy has voted | Partly fixed |
 | [Z401](Z401-a-reporter-forgets-a-successor.md) |  | A peer that loses its disk forgets a successor | Fixed |
 | [Z402](Z402-a-key-file-from-before-enrolment.md) |  | A key file from before enrolment runs with no anchor | Fixed |
 | [Z320](Z320-a-crawl-after-an-opening.md) |  | Payments that were sent with an opening went one at a time | Fixed |
@@ -364,8 +364,8 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 | [Z765](Z765-a-lost-disk-hides-a-copy.md) |  | Among `3f + 3`, liars and a lost disk hide a copy from an enrolment | Fixed |
 | [Z740](Z740-buried-by-hand-overs.md) |  | After an outage, validators buried each other in hand-overs | Fixed |
 | [Z800](Z800-a-payment-on-its-way-was-missing.md) |  | SDKs called a payment missing while it was on its way | Fixed |
-| [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Open |
-| [Z802](Z802-liars-take-the-slowest-places.md) |  | Liars can take the slowest validators' leave to wait | Open |
+| [Z801](Z801-a-wait-for-no-vouch.md) |  | Unfunded transfers leave validators waiting for no vouch | Fixed |
+| [Z802](Z802-liars-take-the-slowest-places.md) |  | Liars can take the slowest validators' leave to wait | Fixed |
 | [Z700](Z700-overload-halves-goodput.md) |  | Overload more than halves goodput | Open |
 | [Z701](Z701-unconfirmed-after-overload.md) |  | After an overload, some honest payments were never confirmed | Open |
 | [Z860](Z860-hand-overs-waited-for-a-link.md) |  | Hand-overs piled up on links that were down | Fixed |
@@ -375,17 +375,17 @@ Rank 1 loses money or data, lets an outsider stop the network or a gateway, or i
 ## The bugs of `619b9194`
 
 Models found these, as testers. Those from Z1000 on turned up while the others were mended. A promise's id that begins with B, N or R is from the testers' own list.
-These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045, Z1095 on Z1065.
+These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4, Q9 on Y5, Q8 on T9, Y10 on O2, Y22 on O2, Y14 on Q5, Y15 on Q6, O12 on A4, A5 on O1, O10 on A7, E5 on E3, O5 on O7, F13 on Y4, Z1023 on Z1045, Z1095 on Z1065.
 
 | Id | Rank | What happened | Status |
 |---|---|---|---|
 | [A1](A1-a-damaged-manifest-aborts.md) | 2 | A damaged manifest ended a running validator | Fixed |
 | [A2](A2-an-archive-skips-receipts.md) | 1 | An archive with a damaged blob skipped receipts for good | Fixed |
 | [A3](A3-one-bit-deletes-a-log.md) | 1 | One bad bit in an old segment's table deleted the whole log | Fixed |
-| [A4](A4-accounts-gives-the-genesis-balances-with.md) | 2 | `/accounts` gives the genesis balances, with status 200, while a validator recovers | Open |
+| [A4](A4-accounts-gives-the-genesis-balances-with.md) | 2 | `/accounts` gives the genesis balances, with status 200, while a validator recovers | Fixed |
 | [A6](A6-a-dead-standby-and-an-emptied-row.md) | 2 | A standby that never voted, and one emptied row, stop four validators | Open |
-| [A7](A7-ready-says-voting-while-a-slow.md) | 2 | `/ready` says `voting` while a slow clock makes the validator refuse every batch | Open |
-| [A8](A8-with-a-clock-6-s-fast.md) | 3 | With a clock 6 s fast, a validator votes until it is restarted beside a dark peer, and then never | Open |
+| [A7](A7-ready-says-voting-while-a-slow.md) | 2 | `/ready` says `voting` while a slow clock makes the validator refuse every batch | Fixed |
+| [A8](A8-with-a-clock-6-s-fast.md) | 3 | With a clock 6 s fast, a validator votes until it is restarted beside a dark peer, and then never | Fixed |
 | [A9](A9-a-refetch-forgets-rosters.md) | 2 | A validator with a damaged blob dialled only old addresses | Fixed |
 | [A10](A10-a-restart-during-a-recovery.md) | 1 | A restart during a peer's recovery deadlocked both | Partly fixed |
 | [A11](A11-roll-call-gets-no-relay.md) | 1 | A validator that reached its peers only through a gateway never ended its roll call | Fixed |
@@ -393,81 +393,81 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [A13](A13-the-loser-keeps-the-callers.md) | 1 | A process that had given way kept its callers, so neither process voted | Fixed |
 | [A14](A14-a-reload-forgets-receipts.md) | 2 | After a reload, receipts that a validator held were called pruned | Fixed |
 | [A15](A15-a-doubter-denied-a-successor.md) | 1 | Money was spent twice, since a peer that doubted its disk was believed | Fixed |
-| [A16](A16-after-an-emptied-row-ready-says.md) | 2 | After an emptied row, `/ready` says that the machine has booted | Open |
+| [A16](A16-after-an-emptied-row-ready-says.md) | 2 | After an emptied row, `/ready` says that the machine has booted | Fixed |
 | [E1](E1-late-opening-overflows.md) | 1 | Two openings by one large account aborted every validator | Fixed |
 | [E2](E2-retry-frees-a-locked-slot.md) | 1 | A retry made a gateway forget a locked transfer, and it forwarded a rival | Fixed |
 | [E3](E3-stale-insufficient-funds.md) | 1 | A gateway said `insufficient_funds` of a transfer that was funded and locked | Fixed |
-| [E4](E4-padding-blocks-every-new-link-so.md) | 2 | Padding blocks every new link, so `--direct` cannot pay over a thin or lossy one | Open |
+| [E4](E4-padding-blocks-every-new-link-so.md) | 2 | Padding blocks every new link, so `--direct` cannot pay over a thin or lossy one | Fixed |
 | [F1](F1-cancelled-but-paid.md) | 1 | "cancelled" was said of an id that another device had paid | Fixed |
-| [F2](F2-a-holder-counts-a-dropped-request.md) | 2 | A holder counts a dropped request as spent, and refuses funded payments | Open |
+| [F2](F2-a-holder-counts-a-dropped-request.md) | 2 | A holder counts a dropped request as spent, and refuses funded payments | Fixed |
 | [F3](F3-a-signed-code-is-sent-unasked.md) | 1 | a code from `lantern sign` was sent unasked, and its link was paid again | Fixed |
 | [F4](F4-a-file-paid-another-amount.md) | 1 | A payout's file paid 1.00 for `1,250.00`, or left rows out | Fixed |
 | [F5](F5-a-link-takes-an-ids-transfer.md) | 1 | after a restore, checking a link let its id be paid again | Fixed |
 | [F6](F6-forked-workers-share-a-key.md) | 1 | Forked Python workers all made the same recovery phrase | Fixed |
-| [F7](F7-a-restored-wallet-cannot-pay-on.md) | 2 | A restored wallet cannot pay on a machine whose clock is wrong | Open |
+| [F7](F7-a-restored-wallet-cannot-pay-on.md) | 2 | A restored wallet cannot pay on a machine whose clock is wrong | Fixed |
 | [F8](F8-a-void-order-is-beaten-for-ever.md) | 2 | TypeScript said `beaten` at every run, for an order whose lane was closed | Fixed |
-| [F9](F9-with-two-payments-pending-the-wallet.md) | 2 | With two payments pending, the wallet signs one that the account cannot afford | Open |
+| [F9](F9-with-two-payments-pending-the-wallet.md) | 2 | With two payments pending, the wallet signs one that the account cannot afford | Fixed |
 | [F10](F10-a-late-feed-has-no-gap.md) | 2 | a TypeScript feed that connected late missed payments, with no gap | Fixed |
 | [F11](F11-a-payout-does-not-unlock.md) | 2 | a payout failed for ever behind a payment that needed the key | Fixed |
 | [F12](F12-the-sdks-read-inputs-differently.md) | 1 | the SDKs read three inputs in different ways | Fixed |
-| [F14](F14-four-wrong-answers-after-two-devices.md) | 2 | Four wrong answers after two devices split the votes | Open |
-| [F15](F15-the-cursor-oldest-gives-a-false.md) | 2 | The cursor "oldest" gives a false gap in Python | Open |
-| [F16](F16-lantern-history-is-complete-with-a.md) | 2 | `lantern history` is "complete" with a row that never moved, and lacks the one that did | Open |
+| [F14](F14-four-wrong-answers-after-two-devices.md) | 2 | Four wrong answers after two devices split the votes | Fixed |
+| [F15](F15-the-cursor-oldest-gives-a-false.md) | 2 | The cursor "oldest" gives a false gap in Python | Fixed |
+| [F16](F16-lantern-history-is-complete-with-a.md) | 2 | `lantern history` is "complete" with a row that never moved, and lacks the one that did | Fixed |
 | [F17](F17-a-closed-invoice-is-paid.md) | 1 | a payment that had timed out was sent for a closed invoice | Fixed |
 | [F18](F18-a-cancelled-row-is-deleted.md) | 1 | a payout paid a row twice once a cancelled row was deleted | Fixed |
 | [F19](F19-an-order-and-then-its-link.md) | 1 | an order was paid by its reference, and again by its link | Fixed |
 | [F20](F20-a-retyped-id-after-a-restore.md) | 1 | after a restore, a payout's id in another case paid everyone again | Fixed |
 | [F21](F21-sign-fails-but-is-paid.md) | 1 | `lantern sign` failed, and its payment was made all the same | Fixed |
-| [F22](F22-a-holder-who-gave-its-part.md) | 2 | A holder who gave its part for a dropped opening can sign no more payments | Open |
+| [F22](F22-a-holder-who-gave-its-part.md) | 2 | A holder who gave its part for a dropped opening can sign no more payments | Fixed |
 | [F23](F23-an-interrupted-payment-is-sent.md) | 1 | after Ctrl-C at a till, the next payment sent the abandoned one | Fixed |
 | [F24](F24-a-copy-corrupts-the-outbox.md) | 1 | a program that copied its own folder corrupted the outbox | Fixed |
 | [F25](F25-an-id-is-void-for-ever.md) | 2 | an id was `void` for ever in a restored folder | Fixed |
 | [F26](F26-an-old-folder-pays-again.md) | 2 | an old folder paid again, and a restored holder signed a rival | Partly fixed |
 | [F27](F27-the-wallet-of-8cf3c353-is-wrong.md) | 2 | The wallet of `8cf3c353` is wrong after a thaw | Open |
-| [F28](F28-an-hsm-signs-a-row-that.md) | 2 | An HSM signs a row that was changed in the outbox | Open |
-| [F29](F29-lantern-join-follows-redirects-and-prints.md) | 2 | `lantern join` follows redirects, and prints a gateway's control characters | Open |
-| [F30](F30-a-slow-gateway-hides-a-frozen.md) | 2 | A slow gateway hides a frozen recipient | Open |
+| [F28](F28-an-hsm-signs-a-row-that.md) | 2 | An HSM signs a row that was changed in the outbox | Partly fixed |
+| [F29](F29-lantern-join-follows-redirects-and-prints.md) | 2 | `lantern join` follows redirects, and prints a gateway's control characters | Fixed |
+| [F30](F30-a-slow-gateway-hides-a-frozen.md) | 2 | A slow gateway hides a frozen recipient | Fixed |
 | [F31](F31-cancel-pays-earlier-rows.md) | 1 | `lantern cancel` made every earlier pending payment | Fixed |
 | [F32](F32-cancel-and-a-late-payment-split.md) | 2 | `cancel` and a late payment split the votes | Open |
 | [F33](F33-an-invoice-closes-at-the-prompt.md) | 1 | an invoice that closed at the passphrase's prompt was paid | Fixed |
 | [F34](F34-typescript-follows-redirects.md) | 2 | the TypeScript SDK followed a gateway's redirect | Fixed |
 | [F35](F35-an-expired-link-freezes-an-account.md) | 1 | one gateway could freeze an account, through an expired link | Fixed |
-| [F36](F36-shops-answers-are-read-differently.md) | 3 | the SDKs read two odd answers of a shop in different ways | Partly fixed |
+| [F36](F36-shops-answers-are-read-differently.md) | 3 | the SDKs read two odd answers of a shop in different ways | Fixed |
 | [H1](H1-refund-late-returns-too-little.md) | 2 | `refund_late` returns too little after an earlier refund | Fixed |
-| [H2](H2-a-period-under-dated-recorded-changes.md) | 2 | A period under `dated=recorded` changes after it has ended | Open |
-| [H3](H3-after-a-restore-an-underpaid-invoices.md) | 2 | After a restore, an underpaid invoice's events say that nothing came | Open |
+| [H2](H2-a-period-under-dated-recorded-changes.md) | 2 | A period under `dated=recorded` changes after it has ended | Fixed |
+| [H3](H3-after-a-restore-an-underpaid-invoices.md) | 2 | After a restore, an underpaid invoice's events say that nothing came | Fixed |
 | [H4](H4-two-instances-undo-each-other.md) | 1 | Two instances undo each other's writes for ever | Fixed |
-| [H5](H5-a-stale-sweep-empties-the-hot-account.md) | 2 | A stale sweep jams, and then empties the hot account | Partly fixed |
-| [H6](H6-after-a-restore-v1-account-and.md) | 2 | After a restore, `/v1/account` and `/v1/events` answer from the old books | Open |
-| [H7](H7-a-statement-looks-whole-while-the.md) | 2 | A statement looks whole while the service knows that payments are missing | Open |
-| [H8](H8-a-paid-payout-for-stake-if.md) | 3 | A paid payout for stake, if repeated after a thaw, gets 400 `invalid` | Open |
+| [H5](H5-a-stale-sweep-empties-the-hot-account.md) | 2 | A stale sweep jams, and then empties the hot account | Fixed |
+| [H6](H6-after-a-restore-v1-account-and.md) | 2 | After a restore, `/v1/account` and `/v1/events` answer from the old books | Fixed |
+| [H7](H7-a-statement-looks-whole-while-the.md) | 2 | A statement looks whole while the service knows that payments are missing | Fixed |
+| [H8](H8-a-paid-payout-for-stake-if.md) | 3 | A paid payout for stake, if repeated after a thaw, gets 400 `invalid` | Fixed |
 | [H9](H9-a-restore-undoes-a-halt.md) | 1 | A restore undoes `lantern merchant halt` | Fixed |
-| [H10](H10-after-a-restore-deposits-move-out.md) | 2 | After a restore, deposits move out of a past day under `dated=recorded` | Open |
+| [H10](H10-after-a-restore-deposits-move-out.md) | 2 | After a restore, deposits move out of a past day under `dated=recorded` | Fixed |
 | [H11](H11-a-bad-sector-in-a-parcel.md) | 1 | One bad sector in a vault's object lost every later entry | Fixed |
-| [H12](H12-after-a-restore-with-whole-logs.md) | 2 | After a restore with whole logs, withdrawals are announced as `payout.discovered`, and an approval is lost | Open |
+| [H12](H12-after-a-restore-with-whole-logs.md) | 2 | After a restore with whole logs, withdrawals are announced as `payout.discovered`, and an approval is lost | Fixed |
 | [H13](H13-goods-are-handed-over-and-refunded.md) | 1 | Goods are handed over, and refunded too | Fixed |
 | [H14](H14-refund-late-forgets-late-money.md) | 2 | `refund_late` forgets late money when the database is lost | Fixed |
 | [H15](H15-a-leader-with-no-quorum-keeps-the-lead.md) | 2 | A leader with no quorum keeps the lead | Fixed |
-| [H16](H16-ready-says-200-while-the-databases.md) | 2 | `/ready` says 200 while the database's disk is full | Open |
+| [H16](H16-ready-says-200-while-the-databases.md) | 2 | `/ready` says 200 while the database's disk is full | Fixed |
 | [H17](H17-a-damaged-send-log-is-believed.md) | 1 | A damaged send log is believed | Fixed |
 | [O1](O1-going-back-after-an-anchor.md) | 1 | An anchored validator that went back a release never voted again | Fixed |
 | [O2](O2-secrets-in-errors.md) | 1 | An error about the settings printed a key or a password | Fixed |
-| [O3](O3-with-its-disk-and-its-anchor.md) | 2 | With its disk and its anchor both lost, no documented command brings a validator back | Open |
-| [O4](O4-a-validator-that-has-encrypted-its.md) | 2 | A validator that has encrypted its key cannot go back | Open |
-| [O6](O6-genesis-verify-takes-three-things-that.md) | 2 | `genesis verify` takes three things that `assemble` refuses | Open |
+| [O3](O3-with-its-disk-and-its-anchor.md) | 2 | With its disk and its anchor both lost, no documented command brings a validator back | Fixed |
+| [O4](O4-a-validator-that-has-encrypted-its.md) | 2 | A validator that has encrypted its key cannot go back | Fixed |
+| [O6](O6-genesis-verify-takes-three-things-that.md) | 2 | `genesis verify` takes three things that `assemble` refuses | Fixed |
 | [O7](O7-fetching-before-all-have-moved.md) | 1 | `roster fetch` lost the addresses of validators that had not moved yet | Fixed |
-| [O8](O8-anchor-status-says-answers-and-is.md) | 2 | `anchor status` says "answers, and is fit" while the anchor keeps the validator from voting | Open |
-| [O9](O9-a-full-file-system-ends-the.md) | 2 | A full file system ends the process under load, where the guide says that it waits | Open |
+| [O8](O8-anchor-status-says-answers-and-is.md) | 2 | `anchor status` says "answers, and is fit" while the anchor keeps the validator from voting | Fixed |
+| [O9](O9-a-full-file-system-ends-the.md) | 2 | A full file system ends the process under load, where the guide says that it waits | Fixed |
 | [O11](O11-a-miss-before-the-first-scrape.md) | 2 | `VaultLacksReceipts` did not fire for a validator that was away | Fixed |
-| [O13](O13-a-command-run-as-root-succeeds.md) | 2 | A command run as root succeeds, and the validator then says "the disk failed" | Open |
-| [O14](O14-a-damaged-rosters-json-stops-a.md) | 2 | A damaged `rosters.json` stops a validator, and `roster fetch` cannot mend it | Open |
-| [O15](O15-an-init-that-fails-leaves-a.md) | 2 | An `init` that fails leaves a store that counts as lost, so a new network may never start | Open |
-| [O16](O16-lantern-trust-says-that-the-next.md) | 2 | `lantern trust` says that the next start counts the disk, and it does not | Open |
+| [O13](O13-a-command-run-as-root-succeeds.md) | 2 | A command run as root succeeds, and the validator then says "the disk failed" | Fixed |
+| [O14](O14-a-damaged-rosters-json-stops-a.md) | 2 | A damaged `rosters.json` stops a validator, and `roster fetch` cannot mend it | Fixed |
+| [O15](O15-an-init-that-fails-leaves-a.md) | 2 | An `init` that fails leaves a store that counts as lost, so a new network may never start | Fixed |
+| [O16](O16-lantern-trust-says-that-the-next.md) | 2 | `lantern trust` says that the next start counts the disk, and it does not | Fixed |
 | [O17](O17-the-guide-destroyed-a-passphrase.md) | 1 | A guide's block destroyed a key's passphrase | Fixed |
 | [O18](O18-recover-empties-a-backup.md) | 1 | `lantern recover` emptied a restored backup | Fixed |
 | [O19](O19-recover-on-a-bare-mount-point.md) | 2 | `lantern recover` succeeded when the volume was not mounted | Partly fixed |
-| [O20](O20-lantern-status-says-4-of-4.md) | 2 | `lantern status` says "4 of 4 validators vote" when none can | Open |
-| [O21](O21-after-leaving-its-anchor-a-validator.md) | 2 | After leaving its anchor, a validator with an older disk exits, even after `lantern recover` | Open |
+| [O20](O20-lantern-status-says-4-of-4.md) | 2 | `lantern status` says "4 of 4 validators vote" when none can | Fixed |
+| [O21](O21-after-leaving-its-anchor-a-validator.md) | 2 | After leaving its anchor, a validator with an older disk exits, even after `lantern recover` | Fixed |
 | [O22](O22-a-silent-hole-in-a-vault.md) | 2 | On a quiet network, a validator did not say that its vault lacked receipts | Fixed |
 | [Q2](Q2-two-roles-two-anchors.md) | 1 | Two database roles gave one key two anchors, and both processes voted | Fixed |
 | [Q3](Q3-an-address-nobody-can-sign-for.md) | 1 | An HSM's wallet showed an address for which nobody could sign | Fixed |
@@ -486,18 +486,39 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [T9](T9-the-till-refuses-a-comma.md) | 3 | the till refused `4,50` | Fixed |
 | [T10](T10-small-faults-at-the-till.md) | 3 | small faults in the wallet and the till | Partly fixed |
 | [T11](T11-two-tabs-send-one-refund-twice.md) | 1 | Two tabs send one refund twice | Fixed |
-| [T12](T12-an-earlier-refund-shortens-the-offer.md) | 2 | An earlier refund shortens the one that is offered | Partly fixed |
-| [T13](T13-a-late-payment-that-the-shop.md) | 2 | A late payment that the shop keeps never leaves the list for attention | Open |
-| [T14](T14-after-an-indexer-restarts-the-explorers.md) | 2 | After an indexer restarts, the explorer's list seems to have ended | Open |
-| [T15](T15-the-dashboards-search-buries-an-order.md) | 3 | The dashboard's search buries an order, and finds no refunds | Open |
-| [T16](T16-approving-a-payout-that-has-just.md) | 3 | Approving a payout that has just been cancelled gives no message | Open |
-| [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Open |
-| [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Partly fixed |
+| [T12](T12-an-earlier-refund-shortens-the-offer.md) | 2 | An earlier refund shortens the one that is offered | Fixed |
+| [T13](T13-a-late-payment-that-the-shop.md) | 2 | A late payment that the shop keeps never leaves the list for attention | Fixed |
+| [T14](T14-after-an-indexer-restarts-the-explorers.md) | 2 | After an indexer restarts, the explorer's list seems to have ended | Fixed |
+| [T15](T15-the-dashboards-search-buries-an-order.md) | 3 | The dashboard's search buries an order, and finds no refunds | Fixed |
+| [T16](T16-approving-a-payout-that-has-just.md) | 3 | Approving a payout that has just been cancelled gives no message | Fixed |
+| [T17](T17-the-dashboard-and-the-explorer-have.md) | 3 | The dashboard and the explorer have several small faults | Partly fixed |
+| [U1](U1-resuming-after-a-loss-can-pay-twice.md) | 1 | Resuming after a loss can pay twice | Fixed |
+| [U2](U2-a-twin-goes-unnoticed.md) | 1 | With no anchor, a twin votes beside the validator, and nothing notices | Partly fixed |
+| [U3](U3-anchor-and-disk-go-back-together.md) | 1 | An anchor that goes back with the disk vouches for it | Partly fixed |
 | [U4](U4-a-word-about-the-disk-undid-a-takeover.md) | 1 | `lantern trust` or `trust_disk` let a replaced process vote again | Fixed |
+| [U6](U6-two-clocks-go-back-together.md) | 1 | Two clocks that go back together leave a forgotten vote unfenced | Open |
 | [U8](U8-a-restore-forgets-a-delivery.md) | 2 | A restore forgets a receipt that awaits delivery | Fixed |
+| [U10](U10-prune-left-one-copy.md) | 2 | `prune` left one indexer with the only copy of a receipt | Fixed |
+| [U11](U11-deposit-links-after-lost-books.md) | 2 | Deposit links stopped matching once the books were lost | Fixed |
+| [U15](U15-blocked-payment-expires-its-invoice.md) | 2 | An invoice expires though its payer holds a receipt | Open |
+| [U17](U17-a-sum-that-is-too-large.md) | 2 | A `held` that is too large hides payments | Partly fixed |
+| [U18](U18-every-list-is-incomplete.md) | 3 | One frozen sender makes every account's list incomplete | Open |
+| [U21](U21-a-statement-lagged.md) | 2 | An indexer's statement lacked the last seconds, with no warning | Partly fixed |
+| [U22](U22-health-beside-a-deadlock.md) | 2 | `/health` stayed well while payouts were deadlocked | Fixed |
+| [U23](U23-an-old-opening-flags-a-payment.md) | 3 | An old opening has a payment flagged as blocked | Open |
+| [U27](U27-one-key-opened-the-phrase.md) | 2 | one key opened the browser wallet's phrase | Fixed |
+| [U28](U28-weak-sslmode.md) | 2 | A server was believed with no check of its certificate | Fixed |
+| [U30](U30-two-limits-around-midnight.md) | 2 | A stolen key could take two days' limits around midnight | Fixed |
+| [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
+| [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
+| [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Open |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
+| [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Partly fixed |
 | [V1b](V1b-eighteen-old-disks.md) | 1 | Among 100 validators, 18 old disks were enough to spend twice | Fixed |
+| [W30a](W30a-two-primaries.md) | 1 | With two primaries, two processes with one key both vote | Partly fixed |
+| [W30b](W30b-a-copy-from-before-enrolment-votes-on.md) | 1 | A copy from before enrolment goes on voting | Partly fixed |
+| [W32](W32-no-room-for-a-witness.md) | 2 | A subscriber whose honest gateway is full can miss a payment | Open |
 | [Y3](Y3-two-columns-of-addresses.md) | 1 | A file with two columns of addresses paid the wrong one | Fixed |
 | [Y4](Y4-withdraw-blamed-the-wrong-row.md) | 1 | Python's `withdraw` blamed a row that was paid, and hid that 1,000 were | Fixed |
 | [Y5](Y5-two-accounts-one-key.md) | 1 | In Python and Rust, account 2^31 + n had the key of account n | Fixed |
@@ -506,91 +527,92 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Y8](Y8-a-currency-passed-over.md) | 1 | Another currency, or a reference, was passed over | Fixed |
 | [Y9](Y9-a-mark-in-a-passphrase.md) | 1 | A byte order mark became part of a passphrase | Fixed |
 | [Y11](Y11-an-api-key-was-printed.md) | 1 | An API key that ended in a line break was printed | Fixed |
-| [Y12](Y12-lantern-balances-drops-a-damaged-first.md) | 2 | `lantern balances` drops a damaged first row without a word | Open |
+| [Y12](Y12-lantern-balances-drops-a-damaged-first.md) | 2 | `lantern balances` drops a damaged first row without a word | Fixed |
 | [Y13](Y13-root-took-the-addresses.md) | 2 | `roster fetch` as root locked the service out of `peers.toml` | Fixed |
-| [Y16](Y16-pythons-results-cannot-leave-a-worker.md) | 3 | Python's results cannot leave a worker process | Open |
-| [Y17](Y17-merchant-request-calls-a-good-answer.md) | 3 | `Merchant.request` calls a good answer "unanswered" | Open |
-| [Y20](Y20-lantern-balances-refuses-spreadsheets-that-lantern.md) | 3 | `lantern balances` refuses spreadsheets that `lantern payout` reads | Open |
-| [Y21](Y21-several-commands-refuse-json-that-has.md) | 3 | Several commands refuse JSON that has a byte order mark | Open |
+| [Y16](Y16-pythons-results-cannot-leave-a-worker.md) | 3 | Python's results cannot leave a worker process | Fixed |
+| [Y17](Y17-merchant-request-calls-a-good-answer.md) | 3 | `Merchant.request` calls a good answer "unanswered" | Fixed |
+| [Y20](Y20-lantern-balances-refuses-spreadsheets-that-lantern.md) | 3 | `lantern balances` refuses spreadsheets that `lantern payout` reads | Fixed |
+| [Y21](Y21-several-commands-refuse-json-that-has.md) | 3 | Several commands refuse JSON that has a byte order mark | Fixed |
 | [Y23](Y23-a-line-break-in-a-key.md) | 2 | A bucket's key that ended in a line break copied nothing | Fixed |
-| [Y24](Y24-the-list-of-events-refuses-newest.md) | 3 | The list of events refuses `newest`, against the guide | Open |
-| [Z1000](Z1000-after-a-gap-the-feed-stops.md) | 2 | After a gap, the feed stops reading an archive, so payments that it keeps never come | Open |
-| [Z1001](Z1001-a-subscription-gets-status-200-before.md) | 2 | A subscription gets status 200 before it has begun, and skips payments with no gap | Open |
-| [Z1002](Z1002-a-validator-or-a-gateway-hangs.md) | 2 | A validator or a gateway hangs when its own logging blocks | Open |
-| [Z1003](Z1003-a-pause-of-one-second-at.md) | 2 | A pause of one second at an archive turns a receipt into a final `receipt_expired` | Open |
+| [Y24](Y24-the-list-of-events-refuses-newest.md) | 3 | The list of events refuses `newest`, against the guide | Fixed |
+| [Z870](Z870-stuck-runs-in-a-crowd.md) | 3 | One address's stuck runs halved a crowded gateway's rate | Fixed |
+| [Z1000](Z1000-after-a-gap-the-feed-stops.md) | 2 | After a gap, the feed stops reading an archive, so payments that it keeps never come | Fixed |
+| [Z1001](Z1001-a-subscription-gets-status-200-before.md) | 2 | A subscription gets status 200 before it has begun, and skips payments with no gap | Fixed |
+| [Z1002](Z1002-a-validator-or-a-gateway-hangs.md) | 2 | A validator or a gateway hangs when its own logging blocks | Fixed |
+| [Z1003](Z1003-a-pause-of-one-second-at.md) | 2 | A pause of one second at an archive turns a receipt into a final `receipt_expired` | Partly fixed |
 | [Z1004](Z1004-lookups-keep-a-gateway-ready.md) | 2 | Lookups kept validators whose anchors were down "voting" at a gateway | Fixed |
 | [Z1005](Z1005-a-damaged-watermark.md) | 2 | One bad bit in the watermark deleted the whole log | Fixed |
 | [Z1006](Z1006-a-bad-sector-under-a-blob.md) | 3 | An unreadable blob or spare ended the validator at every start | Fixed |
 | [Z1007](Z1007-conflict-for-a-paid-transfer.md) | 3 | A paid transfer got a final `conflict` in an outage | Fixed |
 | [Z1008](Z1008-overloaded-though-seen.md) | 3 | A gateway said `overloaded` of a transfer that validators had seen | Fixed |
-| [Z1009](Z1009-a-request-stays-open-for-as.md) | 3 | A request stays open for as long as its sender keeps paying | Open |
-| [Z1010](Z1010-a-cut-off-gateway-keeps-senders.md) | 3 | A cut-off gateway keeps senders at a home that confirms nothing | Open |
-| [Z1011](Z1011-ten-seconds-of-fast-clocks-block.md) | 3 | Ten seconds of fast clocks block every roster until the time that they showed | Open |
-| [Z1012](Z1012-two-failing-syncs-end-a-validator.md) | 3 | Two failing syncs end a validator with no reason | Open |
-| [Z1013](Z1013-a-damaged-file-of-evidence-keeps.md) | 3 | A damaged file of `evidence` keeps a gateway from starting | Open |
-| [Z1014](Z1014-a-gateway-that-knows-it-has.md) | 2 | A gateway that knows it has no quorum does not pay through its sibling, if enough links are open | Open |
-| [Z1015](Z1015-with-only-relays-between-validators-an.md) | 3 | With only relays between validators, an abandoned transfer is never finished unasked | Open |
-| [Z1016](Z1016-after-an-outage-reads-miss-a.md) | 2 | After an outage, reads miss a certified opening of an owner who signed only once, and nobody finishes it in time | Open |
+| [Z1009](Z1009-a-request-stays-open-for-as.md) | 3 | A request stays open for as long as its sender keeps paying | Fixed |
+| [Z1010](Z1010-a-cut-off-gateway-keeps-senders.md) | 3 | A cut-off gateway keeps senders at a home that confirms nothing | Fixed |
+| [Z1011](Z1011-ten-seconds-of-fast-clocks-block.md) | 3 | Ten seconds of fast clocks block every roster until the time that they showed | Fixed |
+| [Z1012](Z1012-two-failing-syncs-end-a-validator.md) | 3 | Two failing syncs end a validator with no reason | Fixed |
+| [Z1013](Z1013-a-damaged-file-of-evidence-keeps.md) | 3 | A damaged file of `evidence` keeps a gateway from starting | Fixed |
+| [Z1014](Z1014-a-gateway-that-knows-it-has.md) | 2 | A gateway that knows it has no quorum does not pay through its sibling, if enough links are open | Fixed |
+| [Z1015](Z1015-with-only-relays-between-validators-an.md) | 3 | With only relays between validators, an abandoned transfer is never finished unasked | Fixed |
+| [Z1016](Z1016-after-an-outage-reads-miss-a.md) | 2 | After an outage, reads miss a certified opening of an owner who signed only once, and nobody finishes it in time | Fixed |
 | [Z1017](Z1017-passed-transfer-is-forgotten.md) | 1 | A gateway forgot a transfer that it had passed to a sibling, and forwarded a rival | Fixed |
-| [Z1018](Z1018-the-pulse-says-ready-while-no.md) | 3 | The pulse says ready while no quorum can vote | Open |
-| [Z1019](Z1019-a-sender-that-sends-backwards-passes.md) | 3 | A sender that sends backwards passes its limit in the queue | Open |
-| [Z1020](Z1020-payouts-without-receipts.md) | 2 | withdrawals ended `confirmed`, and their receipts were 404 for good | Partly fixed |
-| [Z1021](Z1021-one-refused-start-makes-a-clickhouse.md) | 2 | One refused start makes a ClickHouse history unusable | Open |
-| [Z1022](Z1022-files-that-commands-have-saved-are.md) | 3 | Files that commands have saved are gone after a power cut | Open |
-| [Z1024](Z1024-a-power-cut-of-one-instance.md) | 2 | A power cut of one instance halts the whole treasury, though PostgreSQL ran on | Open |
-| [Z1025](Z1025-health-stays-200-while-no-webhook.md) | 2 | `/health` stays 200 while no webhook arrives, at a busy shop | Open |
-| [Z1026](Z1026-ready-says-200-while-the-send.md) | 2 | `/ready` says 200 while the send log's disk hangs | Open |
-| [Z1027](Z1027-one-slow-or-lying-indexer-keeps.md) | 2 | One slow or lying indexer keeps a restored wallet from paying, beside an honest one | Open |
-| [Z1028](Z1028-lantern-history-believes-one-indexers-false.md) | 3 | `lantern history` believes one indexer's false opening balance | Open |
-| [Z1029](Z1029-an-indexer-never-reads-objects-that.md) | 3 | An indexer never reads objects that reach an old hour of a vault late | Open |
-| [Z1030](Z1030-after-one-kill-a-holder-keeps.md) | 2 | After one kill, a holder keeps its old share through a replacement | Open |
-| [Z1031](Z1031-the-only-indexer-exits-and-says.md) | 3 | The only indexer exits, and says that another is writing | Open |
+| [Z1018](Z1018-the-pulse-says-ready-while-no.md) | 3 | The pulse says ready while no quorum can vote | Fixed |
+| [Z1019](Z1019-a-sender-that-sends-backwards-passes.md) | 3 | A sender that sends backwards passes its limit in the queue | Fixed |
+| [Z1020](Z1020-payouts-without-receipts.md) | 2 | withdrawals ended `confirmed`, and their receipts were 404 for good | Fixed |
+| [Z1021](Z1021-one-refused-start-makes-a-clickhouse.md) | 2 | One refused start makes a ClickHouse history unusable | Fixed |
+| [Z1022](Z1022-files-that-commands-have-saved-are.md) | 3 | Files that commands have saved are gone after a power cut | Fixed |
+| [Z1024](Z1024-a-power-cut-of-one-instance.md) | 2 | A power cut of one instance halts the whole treasury, though PostgreSQL ran on | Fixed |
+| [Z1025](Z1025-health-stays-200-while-no-webhook.md) | 2 | `/health` stays 200 while no webhook arrives, at a busy shop | Fixed |
+| [Z1026](Z1026-ready-says-200-while-the-send.md) | 2 | `/ready` says 200 while the send log's disk hangs | Fixed |
+| [Z1027](Z1027-one-slow-or-lying-indexer-keeps.md) | 2 | One slow or lying indexer keeps a restored wallet from paying, beside an honest one | Fixed |
+| [Z1028](Z1028-lantern-history-believes-one-indexers-false.md) | 3 | `lantern history` believes one indexer's false opening balance | Fixed |
+| [Z1029](Z1029-an-indexer-never-reads-objects-that.md) | 3 | An indexer never reads objects that reach an old hour of a vault late | Fixed |
+| [Z1030](Z1030-after-one-kill-a-holder-keeps.md) | 2 | After one kill, a holder keeps its old share through a replacement | Fixed |
+| [Z1031](Z1031-the-only-indexer-exits-and-says.md) | 3 | The only indexer exits, and says that another is writing | Fixed |
 | [Z1032](Z1032-power-cut-spoils-backups.md) | 2 | after a power cut, restoring the database halted for a lost log that was whole | Fixed |
-| [Z1033](Z1033-a-slow-clock-at-a-start.md) | 2 | A slow clock at a start misdates payments for good, and a late payment pays its invoice | Open |
+| [Z1033](Z1033-a-slow-clock-at-a-start.md) | 2 | A slow clock at a start misdates payments for good, and a late payment pays its invoice | Fixed |
 | [Z1040](Z1040-init-again-pays-again.md) | 1 | after a lost machine, `merchant init` and the runbook paid every withdrawal again | Fixed |
 | [Z1041](Z1041-halt-changes-deposit-links.md) | 1 | `merchant halt` made books with a random salt, so deposit links changed | Fixed |
 | [Z1042](Z1042-init-again-hides-deposits.md) | 1 | new settings over a restored database hid the outage's deposits | Fixed |
 | [Z1043](Z1043-halt-migrates-the-books.md) | 2 | `merchant halt` migrated the books under the running older service | Fixed |
 | [Z1044](Z1044-a-vault-that-hangs.md) | 2 | A vault's folder that hung lost receipts in silence | Fixed |
 | [Z1045](Z1045-a-vault-that-is-not-mounted.md) | 2 | Parcels were written under the mount point of a vault | Fixed |
-| [Z1046](Z1046-genesis-verify-does-not-compare-peers.md) | 2 | `genesis verify` does not compare `peers.toml` with the signed endpoints | Open |
-| [Z1047](Z1047-roster-fetch-says-up-to-date.md) | 2 | `roster fetch` says "up to date" on the word of one recovering validator | Open |
-| [Z1048](Z1048-quorumatrisk-counts-peers-that-cannot-vote.md) | 2 | `QuorumAtRisk` counts peers that cannot vote | Open |
-| [Z1049](Z1049-validatorrecovering-can-miss-a-quick-recovery.md) | 3 | `ValidatorRecovering` can miss a quick recovery | Open |
+| [Z1046](Z1046-genesis-verify-does-not-compare-peers.md) | 2 | `genesis verify` does not compare `peers.toml` with the signed endpoints | Fixed |
+| [Z1047](Z1047-roster-fetch-says-up-to-date.md) | 2 | `roster fetch` says "up to date" on the word of one recovering validator | Fixed |
+| [Z1048](Z1048-quorumatrisk-counts-peers-that-cannot-vote.md) | 2 | `QuorumAtRisk` counts peers that cannot vote | Fixed |
+| [Z1049](Z1049-validatorrecovering-can-miss-a-quick-recovery.md) | 3 | `ValidatorRecovering` can miss a quick recovery | Fixed |
 | [Z1050](Z1050-send-log-in-the-package.md) | 2 | on the package's layout, `merchant send-log` left a service that could not start | Fixed |
 | [Z1051](Z1051-send-log-counts-as-a-reboot.md) | 2 | under systemd, `merchant send-log` halted signing for a reboot that never was | Fixed |
-| [Z1052](Z1052-after-accept-loss-an-indexer-drops.md) | 2 | After `--accept-loss`, an indexer drops a confirmed payment in silence, and later reports damage again and again | Open |
-| [Z1053](Z1053-after-accept-loss-rosters-fork-and.md) | 2 | After `--accept-loss`, rosters fork, and `roster fetch` calls the wrong branch up to date | Open |
-| [Z1054](Z1054-a-revoked-tokens-event-stream-stays.md) | 3 | A revoked token's event stream stays open | Open |
-| [Z1055](Z1055-one-bad-bit-in-network-state.md) | 3 | One bad bit in `network/state` makes an indexer give an opening balance of 0 | Open |
-| [Z1056](Z1056-after-accept-loss-a-shops-books.md) | 2 | After `--accept-loss`, a shop's books exceed the ledger, and `/health` says ok | Open |
+| [Z1052](Z1052-after-accept-loss-an-indexer-drops.md) | 2 | After `--accept-loss`, an indexer drops a confirmed payment in silence, and later reports damage again and again | Fixed |
+| [Z1053](Z1053-after-accept-loss-rosters-fork-and.md) | 2 | After `--accept-loss`, rosters fork, and `roster fetch` calls the wrong branch up to date | Fixed |
+| [Z1054](Z1054-a-revoked-tokens-event-stream-stays.md) | 3 | A revoked token's event stream stays open | Fixed |
+| [Z1055](Z1055-one-bad-bit-in-network-state.md) | 3 | One bad bit in `network/state` makes an indexer give an opening balance of 0 | Fixed |
+| [Z1056](Z1056-after-accept-loss-a-shops-books.md) | 2 | After `--accept-loss`, a shop's books exceed the ledger, and `/health` says ok | Fixed |
 | [Z1057](Z1057-halt-on-an-unmounted-volume.md) | 1 | `merchant halt` said "Halted" on an unmounted volume | Fixed |
 | [Z1060](Z1060-an-old-key-file-leaves.md) | 1 | `anchor leave` with an old key file ended an enrolment in another anchor | Fixed |
 | [Z1061](Z1061-any-table-with-no-id.md) | 1 | A running key with no `anchor_id` took any table that had no id | Fixed |
 | [Z1062](Z1062-rival-after-a-partition.md) | 1 | After a partition, a gateway forgot locked transfers and forwarded their rivals | Fixed |
 | [Z1063](Z1063-a-hung-disk-keeps-the-callers.md) | 2 | A process whose disk hung kept its standby's callers | Fixed |
-| [Z1064](Z1064-two-anchored-doubters-with-trust-disk.md) | 3 | Two anchored doubters with `trust_disk` wait for each other beside a dark validator | Open |
+| [Z1064](Z1064-two-anchored-doubters-with-trust-disk.md) | 3 | Two anchored doubters with `trust_disk` wait for each other beside a dark validator | Fixed |
 | [Z1065](Z1065-leaving-ignored-rosters.md) | 3 | `anchor leave` did not find a peer that a roster had moved | Fixed |
 | [Z1070](Z1070-cancel-pays-later-rows.md) | 2 | cancelling one row paid the rows behind it | Fixed |
 | [Z1071](Z1071-link-with-an-id-paid-again.md) | 1 | a link that was paid under an id was paid again without the link | Fixed |
-| [Z1072](Z1072-restored-folder-pays-a-link-again.md) | 1 | after a restore, a paid link was paid again by its reference | Partly fixed |
+| [Z1072](Z1072-restored-folder-pays-a-link-again.md) | 1 | after a restore, a paid link was paid again by its reference | Fixed |
 | [Z1073](Z1073-paid-before-pays-a-link-again.md) | 2 | `--paid-before` paid a link again that no refusal had named | Fixed |
 | [Z1074](Z1074-cancelled-row-paid-twice-by-the-advice.md) | 2 | a payout's advice led to paying a cancelled row twice | Fixed |
 | [Z1075](Z1075-old-folder-sends-moved-rows.md) | 2 | an old folder sent a row that a restored one had paid in another place | Fixed |
 | [Z1076](Z1076-a-split-amount-with-a-unit.md) | 1 | A payout's file still paid 1.00 for `1,250.00$` | Fixed |
-| [Z1077](Z1077-an-invoice-that-closes-while-pay.md) | 3 | An invoice that closes while `pay` is retrying is paid | Open |
+| [Z1077](Z1077-an-invoice-that-closes-while-pay.md) | 3 | An invoice that closes while `pay` is retrying is paid | Fixed |
 | [Z1078](Z1078-expired-link-stops-a-payout.md) | 3 | trying an expired link stopped a pending payout | Fixed |
 | [Z1079](Z1079-paid-before-cannot-be-given.md) | 3 | a payout asked for `--paid-before`, and refused every form of it | Fixed |
 | [Z1080](Z1080-resume-after-halt-opens-no-lane.md) | 1 | Resuming a restored machine after `merchant halt` pays twice | Fixed |
-| [Z1081](Z1081-forgotten-refund-offered-again.md) | 1 | The dashboard offers a forgotten refund again | Partly fixed |
+| [Z1081](Z1081-forgotten-refund-offered-again.md) | 1 | The dashboard offers a forgotten refund again | Fixed |
 | [Z1082](Z1082-dust-stalls-refund-late.md) | 3 | Dust to one invoice stops `refund_late` | Fixed |
 | [Z1083](Z1083-refund-late-returns-the-price.md) | 2 | `refund_late` gives away the price of a paid invoice | Fixed |
-| [Z1084](Z1084-each-reboot-buys-the-stake-again.md) | 2 | Every reboot buys the whole stake again | Partly fixed |
+| [Z1084](Z1084-each-reboot-buys-the-stake-again.md) | 2 | Every reboot buys the whole stake again | Fixed |
 | [Z1090](Z1090-a-bad-sector-passes-for-a-tear.md) | 2 | One bad sector passed for a torn record | Fixed |
-| [Z1091](Z1091-naming-a-healthy-vault-on-a.md) | 2 | Naming a healthy vault on a full log stops votes, after `/ready` has said `voting` | Open |
-| [Z1092](Z1092-a-long-vault-outage-fills-the.md) | 1 | A long vault outage fills the file system; the validator exits, and never starts again, even with the vault back | Open |
-| [Z1093](Z1093-a-cut-undoes-anchor-leave-and.md) | 2 | A cut undoes `anchor leave`, and the validator exits at every start | Open |
-| [Z1094](Z1094-z1045-is-back-at-the-first.md) | 2 | Z1045 is back at the first start after the upgrade, or when `--config` is spelt another way | Open |
+| [Z1091](Z1091-naming-a-healthy-vault-on-a.md) | 2 | Naming a healthy vault on a full log stops votes, after `/ready` has said `voting` | Fixed |
+| [Z1092](Z1092-a-long-vault-outage-fills-the.md) | 1 | A long vault outage fills the file system; the validator exits, and never starts again, even with the vault back | Fixed |
+| [Z1093](Z1093-a-cut-undoes-anchor-leave-and.md) | 2 | A cut undoes `anchor leave`, and the validator exits at every start | Fixed |
+| [Z1094](Z1094-z1045-is-back-at-the-first.md) | 2 | Z1045 is back at the first start after the upgrade, or when `--config` is spelt another way | Fixed |
 | [Z1100](Z1100-a-replaced-peer-denied-a-successor.md) | 1 | A peer that had itself been replaced was believed when it denied a successor | Fixed |
 | [Z1120](Z1120-times-overflow.md) | 3 | A time near 2⁶⁴ aborted a validator | Fixed |
 | [Z1122](Z1122-withdrawal-overtakes-its-pass.md) | 3 | A withdrawn transfer stayed in a sibling's queue | Fixed |
@@ -601,11 +623,47 @@ These are on another's page: Q1 on F6, Y1 on F6, Y2 on F4, Y18 on F4, Y19 on F4,
 | [Z1242](Z1242-a-crowded-validator-takes-no-seal.md) |  | A validator whose room for parking is full takes no seal, and never catches up | Fixed |
 | [Z1260](Z1260-a-cancelled-repeat-pays-anew.md) | 1 | a payment that was cancelled during a repeat was signed anew | Fixed |
 | [Z1261](Z1261-a-silent-shop-hides-a-cancel.md) | 1 | a cancelled payment was still sent while its shop was silent | Fixed |
-| [Z1262](Z1262-a-feed-whose-only-gateway-is.md) | 2 | A feed whose only gateway is slow to connect misses a payment, with no gap | Open |
+| [Z1262](Z1262-a-feed-whose-only-gateway-is.md) | 2 | A feed whose only gateway is slow to connect misses a payment, with no gap | Fixed |
 | [Z1263](Z1263-a-repeats-needsshop-is-ignored.md) | 3 | a repeat's `needsShop` was ignored | Fixed |
 | [Z1264](Z1264-a-reload-says-nothing-was-paid.md) | 2 | reopened with no gateway, the wallet called a paid order cancelled | Fixed |
-| [Z1265](Z1265-a-payment-that-itself-paid-the.md) | 3 | A payment that itself paid the invoice is shown as "No longer wanted" | Open |
-| [Z1266](Z1266-a-program-that-relies-on-619b9194s.md) | 3 | A program that relies on 619b9194's README stops for good after one expired payment | Open |
-| [Z1267](Z1267-a-deposit-that-619b9194-cancelled-is.md) | 3 | A deposit that 619b9194 cancelled is called paid, once the same sum is deposited again | Open |
+| [Z1265](Z1265-a-payment-that-itself-paid-the.md) | 3 | A payment that itself paid the invoice is shown as "No longer wanted" | Fixed |
+| [Z1266](Z1266-a-program-that-relies-on-619b9194s.md) | 3 | A program that relies on 619b9194's README stops for good after one expired payment | Partly fixed |
+| [Z1267](Z1267-a-deposit-that-619b9194-cancelled-is.md) | 3 | A deposit that 619b9194 cancelled is called paid, once the same sum is deposited again | Fixed |
 | [Z1268](Z1268-the-rest-of-an-invoice-is-hidden.md) | 2 | a link said "Nothing was paid" after the rest of its invoice was paid | Fixed |
-| [Z1300](Z1300-two-doubters-of-six-wait.md) | 2 | Among `3f + 3` with no anchors, rebooted validators wait for a dark one | Open |
+| [Z1300](Z1300-two-doubters-of-six-wait.md) | 2 | Among `3f + 3` with no anchors, rebooted validators wait for a dark one | Fixed |
+| [Z1400](Z1400-a-liar-pins-an-unfunded-transfer.md) | 2 | One liar made an unfunded transfer keep its slot for good | Fixed |
+| [Z1401](Z1401-an-accepted-loss-is-undone.md) | 2 | With anchors, `--accept-loss` is undone by the validator's own past | Fixed |
+| [Z1402](Z1402-a-gap-stays-pending.md) | 3 | After an outage, a transfer that lacked its predecessor stayed pending | Fixed |
+| [Z1403](Z1403-a-bad-bit-in-the-open-segment.md) | 2 | One bad bit below the checkpoint cost a recovery, if its segment was open | Fixed |
+| [Z1404](Z1404-a-bad-sector-under-the-bookmark.md) | 3 | A bad sector under a vault's bookmark ended every start | Fixed |
+| [Z1420](Z1420-cancel-did-not-stop-a-retry.md) | 1 | `cancel` did not stop a command that was still retrying | Fixed |
+| [Z1421](Z1421-no-receipts-from-an-indexer.md) | 2 | Payouts that were learned from an indexer had no receipts | Fixed |
+| [Z1422](Z1422-restore-unpays-a-counter-sale.md) | 1 | A restore took back sales that a till had made | Fixed |
+| [Z1423](Z1423-restore-credits-a-refunded-deposit.md) | 2 | A restore credited a deposit that had been refunded | Fixed |
+| [Z1424](Z1424-small-late-payment-is-kept.md) | 3 | `refund_late` kept a small payment that was no dust | Fixed |
+| [Z1425](Z1425-beaten-row-paid-again-after-a-restore.md) | 2 | a beaten row that was paid under a new id was paid again after a restore | Partly fixed |
+| [Z1426](Z1426-no-deposits-after-a-lost-machine.md) | 2 | Wallets refused every deposit link after a lost machine | Fixed |
+| [Z1427](Z1427-no-sale-at-an-offline-counter.md) | 2 | the browser wallet could not pay at a counter whose shop had no connection | Fixed |
+| [Z1428](Z1428-refunded-invoice-turns-paid.md) | 2 | After a lost machine, a refunded invoice turned `paid` | Fixed |
+| [Z1429](Z1429-short-sale-never-gets-its-receipt.md) | 2 | A sale on a short receipt never got its full one | Fixed |
+| [Z1430](Z1430-restore-undoes-a-logout.md) | 3 | A restore undid a logout | Fixed |
+| [Z1431](Z1431-void-id-that-another-copy-paid.md) | 2 | an id that another copy had paid was called not paid | Fixed |
+| [Z1432](Z1432-three-more-doubtful-files.md) | 3 | Three more kinds of doubtful file were paid | Fixed |
+| [Z1434](Z1434-follower-stops-after-a-resolve.md) | 3 | A follower of the payouts got 404 once its last one was resolved | Fixed |
+| [Z1440](Z1440-a-backup-revives-an-approval.md) | 2 | Restoring a store's backup brought back a revoked approval | Fixed |
+| [Z1441](Z1441-saved-rosters-were-not-dialled.md) | 3 | A fetched folder's new addresses were not dialled | Fixed |
+| [Z1442](Z1442-a-corrected-move-lost-the-validator.md) | 3 | Correcting a move dropped the address at which a validator still ran | Fixed |
+| [Z1443](Z1443-a-lost-tombstone-gives-two-voters.md) | 1 | After a move to another anchor, a restore of the old one lets a standby vote beside the validator | Fixed |
+| [Z1444](Z1444-wallet-after-an-accepted-loss.md) | 2 | after an accepted loss, a wallet that had paid since the backup could not pay | Fixed |
+| [Z1446](Z1446-a-dump-from-before-setup.md) | 3 | After the upgrade, an anchor's earlier dump stops its validator until an operator vouches | Open |
+| [Z1448](Z1448-a-backup-after-an-interrupted-one.md) | 2 | After one interrupted backup, the guide's next one held an old ledger | Fixed |
+| [Z1449](Z1449-setup-spoiled-a-key-file.md) | 3 | `anchor setup` spoiled a key file that ended in a comment | Fixed |
+| [Z1451](Z1451-trust-after-an-accepted-loss.md) | 2 | After `--accept-loss`, `/ready` advises `lantern trust`, and a payment is spent again | Fixed |
+| [Z1452](Z1452-leaving-ends-a-standby.md) | 3 | `anchor leave` on the old machine ends the standby that has taken over | Fixed |
+| [Z1453](Z1453-a-password-with-a-slash-was-printed.md) | 3 | A password that began with a slash was printed | Fixed |
+| [Z1454](Z1454-none-is-a-folder-after-going-back.md) | 3 | After going back, `vault = "none"` was a folder | Fixed |
+| [Z1455](Z1455-roots-lock-stops-the-service.md) | 3 | Root's lock file kept the merchant service from starting | Fixed |
+| [Z1560](Z1560-two-schemas-two-send-logs.md) | 1 | Two schemas gave one service two send logs | Fixed |
+| [Z1561](Z1561-treasury-sends-a-cancelled-payment.md) | 1 | The treasury sent a payment that its wallet had cancelled | Fixed |
+| [Z1580](Z1580-not-found-of-a-confirmed-transfer.md) | 2 | A lookup said `not_found` of a confirmed transfer | Fixed |
+| [Z1581](Z1581-a-gateway-forgets-what-it-let-go.md) | 2 | A gateway that restarts, or lets many transfers go, forgets one that is locked | Open |
