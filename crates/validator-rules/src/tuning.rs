@@ -292,6 +292,9 @@ pub mod gate {
     /// The least that it shrinks to. It is what gets receipts in and locks finished, however long a checkpoint is overdue.
     pub const LEAST_ALLOWANCE: u64 = 512 << 10;
 
+    /// How many places the waiting list for receipts has. They take about 20 MB, and are sorted once in a turn.
+    pub const WAITING_RECEIPTS: usize = 1 << 17;
+
     /// An entry may be this many times the size of its news, beside a plain certificate. The rest is padding. In a backlog,
     /// three quarters of an honest batch may be repeats.
     pub const HONEST_BULK: usize = 8;

@@ -12,6 +12,7 @@ mod host;
 mod reader;
 mod rosters;
 mod script;
+mod seal_watch;
 mod unpacking;
 mod watch;
 mod wires;

@@ -113,6 +113,7 @@ fn offer_run(cluster: &mut Cluster, entry: &Entry, run: &[Transfer]) {
 fn signers(cluster: &mut Cluster, heard: &Heard, entry: &Entry, transfer: Transfer) -> usize {
     offer(cluster, entry, transfer);
     cluster.run(500);
+    assert_eq!(cluster.violations(), [""; 0]);
     heard.take_signatures().len()
 }
 
@@ -213,9 +214,8 @@ fn a_signers_restart_gives_a_liar_only_one_more_signature() {
     assert_eq!([1, 2].map(|sequence| offer(&mut cluster, sequence)), [1, 0]);
 }
 
-/// Bug Z1240. Each new address takes half of what is left, so a few that are first in each turn leave nothing.
+/// Bug Z1240. Each new address takes half of what is left, so a few that are first in each turn leave none of the allowance.
 #[test]
-#[should_panic(expected = "the receipt was refused for three turns")]
 fn sixteen_addresses_keep_out_no_receipt() {
     let (mut cluster, _) = gated(false);
     let founding = cluster.founding.clone();
@@ -247,6 +247,70 @@ fn sixteen_addresses_keep_out_no_receipt() {
     cluster.run(turn);
     cluster.deliver(0, receipt).unwrap();
     assert!(is_taken, "the receipt was refused for three turns");
+}
+
+/// For how many turns a gateway has Alice's receipt refused, if in each it first brings two of each of so many `payers`.
+fn wait_behind(payers: usize) -> Option<usize> {
+    let conditions = Conditions {
+        gate: true,
+        allowances: Some((0, 64 << 10)),
+        ..Conditions::default()
+    };
+    let founding = Founding::new(4, &vec![100; 4 + payers], Parameters::default());
+    let mut cluster = Cluster::stopped(founding, conditions, 0).started();
+    overhear(&mut cluster);
+    cluster.list(cluster.client());
+    let turn = cluster.founding.network.parameters().checkpoint_turn_ms;
+    let is_taken = |cluster: &mut Cluster, payer| {
+        let next = cluster.account(0, payer).next;
+        let batch = cluster.batch(&[cluster.founding.transfer(payer, next, SHOP, 1)]);
+        let certificate = cluster.collect(&batch, &[], &[1, 2, 3]);
+        (cluster.deliver(0, Cluster::receipt(&batch, 0, &certificate))).is_ok()
+    };
+
+    (0..8).position(|_| {
+        cluster.run(turn + 100 - cluster.time(0).wall % turn);
+        for nth in 0..2 * payers {
+            is_taken(&mut cluster, 4 + nth % payers);
+        }
+        is_taken(&mut cluster, ALICE)
+    })
+}
+
+/// Bug Z1240's twin: all of a gateway's customers are one source, so it took only one address.
+#[test]
+fn a_gateways_other_customers_keep_out_no_receipt_for_good() {
+    let turns = wait_behind(64);
+    assert!(matches!(turns, Some(1..=3)), "it waited {turns:?} turns");
+}
+
+/// Bug Z1600.
+#[test]
+#[should_panic(expected = "the receipt waited for over a turn")]
+fn a_stock_of_many_payers_delays_no_receipt() {
+    let turns = wait_behind(128).expect("it is taken in the end");
+    assert!(turns <= 1, "the receipt waited for over a turn");
+}
+
+/// The test speaks in validator 0's name. Only the first two offers are of runs as votes certified them.
+#[test]
+fn the_watch_sees_an_honest_validator_sign_for_what_is_not_certified() {
+    let (mut cluster, _) = gated(false);
+    let [first, second, rival] = [(0, SHOP), (1, SHOP), (0, RIVAL)]
+        .map(|(sequence, to)| cluster.founding.transfer(ALICE, sequence, to, 1));
+    let entry = stock(&cluster, &[first, second]);
+    let id = entry.id(&cluster.founding.network);
+    cluster.deliver(0, entry).unwrap();
+
+    let seen = [&[first, second][..], &[first], &[second], &[rival]].map(|run| {
+        let offer = SealOffer {
+            issued: cluster.time(0).wall,
+            parts: vec![(id, run.iter().map(|signed| signed.transfer).collect())],
+        };
+        cluster.tell(0, [LIAR], Request::OfferSeal(offer));
+        cluster.violations().len()
+    });
+    assert_eq!(seen, [0, 0, 1, 2]);
 }
 
 #[test]

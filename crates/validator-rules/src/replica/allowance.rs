@@ -4,7 +4,7 @@
 //! what it let in has spread before the next cut. Nothing carries over.
 //!
 //! No source may have taken more than is left. So one gets half at most, and `m` that come together leave one part in `m + 1`.
-//! But `m` that come in turn leave only one part in `2^m` (Z1240).
+//! But `m` that come in turn leave only one part in `2^m`. So receipts have another way in (`waiting_list.rs`).
 
 use crate::{
     caller::Source,
@@ -54,6 +54,12 @@ impl Allowance {
         } else {
             (open / 32).min(least / 4)
         };
+    }
+
+    /// The turn, and the allowance's size if this is its open part.
+    pub fn opening(&self) -> (u64, Option<u64>) {
+        let (turn, is_open) = self.period;
+        (turn, is_open.then_some(self.size))
     }
 
     pub fn affords(&self, source: Source, bytes: u64) -> bool {

@@ -10,7 +10,7 @@
 //!
 //! To turn an entry away is always safe, since that moves no cursor and drops no lock.
 
-use super::{Replica, allowance::Allowance};
+use super::{Replica, allowance::Allowance, waiting_list::WaitingList};
 use crate::{
     caller::Source,
     disk::DiskPressure,
@@ -60,6 +60,8 @@ pub(super) struct Gate {
     certificates: Allowance,
     deliveries: Allowance,
     fetches: Allowance,
+    /// It has half as much room as `deliveries`, which is the most that one source can take there.
+    receipts: WaitingList,
     /// When each maker whose entries fill the room for parking may next bring a seal.
     crowds_until: BTreeMap<ValidatorId, Instant>,
 }
@@ -71,6 +73,7 @@ impl Gate {
             certificates: Allowance::new(parameters),
             deliveries: Allowance::new(parameters),
             fetches: Allowance::new(parameters),
+            receipts: WaitingList::default(),
             crowds_until: BTreeMap::new(),
         }
     }
@@ -115,6 +118,8 @@ impl Replica {
         for allowance in [certificates, deliveries, fetches] {
             allowance.renew(self.network.parameters(), self.now.wall, turns);
         }
+        let (turn, size) = self.gate.deliveries.opening();
+        self.gate.receipts.renew(turn, size.map(|size| size / 2));
     }
 
     pub fn try_gate(&mut self) {
@@ -173,7 +178,9 @@ impl Replica {
             Some(_) => &mut self.gate.certificates,
             None => &mut self.gate.deliveries,
         };
-        let is_paid = allowance.take(from, price);
+        let is_paid = allowance.take(from, price)
+            || matches!(entry, Entry::Receipt(run)
+                if self.gate.receipts.admits(run.receipt().transfer().lane(), price));
         self.count_times(Event::Gated, (!is_paid).into());
         is_paid
     }

@@ -40,6 +40,7 @@ mod settling;
 mod takeover;
 mod turns;
 mod undo;
+mod waiting_list;
 
 pub(super) use certified_sets::Unfetched;
 pub(super) use clocks::PeerClocks;
