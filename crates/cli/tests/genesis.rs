@@ -309,3 +309,34 @@ fn a_gateways_key_is_made_once_and_its_address_printed() {
     assert_eq!(made["address"], key.address().to_string());
     assert_eq!(printed(), made);
 }
+
+/// Bug U53. No validator runs, so the shop is told its opening balance.
+#[test]
+fn the_shops_guide_sets_up_on_a_real_network() {
+    let ceremony = Ceremony::new();
+    ceremony
+        .assemble(&format!("{ALL} --gateway http://127.0.0.1:1"))
+        .ok();
+    let guide = include_str!("../../../docs/merchants.md");
+    let block = guide.split("```shell\n").nth(1).unwrap();
+    let block = block
+        .split("\nchown")
+        .next()
+        .unwrap()
+        .replace("/etc/", "$PWD/etc/")
+        .replace("/var/", "$PWD/var/");
+    let script = format!(
+        "lantern() {{ \"$0\" \"$@\"; }}; mkdir -p etc/lantern\n{block} --opening-balance 0"
+    );
+    let mut shell = std::process::Command::new("bash");
+    shell
+        .args(["-euc", &script, env!("CARGO_BIN_EXE_lantern")])
+        .env("SEND_LOG", "none");
+    let ran = shell.current_dir(&ceremony.0).output().unwrap();
+    assert!(
+        ran.status.success(),
+        "{}",
+        String::from_utf8_lossy(&ran.stderr)
+    );
+    assert!(ceremony.0.path().join("etc/lantern/merchant.toml").exists());
+}
