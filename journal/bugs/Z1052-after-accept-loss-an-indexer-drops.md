@@ -14,7 +14,7 @@ The intake knows a transfer by its slot alone, so it took the rival for a repeat
 
 Repeats are looked up in the database. A rival is noted there, and from then on every answer says that it is incomplete, and why. Keeping both was rejected: the audit's sums could never agree.
 
-At most 256 repeats wait at a time, so that a restart at full load does not search for 300,000. A rival that is lost in such a crowd shows only at the next audit, as damage.
+Only the latest 256 repeats wait at a time, so that a restart at full load does not search for 300,000. A rival that is lost in such a crowd shows only at the next audit, as damage.
 
 ## What it cost
 

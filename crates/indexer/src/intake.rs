@@ -10,14 +10,16 @@ use crate::{
     blocking::blocking,
     feed_cursor::Cursor,
     ledger::{Ledger, PARTS, part_of},
+    proof::header_of,
     shared::{Lacking, Reach, Shared, View},
 };
 use lantern_protocol::{
-    Address, Entry, EntryId, Invalid, Transfer, ValidatorId, Verify as _, history::Holes,
+    Address, Entry, EntryId, Invalid, Millis, Slot, Transfer, ValidatorId, Verify as _,
+    history::Holes,
 };
 use parking_lot::Mutex;
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{BTreeMap, HashSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -60,8 +62,9 @@ struct State {
     /// The entries that have been taken in lately, whether or not they held anything new.
     known: HashSet<EntryId>,
     known_in_order: VecDeque<EntryId>,
-    /// Some certified transfers whose slots were held already.
-    repeats: Vec<Transfer>,
+    /// Certified transfers whose slots were held already, by when they were issued. Only the latest are kept, since a rival
+    /// is issued after all that was stored before the loss.
+    repeats: BTreeMap<(Millis, Slot), Transfer>,
 }
 
 /// What the writer takes.
@@ -86,7 +89,7 @@ impl Intake {
             cursors,
             known: HashSet::new(),
             known_in_order: VecDeque::new(),
-            repeats: Vec::new(),
+            repeats: BTreeMap::new(),
         };
         Self {
             shared,
@@ -182,8 +185,9 @@ impl Intake {
         let is_new = |&leaf: &usize| state.ledger.insert(transfers[leaf].slot());
         let (new, old): (Vec<_>, Vec<_>) = certified.into_iter().flatten().partition(is_new);
         if !state.known.contains(&id) {
-            let repeats = old.into_iter().take(MAX_REPEATS - state.repeats.len());
-            state.repeats.extend(repeats.map(|leaf| transfers[leaf]));
+            let issued = header_of(&entry).issued;
+            old.iter()
+                .for_each(|&leaf| state.note_repeat(issued, transfers[leaf]));
         }
         state.remember(id);
         self.missing.store(state.ledger.missing(), Relaxed);
@@ -198,7 +202,7 @@ impl Intake {
     }
 
     pub fn take_repeats(&self) -> Vec<Transfer> {
-        std::mem::take(&mut self.state.lock().repeats)
+        Vec::from_iter(std::mem::take(&mut self.state.lock().repeats).into_values())
     }
 
     /// Waits until all that has been added is in the database.
@@ -260,6 +264,13 @@ impl Lacking for Intake {
 }
 
 impl State {
+    fn note_repeat(&mut self, issued: Millis, transfer: Transfer) {
+        self.repeats.insert((issued, transfer.slot()), transfer);
+        if self.repeats.len() > MAX_REPEATS {
+            self.repeats.pop_first();
+        }
+    }
+
     fn remember(&mut self, id: EntryId) {
         if self.known.insert(id) {
             self.known_in_order.push_back(id);

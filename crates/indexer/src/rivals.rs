@@ -3,7 +3,7 @@
 //! That takes more than `f` faults, as when operators accept the loss of every disk. Both receipts verify, so this
 //! history is then not the network's, and no repair can make it so. It still answers, but never again as complete.
 //!
-//! The ledger knows only slots, so the intake passes on some of the transfers that it takes for repeats. Any rival that
+//! The ledger knows only slots, so the intake passes on the latest transfers that it takes for repeats. Any rival that
 //! is not among those fails the next audit.
 
 use crate::{

@@ -224,18 +224,13 @@ async fn a_rival_of_a_stored_transfer_ends_its_claim_to_be_whole_and_a_repeat_do
     let world = World::new().await;
     let indexer = Indexer::start(&world);
     let paid = world.pay(10);
-    let list = |transfers, issued| {
-        let entry = world.certify(transfers, issued, &[]);
-        for feed in &mut world.script.lock().feeds {
-            feed.entries.push((entry.id(&world.network), entry.clone()));
-        }
-    };
-    list(paid[..5].to_vec(), ISSUED + 1);
+    list_again(&world, paid[..5].to_vec(), ISSUED + 1);
     world.checkpoint();
     indexer.proved_complete(&world).await;
     indexer.is_whole(&world).await;
 
-    list(
+    list_again(
+        &world,
         vec![
             paid[6],
             Transfer {
@@ -250,4 +245,41 @@ async fn a_rival_of_a_stored_transfer_ends_its_claim_to_be_whole_and_a_repeat_do
     assert_eq!(indexer.wait_for("a doubt", names_it).await.complete, None);
     let statement = format!("accounts/{}/statement.csv", paid[7].recipient);
     assert_eq!(indexer.fetch(&statement).await.status(), 503);
+}
+
+/// Bug Z1641.
+#[tokio::test]
+async fn a_crowd_of_old_repeats_hides_no_rival() {
+    let world = World::new().await;
+    let indexer = Indexer::start(&world);
+    let paid = [(); 10].map(|()| world.pay(100)).concat();
+    indexer.is_whole(&world).await;
+    let database = indexer.crash().await;
+
+    list_again(&world, paid[1..].to_vec(), ISSUED + 1);
+    list_again(
+        &world,
+        vec![Transfer {
+            amount: 600,
+            ..paid[0]
+        }],
+        ISSUED + 2,
+    );
+    let names_it = |status: &IndexerStatus| {
+        status
+            .incomplete
+            .iter()
+            .any(|why| why.contains("certified another"))
+    };
+    Indexer::on(&world, database, &[])
+        .wait_for("a doubt", names_it)
+        .await;
+}
+
+/// Puts `transfers` in every feed, though their slots have settled.
+fn list_again(world: &World, transfers: Vec<Transfer>, issued: u64) {
+    let entry = world.certify(transfers, issued, &[]);
+    for feed in &mut world.script.lock().feeds {
+        feed.entries.push((entry.id(&world.network), entry.clone()));
+    }
 }
