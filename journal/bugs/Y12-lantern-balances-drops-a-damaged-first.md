@@ -16,7 +16,7 @@ The list is read by `crates/table`. A line above the first address is refused if
 
 ## What it cost
 
-A title with empty cells needs a heading under it.
+A title with empty cells needs a heading or an empty row under it.
 
 ## Tests
 

@@ -2,10 +2,10 @@
 
 use crate::{
     columns::{
-        begins_table, is_a_whole_address, is_like_an_address, is_too_long_for_a_word,
+        is_a_whole_address, is_like_an_address, is_too_long_for_a_word, may_name_addresses,
         mentions_an_address, words,
     },
-    records::{Beginning, Records, SEPARATORS, cell, cells},
+    records::{Records, SEPARATORS, cell, cells},
     text::text_of,
 };
 use anyhow::{Context as _, Result, bail, ensure};
@@ -15,6 +15,9 @@ use std::io::Read;
 
 /// Room for a million addresses, each with a few other cells.
 const MAX_BYTES: u64 = 256 << 20;
+
+/// The most lines that a title and a heading may take.
+const MAX_ABOVE: usize = 1_000;
 
 /// The one address in each row of `file`. Only empty rows, a title and a heading may have none.
 pub fn read_addresses(file: impl Read) -> Result<Vec<Address>> {
@@ -43,19 +46,19 @@ fn separator_of(text: &[u8]) -> u8 {
 }
 
 fn addresses(mut records: Records<'_>) -> Result<Vec<Address>> {
-    let (mut accounts, mut above) = (Vec::new(), Above::default());
+    let (mut accounts, mut above) = (Vec::new(), Vec::new());
     let mut record = ByteRecord::new();
     while let Some(line) = records.next(&mut record)? {
-        if !cells(&record).any(|cell| cell.contains(char::is_alphanumeric)) {
-            continue;
-        }
         match address_in(&record).with_context(|| format!("line {line}"))? {
             Some((column, address)) => {
-                above.end(column)?;
+                if let Some(line) = row_among(&std::mem::take(&mut above), column) {
+                    bail!("line {line} has no address, or a damaged one");
+                }
                 accounts.push(address);
             }
-            None if accounts.is_empty() => above.push(line, &record)?,
-            None => bail!("line {line} has no address"),
+            None if above.len() == MAX_ABOVE => bail!("its first {line} lines have no address"),
+            None if accounts.is_empty() => above.push((line, record.clone())),
+            None => ensure!(!has_words(&record), "line {line} has no address"),
         }
     }
     ensure!(!accounts.is_empty(), "it has no address");
@@ -74,43 +77,34 @@ fn address_in(record: &ByteRecord) -> Result<Option<(usize, Address)>> {
     Ok(found)
 }
 
-/// The records above the first address, none of which may be a row that has lost its own.
-#[derive(Default)]
-struct Above {
-    last: Option<(u64, ByteRecord)>,
-    /// The first line under the last heading, and whether there has been a heading.
-    under_heading: Option<u64>,
-    has_heading: bool,
+/// The line of a row that has lost its address, among the records `above` the first one, which is in `column`.
+fn row_among(above: &[(u64, ByteRecord)], column: usize) -> Option<u64> {
+    let heading = above
+        .iter()
+        .rposition(|(_, it)| may_name_addresses(&cell(it, column)));
+    let is_a_row = |at: usize, record: &ByteRecord| {
+        let is_damaged = cells(record).any(|cell| words(&cell).any(is_too_long_for_a_word));
+        let is_in_the_table = match heading {
+            Some(heading) => at > heading,
+            None => at + 1 == above.len() && has_no_value(record, column),
+        };
+        is_damaged || (is_in_the_table && has_words(record))
+    };
+    let mut rows = above.iter().enumerate();
+    rows.find_map(|(at, (line, record))| is_a_row(at, record).then_some(*line))
 }
 
-impl Above {
-    fn push(&mut self, line: u64, record: &ByteRecord) -> Result<()> {
-        ensure!(
-            !cells(record).any(|cell| words(&cell).any(is_too_long_for_a_word)),
-            "line {line} has no address, or a damaged one"
-        );
-        if begins_table(record) == Some(Beginning::Heading) {
-            (self.has_heading, self.under_heading) = (true, None);
-        } else if self.has_heading {
-            self.under_heading.get_or_insert(line);
-        }
-        self.last = Some((line, record.clone()));
-        Ok(())
-    }
+/// Whether the cell in `column` is empty, or is a spreadsheet's error, such as `#N/A`.
+fn has_no_value(record: &ByteRecord, column: usize) -> bool {
+    let text = cell(record, column);
+    let is_an_error = text.starts_with('#') && !text.contains(char::is_lowercase);
+    column < record.len()
+        && (text.is_empty() || is_an_error)
+        && !cell(record, 0).starts_with("sep=")
+}
 
-    /// Checks them against the `column` of the first address.
-    fn end(&mut self, column: usize) -> Result<()> {
-        let lacks_it = |(_, record): &(u64, ByteRecord)| {
-            column < record.len()
-                && cell(record, column).is_empty()
-                && !cell(record, 0).starts_with("sep=")
-        };
-        let empty = self.last.take().filter(lacks_it).map(|(line, _)| line);
-        match self.under_heading.or(empty) {
-            Some(line) => bail!("line {line} has no address"),
-            None => Ok(()),
-        }
-    }
+fn has_words(record: &ByteRecord) -> bool {
+    cells(record).any(|cell| cell.contains(char::is_alphanumeric))
 }
 
 #[cfg(test)]
@@ -131,6 +125,9 @@ mod tests {
             sheet.into(),
             [b"Zo\xeb,", format!("{A}\nBo,{B}").as_bytes()].concat(),
             format!("{A};\"two\nlines\"\n{B};one").into(),
+            format!("Customers,,\n,,\nAnn,{A},x\nBo,{B},y").into(),
+            format!("Account,Operations\nDate,2027\nCustomer,Deposit address\nAnn,{A}\nBo,{B}")
+                .into(),
             format!("sep=,\nAnn,{A}\nBo,{B}").into(),
             format!("Customers\n---\n{A}\r{B}").into(),
         ] {
@@ -146,6 +143,9 @@ mod tests {
             (format!("{A}\n{A},{B}"), 2),
             (format!("{A}\nBo"), 2),
             (format!("{}\n{B}", &A.to_string()[1..]), 1),
+            (format!("Customer,Deposit address\nAnn,#N/A\nBo,{B}"), 2),
+            (format!("Type,Address\nwallet,#N/A\nwallet,{B}"), 2),
+            (format!("Ann,#N/A\nBo,{B}"), 1),
             (format!("Ann;\nBo;{B}"), 1),
             (format!("Ann,\nBo,{B}"), 1),
             (format!("name,address\nAnn,\nBo,{B}"), 2),

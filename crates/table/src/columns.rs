@@ -69,6 +69,12 @@ pub fn begins_table(record: &ByteRecord) -> Option<Beginning> {
         .then_some(Beginning::Heading)
 }
 
+/// Whether `name` could head a column that is known to hold addresses.
+pub fn may_name_addresses(name: &str) -> bool {
+    let name = plain(name);
+    name.ends_with("address") || HOLDER.contains(&&*name)
+}
+
 /// Whether `record` is like `Account:,Operations`, as in a title.
 fn is_a_label_and_its_value(record: &ByteRecord) -> bool {
     let filled = Vec::from_iter(cells(record).filter(|cell| !cell.is_empty()));
