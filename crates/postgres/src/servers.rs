@@ -3,7 +3,7 @@
 use crate::{Primary, primary, settings::Settings, unusable};
 use futures_util::future::join_all;
 use sqlx::{ConnectOptions as _, Error, postgres::PgConnectOptions};
-use std::str::FromStr;
+use std::{net::IpAddr, str::FromStr};
 use url::Url;
 
 /// The hosts of one database: at least one.
@@ -35,10 +35,10 @@ impl FromStr for Servers {
         if tail
             .split('?')
             .next()
-            .is_some_and(|path| path.contains('@'))
+            .is_some_and(|path| path.contains(['@', '=']))
         {
             return Err(unusable(
-                "write a `/` in the password as %2F, and an `@` in the database's name as %40",
+                "the database's name has an `@` or `=`; write a `/` in the password as %2F, and begin the settings with `?`",
             ));
         }
         let (user, hosts) = authority.split_at(authority.rfind('@').map_or(0, |at| at + 1));
@@ -117,6 +117,25 @@ impl Servers {
         format!("{}/{database}", hosts.join(","))
     }
 
+    /// Whether every host is a socket or a loopback address, and so can never lead to another machine.
+    pub fn are_local(&self) -> bool {
+        self.0.iter().all(
+            |Host {
+                 given, settings, ..
+             }| {
+                let host = settings.address().unwrap_or(given.get_host());
+                let is_loopback = host
+                    .trim_matches(['[', ']'])
+                    .parse()
+                    .is_ok_and(|ip: IpAddr| ip.is_loopback());
+                given.get_socket().is_some()
+                    || host.starts_with('/')
+                    || host == "localhost"
+                    || is_loopback
+            },
+        )
+    }
+
     /// Whether any host is this machine. It fails only if no name can be looked up, since a dead host's may be gone.
     pub async fn include_this_machine(&self) -> Result<bool, Error> {
         let answers = join_all(self.0.iter().map(Host::is_this_machine)).await;
@@ -152,6 +171,9 @@ mod tests {
             "a,/d",
             "a/d?password=#&sslmode=require",
             "a:x,b/d",
+            "a/d?sslmode=disable?password=hidden",
+            "a/d?dbname=e?password=hidden",
+            "a/d&password=hidden",
             "a/d?target_session_attrs=standby",
         ] {
             let parsed = format!("postgres://u:hidden@{rest}").parse::<Servers>();

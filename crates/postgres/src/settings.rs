@@ -65,6 +65,11 @@ impl Settings {
                 "ssl-key" => "sslkey",
                 name => name,
             };
+            if name != "password" && value.contains('?') {
+                return Err(crate::unusable(
+                    "the URL has a second `?`; join its settings with `&`",
+                ));
+            }
             given.insert(name.to_owned(), value.into_owned());
         }
         given.retain(|name, _| !lists(HARMLESS, name));

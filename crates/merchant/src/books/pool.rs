@@ -64,7 +64,7 @@ impl Pool {
     ) -> Result<Self, Error> {
         let url = &config.database_url();
         if config.is_postgres() {
-            let servers = servers_of_the_books(url, network.genesis().test).await?;
+            let servers = servers_of_the_books(url, network.genesis().test)?;
             return Self::among(servers, connections).await;
         }
         let options = limits(connections).after_connect(|db, _| {
@@ -191,9 +191,9 @@ impl Pool {
 }
 
 /// Whoever can answer for the books can add a payout. So on a real network, another machine must show its certificate.
-async fn servers_of_the_books(url: &str, is_test: bool) -> Result<Servers, Error> {
+fn servers_of_the_books(url: &str, is_test: bool) -> Result<Servers, Error> {
     let servers: Servers = url.parse()?;
-    if is_test || (servers.only_url().is_some() && servers.include_this_machine().await?) {
+    if is_test || servers.are_local() {
         return Ok(servers);
     }
     servers.with_verified_tls()
@@ -224,17 +224,19 @@ fn postgres_pool(servers: &Servers, address: AnyConnectOptions, connections: u32
     options.connect_lazy_with(address)
 }
 
-/// Bug U28. It connects to nothing.
-#[tokio::test]
-async fn the_books_of_a_real_network_are_verified_unless_they_are_on_this_machine() {
+/// Bugs U28 and Z1644.
+#[test]
+fn the_books_of_a_real_network_are_verified_unless_they_are_on_this_machine() {
     for (rest, is_test, is_verified) in [
         ("192.0.2.1/books", false, true),
         ("192.0.2.1/books?sslmode=require", false, true),
         ("192.0.2.1/books?sslmode=disable", false, false),
         ("192.0.2.1/books", true, false),
+        ("books.test/books", false, true),
+        ("localhost/books", false, false),
         ("127.0.0.1/books", false, false),
     ] {
-        let servers = servers_of_the_books(&format!("postgres://{rest}"), is_test).await;
+        let servers = servers_of_the_books(&format!("postgres://{rest}"), is_test);
         let verifies = servers.unwrap().only_url().unwrap().contains("verify-full");
         assert_eq!(verifies, is_verified, "{rest}");
     }
