@@ -73,10 +73,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     })?;
 
     let url = format!("http://{}", server.address());
-    out.print(
-        &json!({ "url": url }),
-        format_args!("The history is at {url}"),
-    );
+    out.greet(json!({ "url": url }), format!("The history is at {url}"));
     let reloading = hangups.reload("validators' addresses", server.reloader());
     tokio::select! {
         outcome = server.serve(stop) => Ok(outcome?),

@@ -150,7 +150,7 @@ pub async fn run(args: Args, out: Output) -> Result<()> {
     let prose = format!(
         "{name} takes payments to {account}\nat {public_url}\nThe dashboard is at {public_url}/dashboard/"
     );
-    out.print(&json!({ "account": account, "url": public_url }), prose);
+    out.greet(json!({ "account": account, "url": public_url }), prose);
 
     let running = merchant.clone();
     let reload = move || -> Result<()> {
