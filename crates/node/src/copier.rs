@@ -43,8 +43,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A write that takes this long counts as failing. It is still waited for, since each new one would hang another thread.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The file in the store that names the vault that has had a parcel, or is empty if none has. A store that has a bookmark
-/// and lacks this is taken to have copied to the vault in its settings.
+/// The file in the store that names the vault that has had a parcel, or is empty if none has. A store that lacks this,
+/// and has a bookmark or replaces another, is taken to have copied to the vault in its settings.
 const MARKER: &str = "copied-to";
 
 /// The vault that a validator copies to.
@@ -140,7 +140,8 @@ impl Copying {
         if saved.is_none() && held.start > 0 {
             tracing::warn!("the vault gets only what the log still holds");
         }
-        if self.copied_to.is_none() && saved.as_ref().is_none_or(|needs| needs.end == 0) {
+        let has_copied = saved.as_ref().is_some_and(|needs| needs.end > 0);
+        if self.copied_to.is_none() && !has_copied && !self.replaces_a_store() {
             self.mark(String::new());
         }
         let needs = saved.unwrap_or(held.start..held.start);
@@ -151,6 +152,12 @@ impl Copying {
         // Records can have been pruned while the settings named no vault.
         let has_jumped = self.jump.is_some_and(|jump| jump >= self.copied);
         self.report(self.copied - needs.end + u64::from(has_jumped));
+    }
+
+    /// Whether the log still shows that it began with a recovery. The store before it may have copied.
+    fn replaces_a_store(&self) -> bool {
+        let is_founding = |record: Vec<u8>| matches!(decode(&record), Ok(Record::Founded));
+        self.storage.log.held().start == 0 && !self.storage.record(0).is_some_and(is_founding)
     }
 
     fn advance(&mut self, copied: u64) {

@@ -44,7 +44,7 @@ pub enum VaultError {
     Malformed,
     #[error("set both {KEY_ID} and {SECRET}, for the vault")]
     NoKeys,
-    #[error("{} has had parcels, and is not there; mount its volume, or if that is lost, make the folder", .0.display())]
+    #[error("{} is not there, though this validator may have copied to a vault; mount its volume, or if it is new or lost, make the folder", .0.display())]
     Unmounted(PathBuf),
     #[error("{0} holds a character that no key has")]
     OddKey(&'static str),

@@ -86,7 +86,7 @@ async fn what_a_command_saves_is_synced_with_its_folder() {
     );
 }
 
-/// Z1440.
+/// Z1440 and Z1642.
 #[tokio::test]
 async fn an_approval_outlasts_a_restart_and_not_a_restore() {
     let mut cluster = Cluster::new().await;
@@ -101,7 +101,12 @@ async fn an_approval_outlasts_a_restart_and_not_a_restore() {
         eventually(command, run).await;
     }
     cluster.restart(&[0]).await;
-    assert!(approval.exists());
+    let draft = fs::read(&approval).unwrap();
+
+    cluster.reboot(&[0]);
+    cluster.restart(&[0]).await;
+    assert!(!approval.exists());
+    fs::write(&approval, draft).unwrap();
 
     cluster.kill(&[0]);
     assert!(cluster.lantern(0, "recover").status.success());

@@ -164,6 +164,22 @@ async fn an_unmounted_vault_is_noticed_under_another_spelling_and_after_an_upgra
     logged(&cluster, "the vault works again").await;
 }
 
+/// Z1648.
+#[tokio::test]
+async fn a_store_that_replaces_a_lost_one_writes_nothing_under_a_bare_mount_point() {
+    let (mut cluster, folder) = with_a_vault().await;
+    cluster.kill(&[3]);
+    fs::remove_dir_all(cluster.path(3, "store")).unwrap();
+    fs::create_dir(&folder).unwrap();
+    cluster.restart(&[3]).await;
+    pay_runs(&cluster, 0..2).await;
+    logged(&cluster, "mount its volume").await;
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+
+    fs::create_dir(folder.join(cluster.folder.network.id().to_string())).unwrap();
+    logged(&cluster, "the vault works again").await;
+}
+
 /// O22 and O11. No segment closes after its return, and no checkpoint comes.
 #[tokio::test]
 async fn receipts_that_a_checkpoint_skips_are_reported_at_once() {
