@@ -512,6 +512,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [U34](U34-answers-held-in-the-kernel.md) | 3 | Strangers hold a validator's answers in the kernel | Partly fixed |
 | [U37](U37-heavy-loss.md) | 2 | At 27% loss, payments and reads take over 30 s | Open |
 | [U44](U44-a-signer-that-hangs.md) | 3 | a signer that hangs stops a wallet until its restart | Open |
+| [U53](U53-the-shops-guide-failed.md) | 3 | The shop's guide failed on a real network | Fixed |
 | [U57](U57-three-flaky-tests.md) | 1 | Three tests failed on a busy machine | Fixed |
 | [U71](U71-a-forgotten-refund-is-made-again.md) | 3 | A forgotten refund is made again | Fixed |
 | [V1a](V1a-a-witness-vouches-for-an-old-disk.md) | 1 | With no anchor, a witness vouches for a disk that has forgotten votes | Partly fixed |
@@ -618,7 +619,7 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1122](Z1122-withdrawal-overtakes-its-pass.md) | 3 | A withdrawn transfer stayed in a sibling's queue | Fixed |
 | [Z1180](Z1180-a-single-payments-id-retyped.md) | 1 | `lantern pay` paid again for an id in another case | Fixed |
 | [Z1200](Z1200-a-stalled-shop-hangs-node.md) | 3 | a shop that stalled in its answer held `checkShop` past its timeout | Fixed |
-| [Z1240](Z1240-sixteen-addresses-keep-out-a-receipt.md) |  | Sixteen addresses keep a receipt out of every gate | Open |
+| [Z1240](Z1240-sixteen-addresses-keep-out-a-receipt.md) | 3 | Sixteen addresses keep a receipt out of every gate | Fixed |
 | [Z1241](Z1241-a-gateway-walks-round-the-gate.md) |  | A listed gateway fills the disks before the gate shuts | Fixed |
 | [Z1242](Z1242-a-crowded-validator-takes-no-seal.md) |  | A validator whose room for parking is full takes no seal, and never catches up | Fixed |
 | [Z1260](Z1260-a-cancelled-repeat-pays-anew.md) | 1 | a payment that was cancelled during a repeat was signed anew | Fixed |
@@ -667,3 +668,13 @@ These are on another's page: Z1433 on Z1561, Z1445 on Z1403, Z1450 on Z1404, Q1 
 | [Z1561](Z1561-treasury-sends-a-cancelled-payment.md) | 1 | The treasury sent a payment that its wallet had cancelled | Fixed |
 | [Z1580](Z1580-not-found-of-a-confirmed-transfer.md) | 2 | A lookup said `not_found` of a confirmed transfer | Fixed |
 | [Z1581](Z1581-a-gateway-forgets-what-it-let-go.md) | 2 | A gateway that restarts, or lets many transfers go, forgets one that is locked | Open |
+| [Z1640](Z1640-a-greeting-blocked-a-start.md) | 3 | An indexer or a shop hung at its greeting if nothing read its output | Fixed |
+| [Z1641](Z1641-repeats-hid-a-rival.md) | 2 | A restarted indexer missed a rival among old repeats | Fixed |
+| [Z1642](Z1642-a-snapshot-revived-an-approval.md) | 2 | A snapshot revived a revoked approval | Fixed |
+| [Z1643](Z1643-a-validator-that-gets-a-new-vault.md) | 3 | A validator that gets a new vault folder at the upgrade takes it for unmounted, and stops voting | Open |
+| [Z1644](Z1644-a-local-address-excused-another.md) | 2 | A name with one local address excused its others from TLS | Fixed |
+| [Z1645](Z1645-balances-still-dropped-rows.md) | 3 | `lantern balances` still dropped some first rows | Fixed |
+| [Z1646](Z1646-balances-refused-titles.md) | 3 | Y12's fix refused sound sheets that had a title | Fixed |
+| [Z1647](Z1647-a-mistyped-url-showed-its-password.md) | 3 | A URL with `?` and `&` mixed up had its password printed | Fixed |
+| [Z1648](Z1648-a-new-store-wrote-under-a-mount-point.md) | 2 | After a lost store, a validator wrote under an unmounted vault | Fixed |
+| [Z1649](Z1649-a-start-that-must-claim-its-anchor.md) | 3 | A start that must claim its anchor waits on a full disk, though copying and pruning would make room | Open |
