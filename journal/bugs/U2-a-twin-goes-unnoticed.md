@@ -22,12 +22,20 @@ One question a second, whose answer is up to 22 KB among 100 validators. A twin 
 
 ## What is left
 
-**A process that reaches no honest peer cannot be stopped.** Take validators A, B and C, a liar L, and A's twin A′. A reaches only senders. A′ recovers from B, C and L, and certifies T with B and L. A sender then shows a rival to A, C and L.
+**A process that reaches no honest peer is not stopped.** Take validators A, B and C, a liar L, and A's twin A′. A reaches only senders. A′ recovers from B, C and L, and certifies T with B and L. A sender then shows a rival to A, C and L.
 
 In a second history there is no twin, L is honest, B is dark, and the rival is an honest payment. A sees the same in both, and C too if A′ is taken to be A after a lost disk. The sender reaches a quorum, so A must vote. Nor can A′ refuse: it sees what it would if A had died with its disk.
 This rests on two promises: that a sender who reaches a quorum is paid even if the validators do not reach each other, and that a lost disk recovers with no operator.
 
-**These are not proved to be needed.** The first process votes until it next asks a peer that knows, which is about a second, and the twin's recovery may miss those votes. A copy that restarts on a word about its disk, as after a second `lantern init`, signs no tenure. Only a position that the other has signed exposes it.
+**These are not proved to be needed.** The first process votes until it next asks a peer that knows, and the twin's recovery may miss those votes. A copy that restarts on a word about its disk, as after a second `lantern init`, signs no tenure. Only a position that the other has signed exposes it.
+
+## A check of that argument
+
+A model that did not write it read it against the code. **It does not follow from those two promises alone.** C has seen the twin's tenure in the first history and not in the second, and the sender reaches both A and C.
+So A could demand a fresh word from `2f` peers, carried by the sender. Or each vote could name the tenures that its signer knows, and a receipt be void if they differ. Either stops the rival, and pays in the second history.
+It holds with a third premise: a vote takes one round trip, and a receipt stays what it is.
+
+It does not cover a process that reaches a peer that knows, even through a gateway. Peers are asked in turn, so the wait is up to `2f` seconds among `3f + 1`: 2 s among four, and 66 s among 100, which is far past the twin's 7 s. The bug stays open.
 
 ## Tests
 

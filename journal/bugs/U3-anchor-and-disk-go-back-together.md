@@ -21,6 +21,16 @@ Nothing showed that a row had been restored.
 In a second history, both machines lost power when the images were taken, L is honest, and B is dark. Every bit of both disks is the same, and so is every message from C and L. An anchored reboot must pay beside `f` dark validators, so A votes, and for a rival of T too.
 This covers only a validator with no third record, such as a hardware counter. Nothing refuses an anchor in a container or a virtual machine on the same host, and that is not shown to be impossible.
 
+## A check of that argument
+
+A model that did not write it read it against the code. **It holds for the case in bold,** given that a validator must pay beside `f` dark ones after it and its database have lost power together. Each history has one faulty peer, and A sees the same in both.
+
+It does not cover these, each of which can still give a second vote:
+
+- A copy of the server's files, such as a base backup, that is started with no promotion. That is not the same bit for bit, but the stamp does not look at files.
+- A run in which B is in reach. A restart adopts no peer's locks, so only a position that B has followed exposes it.
+- A row that `619b9194` wrote last, and the one restore in a million whose hash fits.
+
 ## Tests
 
 In `traps/amnesia.rs`: `a_disk_that_goes_back_with_a_dump_of_its_anchor_gives_no_second_vote`, and the expected failure after it.

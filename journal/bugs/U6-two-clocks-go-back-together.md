@@ -17,6 +17,13 @@ In one history B is right, L lies, and A has voted in that minute. In another, B
 
 That proves it only for a recovery that fences by time, and that goes on beside one fast clock. To need `2f + 1` peers' clocks would close this case, and let one fast clock of four stop every recovery and reboot.
 
+## A check of that argument
+
+A model that did not write it read it against the code. **It holds under the two premises that it names, but does not show that the bug must stay.** To go on beside one fast clock is a choice. Among `3f + 1` a recovery already waits beside `f` silent peers, and D29 lets a wrong clock cost time.
+
+C must have been slow all along, or it would know of its own step. So only A's clock need go back, beside one honest clock that is slow. It does not cover a validator with an anchor, whose row now holds the latest time at which it wrote. Nothing uses that.
+The test shows the unfenced vote, and no second receipt.
+
 ## Tests
 
 `two_clocks_that_go_back_together_leave_no_forgotten_vote_unfenced`, in `traps/amnesia.rs`, is expected to fail.

@@ -21,6 +21,12 @@ A run with no witness doubts its disk, and so leaves a tenure with `2f + 1` peer
 Two cases are not proved to be needed. One is a witness on a file system that is rolled back with no reboot. To refuse a witness that is not in memory would close that, but every restart of a container would then be a doubt. That was not tried.
 The other is a run elsewhere on a build that signs no tenure, or one whose only honest witness loses its answer about tenures but gives its feed. The validator then votes until its lookout next reaches that peer.
 
+## A check of that argument
+
+A model that did not write it read it against the code. **It holds for a snapshot of memory, while no honest peer that saw more is in reach,** given that a paused validator must vote beside `f` dark ones.
+
+It covers neither of the two cases above. Nor does it cover a snapshot that is resumed with every peer in reach. That process could see its clock jump, and ask first. It votes at once, and learns only from a peer that has followed its log further.
+
 ## Tests
 
 `a_restart_asks_whether_its_key_has_run_elsewhere` in `traps/rivals.rs`. `with_no_anchor_a_disk_that_goes_back_with_its_witness_is_not_noticed`, in `traps/amnesia.rs`, is expected to fail.

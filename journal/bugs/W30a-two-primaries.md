@@ -20,7 +20,7 @@ What those two pages say.
 
 ## What is left
 
-What is left of U2. Its proof holds here too, since the old primary answers as it would with no failover. Also, the first process leaves a tenure from before its last load or break, or up to Δ after it, to its roll call.
+What is left of U2. Its argument goes as far here, since the old primary answers as it would with no failover. Also, a tenure from before the first process's last load or break, or up to Δ after it, [counts only once `f + 1` peers show it](Z1670-a-restart-blinds-the-lookout.md).
 
 ## Tests
 

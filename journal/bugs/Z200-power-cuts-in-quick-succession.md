@@ -1,6 +1,6 @@
 # Z200: Power cuts in quick succession leave no time to pay
 
-> 2027-01-02, `f595b9b`. **Fixed with anchors; a stated limit without.**
+> 2027-01-02, `f595b9b`. **Partly fixed.**
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator votes again as after a kill, and the open test passes so. So does the scenario, [with `--anchors`](../decisions/anchors.md#the-cost). Without an anchor each reboot still begins the wait again, which is now 13 s.
 
@@ -63,7 +63,7 @@ V1's fix stays because the old bug was worse: one old disk and `f` liars spent m
 
 ## Tests
 
-`power_cuts_in_quick_succession_leave_time_to_pay`, in `crates/sim/tests/traps/reboots.rs`, is expected to fail. All four validators are up for 40 s in all, and nobody is paid.
+`with_no_anchors_power_cuts_in_quick_succession_leave_time_to_pay`, in `crates/sim/tests/traps/reboots.rs`, is expected to fail. All four validators are up for 40 s in all, and nobody is paid.
 Before it fails, it checks that they come back and settle the payment once the cuts stop. The same timetable with kills passes. CI does not run the scenario, which needs root.
 
 ## The independent attack

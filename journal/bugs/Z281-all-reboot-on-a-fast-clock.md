@@ -1,6 +1,6 @@
 # Z281: Validators that reboot together on a fast clock do not vote once it is set
 
-> 2027-01-03, `0e1e95c`. **Fixed with anchors, and without if clocks are set during the doubt.**
+> 2027-01-03, `0e1e95c`. **Partly fixed.**
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator takes no fence at a reboot. Without an anchor, a doubt's own fence is no longer logged until it joins, and is taken again once it proves to be far ahead. But if the clocks stay fast until the validators have reported to each other, about 13 s after their starts, that fence is a promise. We chose not to let a voter take one back by its clock, since an attacker who can set two clocks back could then undo any earlier recovery. `lantern recover` on each in turn ends that, and `doubts.rs` tests both cases.
 
@@ -25,4 +25,4 @@ None was tried: it was found too late to change the code safely. No remedy by an
 
 ## Tests
 
-`a_reboot_of_all_on_fast_clocks_ends_once_they_are_set`, in `traps/reboots.rs`, is expected to fail. The case was not run on real processes.
+`validators_that_joined_on_clocks_that_were_all_fast_need_no_operator`, in `traps/doubts.rs`, is expected to fail. The case was not run on real processes.

@@ -34,6 +34,10 @@ That also covers a database that goes back together with the disk in those ways 
 **What is left:** the database's own files or memory go back, with no promotion. The server is then bit for bit one that crashed or paused at that moment. So the argument above holds with "restarted" for "failed over", and rests only on the promise that a restart of the database beside `f` dark validators stops no payment.
 A row that `619b9194` wrote last has no stamp, and is believed as before.
 
+**A model that did not write that remainder checked it, by reading. It holds for an exact image of the server, and an exact clone.** It also needs the promise about a reboot, for step 1. In step 3, A need only have been paused.
+It does not cover a copy of the server's files that starts with no promotion, a row with no stamp, or the one restore in a million whose hash fits.
+And the wait is proved only for a failover that may have lost a write. For one that is known to have lost none, it is [a bug](Z1674-a-switchover-stops-payments.md).
+
 ## What helps
 
 A's roll call also shows it the positions that the copy signed. So a peer that followed the copy beyond the end of A's log, and is among those that answer first, stops it before it votes.

@@ -1,6 +1,6 @@
 # Z462: Five restores of an anchor look like a twin
 
-> 2027-01-08, `30e74f8b`. **Fixed.**
+> 2027-01-08, `30e74f8b`. **Partly fixed.**
 
 ## How it showed
 
@@ -21,3 +21,4 @@ To a watcher on an empty disk, they look like a live twin whose database keeps f
 ## Tests
 
 `a_row_that_is_restored_again_and_again…`, in `traps/anchors.rs`, and a planted bug. Its first form had come to pass by chance once tenures were logged, so it is now also played after pruning.
+`restores_in_quick_succession_do_not_look_like_a_twin_to_an_empty_store`, in `traps/rivals.rs`, is expected to fail.

@@ -1,6 +1,6 @@
 # Z66: A validator whose clock is almost Δ slow does not come back from a reboot
 
-> 2027-01-02, `6984430`. **Fixed with anchors; a stated limit without.**
+> 2027-01-02, `6984430`. **Partly fixed.**
 
 **Since [recovery lost its timers](../decisions/recovery-without-timers.md), on 2027-01-08.** An anchored validator needs no clock after a reboot, and the open test passes so. Without an anchor, or after a lost disk, nothing has changed: the design now states the true bound, which is Δ less a message's delay.
 
@@ -34,8 +34,8 @@ Nothing.
 
 ## Tests
 
-`and_with_clocks_at_the_very_edge_of_the_bound`, in `crates/sim/tests/traps/standstills.rs`, has clocks 1,999 ms apart, and is expected to fail. Before it does, it checks that all four vote again once the clocks are 100 ms closer.
-The test before it passes at 1,900 ms. With that comparison loosened by the simulator's 1 ms, as a trial, all four came back. That a lost disk, or one validator alone, waits in the same way is by reading.
+`doubters_come_back_with_clocks_at_the_very_edge_of_the_bound`, in `crates/sim/tests/traps/standstills.rs`, has clocks 1,999 ms apart, and is expected to fail. Before it does, it checks that all four vote again once the clocks are 100 ms closer.
+Another passes at 1,900 ms. With that comparison loosened by the simulator's 1 ms, as a trial, all four came back. That a lost disk, or one validator alone, waits in the same way is by reading.
 
 ## The independent attack
 

@@ -8,17 +8,17 @@ A model read the documents and this journal, and listed each way to fail that th
 
 | Id | What happens | Trigger |
 |---|---|---|
-| V1a | An honest validator forgets a vote and signs a rival. With `f` liars, two valid receipts exist for one slot. | No anchor. Memory goes back with the disk, or one file system with both store and witness is rolled back with no reboot. Or the key ran without its witness (another user, machine or build), and the disk then goes back. |
-| Z400 | An anchored validator votes twice. | An exact clone of its disk (or a copy without `home`) votes, the anchor's row is restored or fails over to a lagging replica, and the original runs again. |
-| W30a | Two processes with one key both vote. A connected validator never looks for a second primary, and of one name's addresses takes the first that is writable. | The anchor's PostgreSQL has two primaries after a failover. |
-| W30b (Z761, Z402, Z401) | A copy from before enrolment goes on voting beside the anchored process. An ordinary restart asks no peer, though a question would often stop it. | The copy is a memory snapshot, or began before the store's last unanchored reboot. Or it had `lantern init`, `anchor leave --lost`, `lantern trust` or `trust_disk`. Or over `f` peers lie or run `8cf3c353`. |
+| V1a | An honest validator forgets a vote and signs a rival. With `f` liars, two valid receipts exist for one slot. | No anchor. Memory goes back with the disk, or one file system with both store and witness is rolled back with no reboot. Or the key ran without its witness, the disk then goes back, and no peer that heard of that run answers. |
+| Z400 | An anchored validator votes twice. | An exact clone of its disk (or a copy without `home`) votes, the files of the anchor's server are put back with no promotion, and the original runs again. |
+| W30a | Two processes with one key both vote, until peers have shown the second to the first. A connected validator never looks for a second primary, and of one name's addresses takes the first that is writable. | The anchor's PostgreSQL has two primaries after a failover. |
+| W30b (Z761, Z402, Z401) | A copy from before enrolment goes on voting beside the anchored process, until it hears from a peer that knows. | The copy is a memory snapshot, or began before the store's last unanchored reboot. Or it had `lantern init`, `anchor leave --lost`, `lantern trust` or `trust_disk`. Or over `f` peers lie or run `8cf3c353`. |
 | Z50, Z118 | The merchant service forgets what it acknowledged: it sends a payout that it called `cancelled`, denies invoices, or refunds twice. It may not even halt. | The send log is in files. The whole machine is restored with its memory, or with `disk_never_goes_back`. Or the service was moved, and the old machine runs again with no reboot. |
 | K4, Z186 | An honest user's money is held, perhaps for ever. The restored wallet signs a rival of a transfer that it cannot see. On a network founded by `8cf3c353` with no roster, the whole account freezes. | A restore from the phrase, while a hostile gateway holds a transfer, or a lock's few holders are paused, busy or over 500 ms away. |
 | W27 | Two honest devices split the votes, and the larger payment and its run stay held for ever. Preferring near gateways, which is the default, made this possible where it was not. | One key on two devices in different regions, paying at the same moment. |
-| U2 | With no anchor, a twin or a store that is made afresh votes twice, and nothing notices. | One key in two processes, or `lantern init` again on another machine or after a reboot. |
-| U3 (Z302) | A validator forgets votes, and only its witness or a peer can notice. Nothing refuses an anchor in a container or virtual machine on the same host. | Anchor and disk go back together. |
+| U2 | With no anchor, a twin votes beside the validator until a peer has shown one to the other. Only a position that the other signed exposes a store that is made afresh. | One key in two processes, or `lantern init` again on another machine or after a reboot. |
+| U3 (Z302) | A validator forgets votes, and only its witness or a peer can notice. Nothing refuses an anchor in a container or virtual machine on the same host. | The disk goes back with the files of the anchor's server. |
 | U5 | Two merchant instances sign for one slot, and the hot account's money may be held for good. | Both the books and the send log have two primaries. Or a copy of the service runs with its log in files. |
-| U6 | A validator forgets a vote, and does not find out. D29 says that a wrong clock costs only liveness. | Two honest clocks are wrong alike during a recovery, and `f` liars agree. No anchor. |
+| U6 | A validator forgets a vote, and does not find out. D29 says that a wrong clock costs only liveness. | Two honest clocks are wrong alike during a recovery, and `f` liars agree. |
 | U7 | The merchant service loses acknowledged records, and nothing notices. | The table, the books and every instance's disk go back together, as when they share a host. Or PostgreSQL's memory is snapshotted and reverted within 4 s, with logs in files. |
 | U9 | Going back to 0.1.0 can spend money twice, since it notices no old disk and trusts its clock. | It is given a backup from before the upgrade, or recovers on a wrong clock. |
 | U12 | A hostile gateway races an opening with a transfer that it sat on. That amount and a reserve are held too. | A thaw beside a hostile gateway. |
@@ -60,7 +60,7 @@ A model read the documents and this journal, and listed each way to fail that th
 | L2 | `f` liars spoil every checkpoint, disks fill, and nobody votes. | A stock of large certified batches. |
 | Z10 | Nobody votes, even after the attack. | Two validators are filled with different entries. |
 | Z871 | The note gives no description. It was found with Z870, so it is probably in the same scheduler. | Unknown. |
-| U36 (W24) | All payments stop until operators run `lantern trust`. Liars can play dark. It breaks D90 and P5. | No anchors, and 17 reboot beside 17 dark of 100, or one and one of four. Or one lost disk and one reboot of four. An anchored validator whose row is lost counts too. |
+| U36 (W24) | All payments stop until operators run `lantern trust`. Liars can play dark. It breaks D90 and P5. | No anchors, and 33 reboot beside one dark of 100, or one and one of four. Or one lost disk and one reboot of four. An anchored validator whose row is lost, restored or failed over counts too. |
 | K10 | Payments stop, even with anchors. **The brief's 100 is exactly `3f + 1`.** | One lost disk beside `f` silent validators. |
 | Z200 | No payment is confirmed, since each reboot begins a wait of 13 s again. | Power cuts in quick succession, with no anchors. |
 | Z281 | Validators refuse every batch until the time that their clocks showed, or until `lantern recover` is run on each. | No anchors. All reboot on a fast clock, which is set over 13 s later. |
@@ -76,7 +76,7 @@ A model read the documents and this journal, and listed each way to fail that th
 | Z590 | One starved honest validator sets the whole network's rate: 93,000 of 150,000 a second. The fix is not shown at full size, and its test no longer asserts a rate. | 33 dark, and a busy machine. |
 | U38 | No validator recovers until an operator accepts the loss, which may give up a payment. | Over `f` disks are lost at once. |
 | Z66 | A rebooted validator does not come back until the clocks are closer. | No anchor, and a clock almost Δ slow. |
-| Z462 (rest) | A validator takes restores for a twin, and never votes until it is restarted. | Five restores of its row, each within 3 s. |
+| Z462 (rest) | A validator takes restores for a twin, and never votes until it is restarted. | Five restores of the server's files, each within 3 s, to heads that its log lacks. |
 | U39 | Nobody can recover on the old build, so a partial upgrade can strand a validator. Old and new validators do not hear each other's requests for a checkpoint, so a full one stays full (W28, W29). | An upgrade from `8cf3c353`, with a roster's bond or a nearly full disk. |
 | U40 | The treasury halts, or one instance waits for the other. With a table, every request gets 503 while it is out of reach. | Any reboot, with the send log in files. |
 | U41 | Later payouts in a lane wait until an operator writes off. An invoice stays held until it is cancelled. | A long outage with no indexer. Or the payer signed twice. |

@@ -6,7 +6,7 @@
 
 use crate::FileError;
 use lantern_passphrase::Sealed;
-use lantern_protocol::{Network, SecretKey};
+use lantern_protocol::{Millis, Network, SecretKey};
 use serde::Deserialize;
 use std::{
     fs::{self, File},
@@ -27,6 +27,7 @@ pub struct KeyFile {
     test: bool,
     anchor: Option<String>,
     anchor_id: Option<String>,
+    anchor_since: Option<Millis>,
 }
 
 #[derive(Deserialize)]
@@ -36,10 +37,11 @@ struct Text {
     sealed: Option<Sealed>,
     anchor: Option<String>,
     anchor_id: Option<String>,
+    anchor_since: Option<Millis>,
 }
 
-/// An anchor's name, and its id.
-type Enrolment<'a> = (&'a str, Option<&'a str>);
+/// An anchor's name, its id, and when the key was enrolled in it.
+type Enrolment<'a> = (&'a str, Option<&'a str>, Option<Millis>);
 
 /// A key file's `text` as far as its last other setting, and the comments that follow that.
 fn without_anchor(text: &str) -> (&str, String) {
@@ -57,13 +59,13 @@ fn without_anchor(text: &str) -> (&str, String) {
 
 /// The name goes last, where an older build looks for it.
 fn anchor_lines(enrolment: Option<Enrolment>) -> String {
-    let (name, id) = enrolment.unzip();
-    let line = |key: &str, value: Option<&str>| {
-        value.map_or(String::new(), |it| {
-            format!("{key} = {}\n", toml::Value::from(it))
-        })
+    let Some((name, id, since)) = enrolment else {
+        return String::new();
     };
-    line("anchor_id", id.flatten()) + &line("anchor", name)
+    let since = since.map(|it| format!("anchor_since = {it}\n"));
+    let id = id.map(|it| format!("anchor_id = {}\n", toml::Value::from(it)));
+    let name = format!("anchor = {}\n", toml::Value::from(name));
+    String::from_iter([since, id, Some(name)].into_iter().flatten())
 }
 
 impl KeyFile {
@@ -74,6 +76,7 @@ impl KeyFile {
             test,
             anchor: None,
             anchor_id: None,
+            anchor_since: None,
         }
     }
 
@@ -84,6 +87,7 @@ impl KeyFile {
             test: true,
             anchor: None,
             anchor_id: None,
+            anchor_since: None,
         }
     }
 
@@ -102,9 +106,9 @@ impl KeyFile {
         self.anchor.as_deref()
     }
 
-    /// The name of that anchor, and the id that its table holds. An older file has no id.
+    /// The name of that anchor, the id that its table holds, and the time of enrolment. An older file has only the name.
     pub fn enrolment(&self) -> Option<Enrolment<'_>> {
-        Some((self.anchor()?, self.anchor_id.as_deref()))
+        Some((self.anchor()?, self.anchor_id.as_deref(), self.anchor_since))
     }
 
     /// Durably names an anchor in the file at `path`, or none. Only the last lines are touched, so the key is never at risk, and
@@ -211,6 +215,7 @@ impl KeyFile {
             test: text.test,
             anchor: text.anchor,
             anchor_id: text.anchor_id,
+            anchor_since: text.anchor_since,
         })
     }
 
@@ -257,10 +262,10 @@ fn a_key_file_that_ends_in_a_comment_can_change_its_anchor() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("key");
     KeyFile::generate(true).create(&path).unwrap();
-    KeyFile::set_anchor(&path, Some(("db", None))).unwrap();
+    KeyFile::set_anchor(&path, Some(("db", None, None))).unwrap();
     fs::write(&path, fs::read_to_string(&path).unwrap() + "# backed up").unwrap();
 
-    for anchor in [Some(("db", Some("1d"))), None] {
+    for anchor in [Some(("db", Some("1d"), Some(7))), None] {
         KeyFile::set_anchor(&path, anchor).unwrap();
         assert_eq!(KeyFile::load(&path).unwrap().enrolment(), anchor);
         assert!(fs::read_to_string(&path).unwrap().contains("# backed up"));

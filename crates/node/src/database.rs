@@ -162,7 +162,7 @@ pub(crate) struct Database {
     table: Table,
     /// The id in the key file, or else that of the table that last answered.
     id: Arc<Mutex<Option<String>>>,
-    /// When the key was enrolled. Its file has that after the id and a space, unless an older build wrote it.
+    /// When the key was enrolled, unless an older build did that.
     pub enrolled_at: Option<Millis>,
     connection: Option<PgConnection>,
 }
@@ -180,14 +180,11 @@ impl Database {
         if !is_test {
             servers = servers.with_verified_tls().map_err(Problem::Malformed)?;
         }
-        let (table, id) = match key.enrolment().filter(|(name, _)| *name == servers.name()) {
-            None => (Table::Any, None),
-            Some((_, None)) => (Table::ByRow, None),
-            Some((_, id)) => (Table::ById, id),
+        let (table, id, enrolled_at) = match key.enrolment().filter(|it| it.0 == servers.name()) {
+            None => (Table::Any, None, None),
+            Some((_, None, _)) => (Table::ByRow, None, None),
+            Some((_, id, time)) => (Table::ById, id.map(Into::into), time),
         };
-        let mut words = id.into_iter().flat_map(|it| it.split(' '));
-        let id = words.next().map(Into::into);
-        let enrolled_at = words.next().and_then(|time| time.parse().ok());
         let me = key.key().address();
         Ok(Some(Self {
             servers: servers.called_by("lantern-validator"),
@@ -222,11 +219,15 @@ impl Database {
         has_id.then_some(()).ok_or(Problem::NoTable)
     }
 
-    /// Names the table that last answered, in the key file at `path`.
+    /// Enrols the key at `path` in the table that last answered, as of now.
     pub fn enrol(&self, path: &Path) -> Result<(), FileError> {
-        let time = self.enrolled_at.unwrap_or(now().0);
-        let id = self.id.lock().as_ref().map(|id| format!("{id} {time}"));
-        KeyFile::set_anchor(path, Some((&self.name(), id.as_deref())))
+        self.name_table(path, Some(now().0))
+    }
+
+    /// Names the table that last answered in the key file at `path`, with the time that the key was `enrolled_at`.
+    pub fn name_table(&self, path: &Path, enrolled_at: Option<Millis>) -> Result<(), FileError> {
+        let id = self.id.lock();
+        KeyFile::set_anchor(path, Some((&self.name(), id.as_deref(), enrolled_at)))
     }
 
     /// Makes the table and its id, unless they are there. An enrolled key takes another table only if its own `is_lost`.

@@ -73,7 +73,8 @@ fn named(files: &Files) -> Result<Database, Problem> {
 pub async fn set_up(config: &Config, is_lost: bool) -> Result<String, Error> {
     let mut database = named(&Files::load(config)?)?;
     if database.set_up(is_lost).await? {
-        database.enrol(&config.key)?;
+        // A later time would lift the bar on a key file that is stale.
+        database.name_table(&config.key, database.enrolled_at)?;
     }
     Ok(database.name())
 }

@@ -171,7 +171,11 @@ impl Safety {
         if self.wal.is_anchored() {
             let enrolled_at = self.tenancy.enrolled_at.map(|time| time.0);
             let last = self.tenancy.past.last_without_anchor;
-            return last.is_some_and(|it| it.ends_enrolment(enrolled_at));
+            // An older build's key file has no time. Only a log that has joined then shows which enrolment it is for.
+            let own = self.tenure_of(self.me).filter(|_| !self.is_enrolling());
+            let at_least = enrolled_at.or(Some(own.unwrap_or_default().attested));
+            return last
+                .is_some_and(|it| it.ends_enrolment(enrolled_at) || it.ends_enrolment(at_least));
         }
         let has_left = self.tenancy.left_at >= Some(WallTime(self.greatest_tenure().attested));
         self.greatest_tenure().is_anchored && !has_left

@@ -136,7 +136,9 @@ impl Anchoring {
             Step::Left
         } else if self.standing == Standing::Whole {
             Step::Ask(0, Some(self.swap_to_end(restore, row)))
-        } else if row.head().is_none() || self.has_stood_still(row, shown) {
+        } else if (row.head().is_none() && shown != Standing::Old)
+            || self.has_stood_still(row, shown)
+        {
             self.claim(restore, row)
         } else if self.changes >= LIVE_LOOKS {
             Step::Yield

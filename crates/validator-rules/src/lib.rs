@@ -65,7 +65,7 @@ pub use lantern_safety::{Extension, Locator, Lock, LogIndex, Record, RecoverySta
 pub use rejoin::Handover;
 pub use replica::Located;
 pub use restore::{Damaged, Identity, Restore, UNKNOWN_RECEIPTS};
-pub use standing::Standing;
+pub use standing::{Bar, Standing};
 pub use tuning::{
     follow::{poll_interval, push_interval},
     intake::FEW as LEAST_HAND_OVER,
@@ -294,7 +294,7 @@ impl Validator {
                 self.telling.on_answer(replica, peer, Err(reason))
             }
             Reply::Tenures(tenures) if self.lookout.admits(peer, id) => {
-                replica.look_for_rival(&tenures)
+                self.lookout.on_answer(replica, peer, &tenures)
             }
             Reply::Tenures(tenures) if self.roll_call.awaits(id) => {
                 replica.take_tenures_at_once(peer, tenures)

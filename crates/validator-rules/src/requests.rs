@@ -191,7 +191,7 @@ impl Validator {
             }
             Request::Status => {
                 let mut status = self.status();
-                status.phase = match self.standing() {
+                status.phase = match Standing::unless_barred(&self.replica) {
                     Standing::In(Phase::Joining)
                         if peer.is_none() && self.replica.safety().is_calling_roll() =>
                     {

@@ -17,10 +17,35 @@ pub enum Standing {
     Fenced,
     /// Its peers' clocks are so far ahead that their batches are too early.
     SlowClock,
+    /// It stays in that phase until its operator acts.
+    Barred(Bar, Phase),
+}
+
+/// What peers have shown of a key, that keeps this process from joining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bar {
+    /// It is enrolled in an anchor, and this process has none.
+    Enrolled,
+    /// It has left this process's anchor.
+    Left,
+    /// Another process may run with it and no anchor.
+    CopyMayRun,
 }
 
 impl Standing {
     pub(crate) fn of(replica: &Replica) -> Self {
+        let (safety, standing) = (replica.safety(), Self::unless_barred(replica));
+        let bar = match safety.wal().is_anchored() {
+            _ if replica.is_voting() => return standing,
+            true if safety.is_barred() => Bar::Left,
+            false if safety.is_barred() => Bar::Enrolled,
+            _ if safety.suspects_copy() => Bar::CopyMayRun,
+            _ => return standing,
+        };
+        Self::Barred(bar, standing.phase())
+    }
+
+    pub(crate) fn unless_barred(replica: &Replica) -> Self {
         let safety = replica.safety();
         let skew = Duration(replica.network().parameters().skew_ms);
         if safety.is_doubting() {
@@ -44,7 +69,7 @@ impl Standing {
     /// The wire has one phase for all that answer, and refuse batches.
     pub fn phase(self) -> Phase {
         match self {
-            Self::In(phase) => phase,
+            Self::In(phase) | Self::Barred(_, phase) => phase,
             Self::Fenced | Self::SlowClock => Phase::Full,
         }
     }

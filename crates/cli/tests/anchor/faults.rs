@@ -472,6 +472,8 @@ async fn a_key_file_and_settings_from_before_enrolment_give_no_second_receipt() 
         "a vote for a second receipt"
     );
 
+    cluster.is_unready_for(TWIN, "this key is enrolled").await;
+
     // This very key file can leave the anchor. It then makes up for the other's vote.
     cluster.kill(&[TWIN]);
     cluster.succeeds(TWIN, "anchor leave --lost", "has left");
@@ -494,6 +496,8 @@ async fn an_enrolment_beside_a_copy_waits_until_its_operator_has_ended_that() {
 
     cluster.start(0, "");
     cluster.logs(0, "run `lantern anchor enrol --alone`").await;
+    // Bug Z1447.
+    cluster.is_unready_for(0, "enrol --alone").await;
     let run = cluster.run(2, 0..1, 5);
     assert_eq!(
         cluster.ask(0, Request::Vote(batch(&run))).await,
@@ -528,4 +532,14 @@ async fn of_two_processes_on_two_primaries_the_first_gives_way() {
     let loser = eventually("one's giving way", find).await;
     cluster.votes(TWIN - loser).await;
     assert_eq!(cluster.get(loser, "/ready").await, None);
+}
+
+/// Bug Z1676. `619b9194` adds one to `swaps` with each write.
+#[tokio::test]
+async fn a_stamp_that_an_older_build_has_counted_on_is_not_taken_for_a_restore() {
+    let (mut cluster, postgres) = anchored().await;
+    cluster.kill(&[0, 3]);
+    postgres.sql("UPDATE lantern_anchors SET swaps = swaps + 3");
+    cluster.restart(&[0]).await;
+    cluster.pay(&[0, 1, 2], &cluster.run(1, 0..1, 1)).await;
 }

@@ -49,6 +49,9 @@ async fn an_old_key_file_does_not_end_a_later_enrolment() {
     cluster.start(STANDBY, "");
     cluster.logs(STANDBY, "has left this anchor").await;
     assert_eq!(cluster.get(STANDBY, "/ready").await, None);
+    cluster
+        .is_unready_for(STANDBY, "has left this anchor")
+        .await;
     cluster.kill(&[STANDBY]);
     cluster.refuses(STANDBY, "anchor leave", "may be in another anchor");
 

@@ -71,6 +71,16 @@ impl Cluster {
         eventually(line, async || self.log(id).contains(line).then_some(())).await;
     }
 
+    async fn is_unready_for(&self, id: ValidatorId, reason: &str) {
+        eventually(reason, async || {
+            let said = self.get_with(id, "/ready", 503).await?;
+            String::from_utf8_lossy(&said)
+                .contains(reason)
+                .then_some(())
+        })
+        .await
+    }
+
     async fn votes(&self, id: ValidatorId) {
         eventually("voting", async || self.get(id, "/ready").await).await;
     }

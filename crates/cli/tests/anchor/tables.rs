@@ -21,7 +21,7 @@ fn second_role(postgres: &Postgres) -> String {
 fn drop_id(cluster: &Cluster) {
     let path = cluster.path(0, "validator.key");
     let key = KeyFile::load(&path).unwrap();
-    KeyFile::set_anchor(&path, Some((key.anchor().unwrap(), None))).unwrap();
+    KeyFile::set_anchor(&path, Some((key.anchor().unwrap(), None, None))).unwrap();
 }
 
 #[tokio::test]
@@ -106,4 +106,19 @@ async fn two_tables_with_no_id_do_not_pass_for_each_other() {
     postgres.start("");
     cluster.logs(0, REFUSAL).await;
     assert_eq!(postgres.sql("TABLE other.lantern_anchors"), "");
+}
+
+/// Bugs Z1675 and Z1678.
+#[tokio::test]
+async fn only_enrolling_dates_a_key_file_and_the_id_holds_nothing_else() {
+    let (cluster, postgres) = anchored().await;
+    let comment = postgres.sql("SELECT obj_description('lantern_anchors'::regclass)");
+    for is_dated in [true, false] {
+        let key = KeyFile::load(&cluster.path(0, "validator.key")).unwrap();
+        let (_, id, time) = key.enrolment().unwrap();
+        assert!(comment.contains(id.unwrap()));
+        assert_eq!(time.is_some(), is_dated);
+        drop_id(&cluster);
+        cluster.succeeds(0, "anchor setup", "is ready");
+    }
 }

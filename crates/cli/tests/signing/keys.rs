@@ -80,7 +80,7 @@ fn a_validator_votes_with_an_encrypted_key_and_only_with_its_passphrase() {
     const KEY: &str = "localnet/validators/0/validator.key";
     let mut net = Net::prepare(AS_LOCALNET);
     let plain: toml::Table = fs::read_to_string(net.path(KEY)).unwrap().parse().unwrap();
-    KeyFile::set_anchor(&net.path(KEY), Some(("db", Some("1d")))).unwrap();
+    KeyFile::set_anchor(&net.path(KEY), Some(("db", Some("1d"), None))).unwrap();
     run(&net, examples()[2]);
     let sealed = fs::read_to_string(net.path(KEY)).unwrap();
     assert!(!sealed.contains(plain["seed"].as_str().unwrap()));

@@ -126,6 +126,11 @@ impl Cluster {
         self.host_mut(validator).shuns_anchor = true;
     }
 
+    /// Gives a stopped process a key file that does not say when it was enrolled, as an older build wrote it.
+    pub fn undate_key(&mut self, validator: Party) {
+        self.host_mut(validator).enrolled_at = None;
+    }
+
     /// Stops a validator, and does as `lantern anchor leave --lost` does when no peer answers.
     pub fn leave_anchor(&mut self, validator: Party) {
         self.roll_back(validator, self.disk(validator).clone(), true);

@@ -349,6 +349,16 @@ fn a_doubt_takes_its_fence_again_once_clocks_that_were_all_fast_are_set() {
     bob_pays(&mut rebooted_on_fast_clocks(5_000), 0..4);
 }
 
+/// What is left of bug Z281.
+#[test]
+#[should_panic(expected = "Fenced")]
+fn validators_that_joined_on_clocks_that_were_all_fast_need_no_operator() {
+    let mut cluster = rebooted_on_fast_clocks(10_000);
+    cluster.run(60_000);
+    let batch = cluster.batch(&[cluster.founding.transfer(BOB, 0, BOB, 1)]);
+    cluster.vote(0, &batch).unwrap();
+}
+
 /// They have promised each other a fence that is a day ahead, and only a recovery may take that back.
 #[test]
 fn validators_that_joined_on_clocks_that_were_all_fast_vote_again_after_recovering_in_turn() {

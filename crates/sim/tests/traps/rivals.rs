@@ -4,7 +4,10 @@ use super::{
     anchors::{anchored, bob_pays, votes_for},
     *,
 };
-use lantern_protocol::{Signed, wire::Request};
+use lantern_protocol::{
+    Signed,
+    wire::{Request, Tenure},
+};
 use lantern_sim::Party;
 use lantern_validator_rules::anchor::Row;
 
@@ -124,4 +127,168 @@ fn a_key_file_for_an_anchor_that_the_key_has_left_is_barred() {
     cluster.start(standby);
     assert!(!cluster.run_until(60_000, |it| it.is_voting(standby)));
     assert_eq!(cluster.count(standby, Event::Barred), 1);
+}
+
+/// Bug Z1671. The recovery after leaving has taken the place of any farewell.
+#[test]
+fn so_is_one_with_no_date_once_the_key_has_run_with_no_anchor() {
+    let mut cluster = anchored();
+    let standby = empty_twin(&mut cluster);
+    cluster.undate_key(standby);
+    cluster.leave_anchor(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+
+    cluster.start(standby);
+    cluster.run(40_000);
+    assert_eq!(cluster.count(standby, Event::Barred), 1);
+    bob_pays(&mut cluster, HONEST);
+
+    // An older build enrols it again, and its store is upgraded.
+    cluster.crash(standby);
+    cluster.anchor(0);
+    joins(&mut cluster, 0);
+    bob_pays(&mut cluster, HONEST);
+    cluster.crash(0);
+    cluster.undate_key(0);
+    cluster.start(0);
+    joins(&mut cluster, 0);
+}
+
+/// Bug Z1670. Just after the first process has asked its peers, one on a second primary tells them of itself.
+#[test]
+fn a_restart_or_a_break_just_before_a_twins_tenure_does_not_hide_it() {
+    for (is_restart, age) in [(true, 0), (false, 0), (true, 5_000), (false, 5_000)] {
+        let mut cluster = anchored();
+        if is_restart {
+            cluster.crash(0);
+            cluster.start(0);
+        } else {
+            cluster.set_anchor_row(0, cluster.anchor_row(0));
+        }
+        joins(&mut cluster, 0);
+        bob_pays(&mut cluster, HONEST);
+
+        let founding = cluster.founding.clone();
+        let attested = cluster.time(0).wall - age;
+        let fence = attested + founding.network.parameters().skew_ms;
+        let tenure = Tenure {
+            attested,
+            since: fence,
+            is_anchored: true,
+            fence,
+            cleared: 0,
+        };
+        let signed = Signed::new(&founding.network, 0, &founding.keys[0], tenure);
+        cluster.tell(0, 3..4, Request::Tenure(signed.clone()));
+        cluster.run(6_000);
+        bob_pays(&mut cluster, HONEST);
+
+        cluster.tell(0, 1..3, Request::Tenure(signed));
+        assert!(
+            cluster.run_until(6_000, |it| !it.is_voting(0)),
+            "it votes on"
+        );
+        assert_eq!(cluster.count(0, Event::GaveWay) > 0, age == 0);
+    }
+}
+
+/// Bug Z1673.
+#[test]
+fn a_recovery_that_began_on_a_fast_clock_hides_no_twin() {
+    let mut cluster = honest_cluster();
+    cluster.replace_machine(0, 3_600_000);
+    cluster.start(0);
+    cluster.run(9_000);
+    cluster.skew(0, 0);
+    joins(&mut cluster, 0);
+    let twin = empty_twin(&mut cluster);
+    only_the_twin_votes(&mut cluster, twin);
+    assert!(cluster.has_yielded(0));
+}
+
+/// Beside a dark validator, a twin tells the others of itself, and is ended. The first process is restarted.
+fn after_a_stray_start() -> Cluster {
+    let mut cluster = honest_cluster();
+    let stray = empty_twin(&mut cluster);
+    cluster.crash(LIAR);
+    cluster.start(stray);
+    assert!(cluster.run_until(20_000, |it| it.has_yielded(0)));
+    cluster.run(10_000);
+    [stray, 0].into_iter().for_each(|it| cluster.crash(it));
+    cluster.start(0);
+    cluster.run(60_000);
+    cluster
+}
+
+/// Bug Z1672.
+#[test]
+#[should_panic(expected = "it waits for the dark one")]
+fn a_twin_that_never_voted_stops_no_payment_beside_a_dark_validator() {
+    assert!(
+        after_a_stray_start().is_voting(0),
+        "it waits for the dark one"
+    );
+}
+
+#[test]
+fn its_operators_word_that_the_twin_never_voted_ends_that_wait() {
+    let mut cluster = after_a_stray_start();
+    cluster.accept_loss(0);
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    cluster.run(10_000);
+    bob_pays(&mut cluster, HONEST);
+}
+
+/// Bug Z1677.
+#[test]
+fn after_a_switchover_a_whole_log_wins_against_an_empty_one_that_came_first() {
+    let mut cluster = anchored();
+    let standby = empty_twin(&mut cluster);
+    cluster.pause(0, 2_000);
+    cluster.run(100);
+    switch_over(&mut cluster);
+    cluster.start(standby);
+    assert!(cluster.run_until(40_000, |it| it.has_yielded(standby)));
+    joins(&mut cluster, 0);
+}
+
+fn switch_over(cluster: &mut Cluster) {
+    let head = cluster.anchor_row(0).head().unwrap();
+    cluster.set_anchor_row(0, Row::Restored(head));
+}
+
+/// Bug Z1674.
+#[test]
+#[should_panic(expected = "it waits for the dark one")]
+fn a_switchover_that_loses_nothing_stops_no_payment_beside_a_dark_validator() {
+    let mut cluster = anchored();
+    cluster.crash(LIAR);
+    switch_over(&mut cluster);
+    cluster.run(60_000);
+    let has_joined = cluster.is_voting(0);
+
+    cluster.vouch_for_disk(0);
+    joins(&mut cluster, 0);
+    bob_pays(&mut cluster, HONEST);
+    assert!(has_joined, "it waits for the dark one");
+}
+
+/// What is left of bug Z462. The files of the anchor's server are put back, to heads that an empty log cannot place.
+#[test]
+#[should_panic(expected = "it gave way to nobody")]
+fn restores_in_quick_succession_do_not_look_like_a_twin_to_an_empty_store() {
+    let mut cluster = anchored();
+    let backups = [(); 8].map(|()| {
+        bob_pays(&mut cluster, HONEST);
+        cluster.anchor_row(0)
+    });
+    cluster.wipe(0);
+    cluster.start(0);
+    for row in backups {
+        cluster.set_anchor_row(0, row);
+        cluster.run(2_000);
+    }
+    assert!(!cluster.has_yielded(0), "it gave way to nobody");
 }

@@ -3,12 +3,15 @@
 //!
 //! A rival that began while we ran is taken to be alive, so we give way for good. To recover would stop it in turn, and so on for
 //! ever, with a moment each time in which both vote. For an earlier one, we recover.
+//!
+//! With an anchor, an earlier one may be a standby that never joined, whose tenure a liar has kept. One that has joined is shown
+//! by more than `f` peers, so only that counts, as in a roll call.
 
 use super::skew;
 use crate::{event::Event, net::Net, replica::Replica, tuning::rejoin::LOOKOUT_INTERVAL};
 use lantern_protocol::{
     ValidatorId,
-    wire::{ASK_TENURES, Phase, Request},
+    wire::{ASK_TENURES, Phase, Request, Tenures},
 };
 use lantern_safety::{Duration, Instant, Now, Pending, WallTime};
 use std::collections::BTreeSet;
@@ -21,6 +24,10 @@ pub(crate) struct Lookout {
     ask_at: Instant,
     questions: usize,
     awaited: BTreeSet<ValidatorId>,
+    /// The peers that show a rival.
+    informers: BTreeSet<ValidatorId>,
+    /// Whether one of those is new, so that the next question goes to all.
+    is_alarmed: bool,
     /// Opens once any anchor has confirmed this process in spite of its rival, which therefore does not share that anchor.
     confirmation: Option<Pending<()>>,
 }
@@ -34,6 +41,8 @@ impl Lookout {
             ask_at: steady,
             questions: replica.me().into(),
             awaited: BTreeSet::new(),
+            informers: BTreeSet::new(),
+            is_alarmed: false,
             confirmation: None,
         }
     }
@@ -43,17 +52,34 @@ impl Lookout {
         id == self.id && self.awaited.remove(&peer)
     }
 
+    /// Takes an answer that it [admits](Self::admits).
+    pub fn on_answer(&mut self, replica: &mut Replica, peer: ValidatorId, answer: &Tenures) {
+        self.is_alarmed |= replica.look_for_rival(answer) && self.informers.insert(peer);
+    }
+
     /// Returns whether the validator has stopped for a rival.
     pub fn tick(&mut self, replica: &mut Replica, net: &mut Net) -> bool {
         self.ask(replica, net);
         let safety = replica.safety();
-        let is_asking_anyway =
-            safety.phase() == Phase::Recovering || safety.is_doubting() || safety.is_calling_roll();
+        let needs_fence = safety.phase() == Phase::Recovering || safety.is_doubting();
+        if needs_fence {
+            // That waits for a clock that is far out to be set.
+            self.began.wall = self.began_by_own_clock(replica);
+        }
+        let is_asking_anyway = needs_fence || safety.is_calling_roll();
         let Some(rival) = safety.later_rival().filter(|_| !is_asking_anyway) else {
+            self.informers.clear();
             return false;
         };
 
-        if self.is_new(replica, WallTime(rival.since)) && replica.is_voting() {
+        // Its fence is Δ ahead of its clock, which may be Δ ahead of ours. But one that so many hold would hardly have let
+        // our start or roll call end, so it gets the benefit of that doubt.
+        let is_widely_held = self.informers.len() > replica.network().faults();
+        let margin = match is_widely_held && safety.wal().is_anchored() {
+            true => Duration::ZERO,
+            false => skew(replica) * 2,
+        };
+        if WallTime(rival.since) > self.began_at(replica) + margin && replica.is_voting() {
             let wal = safety.wal();
             let confirmation = self.confirmation.get_or_insert_with(|| wal.hold(()));
             if wal.is_anchored() && !wal.is_durable(confirmation) {
@@ -62,9 +88,8 @@ impl Lookout {
             }
             replica.count(Event::GaveWay);
         } else {
-            // With an anchor, its start or its roll call judges those. A standby that never joined must not stop it.
-            let is_judged =
-                safety.wal().is_anchored() && (rival.is_anchored || !replica.is_voting());
+            let may_be_pocketed = rival.is_anchored && !is_widely_held;
+            let is_judged = safety.wal().is_anchored() && (may_be_pocketed || !replica.is_voting());
             if is_judged || replica.pass_over_rival(rival) {
                 return false;
             }
@@ -82,7 +107,9 @@ impl Lookout {
         self.ask_at = now + LOOKOUT_INTERVAL;
         let safety = replica.safety();
         let mut peers = Vec::from_iter(replica.others());
-        if replica.is_voting() {
+        if std::mem::take(&mut self.is_alarmed) {
+            peers.retain(|peer| !self.informers.contains(peer));
+        } else if replica.is_voting() {
             peers.retain(|&peer| net.reaches(peer, now));
             self.questions += 1;
             let nth = self.questions.checked_rem(peers.len());
@@ -100,9 +127,12 @@ impl Lookout {
         }
     }
 
-    /// Whether a rival took its `fence` after we began. That is Δ ahead of its clock, which may be Δ ahead of ours.
-    fn is_new(&self, replica: &Replica, fence: WallTime) -> bool {
-        let age = Duration(replica.now().steady.0 - self.began.steady.0);
-        fence > self.began.wall.max(replica.own_clock() - age) + skew(replica) * 2
+    /// The later of what the clock said then, and what it now makes of that moment.
+    fn began_at(&self, replica: &Replica) -> WallTime {
+        self.began.wall.max(self.began_by_own_clock(replica))
+    }
+
+    fn began_by_own_clock(&self, replica: &Replica) -> WallTime {
+        replica.own_clock() - Duration(replica.now().steady.0 - self.began.steady.0)
     }
 }

@@ -60,8 +60,8 @@ impl Replica {
         self.safety.set_enrolled_at(time);
     }
 
-    pub fn look_for_rival(&mut self, answer: &Tenures) {
-        self.safety.look_for_rival(answer);
+    pub fn look_for_rival(&mut self, answer: &Tenures) -> bool {
+        self.safety.look_for_rival(answer)
     }
 
     pub fn pass_over_rival(&mut self, rival: Tenure) -> bool {
@@ -70,7 +70,11 @@ impl Replica {
 
     pub fn yield_to_rival(&mut self) {
         self.safety.yield_to_rival(self.own_clock);
-        self.count_if_replaced(true);
+        self.count(Event::OldDisk);
+        // With an anchor, it is the next load that begins the recovery.
+        if !self.safety.wal().is_anchored() {
+            self.count(Event::Recovering);
+        }
     }
 
     pub fn begin_roll_call(&mut self) {
